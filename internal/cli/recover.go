@@ -173,7 +173,7 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	job.Shipped = shipped.Notice
+	job.Shipped, job.Earlier = shipped.Notice, shipped.Earlier
 	trail, err := r.folder.IndexErasures()
 	if err != nil {
 		return nil, err

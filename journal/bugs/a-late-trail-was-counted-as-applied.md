@@ -24,11 +24,20 @@ That also showed the dry run to be wrong in saying that a failed erasure which i
 - The dry run of a repeat named no label, and passed where the real run stopped for a later value. It could not look, since the look was a write that only compared. Both now share one search that only reads.
 - `--erasure` took an ID that the trail lacked. An operator who had yet to copy the file got exit 0, and the value stayed. It is refused.
 
+**One false refusal,** class 3, was shown on real processes too. After a second recovery from a backup that lacked the first notice, the repeat asked for copies of a log that the fill had never read.
+The fill had known from the folder's notice that the backup was whole, and its own notice had since replaced that one. The repeat now goes by the same notice as the fill: `TestALateTrailIsAppliedAfterARecoveryFromABackupThatPrecedesItsNotice`.
+
 **A lead that we left.** A colleague's folder from between two recoveries gets the second notice from `notice trust`, `retire` or `init`, without that recovery's trees. If he publishes before step 8 is done, phones follow it with the caveat that their heads are unproven.
 That is true, no value is wrong, and it ends at the first `Monitor` after step 8. We tried removing the earlier notice instead. The phones then stayed on the dead log, and would until a new release if that folder were the only archive left, so we took it back.
 
 **Tests.** `TestALateTrailIsAppliedFromACopyThatHasErasedTheValue`, `TestSuchACopyDestroysNoValueThatWasSavedSince`, `TestALateValueThatHasMovedFromALostLogIsNotPassedOver`, `TestALateTrailNeedsNoCopyOfALostLogThatNothingHasMovedFrom`,
 `TestALateTrailLosesPowerAtEachWriteOfItsProgress`, `TestADryRunNamesWhatALateTrailWouldErase`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`. `TestRecoverySeeds` now gives half of its repeats the last disks too.
+Without the first fix only 1 of 500 seeds fails, and the seeds reach neither of the others.
+
+**Its own review.** The storage helper, a model, tried five ways to get a first version after the fill's record that is not the fill's. One is left: a mover of the dead log, kept running against step 1, copies a value from after the chosen head just as the fill begins.
+That value is erased only if the trail covers the label and the copy has erased it. We changed nothing for it.
+
+**Runs.** Each of the eight causes, with both halves of the one for a new log that died, on `init` and `node`, with one sequencer and one replica for each log. Each had a colleague's trail after step 9, a repeat, a new sign-up and a second recovery. All nine gave the right values and warnings.
 
 **Cost.** One question for each covered label of a repeat, where the comparison went in batches, and one for the target's census. The dry run asks them too. Not measured.
 

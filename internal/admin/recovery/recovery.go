@@ -39,7 +39,8 @@ type Recovery struct {
 	Heads  map[string]Head
 	Lost   []string
 
-	Shipped   []byte // the latest notice that the operator's folder has published, if any
+	Shipped   []byte   // the latest notice that the operator's folder has published, if any
+	Earlier   [][]byte // those before it, oldest first
 	Trail     Trail
 	Erasures  []string                                     // the IDs of those in it that failed, and that the operator still wants
 	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures

@@ -452,3 +452,19 @@ func TestALateTrailLosesPowerAtEachWriteOfItsProgress(t *testing.T) {
 		back()
 	}
 }
+
+// The backup lacks the first notice, which the second has since replaced in the folder.
+func TestALateTrailIsAppliedAfterARecoveryFromABackupThatPrecedesItsNotice(t *testing.T) {
+	r := startRescue(t, 1)
+	colleague := r.colleague()
+	r.set("alice", "hers")
+	r.fill(r.job("new", r.kill("old")))
+	unsigned := r.backUp("new")
+	r.publish("new")
+	r.need(r.eraseFrom(colleague, "alice"))
+	r.stop("new")
+	r.recover(r.job(r.addLog(), unsigned))
+	r.gatherTrail(colleague)
+	r.fill(r.job("third", unsigned))
+	r.expect("alice", "erased")
+}

@@ -33,6 +33,7 @@ type rescue struct {
 	state   *sim.Disk
 	archive string
 	shipped []byte
+	earlier [][]byte
 
 	operatorSkew time.Duration
 }
@@ -175,7 +176,7 @@ func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
 	r.need(err)
 	job := &recovery.Recovery{
 		Operator: r.operator, Target: r.Layout.Log(to), Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
-		Shipped: r.shipped, Trail: trail, State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
+		Shipped: r.shipped, Earlier: r.earlier, Trail: trail, State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
 		Placement: func(log string) (epoch.PlacementKey, error) { return epoch.PlacementKey(new(r.secrets[log])[:]), nil },
 	}
 	for _, b := range copies {
@@ -226,6 +227,9 @@ func (r *rescue) publish(to string) *chain.Notice {
 	r.need(outcome.Notice.Sign(holderKey))
 	encoded, err := job.Publish(ctx, outcome.Notice)
 	r.need(err)
+	if before, err := chain.ParseNotice(r.shipped); err == nil && before.Number < outcome.Notice.Number {
+		r.earlier = append(r.earlier, r.shipped)
+	}
 	r.shipped = encoded
 	r.dismiss(outcome.Abandoned...)
 	r.Sleep(11 * time.Second) // for the gate to open, and for a phone to ask the archive again
