@@ -28,7 +28,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | S2 | No fault of a node gives a wrong answer | Holds | `Seeds`, `LookupSeeds`, `PowerCutBeforeEachOperation` |
 | S3 | A lost leader costs a second or two | Holds. For a stuck leader among followers of 0.4.0: known issue | `WritesResumeWithinASecondAndAHalf`, `ATrialAtRestOutlivesItsSequencers` |
 | S4 | Most cells are enough; a cut-off server refuses | Holds | `AReplicaRestartsBesideADeadCell`, `ReadinessFollowsTheLease` |
-| S5 | An empty, old or damaged disk catches up; a full one exits | Holds. A full replica can wait for room when a re-cut is taken back: known issue | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
+| S5 | An empty, old or damaged disk catches up; a full one exits | Holds | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
 | S6 | One wrong clock stops nothing | Holds, but for one that is past its certificate's end: known issue | `OneWrongClockMovesNoTimestamp`, `ALeaderWhoseClockIsFarOffHandsOver` |
 | S7 | A cold start rules out a restore | Holds, with B1's known issue | `WithoutAnInformedWitnessAColdStartNeedsTheOperatorsWord`, `vouch` |
 | S8 | A restored log halts, and stays so | Holds | `RestoredSequencersHalt`, `APhonesLaterHeadHaltsALogRestoredWithItsWitness`, `rollback` |

@@ -20,6 +20,8 @@ type Report struct {
 	Withheld []epoch.LabelHash
 	// Blanks comes with ErrBlanks, if all else is sound.
 	Blanks []Blank
+
+	usage usage
 }
 
 // ErrNoStore reports a folder with none of a store's files.
@@ -89,5 +91,5 @@ func (s *Store) verifyEach(verify func(int, *content) error) error {
 
 func (s *Store) report() Report {
 	held := epoch.Head{States: s.States()}
-	return Report{Range: s.config.Range, Cursor: s.Cursor(), Head: s.Head(), Census: held.Census()}
+	return Report{Range: s.config.Range, Cursor: s.Cursor(), Head: s.Head(), Census: held.Census(), usage: s.usage()}
 }

@@ -108,6 +108,7 @@ type donor interface {
 	// reopen opens some partitions from the folder, by name. doubt is told if they were damaged.
 	reopen(epoch.Range) (*Store, error)
 	doubt(error)
+	room(*Recut) (*Room, error)
 	// entries may return only the first of those asked for.
 	entries(*entriesRequest) (*entries, error)
 	// feed starts later than it is asked to, if the journal lacks that part.
@@ -133,7 +134,7 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 		return nil
 	}
 	Donate(mux, current, offerCall, (*Store).offer)
-	give(mux, current, RoomCall, (*Store).room)
+	give(mux, either, RoomCall, donor.room)
 	give(mux, current, erasedCall, (*Store).erased)
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
 	give(mux, either, layerCall, donor.layerPart)

@@ -14,7 +14,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/journal"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -189,29 +188,55 @@ func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
 	m.holdsNoValueOf(t, disk, upper)
 }
 
-func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) { takeBack(t, 2) }
-
-// What it has dropped is then less than the room that merging the rest takes.
-func TestANearlyFullReplicaCanTakeBackASmallShare(t *testing.T) {
-	knownbug.Expect(t, "the copy needs")
-	takeBack(t, 3)
-}
-
-// takeBack has a replica of four partitions hand over all but some, and then be given them again.
-func takeBack(t *testing.T, kept epoch.Partition) {
+func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) {
 	m := newModel(63, 2).growWithoutErasing(40, 40)
 	lower, upper := halves(m.config(0))
-	lower.Range.End, upper.Range.First = kept, kept
 	files, length := m.inJournal(t, m.config(0), 30)
 	w, disk := sim.New(t, 1), diskOf(files)
 	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 35), upper, false)})
 	disk.Fill(length / 4)
-	if settle(t, w, disk, lower, from) != nil {
-		t.Fatal("it did not hand them over")
-	}
+	must(t, settle(t, w, disk, lower, from))
 	from.Replicas = []*layout.Node{lend(t, w, "other", m.filesAt(t, m.config(0), 35), m.config(0), false)}
 	must(t, settle(t, w, disk, m.config(0), from))
 	m.isWholeAt(t, disk, m.config(0), 35)
+}
+
+// What it has dropped is then less than the room that merging the rest takes.
+func TestAReplicaSaysWhatRoomItNeedsToTakeBackASmallShare(t *testing.T) {
+	for name, first := range map[string]epoch.Partition{"in service": 0, "while it waits to drop more": 1} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(63, 2).growWithoutErasing(40, 40)
+			whole, given, handed := m.config(0), m.config(0), m.config(0)
+			given.Range, handed.Range = epoch.Range{First: first, End: 3}, epoch.Range{First: 3, End: 4}
+			files, length := m.inJournal(t, whole, 30)
+			w, disk := sim.New(t, 1), diskOf(files)
+			heir, absent := lend(t, w, "heir", m.filesAt(t, handed, 35), handed, false), lend(t, w, "absent", nil, whole, true)
+			heir.Partitions, absent.Partitions = handed.Range, epoch.Range{End: 3}
+			from := sourcesOf(w.Operator.Net, []*layout.Node{absent, heir})
+			disk.Fill(length / 4)
+			var asked interface {
+				donor
+				Close() error
+			}
+			if err := settle(t, w, disk, given, from); first == 0 {
+				must(t, err)
+				asked = open(t, disk, given)
+			} else {
+				waiting, err := OpenSalvage(w.Operator.Host, disk, given)
+				must(t, err)
+				wantWait(t, waiting.Repair(t.Context(), from), "until absent")
+				asked = waiting
+			}
+			room, err := asked.room(&Recut{Given: whole.Range})
+			if must(t, errors.Join(err, asked.Close())); room.Needed <= room.Free {
+				t.Fatalf("it does not object: %+v", room)
+			}
+			disk.Fill(int(room.Needed - room.Needed/20)) // the log goes on until the replica takes up the revision
+			from = sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "other", m.filesAt(t, whole, 35), whole, false)})
+			must(t, settle(t, w, disk, whole, from))
+			m.isWholeAt(t, disk, whole, 35)
+		})
+	}
 }
 
 // The folder is a whole store at every point.

@@ -82,8 +82,10 @@ func (r *repair) step(ctx context.Context) error {
 // isWhole reports whether the folder passes its check as a store, and has failed none since.
 func (r *repair) isWhole() bool {
 	if r.whole == nil {
-		_, err := Check(r.host, r.disk, r.config.Workers)
-		r.whole = new(err == nil)
+		report, err := Check(r.host, r.disk, r.config.Workers)
+		if r.whole = new(err == nil); *r.whole {
+			r.checked.Store(&report.usage)
+		}
 	}
 	if *r.whole && r.doubted.Load() {
 		r.whole = new(false)

@@ -30,7 +30,8 @@ type Salvage struct {
 	held    epoch.Range // by the store that was here
 	keeps   epoch.Range // as in a stock
 
-	doubted atomic.Bool // whether it has failed to vouch for its files
+	doubted atomic.Bool           // whether it has failed to vouch for its files
+	checked atomic.Pointer[usage] // of the store that is here, once that has passed its check
 
 	// Only the task that repairs changes this.
 	mu    sync.Mutex

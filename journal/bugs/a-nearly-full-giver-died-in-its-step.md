@@ -69,7 +69,7 @@ So it waits on the disk that once held them all, until that is enlarged or the n
 We had thought that a cure must let the journal's old epochs be narrower than the store. It was enough to change the order. The gains came first, so the disk held them, the journal and its merged copy all at once.
 
 **Fix.** If a gain lacks room, and the replica has nothing to drop, it first makes a step of its own: it merges the journal at its own head, starts a new one, and then gains with that room. The room for a merge was also put at the changes' memory, which in a small store was 2.3 times
-their files. It is now at most an eighth over the files and the journal together. What still does not fit is [refused by `init`](full-replicas-cannot-change-places.md#the-second-fix-init-refuses), if the cell is in service.
+their files. It is now at most an eighth over the files and the journal together. What still does not fit is [refused by `init`](full-replicas-cannot-change-places.md#the-second-fix-init-refuses).
 
 **The argument.** The step is an ordinary repair whose only source is the folder. So each partition is verified and agrees with the folder's last head before it is written, no file gets ahead of the journal, and the folder is a whole store at every point.
 The old journal goes only once the new one is durable, with the epoch that awaits its head. If anything is damaged or missing the step has no donor, and removes nothing. It cannot repeat, since the new journal has no epoch with a head.
@@ -81,10 +81,10 @@ That blow at first failed 14 of 4,200 seeds by a mistake of its own: it added a 
 
 **Cost.** Only where room is short: one failed attempt, and one more copy of the log tree and check of its own partitions. Peers that were behind can no longer read that journal, as after any gain. Not timed.
 
-### Open: taking back a small share
+### Taking back a small share
 
-The find room/04, class 3, of the room tester, a model. We had taken the whole bug for fixed. But merging the journal needs room for a copy of all that was kept, which a drop of half frees, and one of a fifth does not. And `init` does not object to taking back a re-cut that has not finished,
-since the cell is then out of service either way. So three replicas on disks that are 70% full of journal, given a fourth that never comes and then not, wait until a disk is enlarged. Nothing is lost, and the replica says how much it needs.
+The find room/04, class 3, of the room tester, a model. We had taken the whole bug for fixed. But merging the journal needs room for a copy of all that was kept, which a drop of half frees, and one of a fifth does not. And `init` did not object to taking back a re-cut that has not finished,
+since the cell is then out of service either way. So three replicas on disks that are 70% full of journal, given a fourth that never comes and then not, waited until a disk was enlarged. Nothing was lost.
 
 | Weighed | Why not |
 | --- | --- |
@@ -92,9 +92,23 @@ since the cell is then out of service either way. So three replicas on disks tha
 | Merge and trim the journal a stretch at a time | It does nothing where a few large epochs are most of it, as after an import. |
 | Take each merged partition's slices out of the journal, or widen the journal in place | Its epochs would differ in range from the store, or from what peers are owed. Three of our bugs came from rewriting it in place, and there was no time to test another such change. |
 
-`TestANearlyFullReplicaCanTakeBackASmallShare` is marked as expected to fail.
+**Fix.** `init` no longer exempts a cell in which a replica is `copying`, so it checks the way back like any other re-cut. It says to enlarge the disk, or to start the new replicas. A replica that has dropped one end of its range and waits to drop the other answers too,
+from the check that its folder passed when it began to wait. So the question costs it no replay and no memory.
+
+This is a refusal, and not the cure that was weighed above. The cell stays out of service until the operator takes one of those two ways, where 0.4.0 got back by deleting first. A replica that is stopped, or in the middle of a step, still does not object, and may then wait.
+We also weighed having a giver drop nothing until the whole cell has its partitions, which makes the way back free. But one dead replica would then keep every giver of its cell out of service.
+
+**The argument.** The check only refuses. The exemption was for replicas that had failed to change places, but those still hold the ranges that they would be given, and so ask for nothing.
+
+**Our first version passed too soon.** On real processes the least disk that passed was not enough, since the headroom below was added only to the size after the change, and here the peak is the merge before it. It is now added to the peak.
+
+**Tests.** `TestTakingBackARecutThatHasNotFinishedIsCheckedToo` and `TestAReplicaSaysWhatRoomItNeedsToTakeBackASmallShare` replace the expected failure, which had demanded a way back with no room. Each fails without its part of the fix.
+On real processes both kinds of giver stayed `copying` before, and are now refused. Starting the missing replica then ended the re-cut. With the disk enlarged by 1% at a time until `init` passed, the cell was back in service in six runs of six.
+
+**Cost.** The estimate can refuse a way back that would have fitted. In those runs it wanted a disk 2 to 5% larger than one that was seen to do.
 
 The tester also saw a re-cut that `init` had passed leave a disk with no byte free, so that the replica exited at its next epoch. The estimate now adds a sixteenth to the size after the change. `TestAReplicaAsksForMoreRoomThanItsGainsFill`.
+Its reviewer, a model that had not written it, found it sound for that, and too little for the peak, as above.
 
 **Runs.** Seeds 1,400,000 to 1,419,999 of `TestDiskSeeds` pass on 4f39d4c. The store has since changed only in that estimate, which no seed asks for. The gains tester's fuzzer ran 89 rounds of re-cuts on real processes, with the refusal got round, and lost nothing.
 A replica exited there, at each start, while its disk lacked only the rounding of a copy's blocks. That fuzzer's variant with power cuts twice failed to mount its own disk again, so it has no result on this code.

@@ -14,6 +14,8 @@ A refused run counts no entry as applied. What reaches the sequencers is the sam
 
 The condition itself held in review. The erasure and an owner's save are both drafted as version 1, so the leader takes only one, and the other is judged again at a later head. A repeat finds version 0 gone and writes nothing, even if the owner has saved since.
 
+A reviewer, a model that did not write the fix, found it sound, and ran each cause of a recovery with a late trail on it. The dry run cannot foretell the refusal.
+
 **What lost.** Asking every replica for its release first: a silent one may answer the write. A call with a new name: its refusal is temporary, so the command would retry for its whole patience.
 
 **Test.** `TestALateTrailErasesNothingThroughReplicasThatCannotSpareASave` fails without the fix. On real processes the command now refuses replicas of 0.4.0, of 458bd2f, and a cell with one of 0.4.0 and one of this release. It goes on after their upgrade.

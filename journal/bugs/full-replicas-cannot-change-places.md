@@ -50,8 +50,8 @@ Nobody needs that change, since replicas share evenly. So refusing it while ther
 
 **Fix.** Before a re-cut, `init` makes the new call `recut-room` to each replica that stays in the cell. It answers with its free disk and an estimate of what it would need, which is for both ranges if the order has changed. If one has too little, `init` writes nothing, and says to keep the order or enlarge the disk.
 
-**The argument.** The check only refuses, and deleting no longer depends on it or on any other cell. If it is got round, by a replica that is silent, of an earlier build or fuller than when it was asked, the replicas keep what they have and say why they wait, and the change can be taken back, unless [one has already dropped a small share](a-nearly-full-giver-died-in-its-step.md#open-taking-back-a-small-share).
-That revision is a change of order too, so a cell in which a replica answers that it has no store is never refused. A replica measures from the range that it holds, so a revision that never reached it can be undone as well.
+**The argument.** The check only refuses, and deleting no longer depends on it or on any other cell. If it is got round, by a replica that is silent, of an earlier build or fuller than when it was asked, the replicas keep what they have and say why they wait, and the change can be taken back, which [may need room too](a-nearly-full-giver-died-in-its-step.md#taking-back-a-small-share).
+A replica measures from the range that it holds, so a revision that it has not acted on can always be undone.
 
 **Tests.** `TestReplicasChangePlacesOnlyIfTheyHaveRoom` has the refusal, the wait if it is got round, the way back, and a swap with the least room that passes. It replaces the two tests that demanded a swap with no room. `TestInitRefusesARecutThatAReplicaHasNoRoomFor` shows that `init` asks.
 `TestAReplicaWithNoRoomToChangePlacesKeepsAllThatItHas` takes the place of the first fix's two tests of the store. The replacements of the scripts recuts/04, heirs/01 and heirs/04 want either a swap or a refusal with the cell in service, and then a swap once the disks are enlarged.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
@@ -39,7 +37,7 @@ func (d *deployment) refuseRecutWithoutRoom(before *layout.Cluster) error {
 	return nil
 }
 
-// CheckRoom fails if a replica of a cell that is in service says that it has no room for a re-cut.
+// CheckRoom fails if a replica of a cell says that it has no room for a re-cut.
 func CheckRoom(ctx context.Context, h host.Host, net rpc.Network, before, after *layout.Cell) error {
 	was, is := layout.Names(before.Replicas), layout.Names(after.Replicas)
 	if slices.Equal(was, is) {
@@ -47,23 +45,16 @@ func CheckRoom(ctx context.Context, h host.Host, net rpc.Network, before, after 
 	}
 	staying := slices.DeleteFunc(slices.Clone(after.Replicas), func(n *layout.Node) bool { return !slices.Contains(was, n.Name) })
 	reordered := !slices.IsSortedFunc(staying, func(a, b *layout.Node) int { return slices.Index(was, a.Name) - slices.Index(was, b.Name) })
-	advice := "enlarge its disk, or give the cell more replicas"
+	advice := "enlarge its disk, or give the cell more replicas and start them"
 	if reordered {
 		advice = "list the cell's replicas in the order that they had, or enlarge the disk"
 	}
-	var waiting atomic.Bool
-	err := host.Each(h, len(staying), askers, func(i int) error {
+	return host.Each(h, len(staying), askers, func(i int) error {
 		n := staying[i]
 		room, err := store.RoomCall.Call(ctx, net, n.Name, &store.Recut{Given: n.Partitions, Reordered: reordered}, askLimit)
-		if rpc.Answered(err) && api.Is(err, api.Unavailable) {
-			waiting.Store(true)
-		} else if err == nil && room.Needed > room.Free {
+		if err == nil && room.Needed > room.Free {
 			return fmt.Errorf("%s has %d MiB free, and would need about %d: %s", n.Name, room.Free>>20, (room.Needed+1<<20-1)>>20, advice)
 		}
 		return nil
 	})
-	if waiting.Load() { // the cell is out of service already, and this may be the way back
-		return nil
-	}
-	return err
 }

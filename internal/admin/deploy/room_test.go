@@ -2,13 +2,18 @@ package deploy
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"maps"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -37,4 +42,23 @@ func TestInitRefusesARecutThatAReplicaHasNoRoomFor(t *testing.T) {
 	if err := swap(); err != nil {
 		t.Error(err)
 	}
+}
+
+// unfinishedRecut is a cell in which a-1 lacks room, and every other replica is still being re-cut.
+type unfinishedRecut struct{ rpc.Network }
+
+func (unfinishedRecut) Call(_ context.Context, node, _ string, _ []byte, _ time.Duration) ([]byte, error) {
+	if node != "a-1" {
+		return nil, api.Errorf(api.Unavailable, "this replica has no whole store")
+	}
+	return json.Marshal(store.Room{Free: 1 << 20, Needed: 3 << 20})
+}
+
+func TestTakingBackARecutThatHasNotFinishedIsCheckedToo(t *testing.T) {
+	var replicas []*layout.Node
+	for _, name := range []string{"a-1", "a-2", "a-3"} {
+		replicas = append(replicas, &layout.Node{Identity: layout.Identity{Name: name}})
+	}
+	err := CheckRoom(t.Context(), host.OS{}, unfinishedRecut{}, &layout.Cell{Replicas: replicas}, &layout.Cell{Replicas: replicas[:2]})
+	wantError(t, err, "a-1 has 1 MiB free")
 }
