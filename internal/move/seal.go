@@ -84,6 +84,9 @@ func (o Operator) prepare(ctx context.Context, logs pair, await func(pair) error
 	if err := await(logs); err != nil {
 		return err
 	}
+	if err := o.CheckUnfilled(ctx, logs.to); err != nil {
+		return err
+	}
 	if err := o.carryRecords(ctx, logs, o.recorder(logs.to)); err != nil {
 		return err
 	}

@@ -27,6 +27,12 @@ func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool
 		if recorded, err = r.readNotice(ctx, chain.TopicRecovery); err != nil {
 			return p, fmt.Errorf("log %q must be running: %w", r.Target.Name, err)
 		}
+		if recorded == nil {
+			err = r.checkSeal(ctx, p.notice)
+		}
+		if err != nil {
+			return p, err
+		}
 	}
 	if recorded != nil {
 		p.notice.Successor = recorded.Successor
@@ -52,6 +58,23 @@ func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool
 		return r.planErasures(ctx, p, filled, givenUp)
 	}
 	return p, r.findTrees(ctx, &p.trees, p.notice, p.source, givenUp)
+}
+
+// checkSeal refuses a notice that the target would contradict, because it has since recorded another final head of its predecessor.
+func (r *Recovery) checkSeal(ctx context.Context, notice *chain.Notice) error {
+	before := r.Layout().Log(r.Target.Predecessor)
+	record, err := r.Read(ctx, r.Target.Name, chain.TopicFinal.Label(before.ID()))
+	if api.Is(err, api.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	final, err := chain.ParseFinal(record)
+	if end, _ := notice.End(before.ID()); err == nil && end.Root != final.Root {
+		return api.Errorf(api.Invalid, "log %q has since taken over from %q by its seal, so publish no notice. If phones cannot follow that seal, stop both logs and recover to a log after them",
+			r.Target.Name, before.Name)
+	}
+	return err
 }
 
 // checkUnrecorded sees to what can change until the target records the notice: its URLs, and what the old logs hold.

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -228,6 +230,45 @@ func TestALogThatARecoveryHasFilledCannotBeMovedInto(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "a recovery has filled") {
 			t.Errorf("%s gave %v", step, err)
 		}
+	}
+}
+
+func TestALogThatARecoveryHasFilledCannotBeSealedInto(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	r.moveAll("old")
+	r.fill(r.job("new", r.kill("old")))
+	r.restart("old")
+	for step, seal := range map[string]func(context.Context, string) (kt.SignedRoot, error){"seal": r.operator.Seal, "seal --now": r.operator.SealNow} {
+		if _, err := seal(ctx, "old"); err == nil || !strings.Contains(err.Error(), "a recovery has filled") {
+			t.Errorf("%s gave %v", step, err)
+		}
+	}
+}
+
+// The old log is sealed while the new one is down, and its replica comes back after the fill.
+func TestANoticeEndsNoLogBeforeTheSealThatItsTargetRecords(t *testing.T) {
+	for _, copied := range []string{"before the seal", "after it"} {
+		t.Run(copied, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "hers")
+			r.moveAll("old")
+			old, successor, given := r.Layout.Log("old").ID(), r.Layout.Log("new").ID(), r.backUp("old")
+			r.stop("new")
+			r.need(second(r.operator.Put(ctx, "old", protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, old, successor[:])})))
+			if last := r.kill("old"); copied == "after it" {
+				given = last
+			}
+			r.restart("new")
+			r.fill(r.job("new", given))
+			r.restart("old")
+			r.eventually(time.Minute, "the seal is recorded", func() bool { return second(r.operator.Read(ctx, "new", chain.TopicFinal.Label(old))) == nil })
+			if r.stop("old"); copied == "after it" {
+				r.publish("new")
+			} else {
+				r.refuses(r.job("new"), "by its seal")
+			}
+		})
 	}
 }
 

@@ -1,0 +1,15 @@
+# A log that a recovery had filled could be sealed into
+
+nightshift/03, class 3, and 2 if step 7 follows. Found by the nightshift tester, a model.
+
+**How it showed.** A move had ended, the old log died, and step 5 filled the new one. The old log came back, and `migrate seal` exited with 0. The registrar then read the fill's copy of its records as later ones, so the receipt undid a correction.
+Step 7 after that published a notice which ended the old log before its seal. Phones were told of a loss, and the log could not retire.
+
+**Cause.** [The fix for a filled log](filled-log-was-trusted-until-its-notice.md) guarded the commands that move labels, and the seal moves none. Only a first run of `recover` asked whether its target had taken over.
+
+**Fix.** The seal refuses a filled log, with the same way on as `migrate start`. Until its notice is recorded, `recover` refuses a target that records another final head for its predecessor.
+That can still happen, since replicas record a seal by themselves: the old log was sealed while the new one was down, and the fill was from an earlier backup. A notice that ends the log at that same head is published as before.
+
+**Tests.** `TestALogThatARecoveryHasFilledCannotBeSealedInto` and `TestANoticeEndsNoLogBeforeTheSealThatItsTargetRecords`. Both fail without the fix.
+
+**Cost.** One read in each command. An operator in that position now needs a third log, as the manual already said.
