@@ -47,6 +47,9 @@ func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace)
 	if p.Done {
 		return run, nil
 	}
+	if err := checkApplied(f, func(string) bool { return false }); err != nil { // which no recovery can mend once the move has begun
+		return nil, err
+	}
 	err = awaitReport(ctx, f, func(report *status.Report) error {
 		run.Forecast = report.Forecast(from, to, p)
 		if err := run.Err(); err != nil {

@@ -151,13 +151,15 @@ It exits with 3 if one came into the trail after a recovery, and has yet to be a
 		if err := a.print(map[string]any{"erasures": entries}, "%s", cmp.Or(describeTrail(entries), "No such erasure is recorded.")); err != nil {
 			return err
 		}
-		return checkApplied(f, entries)
+		return checkApplied(f, func(id string) bool {
+			return !slices.ContainsFunc(entries, func(e deploy.TrailEntry) bool { return e.ID == id })
+		})
 	})
 	return a.dirFlag(cmd)
 }
 
-// checkApplied fails if a recovery was made without one of some erasures, so that its values may be served again.
-func checkApplied(f *deploy.Folder, entries []deploy.TrailEntry) error {
+// checkApplied fails if a recovery was made without an erasure that is not ignored, so that its values may be served again.
+func checkApplied(f *deploy.Folder, ignored func(id string) bool) error {
 	shipped, err := deploy.ReadRecovery(f.Dir)
 	if err != nil || len(shipped.Notice) == 0 {
 		return err
@@ -167,14 +169,14 @@ func checkApplied(f *deploy.Folder, entries []deploy.TrailEntry) error {
 		return err
 	}
 	late, err := job.Unapplied()
-	late = slices.DeleteFunc(late, func(id string) bool {
-		return !slices.ContainsFunc(entries, func(e deploy.TrailEntry) bool { return e.ID == id })
-	})
-	if err != nil || len(late) == 0 {
+	if late = slices.DeleteFunc(late, ignored); err != nil || len(late) == 0 {
 		return err
 	}
+	logs := f.Layout().Logs
+	filled := logs[slices.IndexFunc(logs, shipped.LeadsTo)] // with no such log, nothing is late
 	return api.Errorf(api.Unfinished, "the last recovery was made without these erasures, so their values may be served again: %s.\n"+
-		"Repeat 'keyferry recover' with the same copies. If those are gone, erase the labels again", strings.Join(late, ", "))
+		"Repeat 'keyferry recover --to %s' with the same copies. If those are gone, or a move from that log has begun, erase the labels again, "+
+		"and then move any entry of release 0.4.0 or earlier out of erasures/", strings.Join(late, ", "), filled.Name)
 }
 
 func describeTrail(entries []deploy.TrailEntry) string {
