@@ -45,7 +45,7 @@ func (o Operator) Retire(ctx context.Context, log, dir string) error {
 	}
 	r, err := d.recorded(ctx)
 	if err == nil {
-		_, err = d.proofs(ctx, r)
+		_, err = d.proofs(ctx, r, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("the recorded receipt: %w", err)

@@ -108,15 +108,25 @@ func (d *retirement) copyRows(ctx context.Context, rows *protocol.Rows, file io.
 }
 
 func (d *retirement) writeProofs(ctx context.Context, r *receipt.Receipt, out folder) error {
-	proofs, err := d.proofs(ctx, r)
+	proofs, err := d.proofs(ctx, r, out.keptSeals())
 	if err != nil {
 		return fmt.Errorf("the receipt is recorded, but the proof of that could not be fetched: %w", err)
 	}
 	return cmp.Or(out.put(receipt.ReceiptFile, r.Encode()), out.put(receipt.ProofsFile, proofs), out.sync("."))
 }
 
-// proofs returns the verified contents of receipt.ProofsFile.
-func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt) ([]byte, error) {
+// keptSeals returns those of the folder's earlier proofs, if they can be read.
+func (f folder) keptSeals() [][]byte {
+	encoded, errFile := os.ReadFile(f.path(receipt.ProofsFile))
+	kept, err := receipt.ParseProofs(encoded)
+	if errFile != nil || err != nil {
+		return nil
+	}
+	return kept.Seals
+}
+
+// proofs returns the verified contents of receipt.ProofsFile. A seal that was kept stands in for a log that has gone.
+func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt, kept [][]byte) ([]byte, error) {
 	records, err := d.prove(ctx, d.home, d.log, chain.TopicFinal, chain.TopicEnrolment, chain.TopicReceipt)
 	if err != nil {
 		return nil, err
@@ -134,7 +144,11 @@ func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt) ([]byte, er
 			break
 		}
 	}
-	for _, log := range sealed {
+	for i, log := range sealed {
+		if len(log.Cells) == 0 && i < len(kept) {
+			proofs.Seals = append(proofs.Seals, kept[i])
+			continue
+		}
 		seal, err := d.prove(ctx, log, log, chain.TopicSealed)
 		if err != nil {
 			return nil, err

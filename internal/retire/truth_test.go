@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -120,6 +121,35 @@ func TestWrongEvidenceReplacesNoGoodFolder(t *testing.T) {
 	_, err = receipt.Verify(os.DirFS(dir), c.configs(), nil)
 	if left, _ := os.ReadDir(dir); err != nil || len(left) != len(good) {
 		t.Errorf("the folder has %v, and gives %v", left, err)
+	}
+}
+
+func TestAFolderOfTheFirstFormatIsRecordedAgainAfterItsLogHasGone(t *testing.T) {
+	c, dir := partlyClosed(t, "old", "new"), t.TempDir()
+	file := filepath.Join(dir, receipt.ProofsFile)
+	_, err := c.Record(c.ctx, "old", dir)
+	c.must(err)
+	encoded, err := os.ReadFile(file)
+	c.must(err)
+	proofs, err := receipt.ParseProofs(encoded)
+	c.must(err)
+	proofs.Frozen = nil
+	first := append([]byte("KFPR\x01"), proofs.Encode()[len("KFPR\x02\x00\x00"):]...)
+	c.world.Layout.Logs[0].Cells = nil
+
+	_, err = c.Record(c.ctx, "old", t.TempDir())
+	c.refused(err, api.Retired, "no replica left")
+	first[len(first)-1]++ // in the seal
+	c.must(os.WriteFile(file, first, 0o600))
+	if _, err := c.Record(c.ctx, "old", dir); !errors.Is(err, receipt.ErrInvalid) {
+		t.Fatalf("a damaged seal gave %v", err)
+	}
+	first[len(first)-1]--
+	c.must(os.WriteFile(file, first, 0o600))
+	_, err = c.Record(c.ctx, "old", dir)
+	c.must(err)
+	if recorded, err := receipt.Verify(os.DirFS(dir), c.configs(), nil); err != nil || !recorded.ListProven {
+		t.Errorf("the folder gives %+v and %v", recorded, err)
 	}
 }
 

@@ -59,7 +59,8 @@ func (p *Proofs) Encode() []byte {
 	return b.BytesOrPanic()
 }
 
-func parseProofs(encoded []byte) (*Proofs, error) {
+// ParseProofs reads the contents of ProofsFile, and verifies nothing.
+func ParseProofs(encoded []byte) (*Proofs, error) {
 	var (
 		parts  [][]byte
 		frozen uint16
@@ -153,7 +154,7 @@ func (t Trust) VerifyRecorded(record, encodedProofs []byte) (*Recorded, error) {
 	if err != nil {
 		return nil, err
 	}
-	proofs, err := parseProofs(encodedProofs)
+	proofs, err := ParseProofs(encodedProofs)
 	if err != nil {
 		return nil, err
 	}
