@@ -99,6 +99,7 @@ func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
 
 func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	dir := deployed(t)
+	must(0, initText(dir, Options{}, `"b:2"`, `"b:3"`)) // so that the manifest has each of this release's fields
 	rotated(t, dir, RotateTokenKey, Add)
 	bundle, away := copied(t, Bundle(dir, "a-1")), copied(t, Bundle(dir, "seq"))
 	node := start(t, bundle)
@@ -112,7 +113,7 @@ func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	}
 	rotated(t, dir, RotateTokenKey, Switch, Drop)
 	deliver(files(Bundle(dir, "seq")), away)
-	if err, f := open(t, dir).CheckNode("a-1", running), start(t, away); err != nil || f.Revision() != 4 {
+	if err, f := open(t, dir).CheckNode("a-1", running), start(t, away); err != nil || f.Revision() != 5 {
 		t.Errorf("after a change the folder gave %v, and a node that saw only that is at revision %d: %s", err, f.Revision(), f.Trouble())
 	}
 }
