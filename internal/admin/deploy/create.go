@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -40,18 +39,29 @@ func (d *deployment) refuseUsedFolders(log *layout.Log) error {
 	return nil
 }
 
-// refuseEmptyReturn fails for a log that was once taken out of the file, unless it still exists. Its keys are never given a second, empty log.
+// refuseEmptyReturn fails for a log whose sequencers were once taken out of the file, unless it still exists. Its keys are never given a second, empty log.
 func (d *deployment) refuseEmptyReturn(before *layout.Cluster) error {
+	if before == nil || !d.options.create {
+		return nil
+	}
 	for _, log := range d.manifest.Layout.Logs {
-		if before == nil || before.Log(log.Name) != nil || d.secrets.Logs[log.Name].Uncreated || !d.options.create {
+		if was := before.Log(log.Name); was != nil && len(was.Sequencers) > 0 || len(log.Sequencers) == 0 || d.secrets.Logs[log.Name].Uncreated {
 			continue
 		}
-		if !slices.ContainsFunc(log.Sequencers, func(n *layout.Node) bool {
-			held, err := sequencer.Check(host.Dir(Data(Bundle(d.dir, n.Name))))
-			// Where the nodes run elsewhere, a bundle keeps the empty log that it was made with.
-			return err == nil && held.Size > 0 || listening(n.Address) == n.Identity
-		}) {
-			return fmt.Errorf("log %q was in the cluster before, and none of its sequencers runs or has its data under %s: give a new log a new name", log.Name, d.dir)
+		exists, unused := false, ""
+		for _, n := range log.Sequencers {
+			data := Data(Bundle(d.dir, n.Name))
+			if held, err := sequencer.Check(host.Dir(data)); err == nil && held.Size > 0 || listening(n.Address) == n.Identity {
+				exists = true
+			} else if err == nil { // where the nodes run elsewhere, a bundle keeps the empty log that it was made with
+				unused = data
+			}
+		}
+		if !exists {
+			return fmt.Errorf("log %q was in the cluster before, and none of its sequencers runs or has its data under %s. "+
+				"If it has ended, leave them out: this may be an earlier cluster file. Otherwise start them, or give a new log a new name", log.Name, d.dir)
+		} else if unused != "" {
+			return fmt.Errorf("%s holds log %q as it was before its first head, and would fork it: empty that folder, and run this again", unused, log.Name)
 		}
 	}
 	return nil
