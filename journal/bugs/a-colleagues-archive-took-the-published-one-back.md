@@ -28,6 +28,9 @@ dialled dead addresses. After `rotate`, a folder from between two recoveries put
 - room/02. "Any old copy" was wrong. That of 0.2.0 has no key, and another directory's has the wrong one. Both are refused, with the way on (`TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey`).
   A directory of 0.2.0 has no other file, so one with no key serves while no archive is set, where a list could be read. Our first rule asked instead whether this release had run `init`, and the next tester passed it with an `init` of 0.4.0 (office/01).
 
+**Review** of 21bcb61a and c76c214a, by a model that wrote neither: both are sound. Releases 0.1.0 and 0.2.0 have no `archive` setting, and every later `init` writes the key. So the refusal never meets a directory that has no keyed file, and `client.Open` refuses
+the keyless file that it lets pass. An `init` that is cut short keeps `listed`, since the secrets hold the whole manifest. Of four planted faults, three failed a test. The fourth counted `listed` in the digest that 0.4.0 can reproduce, and `TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork` now catches it.
+
 **What is left.** Whoever publishes with no command before it, or deletes what his own folder lacks, is not stopped. The manual says not to delete.
 
 **Tests.** `TestAColleaguesFolderPublishesNoEarlierAddresses`, `TestAColleaguesFolderPublishesNoEarlierNotice`, `TestAListOfTheLastReleaseStaysWhileItIsTheLatest` and the script `retire`.

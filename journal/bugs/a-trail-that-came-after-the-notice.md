@@ -53,6 +53,6 @@ On a deployment of `init` and `node` we brought a trail after step 7 of a fill b
 **What lost.** Giving the late erasure a trail entry of its own would protect it from a later recovery with no new file. But that entry is younger than everything in the dead log, so a recovery from better copies would erase a later sign-up there.
 Applying a trail with no copies needs a scan of the running log, and cannot tell a sign-up from the erased value.
 
-**What is left.** Nothing acts on a file that is merely put in the folder, or never brought, and `migrate start` does not look. A fill by release 0.4.0 kept no list, and another operator's folder lacks it. There only a further recovery notices a late trail.
+**What is left.** Nothing acts on a file that is merely put in the folder, or never brought. A fill by release 0.4.0 kept no list, and another operator's folder lacks it. There only a further recovery notices a late trail.
 
 **The review** of ea62151e and f0e0a78a is in [an entry of its own](a-late-trail-was-counted-as-applied.md).

@@ -1,0 +1,18 @@
+# An earlier cluster file started a retired log again, empty
+
+nightshift/01, class 1, found by a tester of the operator's commands, a model.
+
+**How it showed.** A log had retired, and its sequencers' bundles were still in the operator's folder. `init` with the cluster file from before the retirement exited with 0, and said to copy them out. They still held the empty log, and a new log waits for no witness.
+So it signed from head 1 under its old keys. A new installation was told that every account was absent, and lost the update that it saved there.
+
+**Cause.** The refusal of a log that comes back without its data applied only to one that had left the file altogether. A retired log keeps its name there.
+
+**Fix.** It applies to any log that had no sequencers in the revision before. One of them must run or have its data. And no other may have the empty log in its bundle, since two of those would be a majority.
+
+**What lost.** Refusing every return is simpler. But the `init` of 0.4.0 could take a live log's sequencers out, and putting them back is the repair.
+
+**What is left.** A first bundle that is started by hand, with no `init`, still holds the empty log and its keys. So the manual says to copy it once, and to delete it with its node.
+
+**Test.** `TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart`.
+
+**Cost.** None for other changes.
