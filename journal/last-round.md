@@ -90,6 +90,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | gains/01 | 3 | fixed | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | room/04 | 3 | fixed, by refusing it in `init`; the way back still needs disk that 0.4.0 did not | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md#taking-back-a-small-share) |
 | Lead: a replica's or a witness's reset clock holds up a cold start | - | only while it is wrong, as the manual now says | [a-reset-clock-holds-a-cold-start-only-while-it-is-wrong](bugs/a-reset-clock-holds-a-cold-start-only-while-it-is-wrong.md) |
+| nightshift/02 | 2 | **open**; a recovery is the way on, and loses nothing | [a-recut-of-the-only-cell-holds-up-a-reseed](bugs/a-recut-of-the-only-cell-holds-up-a-reseed.md) |
 | room/03 | 3 | fixed; it came with the fix of gains/02 | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | gains/02 | 3 | fixed; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | runbook/05 | 3 | fixed | [fsck-never-read-the-auditors-head](bugs/fsck-never-read-the-auditors-head.md) |

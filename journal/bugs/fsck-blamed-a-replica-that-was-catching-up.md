@@ -18,3 +18,6 @@ Only `fsck` is more lenient. To every other caller the check still reports damag
 
 **Our first version passed too much** (room/03, class 3, by the room tester, a model; in no release). It exited with 0 if the peers were silent, and for a backup, which `recover` then refused. The advice to empty a replica if another passes could so have rested on a pass that checked nothing.
 Now only a node's own folder passes, and only on a peer's word. The rest is not `sound`, and damage in another node still makes the exit code 1.
+
+**Review.** The storage helper, a model that had not written that, found it sound. It killed a real replica between a blank and its erasure, and ran `fsck` in 14 ways: with both peers, one and none, on copies, and beside a damaged node and a running one.
+Two results were not the ideal one, and we left both. A copy of the whole bundle passes like the node's own folder, since nothing tells them apart, though it is still told that it is no use as a copy. And the node's own folder exits with 3 if `--data` spells its path in another way.

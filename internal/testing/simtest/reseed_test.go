@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -223,6 +224,27 @@ func TestReseedingTakesBackAnEpochThatOnlyAFollowerHolds(t *testing.T) {
 		m.Restart()
 	}
 	c.reseedAll("old")
+	_, err := c.save(c.newPhone(), "after the reseeding")
+	c.must(err)
+	c.finish()
+}
+
+// One replica has stopped for the re-cut before the next epoch, which the other has taken for its own partitions.
+func TestReseedingEndsARecutOfTheOnlyCell(t *testing.T) {
+	knownbug.Expect(t, "it is copying")
+	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{2}, bits: 4})
+	c.accounts(50)
+	c.Net.Intercept = func(m sim.Message) bool {
+		var feed epoch.Feed
+		return m.Method != protocol.Pull.Name || !m.Answer || m.To.Name != "old-a-1" || wire.Parse(m.Body, &feed) != nil || len(feed.Epochs) == 0
+	}
+	c.Sleep(4 * time.Second)
+	c.loseSequencers("old")
+	c.Net.Intercept = nil
+	c.cutAs(1, 2, 3)
+	c.Sleep(10 * time.Second)
+	c.reseedAll("old")
+	c.awaitWhole()
 	_, err := c.save(c.newPhone(), "after the reseeding")
 	c.must(err)
 	c.finish()
