@@ -117,6 +117,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | N24 | 2 | fixed | [the-heaps-limit-passed-the-nodes-memory](bugs/the-heaps-limit-passed-the-nodes-memory.md) |
 | N32 | 2 | fixed, through restarts too; no rule can tell all clocks ahead, or most at a cold start, from an outage | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | N33, the mover | 2 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
+| census/01 (what was left of that) | 2 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | N33, erasures read at each start | 2 | did not repeat (1 s to restart with 200,000 erased); kept by design | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | N34 | 2 | fixed | [a-caller-blamed-a-server-for-its-own-queue](bugs/a-caller-blamed-a-server-for-its-own-queue.md) |
 | N39 | 3 | fixed | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -20,25 +18,31 @@ const crawlRoom = 1024
 // that would keep lookups and updates waiting. It works through the movers' holds, so the move goes on by itself when the cause has gone.
 type guard struct {
 	move     atomic.Pointer[protocol.Move] // as the leader last gave it
-	limit    atomic.Uint64                 // the rank that the fence may reach
-	cutOff   atomic.Bool                   // no replica of the mover's own log answered the last look
-	obstacle string                        // the last that was logged
-	health   health                        // of the next log
-	strained bool                          // some server was, at the last look
+	outlook  atomic.Pointer[outlook]
+	obstacle string // the last that was logged
+	health   health // of the next log
+	strained bool   // some server was, at the last look
 }
 
-// keepGuard looks at both logs once a period, while the fence has somewhere to go.
+// outlook is the result of one look at both logs.
+type outlook struct {
+	limit   epoch.Rank // that the fence may reach
+	trouble string     // see protocol.Swept
+}
+
+func (g *guard) last() outlook { return *cmp.Or(g.outlook.Load(), new(outlook)) }
+
+// keepGuard looks at both logs once a period, while the fence has somewhere to go or labels are frozen.
 func (m *mover) keepGuard(ctx context.Context) error {
 	for log := m.Log(); log != nil; log = m.Log() {
-		limit, wait := epoch.Rank(0), log.Period/pollsPerEpoch
+		seen, wait := outlook{}, log.Period/pollsPerEpoch
 		state := m.guard.move.Load()
-		if logs, err := findPair(m.Layout(), log.Name); err == nil && state != nil && state.Advancing() {
-			limit, wait = m.safeRank(ctx, logs, state), log.Period
+		if logs, err := findPair(m.Layout(), log.Name); err == nil && state != nil && (state.Advancing() || state.Marks.Swept < state.Marks.Fenced) {
+			seen, wait = m.look(ctx, logs, state), log.Period
 		} else {
 			m.guard.health = health{} // a later head would not show when it was signed
-			m.guard.cutOff.Store(false)
 		}
-		m.guard.limit.Store(uint64(limit))
+		m.guard.outlook.Store(&seen)
 		if err := host.Sleep(ctx, m.Host, wait); err != nil {
 			return err
 		}
@@ -46,14 +50,17 @@ func (m *mover) keepGuard(ctx context.Context) error {
 	return nil
 }
 
-// safeRank counts from the sweep, since the servers' memory may not yet show any label above it.
-func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) epoch.Rank {
+// look counts the limit from the sweep, since the servers' memory may not yet show any label above it.
+func (m *mover) look(ctx context.Context, logs pair, state *protocol.Move) outlook {
 	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
-	m.guard.cutOff.Store(!slices.ContainsFunc(logs.from.Replicas(), func(n *layout.Node) bool { return survey[n.Name].State != nil }))
 	room, obstacle := survey.Room(logs.from, logs.to)
 	first := m.guard.health.size == 0
+	var trouble string
 	if outage := m.guard.health.outage(survey, logs.to, m.Host.Uptime()); outage != "" {
-		room, obstacle = 0, inLog(logs.to, outage)
+		trouble = inLog(logs.to, outage)
+		room, obstacle = 0, trouble
+	} else if outage := survey.Outage(logs.from); outage != "" {
+		trouble = inLog(logs.from, outage)
 	}
 	if room > 0 && m.seesFilling(ctx, logs.to) {
 		room, obstacle = 0, fmt.Sprintf("a recovery has filled log %q: stop both logs, and recover to a log after it", logs.to.Name)
@@ -64,12 +71,15 @@ func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) e
 	}
 	m.guard.strained = strain != ""
 	if first && m.guard.health.size > 0 { // one look can show no growth, which is not worth a warning
-		return state.Marks.Swept
+		return outlook{limit: state.Marks.Swept}
 	}
 	if obstacle != m.guard.obstacle && obstacle != "" {
 		m.Logger.Warn("holding the move", "cause", obstacle)
 	}
 	m.guard.obstacle = obstacle
+	if trouble != "" {
+		trouble = "as " + m.Self.Name + " sees it, " + trouble
+	}
 	share := min(float64(room)/float64(max(state.Census.Labels, 1)), 1)
-	return min(state.Marks.Swept+epoch.Rank(share*float64(epoch.EndRank)), epoch.EndRank)
+	return outlook{min(state.Marks.Swept+epoch.Rank(share*float64(epoch.EndRank)), epoch.EndRank), trouble}
 }

@@ -64,11 +64,11 @@ func (l *lane) collect(now time.Duration) {
 	}
 }
 
-// report asks that the fence pass neither what has yet to be precomputed, nor limit.
-func (l *lane) report(limit epoch.Rank) *protocol.Swept {
+// report asks that the fence pass neither what has yet to be precomputed, nor the guard's limit.
+func (l *lane) report(seen outlook) *protocol.Swept {
 	swept := &protocol.Swept{Rank: l.done}
 	if l.distance == 0 {
-		swept.Hold = new(min(unready(l.pieces, l.cut), limit))
+		swept.Hold, swept.Trouble = new(min(unready(l.pieces, l.cut), seen.limit)), seen.trouble
 	}
 	for p := l.partitions.First; p < l.partitions.End; p++ {
 		swept.Partitions = append(swept.Partitions, p)

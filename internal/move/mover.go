@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -90,13 +89,6 @@ func (m *mover) divide(log *layout.Log) {
 
 // poll reports on the lanes that this mover works in, and starts passes up to the fence.
 func (m *mover) poll(ctx context.Context, log *layout.Log) error {
-	if m.standsAside() {
-		state, err := protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), new(protocol.Swept), pollLimit)
-		if err == nil {
-			m.guard.move.Store(state)
-		}
-		return err
-	}
 	var state *protocol.Move
 	for _, l := range m.lanes {
 		l.collect(m.Host.Uptime())
@@ -104,26 +96,25 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 			continue
 		}
 		var err error
-		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(epoch.Rank(m.guard.limit.Load())), pollLimit)
+		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(m.guard.last()), pollLimit)
 		if err != nil {
 			return err
 		}
 		m.guard.move.Store(state)
 	}
 	for _, l := range m.lanes {
-		if state != nil && l.follow(state, m.Host.Uptime(), log.Period) {
+		if state != nil && l.follow(state, m.Host.Uptime(), log.Period) && !m.isSetAside(state) {
 			m.work(ctx, l, log, state)
 		}
 	}
 	return nil
 }
 
-// standsAside reports whether the mover should pass for dead. One that reaches no replica can neither move its lane
-// nor judge the servers, and its hold would keep the other movers from both. The last one holds the fence.
-func (m *mover) standsAside() bool {
-	state := m.guard.move.Load()
-	return state != nil && m.guard.cutOff.Load() && slices.ContainsFunc(m.lanes, func(l *lane) bool {
-		return l.distance > 0 && slices.Contains(state.Attended, l.partitions.First)
+// isSetAside reports whether the leader takes this mover for dead, since it alone has trouble. It then starts no work,
+// or it would now and then finish a pass, and the mover that has stepped in would hand the lane back.
+func (m *mover) isSetAside(state *protocol.Move) bool {
+	return len(state.Attended) > 0 && !slices.ContainsFunc(m.lanes, func(l *lane) bool {
+		return l.distance == 0 && slices.Contains(state.Attended, l.partitions.First)
 	})
 }
 

@@ -6,10 +6,15 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// holdFor is how long a mover's hold lasts, in periods. It renews it many times in each.
-const holdFor = 2
+const (
+	// holdFor is how long a mover's hold lasts, in periods. It renews it many times in each.
+	holdFor = 2
+	// disagreeFor is how long movers may differ on whether the logs work, in intervals. Each looks once a period, at a time of its own.
+	disagreeFor = 4
+)
 
 // holds are the ranks at which movers want the fence to wait until they are ready for more.
 // They only spare labels some time frozen, so they are not replicated, and a dead mover's lapses.
@@ -21,19 +26,44 @@ type holds struct {
 type hold struct {
 	lane    epoch.Partition // the first of the mover's
 	rank    epoch.Rank
+	trouble string        // see protocol.Swept
 	expires time.Duration // an uptime
+	settles time.Duration // the uptime by which the others should agree on whether there is trouble
 }
 
-func (h *holds) set(latest hold) {
+func (h *holds) set(swept *protocol.Swept, now, period time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.each = append(slices.DeleteFunc(h.each, func(old hold) bool { return old.lane == latest.lane }), latest)
+	latest := hold{swept.Partitions[0], *swept.Hold, swept.Trouble, now + holdFor*period, now + disagreeFor*interval(period)}
+	i := slices.IndexFunc(h.each, func(old hold) bool { return old.lane == latest.lane })
+	if i < 0 {
+		h.each = append(h.each, latest)
+		return
+	}
+	if old := h.each[i]; (old.trouble == "") == (latest.trouble == "") {
+		latest.settles = old.settles
+	}
+	h.each[i] = latest
 }
 
+// inForce leaves out a mover that has long had trouble while another has long had none. The trouble is then its own.
 func (h *holds) inForce(now time.Duration) []hold {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(h.each), func(held hold) bool { return now >= held.expires })
+	alive := slices.DeleteFunc(slices.Clone(h.each), func(held hold) bool { return now >= held.expires })
+	if slices.ContainsFunc(alive, func(held hold) bool { return held.trouble == "" && now >= held.settles }) {
+		return slices.DeleteFunc(alive, func(held hold) bool { return held.trouble != "" && now >= held.settles })
+	}
+	return alive
+}
+
+// trouble returns what one mover has reported, if all have long had some.
+func (h *holds) trouble(now time.Duration) string {
+	each := h.inForce(now)
+	if len(each) == 0 || slices.ContainsFunc(each, func(held hold) bool { return held.trouble == "" || now < held.settles }) {
+		return ""
+	}
+	return each[0].trouble
 }
 
 // lowest returns how far the fence may go.
@@ -45,7 +75,7 @@ func (h *holds) lowest(now time.Duration) epoch.Rank {
 	return limit
 }
 
-// lanes returns those whose movers are alive.
+// lanes returns those whose movers' holds count.
 func (h *holds) lanes(now time.Duration) (firsts []epoch.Partition) {
 	for _, held := range h.inForce(now) {
 		firsts = append(firsts, held.lane)

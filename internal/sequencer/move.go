@@ -43,7 +43,7 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 	command := (*state.Sweep)(swept)
 	changes, err := command.Check(&now.Snapshot)
 	if err == nil && swept.Hold != nil && len(swept.Partitions) > 0 {
-		l.holds.set(hold{swept.Partitions[0], *swept.Hold, l.env.Host.Uptime() + holdFor*l.env.Log().Period})
+		l.holds.set(swept, l.env.Host.Uptime(), l.env.Log().Period)
 	}
 	if err == nil && swept.PadTo > 0 {
 		l.padTo.Store(uint64(swept.PadTo))

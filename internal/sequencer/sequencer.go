@@ -140,6 +140,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 	}
 	if l := s.leading.Load(); l != nil {
 		l.clearance.describe(status)
+		status.MoversTrouble = l.holds.trouble(s.env.Host.Uptime())
 	}
 	for _, cell := range s.env.Log().VotingCells() {
 		status.Voters = append(status.Voters, cell.Name)

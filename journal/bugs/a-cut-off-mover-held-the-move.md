@@ -3,12 +3,24 @@
 N33, class 2, known from `faster-move.md`. A mover that still reports to the leader keeps its lane for thirty periods at each step, and holds the fence. One that was cut off from the replicas went on doing both. If it could not reach the new log either,
 it took that for an outage, and stopped the move until somebody stopped it.
 
-A mover whose last survey found no replica of its own log now stops reporting, provided that another mover is alive. Its hold lapses, and its lane is taken over as a dead mover's is. It goes on looking, and returns when a replica answers.
-The last mover keeps its hold, so that labels are not frozen with nobody to move them. If all are cut off they may stand aside together for a moment, and the fence is then bounded as when all are dead.
+Our first fix had a mover that found no replica of its own log stop reporting, if another was alive. We left one that reached the old log and not the new, since it cannot tell that from the outage that its hold is for.
+A tester, a model, showed on real processes that such a mover still stopped the move for good, though the other reached everything (census/01, class 2). Its lane stayed frozen for 30 periods, and `status` exited with 0 and named no obstacle.
 
-`TestAMoverThatReachesNoReplicaHoldsNothingUp` and `TestTheLastMoverHoldsTheFenceThoughItReachesNoReplica` show it. It costs a healthy move nothing.
+**Cause.** Each mover decided alone, but only two movers' views together show whose trouble it is.
 
-A mover that reaches the old log's replicas but not the new log's still holds the fence, and logs why. It cannot tell that from the outage that the hold is for.
+**Fix.** A mover now sends with its hold why either log seems to it not to work, by the test that `status` uses. If it has had such trouble for four periods, and at least 4 s, while another has had none, the leader leaves out its hold and lists its lane as unattended.
+It then starts no work, and its lane is taken over as a dead mover's is. If all have trouble, all their holds count, and `status` gives one's reason and name. That replaces the first fix. A mover also keeps looking while labels are frozen, though the fence has arrived.
+
+**The argument.** Holds only spare labels some time frozen, so no answer depends on them. One is left out only while another is in force from a mover that sees both logs work, and that takes answers and a new head. So in a real outage no hold is left out, and there is no moment, as there was, in which all stand aside.
+Both fields are new and in JSON. Under a leader of 0.4.0 every hold counts, as it did then. A mover of 0.4.0 reports no trouble, and is trusted as it was.
+
+**What failed.** The tester suggested that a mover stand aside whenever the new log is silent to it. In a real outage all would do so together, and the fence would move. Our own first version had no four periods. When a stall ended, the first mover to notice then took
+the other's lane and did its work again, which `TestLateHeadsSendNoWorkToOtherCellsOrMovers` caught.
+
+**Tests.** `TestAMoverThatAloneCannotSeeALogWorkHoldsNothingUp` fails without it, for the new log, its replicas and its lookup servers. `TestTwoMoversHoldTheFenceThroughAnOutageAndSayWhy` and `TestTheLastMoverHoldsTheFenceThoughItReachesNoReplica` guard the other side.
+The tester's script passes in both its forms, at the full rate from 15 s after the cut, and with a single mover `status` names it. 100 fresh seeds from 8000100 passed, of the plain simulation and of that with lookup servers.
+
+**Cost.** A healthy move pays nothing. A mover that reaches no replica of its own log now holds the fence about 2 s longer, and for good under a leader of 0.4.0.
 
 ## A sealed log's erasures
 

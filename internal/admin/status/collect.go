@@ -47,6 +47,8 @@ type Log struct {
 	Full      bool           `json:"full,omitempty"`    // it refuses values, but can be moved
 	Census    epoch.Census   `json:"census"`
 	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
+
+	moversTrouble string // which may be only their own network's
 }
 
 // Node is one process.
@@ -95,7 +97,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 	for _, l := range r.Logs {
 		if p := l.Move; p != nil && p.Declared && !p.Resting {
 			next := cluster.Successor(l.Name)
-			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next))
+			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next), l.moversTrouble)
 		}
 	}
 	return r
@@ -230,6 +232,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 	}
 	if leader != nil {
 		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
+		l.moversTrouble = leader.Sequencer.MoversTrouble
 	}
 	return plan
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +34,58 @@ func TestAMoverThatReachesNoReplicaHoldsNothingUp(t *testing.T) {
 	c.cutMover("old-mover-1")
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.eventually(40*time.Second, "all have moved", func() bool { return c.progress().Done })
+}
+
+// twoMovers starts a move that takes 40 s, and returns once it is well under way.
+func twoMovers(t *testing.T, seed uint64) *cluster {
+	c := start(t, seed, shape{logs: 2, sequencers: 1, movers: 2, lookups: 2, cells: []int{1, 1, 1}, bits: 2})
+	c.accounts(80)
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 10 })
+	return c
+}
+
+func TestAMoverThatAloneCannotSeeALogWorkHoldsNothingUp(t *testing.T) {
+	for name, lost := range map[string]func(old, next *layout.Log) []*layout.Node{
+		"the new log":           func(_, next *layout.Log) []*layout.Node { return slices.Concat(next.Replicas(), next.Lookups) },
+		"its replicas":          func(_, next *layout.Log) []*layout.Node { return next.Replicas() },
+		"its lookup servers":    func(_, next *layout.Log) []*layout.Node { return next.Lookups },
+		"the old log's servers": func(old, _ *layout.Log) []*layout.Node { return slices.Concat(old.Replicas(), old.Lookups) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := twoMovers(t, 1)
+			c.Net.Partition([]*sim.Machine{c.Machine("old-mover-2")}, c.machines(lost(c.Layout.Logs[0], c.Layout.Logs[1])))
+			c.Sleep(15 * time.Second)
+			for moved := c.progress().Moved; !c.progress().Done; moved = c.progress().Moved {
+				if c.Sleep(6 * time.Second); c.progress().Moved == moved {
+					t.Fatalf("the move stands still: %+v", c.progress())
+				}
+			}
+			c.finish()
+		})
+	}
+}
+
+// The movers see the outage at different times, and none may leave the fence to the other.
+func TestTwoMoversHoldTheFenceThroughAnOutageAndSayWhy(t *testing.T) {
+	c := twoMovers(t, 1)
+	movers, lookups := c.machines(c.Layout.Log("old").Movers), c.machines(c.Layout.Log("new").Lookups)
+	trouble := func() string { return status(c, protocol.SequencerStatus, "old-seq-1").MoversTrouble }
+	c.Net.Partition(movers[:1], lookups)
+	if c.Sleep(5 * time.Second); trouble() != "" {
+		t.Errorf("one mover goes on, and the leader says: %s", trouble())
+	}
+	c.Net.Partition(movers, lookups)
+	c.Sleep(12 * time.Second)
+	held := c.progress()
+	if c.Sleep(20 * time.Second); c.progress().Fenced != held.Fenced || c.progress().Frozen > 0 || held.Done {
+		t.Errorf("the move went from %+v to %+v", held, c.progress())
+	}
+	if !strings.Contains(trouble(), "old-mover-") || !strings.Contains(trouble(), "lookup servers") {
+		t.Errorf("the leader says %q", trouble())
+	}
+	c.Net.Heal()
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 }
 
 func TestTheLastMoverHoldsTheFenceThoughItReachesNoReplica(t *testing.T) {

@@ -177,6 +177,8 @@ type Swept struct {
 	Rank       epoch.Rank        `json:"rank"`
 	// Hold, if set, asks that the fence not pass it for now.
 	Hold *epoch.Rank `json:"hold,omitempty"`
+	// Trouble, if set, says why a log seems to this mover not to work. If another mover keeps having none, this one passes for dead.
+	Trouble string `json:"trouble,omitempty"`
 	// PadTo, if set, asks that epochs follow each other with no wait until the log has that size.
 	PadTo kt.Size `json:"pad_to,omitempty"`
 }
@@ -189,7 +191,7 @@ type Move struct {
 	Marks  epoch.Marks  `json:"marks"`
 	Census epoch.Census `json:"census"`
 	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
-	// Attended has the first partition of each mover that has lately sent a Hold. Only Sweep sets it.
+	// Attended has the first partition of each mover that has lately sent a Hold that counts. Only Sweep sets it.
 	Attended []epoch.Partition `json:"attended,omitempty"`
 	// Amends says that the leader takes Amend. Only Sweep sets it.
 	Amends bool `json:"amends,omitempty"`
@@ -220,4 +222,6 @@ type SequencerState struct {
 	Unwitnessed bool   `json:"unwitnessed,omitempty"`
 	// OutlastsRest says that, as leader, it would wait out an idle lease before moving a fence that has rested.
 	OutlastsRest bool `json:"outlasts_rest,omitempty"`
+	// MoversTrouble is one mover's Swept.Trouble, while all that are alive have some.
+	MoversTrouble string `json:"movers_trouble,omitempty"`
 }
