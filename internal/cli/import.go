@@ -62,7 +62,7 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	}
 	var note string
 	if result.Present > 0 {
-		note = fmt.Sprintf(", of which %d were already there", result.Present)
+		note = fmt.Sprintf(", of which %d were already there, from earlier or from a batch that was sent twice", result.Present)
 	}
 	if err := a.print(result, "Imported %d of %d records%s.", result.Saved, total, note); err != nil || result.Skipped == 0 {
 		return err

@@ -66,7 +66,7 @@ type Create func(context.Context, []protocol.Item) ([]protocol.Outcome, error)
 // Result counts the records of a load.
 type Result struct {
 	Saved     int `json:"imported"`      // by this load or an earlier one
-	Present   int `json:"already_there"` // those of the saved that this load found there
+	Present   int `json:"already_there"` // those of the saved that it found there, as it does in a batch that it sends again
 	Skipped   int `json:"skipped"`       // because the label exists with another first value
 	FirstSkip int `json:"first_skipped_line,omitempty"`
 }
