@@ -50,3 +50,17 @@ func TestARecoveryIsRefusedAtOnceInAFolderThatCouldNotShipIt(t *testing.T) {
 		t.Error("the notice has been published")
 	}
 }
+
+// The folder is a backup, into which a node's cluster.json has been copied.
+func TestARecoveryEndsFromAFolderWhoseTokenKeyWasDropped(t *testing.T) {
+	d := startRecoveryDrill(t)
+	keys := d.read("config/keys.json")
+	for _, step := range []string{"add", "switch", "drop"} {
+		d.run(0, "rotate", "token-key", step)
+	}
+	d.run(0, "down")
+	d.run(0, "up")
+	d.kill("old-")
+	d.must(os.WriteFile(d.path("config/keys.json"), keys, 0o600))
+	d.says(0, "has taken over", "recover")
+}

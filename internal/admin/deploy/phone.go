@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
 )
 
 // ClientOptions returns those of a phone that knows only the first log's configuration and the auditors' keys,
@@ -77,16 +78,13 @@ func (f *Folder) TryAsPhone(ctx context.Context, log *layout.Log) error {
 	if err != nil {
 		return err
 	}
-	urls := log.IntroducedURLs()
+	urls, own, try := log.IntroducedURLs(), f.Minter().Key(), f.tryLookup
+	if !slices.ContainsFunc(f.config.Load().OperatorKeys, func(key token.Key) bool { return slices.Equal(key.X, own.X) }) {
+		try = tryHead
+	}
 	failures := make([]error, len(urls))
 	_ = host.Each(host.OS{}, len(urls), len(urls), func(i int) error { // each has its own failure
-		phone, err := client.New(client.Options{
-			Configuration: *log.Config(), URLs: urls[i : i+1], Transport: api.NewHTTPTransport(api.HTTPOptions{Roots: roots}),
-			Storage: client.NoStorage, Tokens: (&wallet{minter: f.Minter}).token, ReadPatience: probePatience,
-		})
-		if err == nil {
-			_, err = phone.Lookup(ctx, []byte("probe"))
-		}
+		err := try(ctx, api.NewHTTPTransport(api.HTTPOptions{Roots: roots}), log, urls[i])
 		if err != nil { // not wrapped: a URL that leads to another log is the operator's mistake, and no lie
 			failures[i] = api.Errorf(api.Unfinished, "a phone could not use the %s log at %s: %v", log.Name, urls[i], err)
 		}
@@ -96,6 +94,29 @@ func (f *Folder) TryAsPhone(ctx context.Context, log *layout.Log) error {
 		return nil
 	}
 	return cmp.Or(ctx.Err(), cmp.Or(failures...))
+}
+
+func (f *Folder) tryLookup(ctx context.Context, via api.Transport, log *layout.Log, url string) error {
+	phone, err := client.New(client.Options{
+		Configuration: *log.Config(), URLs: []string{url}, Transport: via,
+		Storage: client.NoStorage, Tokens: (&wallet{minter: f.Minter}).token, ReadPatience: probePatience,
+	})
+	if err == nil {
+		_, err = phone.Lookup(ctx, []byte("probe"))
+	}
+	return err
+}
+
+// tryHead needs no token. It is for a backup whose token key the nodes have since dropped.
+func tryHead(ctx context.Context, via api.Transport, log *layout.Log, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	verifier, errConfig := kt.NewVerifier(log.Config(), nil)
+	reply, err := via.RoundTrip(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+	if err = cmp.Or(errConfig, err); err == nil {
+		_, err = verifier.Head(kt.Basis{Now: time.Now()}, reply.Body)
+	}
+	return err
 }
 
 // phoneRoots returns the authorities that an app trusts: the system's and the deployment's own.
