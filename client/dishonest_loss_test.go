@@ -25,8 +25,8 @@ func (w *traceWorld) noteLosses(copied string) {
 	for _, p := range w.phones {
 		since := w.current[p.loss.given:]
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
-			began, open := p.untold[copied]
-			wanted := open && began.current >= p.loss.given // it has itself asked to put that value back over the lost one
+			_, open := p.untold[copied]
+			wanted := open && p.offered[copied] == p.loss.given // it has itself sent that value to take the place of the lost one
 			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, blind: p.joined && !wanted}
 		}
 	}
@@ -47,8 +47,7 @@ func isFrom(logs []*testLog, answer client.Answer) bool {
 
 // judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
 func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
-	told := p.loss.lost == nil || p.busy != nil // a Monitor that has yet to be judged may have acknowledged the caveat
-	if w.noteGiven(p, answer, since) && !told && w.revivedFor(p) && !answer.Reverted {
+	if w.noteGiven(p, answer, since) && p.loss.lost != nil && w.revivedFor(p) && !answer.Reverted {
 		w.breaks("%s was given a revived key with no flag, although it had verified a later one", p.name)
 	}
 }
@@ -98,9 +97,11 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 	}
 	revokes, reverts := tablet(play(updateMove, tabletPhone)), tablet(traceMove{kind: reviveMove, phone: tabletPhone, log: 1})
 	unheard := []traceMove{play(updateMove, ownerPhone), unanswered, play(updateMove, ownerPhone)}
+	cut := traceMove{kind: troubleMove, phone: ownerPhone, log: 2, variant: int(lostReply + accidents)}
 	for name, trace := range map[string][]traceMove{
 		"a repeat of the revived value": slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"the same, after a revert":      slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
+		"an edit after a failed lookup": slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, cut}, owner(lookupMove), revokes[1:], owner(lookupMove)),
 		"an edit of it":                 slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),
 	} {
 		t.Run(name, func(t *testing.T) {

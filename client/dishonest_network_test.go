@@ -148,6 +148,9 @@ func (w *traceWorld) carry(p *tracePhone, c *traceCall, url string, request *api
 		c.cancel()
 	}
 	writes := slices.ContainsFunc(questionsOf(request), isWrite)
+	if writes && write != nil {
+		p.offered[write.value] = p.loss.given
+	}
 	request, deliver := p.cross(d, url, request)
 	if deliver == nil {
 		deliver = func() (*api.Reply, error) { return w.deliver(p, write, d, url, request) }

@@ -53,7 +53,6 @@ type tracePhone struct {
 	pastBackup  bool              // some answer has shown it a value that the backup lacks
 	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
 	flagged     string            // the value with which Own or a conflict has warned of that loss
-	cutAt       string            // the label's value as the first call since that loss to fail began
 	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning
 	warned      map[int]bool      // the eras for which it has reported a caveat
 	failure     error             // of its latest Monitor
@@ -79,7 +78,6 @@ type traceCall struct {
 	mishaps
 	what       string
 	write      *traceWrite // or nil
-	over       string      // the label's value as it began
 	requests   int
 	overlapped bool // by another call of the phone
 	cancel     func()
@@ -88,13 +86,16 @@ type traceCall struct {
 	judge      func(*tracePhone, error) string // checks the outcome against the rules, and describes it
 }
 
-// succeeded reports whether a call has returned with no error, even if the trace has yet to judge it.
-func (c *traceCall) succeeded() bool {
-	select {
-	case <-c.done:
-		return c.err == nil
-	default:
-		return false
+// judgeReturned judges a call that has returned although one of its requests is still held up, as it does when
+// another replica answers. So each call is held to all that the app had been told before it.
+func (w *traceWorld) judgeReturned(p *tracePhone) {
+	if c := p.busy; c != nil {
+		select {
+		case <-c.done:
+			outcome := c.judge(p, c.err)
+			c.judge = func(*tracePhone, error) string { return outcome }
+		default:
+		}
 	}
 }
 
@@ -125,7 +126,7 @@ func (w *traceWorld) start(m traceMove, c *traceCall, f func(context.Context, *t
 		p.busy.overlapped = true
 	}
 	limited, cancel := context.WithCancel(context.WithValue(ctx, traceCallKey{}, c))
-	c.cancel, c.done, c.over = cancel, make(chan struct{}), valueAt(w.branches[0])
+	c.cancel, c.done = cancel, make(chan struct{})
 	held := p.begin(c)
 	go func() {
 		defer close(c.done)
@@ -172,6 +173,7 @@ func (w *traceWorld) settle(p *tracePhone) {
 func (w *traceWorld) conclude(p *tracePhone, c *traceCall) string {
 	c.cancel()
 	synctest.Wait()
+	w.judgeReturned(p)
 	outcome := c.judge(p, c.err)
 	if errors.As(c.err, new(*client.MisbehaviorError)) {
 		w.alarm = c.err
@@ -182,7 +184,6 @@ func (w *traceWorld) conclude(p *tracePhone, c *traceCall) string {
 		}
 	}
 	if c.err != nil {
-		p.cutAt = cmp.Or(p.cutAt, c.over)
 		outcome = strings.TrimSpace(fmt.Sprintf("%s (%v)", outcome, c.err))
 	}
 	if p.died() {

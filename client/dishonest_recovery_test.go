@@ -97,7 +97,7 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		clear(p.unverified)
 		last := w.current[p.loss.given] // which an answer since its lookup may have given it
 		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && last != valueAt(fresh) {
-			p.revoked, p.flagged, p.cutAt = last, "", ""
+			p.revoked, p.flagged = last, ""
 		}
 		if w.backup != nil {
 			p.seenLate = false
@@ -125,9 +125,8 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 		p.revoked = ""
 	}
 	own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value) && w.last.era == w.era()
-	overtaken := p.cutAt != "" && p.cutAt != valueIn(answer) // a call that failed may have flagged an earlier value
-	if p.revoked != "" && !answer.Reverted && (own || overtaken) {
-		p.owedWarning = true // what has been saved since is not reverted, so the caveat has to tell it
+	if p.revoked != "" && !answer.Reverted && own {
+		p.owedWarning = true // what it has saved since is not reverted, so the caveat has to tell it
 	} else if p.revoked != "" && !answer.Reverted {
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
 	}
@@ -144,7 +143,7 @@ func (w *traceWorld) judgeNotice(p *tracePhone) {
 	if p.owedWarning {
 		w.breaks("%s saved over the loss of a key that it had verified, and was never warned", p.name)
 	}
-	if p.loss.lost != nil && w.eraOf(p) == w.era() && p.busy == nil { // or an earlier Monitor may yet return it
+	if p.loss.lost != nil && w.eraOf(p) == w.era() {
 		w.breaks("%s has monitored since a key that it was given was lost, and has had no caveat", p.name)
 	}
 	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery && w.alarm == nil {

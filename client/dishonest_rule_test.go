@@ -86,6 +86,8 @@ func (w *traceWorld) play(moves ...traceMove) {
 		if m.kind.actor != nil {
 			if p := w.phones[m.kind.actor(w, m)]; p.busy != nil && !m.overlaps(p) {
 				w.settle(p)
+			} else {
+				w.judgeReturned(p)
 			}
 		}
 		if w.alarm != nil || w.fault != "" {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -56,6 +55,7 @@ type traceOwner struct {
 	expected map[string]bool        // those that the label may have without news
 	unheard  map[string]bool        // those that it has sent in vain. It cannot tell them from another device's equal ones.
 	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
+	offered  map[string]int         // its traceLoss.given when it last sent each value
 	read     *client.Answer         // its latest
 	write    *traceWrite            // its latest
 	landed   string                 // the last of its values to reach a log
@@ -63,7 +63,7 @@ type traceOwner struct {
 }
 
 func newTraceOwner() traceOwner {
-	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}, untold: map[string]traceMoment{}}
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}, untold: map[string]traceMoment{}, offered: map[string]int{}}
 }
 
 // traceWrite is one call of Update or Replace.
@@ -219,9 +219,6 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	}
 	if write.first == nil {
 		write.first = write
-	}
-	if p.busy != nil && strings.HasSuffix(p.busy.what, "catches up") && p.busy.succeeded() { // by another replica, so it has moved the base
-		p.loss.blind = false
 	}
 	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
 	w.known = append(w.known, knownValue{value: write.value})

@@ -129,12 +129,14 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	unlisted := fetchDoubts(ctx, d, queries)
 	d.edit(func(s *state.State) {
 		monitor.JudgeLosses(s, queries, err)
-		d.doubts.Judge(s, queries, unlisted)
+		d.doubts.Judge(s, queries, unlisted, errors.As(unlisted, new(*MisbehaviorError)))
+		monitor.KeepDoubts(s, queries)
 	})
 	if err := d.flush(ctx); err != nil {
 		for _, q := range queries {
 			q.Fail(worse(d.raise(q.Err), err))
 		}
+		d.edit(func(s *state.State) { monitor.KeepDoubts(s, queries) })
 	}
 }
 
@@ -154,7 +156,7 @@ func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, er
 	}
 	queries := []*monitor.Query{{Sighting: found}}
 	err := fetchDoubts(ctx, d, queries)
-	d.edit(func(s *state.State) { d.doubts.Judge(s, queries, err) })
+	d.edit(func(s *state.State) { d.doubts.Judge(s, queries, err, false) })
 	return queries[0].Reverted, queries[0].Err
 }
 

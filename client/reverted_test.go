@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -674,5 +675,53 @@ func TestARepeatIsSavedIfARecoveryKeptItsValueAndLostOnlyOtherEntries(t *testing
 				}
 			})
 		})
+	}
+}
+
+// In each, a call meets the revived key and gives the app no answer. A device that slept through the loss then adds to that key.
+func TestACallThatFailsDoesNotUseUpTheFlag(t *testing.T) {
+	alice := []byte("alice")
+	readers := map[string]func(*phone) (client.Answer, error){
+		"Lookup": func(p *phone) (client.Answer, error) { return p.Lookup(ctx, alice) },
+		"Own":    func(p *phone) (client.Answer, error) { return p.Own(ctx, alice) },
+	}
+	faults := map[string]func(p *phone, at int){
+		"the network": func(p *phone, at int) {
+			var requests atomic.Int64
+			p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+				if requests.Add(1) >= int64(at) {
+					return nil, errLost
+				}
+				return deliver()
+			}
+		},
+		"the disk": func(p *phone, at int) { p.disk.failAt = p.disk.saves + at },
+	}
+	for reader, read := range readers {
+		for failing, fail := range faults {
+			t.Run(reader+", "+failing, func(t *testing.T) {
+				run(t, func(t *testing.T, start *directory) {
+					for at, failed := 1, true; failed; at++ {
+						d := start.fork()
+						p := d.phone(withRecoveryKey)
+						p.update("alice", "a stolen key")
+						kept := d.fork()
+						p.update("alice", "a good key")
+						p.recoverTo(kept)
+						fail(p, at)
+						answer, err := read(p)
+						synctest.Wait()
+						if failed = err != nil; failed {
+							p.network, p.disk.failAt = nil, 0
+							kept.logs[1].put("alice", user("a stolen key, and another"))
+							answer, err = read(p)
+						}
+						if check(t, err); !answer.Reverted {
+							t.Errorf("after a failure at %d, %q has no flag", at, answer.Value)
+						}
+					}
+				})
+			})
+		}
 	}
 }

@@ -18,7 +18,7 @@ Here each device flags one, so each can drop the others' keys once. A doubt also
 
 - It went by the phone's last lookup. The label had since been given the backup's value again, and a conflict had shown the phone that, so nothing was lost.
 - For the same reason it missed that a second erasure had restored what the phone last verified. The tester of pockets found that. The lost value is now the latest that any answer has given.
-- A call judged the copy, stored the caveat, and then failed. Another device wrote, and the rule wanted that later value flagged, though the flag ends with a new value whether or not a call fails. After a failed call that began at another value, the rule now wants the caveat from the next `Monitor` instead.
+- A call judged the copy, stored the caveat, and then failed. Another device wrote, and the rule wanted that later value flagged, though the flag ends with a new value whether or not a call fails. After a failed call that began at another value, we had the rule want the caveat from the next `Monitor` instead. [That hid a bug](a-failed-call-used-up-the-flag.md).
 
 We also changed the newer rule, and [should not have](an-update-built-on-a-key-that-it-knew-revoked.md).
 
@@ -44,4 +44,4 @@ The rule now allows just that, and still wants the flag and the caveat. A call f
 | The trace alone | An earlier `Monitor`, which was held up, returned the caveat after a later one had ended. |
 | The trace alone, once in 30,000 | An `Own` whose reply was held had got one from another replica, and so had moved the base before the write began. |
 
-The trace overlaps calls around two recoveries, which the rules had never had to follow. More such faults of theirs are likely in a long run.
+The trace overlaps calls around two recoveries, which the rules had never had to follow. [A review](a-failed-call-used-up-the-flag.md#the-other-changes-to-the-searchs-rules) has since made them stricter.

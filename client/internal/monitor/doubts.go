@@ -73,10 +73,11 @@ func (d *Doubts) Along(task Task) Task {
 }
 
 // Judge sets Reverted in each query that shows such a copy. If Read has failed, so do the queries that needed it.
-func (d *Doubts) Judge(s *state.State, queries []*Query, failure error) {
+// The list can only add the flag, so one that has it already fails only for an alarm.
+func (d *Doubts) Judge(s *state.State, queries []*Query, failure error, alarm bool) {
 	for _, q := range queries {
 		doubted, needs := d.check(s, q)
-		if q.Reverted = q.Reverted || doubted; needs != nil && failure != nil {
+		if q.Reverted = q.Reverted || doubted; needs != nil && failure != nil && (alarm || !q.Reverted) {
 			q.Fail(failure)
 		}
 	}

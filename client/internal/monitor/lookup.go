@@ -24,7 +24,8 @@ type Query struct {
 	Sighting Sighting
 	Reverted bool // see JudgeLosses
 
-	copyAsked bool // see CompareCopies
+	copyAsked bool    // see CompareCopies
+	former    kt.Hash // see KeepDoubts
 }
 
 // Fail ends a query.

@@ -155,7 +155,18 @@ func JudgeLosses(s *state.State, queries []*Query, failure error) {
 		case failure != nil && turnsOnCopy(s, q.Sighting):
 			q.Fail(failure)
 		default:
+			q.former = s.Recovery.Former[string(q.Label)]
 			q.Reverted = judgeValue(s, q.Sighting)
+		}
+	}
+}
+
+// KeepDoubts puts back the doubt of each query that has failed since JudgeLosses flagged it. The app has
+// not had that flag, and the next value that it is given may be an edit of the revived one.
+func KeepDoubts(s *state.State, queries []*Query) {
+	for _, q := range queries {
+		if q.Err != nil && q.Reverted && q.former != (kt.Hash{}) {
+			s.SetFormer(string(q.Label), q.former)
 		}
 	}
 }

@@ -142,6 +142,10 @@ var ClientBugs = []ClientBug{
 	{Bug{"update-ignores-its-own-loss", []Edit{
 		{"client/internal/update/state.go", "s.Foreign = later(s.Foreign, Place{Log: log})", ""},
 	}}, Fault{"wrote on top of a revived key unwarned", true}},
+	{Bug{"failed-lookup-ends-the-doubt", []Edit{
+		{"client/internal/monitor/doubts.go", " && (alarm || !q.Reverted)", ""},
+		{"client/internal/monitor/loss.go", "s.SetFormer(string(q.Label), q.former)", ""},
+	}}, Fault{"lost a key that it had verified to a recovery, and was not warned", true}},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},
 	}}, Fault{"replaced another value than it had read", true}},

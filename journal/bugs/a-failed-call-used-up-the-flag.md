@@ -1,0 +1,38 @@
+# A call that failed used up the flag of a revived key
+
+Class 1. The search for dishonest logs had met it, and [its rule was changed to excuse it](an-owner-was-given-an-edit-of-a-revived-key.md). A model that reviewed that change found the harm, and showed it on a running cluster.
+
+**How it showed.** A contact has verified a revocation, and a recovery loses it. Its first lookup afterwards gets the revived key, loses its next request, and fails. A device that slept through the loss then adds to the revived list.
+The contact's second lookup gave that list with no flag, so the app used the revoked key. With no lost request, or no first lookup, the first key that it was given had the flag. The caveat named only the copy, so the examples did not distrust the edit
+either. `Own`, a conflict and a failed save did the same. Seeds 6,002,118 and 6,009,661 of the owner's trace alone show it.
+
+**Cause.** Judging a value ends the doubt about its label. The call could still fail after that, on reading the directory's list of replaced values or on saving.
+
+**Fix.** The list can only add the flag, so an answer that has it already no longer fails for want of the list. If the call fails all the same, by an alarm or on saving, the doubt is put back.
+
+**Argument.** The first part turns a refusal into a verified answer with `Reverted` set, which is what the list would have given either way. The second restores a state in which the caveat is waiting and the doubt stands. An owner that has
+read the copy is in that state anyway. It can only add a flag and a caveat.
+
+**What we tried first.** Putting the doubt back for every failure is one rule fewer. But a `MonitorWithin` whose time holds one round trip would then lose the comparison at the list in every call, and never finish.
+
+**What is left.** A process that dies between the save and the return has had the flag, as far as its storage knows. So has one that dies just after the return. The caveat is stored for both.
+
+**Tests.** `TestACallThatFailsDoesNotUseUpTheFlag` fails the network, and then the disk, at every step of `Lookup` and `Own`. The excuse is gone from the search, and the old behaviour is the planted bug `failed-lookup-ends-the-doubt`.
+
+**Cost.** No request and no save is added. A `Monitor` whose save fails can give one caveat twice.
+
+## The other changes to the search's rules
+
+The same review took each excuse of b972a7a7 to ec948f68 out in turn, read the traces that then failed, and asked whether a user is harmed.
+
+| Excuse | Verdict | Now |
+| --- | --- | --- |
+| Any failed call lets a later value go unflagged. | **Harmful**, as above. | Gone |
+| An `Own` whose reply was held has moved the base. | The trace is harmless, but the rule was too loose. It did not ask which log had answered, and judged that answer's flag only after the write, when no flag is due. | Gone. A call that has returned is judged before the next, even if one of its requests is still held. |
+| While any call is held, no answer needs the flag. | Harmless only if that call is a `Monitor` that has returned the caveat and acknowledged it. | Gone, in the same way |
+| While any call is held, a `Monitor` needs no caveat. | The same | Gone, in the same way |
+| The phone had asked to put the old value back (seeds 5,008,184 and 5,023,057). | Harmless: the copy is what its user chose after seeing the lost value, and the caveat still comes. But the rule also excused a call that had sent nothing, or had begun before the phone was given that value. | The phone must have sent the value after it was given the lost one. |
+| The lost value is back, so no caveat is owed (4,441,292). | Harmless. The owner had the flag, and the label has the very value that it last verified. | Kept |
+| A caveat has a later value than the report's own answer (5,034,980). | Harmless. The caveat gives the app that version and its value. | Kept |
+| A write that has landed, or was saved past the copy, ends the blindness (6,002,449). | Harmless. That write was itself judged, and passes only as a `Replace` of an answer that had to have the flag. | Kept |
+| The lost value is the last that any answer gave, and nothing is lost if the copy has it. | Harmless, and closer to the promise than the last lookup was. | Kept |
