@@ -25,8 +25,8 @@ type Budget struct {
 	// Bytes ends the call between round trips, once their bodies add up to this much. A call that has saved
 	// nothing new goes on until it has, so that any budget finishes in the end.
 	Bytes int64
-	// Progress, if set, is called before each round trip, and once at the end. It must not wait for another call that
-	// asks the directory, since following a recovery first waits for this one to end.
+	// Progress, if set, is called before each round trip of monitoring, and once at the end. Its calls never
+	// overlap, but may come from any goroutine. It may call the client.
 	Progress func(Progress)
 }
 
@@ -42,7 +42,7 @@ type Progress struct {
 // returns [ErrPaused], and the next call goes on from there, even in another process. So does the next call
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
-	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
+	m := &meter{Budget: budget, runtime: c.d.options.Runtime, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
 	m.hurried = budget.Time != 0 && read(c.d, func(s *state.State) bool { return s.Logs[0].OutOfTime })
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
@@ -68,14 +68,15 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 			}
 		}
 	})
-	m.announce()
+	m.announce(context.WithoutCancel(ctx))
 	return report, worse(err, c.d.flush(context.WithoutCancel(ctx)))
 }
 
 // meter follows one call of MonitorWithin. A nil one stands for any other call, and does nothing.
 type meter struct {
 	Budget
-	before uint64 // monitor.OwnersMark at the start
+	runtime Runtime
+	before  uint64 // monitor.OwnersMark at the start
 	// hurried says that the last call ran out of time. This one then asks everything as early as it can, at the cost of
 	// doing some of it twice, so that it finishes if its time holds one round trip for each label that the device owns.
 	hurried bool
@@ -87,7 +88,7 @@ type meter struct {
 	rechecked bool         // see monitor.Pass.Rechecked
 	finished  map[int]bool // by log
 
-	announcing sync.Mutex // since two logs may be checked at once
+	announcing clock.Gates // since two logs may be checked at once
 }
 
 type meterKey struct{}
@@ -120,17 +121,33 @@ func (m *meter) pace() monitor.Pace {
 	return monitor.InParts
 }
 
-// announce must be called without the device's lock, since the app may call the client.
-func (m *meter) announce() {
-	if m.Progress == nil {
+// announce must be called with no lock or gate of the device, since the app may call the client. Such a call may
+// follow a notice, and so wait for this one to end. So the app runs on a task of its own, and is awaited only while ctx lasts.
+func (m *meter) announce(ctx context.Context) {
+	if m.Progress == nil || ctx.Value(unannouncedKey{}) != nil {
 		return
 	}
-	m.announcing.Lock()
-	defer m.announcing.Unlock()
+	leave, err := m.announcing.Enter(ctx, m.runtime, "")
+	if err != nil {
+		return
+	}
 	m.mu.Lock()
 	progress := m.progress
 	m.mu.Unlock()
-	m.Progress(progress)
+	done := make(chan struct{})
+	m.runtime.Go(func() {
+		defer close(done)
+		defer leave()
+		m.Progress(progress)
+	})
+	_ = clock.Pause(ctx, m.runtime, done, clock.Forever)
+}
+
+type unannouncedKey struct{}
+
+// unannounced is for round trips that are made behind a gate.
+func unannounced(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unannouncedKey{}, true)
 }
 
 // send is d.Send, announced and counted.
@@ -138,7 +155,7 @@ func (m *meter) send(ctx context.Context, d *delivery, request *api.Request) (*a
 	if m == nil {
 		return d.Send(ctx, request)
 	}
-	m.announce()
+	m.announce(ctx)
 	var received atomic.Int64
 	request.Received = func(bytes int) { received.Add(int64(bytes)) }
 	reply, err := d.Send(ctx, request)

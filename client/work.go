@@ -139,7 +139,7 @@ func (d *device) commit(ctx context.Context, r *monitor.Round) error {
 			return err
 		}
 		ancestor = nil
-		err = d.work(ctx, r.Log.Index, fetch.Lookup, monitor.Reconcile(r.View.Head(), &ancestor))
+		err = d.work(unannounced(ctx), r.Log.Index, fetch.Lookup, monitor.Reconcile(r.View.Head(), &ancestor))
 		if leave(); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ without budget a retry has to wait longer than a lookup does. That is the docume
 - In JavaScript, acknowledging one report dropped those of calls that had *begun* earlier, and one of those could hold more. Acknowledging it then did nothing. They are now kept in the order in which they ended. The chapter `overlaps` shows it.
 - An app that ships a later log was told of a log that was lost whole once more at the next recovery. `TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole` now goes on to that.
 - The example messenger did not sync its key, its unfinished edit or its notes, so a power cut could lose an edit that had been sent. It does now. No test cuts its power.
-- A `Progress` callback that waits for a lookup on the same client would hang if a notice came just then. `Budget` now says not to. We did not run it.
+- A `Progress` callback that waits for a lookup on the same client would hang if a notice came just then. [It did](a-progress-callback-could-deadlock.md).
 - A new install whose lookups are all cut off within a second may never get to a retired log's archive. Its first `Monitor` does. We did not run it.
 
 **The npm package is about 1.2 kB under its test's limit of 2 MB.** Its build no longer stamps the commit, so every checkout gives one size. Building with `GOEXPERIMENT=nogreenteagc` would save 12 kB, and is the next step if it grows. It was not taken,

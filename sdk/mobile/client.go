@@ -158,7 +158,7 @@ func (c *Client) Monitor(call *Call) *Report {
 	return &Report{c, report, err}
 }
 
-// Progress hears how far MonitorWithin has got, before each round trip and at the end.
+// Progress hears how far MonitorWithin has got, before each round trip and at the end, on any thread.
 type Progress interface {
 	// OnProgress is given the log being monitored, the labels left in it, and the bytes used so far.
 	OnProgress(log, left int, bytes int64)
