@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -189,4 +190,63 @@ func TestRetiredAddressCostsOneShortWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLookupsThatAreEachCutShortGetPastARetiredLog(t *testing.T) {
+	addresses := map[string]func() (*api.Reply, error){
+		"silent":  func() (*api.Reply, error) { time.Sleep(time.Minute); return nil, errLost },
+		"closed":  func() (*api.Reply, error) { return nil, errLost },
+		"another": func() (*api.Reply, error) { return &api.Reply{Body: []byte("a sign-in page")}, nil },
+	}
+	for name, answer := range addresses {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "hers")
+				d.migrate()
+				d.retire(0)
+				p := d.phone(func(o *client.Options) {
+					o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+						if time.Sleep(70 * time.Millisecond); ctx.Err() != nil {
+							return nil, ctx.Err()
+						}
+						return d.fetchFile(ctx, name)
+					}
+				})
+				p.network = func(url string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if url[0] == '0' {
+						return answer()
+					}
+					return deliver()
+				}
+				for cut := 0; p.answersWithin(230*time.Millisecond, "alice") != nil; cut++ {
+					if time.Sleep(time.Minute); cut == 8 {
+						t.Fatal("a second of silence has not led to the archive")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestLookupsThatAreCutShortNowAndThenGiveUpNoLogThatAnswers(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "hers")
+		d.migrate()
+		d.retire(0)
+		d.logs[0].down = false
+		first := d.phone()
+		first.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			time.Sleep(300 * time.Millisecond)
+			return deliver()
+		}
+		for range 10 {
+			p := first.Clone()
+			limited, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+			_, cut := p.Lookup(limited, []byte("alice"))
+			cancel()
+			if check(t, second(p.Lookup(ctx, []byte("alice")))); cut == nil || p.Logs()[0].History != client.HistoryOpen {
+				t.Fatalf("after %v the old log is %v", cut, p.Logs()[0].History)
+			}
+		}
+	})
 }

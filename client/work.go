@@ -66,13 +66,17 @@ func (d *device) resume(ctx context.Context, log int, e fetch.Effort, task monit
 			if r.Gained() { // the rest is a new round trip, and no retry
 				via.Renew()
 			}
-			err = via.Retry(ctx, r.Deferred)
-		} else {
-			via = nil
+			if err = via.Retry(ctx, r.Deferred); err == nil {
+				continue
+			}
 		}
 		if err != nil {
-			return d.explain(ctx, log, err)
+			err = d.explain(ctx, log, err)
+			via.End(ctx.Err() != nil)
+			return err
 		}
+		via.End(false)
+		via = nil
 	}
 }
 

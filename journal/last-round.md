@@ -297,6 +297,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | pockets/02, pockets/03 (from our fixes) | 3 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md), [an-owner-was-given-an-edit-of-a-revived-key](bugs/an-owner-was-given-an-edit-of-a-revived-key.md) |
 | A call that failed used up the flag of a revived key; an excuse in the search hid it | 1 | fixed | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md) |
 | Lead: a `Progress` callback that calls the client | 2 | fixed | [a-progress-callback-could-deadlock](bugs/a-progress-callback-could-deadlock.md) |
+| Lead: lookups that are each cut within a second, and a retired log | 2 | fixed | [short-lookups-never-passed-a-retired-log](bugs/short-lookups-never-passed-a-retired-log.md) |
+| Lead: limited tokens raise `loss-hidden` | - | no fault; the checkers wanted more than is promised | [the-clients-leads](bugs/the-clients-leads.md#limited-tokens-and-a-loss) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

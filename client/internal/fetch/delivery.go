@@ -134,10 +134,25 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	}
 	now := n.options.Runtime.Uptime()
 	listed, _ := n.book.latest()
+	silence := max(leastSilence, hedges[e].first)
+	if call == Lookup {
+		silence -= time.Duration(log.Health.unheard.Load())
+	}
 	return &Delivery{
 		Network: n, log: log, effort: e, call: call, began: now, replicas: n.replicas(log, label, order), listed: listed, last: errNoAnswer,
 		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
-		silentAt: now + max(leastSilence, hedges[e].first),
+		silentAt: now + max(silence, 0),
+	}
+}
+
+// End is told whether the caller's context cut the delivery short. The silence of such lookups adds up until some
+// delivery ends otherwise, or an app whose lookups each get less than leastSilence would never find a log retired.
+func (d *Delivery) End(cut bool) {
+	switch unheard := &d.log.Health.unheard; {
+	case cut && d.call == Lookup && d.silent():
+		unheard.Add(int64(d.now() - d.began))
+	case unheard.Load() != 0:
+		unheard.Store(0)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -37,8 +38,9 @@ var hedges = [efforts]struct{ first, least time.Duration }{
 
 // Health is what has been learned of one log's replicas. Clients made from one another share it.
 type Health struct {
-	trips  [efforts]peer.Timer
-	extras peer.Budget
+	trips   [efforts]peer.Timer
+	extras  peer.Budget
+	unheard atomic.Int64 // see Delivery.End
 }
 
 // begin counts a request, and returns its usual length and the length at which it is hedged.
