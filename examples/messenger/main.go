@@ -122,19 +122,25 @@ func loadKey(path string) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed), nil
 }
 
-// writeSynced returns once the file would outlast a power cut, as the client's own state does.
+// writeSynced returns once the file would outlast a power cut, as the client's own state does. A failure leaves no part of it.
 func writeSynced(path string, content []byte) error {
-	if err := os.WriteFile(path, content, 0o600); err != nil {
+	draft := filepath.Join(filepath.Dir(path), "draft") // the lock on the state keeps other processes out
+	if err := os.WriteFile(draft, content, 0o600); err != nil {
 		return err
 	}
-	for _, name := range []string{path, filepath.Dir(path)} {
-		file, err := os.Open(name)
-		if err == nil {
-			err = errors.Join(file.Sync(), file.Close())
-		}
-		if err != nil {
-			return err
-		}
+	if err := syncFile(draft); err != nil {
+		return err
 	}
-	return nil
+	if err := os.Rename(draft, path); err != nil {
+		return err
+	}
+	return syncFile(filepath.Dir(path))
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

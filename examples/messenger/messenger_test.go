@@ -221,3 +221,21 @@ func TestPublicFileThatIsNotOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullDiskLeavesNoPartOfTheKey(t *testing.T) {
+	if path := os.Getenv("KEY_ON_A_FULL_DISK"); path != "" { // the limit is the whole process's
+		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{})
+		_, err := loadKey(path)
+		fmt.Println(err)
+		return
+	}
+	path := filepath.Join(t.TempDir(), "device.key")
+	first := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	first.Env = append(os.Environ(), "KEY_ON_A_FULL_DISK="+path)
+	if out, _ := first.CombinedOutput(); !bytes.Contains(out, []byte(syscall.EFBIG.Error())) {
+		t.Fatalf("the first run said %s", out)
+	}
+	if _, err := loadKey(path); err != nil {
+		t.Error(err)
+	}
+}
