@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -68,10 +69,11 @@ func (a Answer) version() update.Version {
 	return update.Version{Place: at, Content: update.ContentOf(value.Encode())}
 }
 
+// answerOf shares no bytes with the state, since the app may edit them.
 func answerOf(s monitor.Sighting) Answer {
-	answer := Answer{Head: Head{Log(s.Log), s.View.Head(), s.View.Timestamp(), s.Sealed}, Label: s.Label}
+	answer := Answer{Head: Head{Log(s.Log), s.View.Head(), s.View.Timestamp(), s.Sealed}, Label: bytes.Clone(s.Label)}
 	if !s.Absent {
-		answer.Version, answer.Value = s.Version, s.Opened.Bytes
+		answer.Version, answer.Value = s.Version, bytes.Clone(s.Opened.Bytes)
 		answer.Erased, answer.Moved = s.Opened.Kind == chain.KindErased, s.Opened.Kind == chain.KindTombstone
 		answer.Found = !answer.Erased && !answer.Moved
 	}

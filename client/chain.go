@@ -147,8 +147,9 @@ func (d *device) answer(ctx context.Context, s monitor.Sighting) (answer Answer,
 }
 
 // ownersAnswer returns what an owner is told of its label's latest version, which is what a lookup would say.
-func ownersAnswer(ctx context.Context, d *device, s monitor.Sighting) (Answer, error) {
-	q := &monitor.Query{Label: s.Label, Sighting: s, Owned: true}
+func ownersAnswer(ctx context.Context, d *device, q *monitor.Query) (Answer, error) {
+	s := q.Sighting
+	q.Label, q.Owned = s.Label, true
 	if judgeLosses(ctx, d, []*monitor.Query{q}); q.Err != nil {
 		return Answer{}, q.Err
 	}

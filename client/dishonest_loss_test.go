@@ -16,6 +16,7 @@ type traceLoss struct {
 	lost    []string   // that value and those after it, until the phone has had the caveat or the label has one of them again
 	revived int        // the place of the value that the recovery brought back
 	ended   []*testLog // the logs that the recovery ended
+	outdone bool       // it has a call with no outcome for that value, from before it was given the lost one
 	blind   bool       // the base of its next Update is from before the recovery
 }
 
@@ -27,7 +28,7 @@ func (w *traceWorld) noteLosses(copied string) {
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
 			_, open := p.untold[copied]
 			wanted := open && p.offered[copied] == p.loss.given // it has itself sent that value to take the place of the lost one
-			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, blind: p.joined && !wanted}
+			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, outdone: open && !wanted, blind: p.joined && !wanted}
 		}
 	}
 }
@@ -102,6 +103,7 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 		"a repeat of the revived value": slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"the same, after a revert":      slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"an edit after a failed lookup": slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, cut}, owner(lookupMove), revokes[1:], owner(lookupMove)),
+		"the same, after Own":           slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, ownMove, repeatMove)),
 		"an edit of it":                 slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),
 	} {
 		t.Run(name, func(t *testing.T) {

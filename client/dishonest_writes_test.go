@@ -245,6 +245,9 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		if w.honest && (earlier || !w.wasCurrent(write.value, since)) || len(w.authors[write.value]) == 0 {
 			w.breaks("%s was told that a value is saved where it is not", p.name)
 		}
+		if p.loss.outdone && w.revivedFor(p) && began.current < p.loss.revived && answer.Version == 0 && isFrom(w.branches[0].logs, answer) {
+			w.breaks("%s was told that a revived key is saved, although it had seen that replaced", p.name)
+		}
 		for i := range w.known[:known] {
 			if w.known[i].until.IsZero() {
 				w.known[i].until = w.now.Add(staleFor)
@@ -252,7 +255,8 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		w.noteOwned(p, answer)
-		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) && answer.Version > 0 { // which is no copy
+		chosen := write.previous != nil && !isFrom(p.loss.ended, *write.previous)                           // by one who had read the recovered value
+		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) && (answer.Version > 0 || chosen) { // or it may be the copy
 			p.loss.blind = false
 		}
 		clear(p.unheard)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -151,7 +152,7 @@ func (d *device) raise(err error) error {
 	case alarm:
 		d.edit(func(s *state.State) { monitor.Keep(s, a) })
 		_ = d.flush(context.Background()) // the alarm matters more than a failed save, which the next makes up for
-		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, a.Label, a.Evidence, a.Unproven, a.Later}
+		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, bytes.Clone(a.Label), bytes.Clone(a.Evidence), a.Unproven, a.Later}
 	case errors.Is(err, monitor.ErrNoVersion):
 		return ErrNoVersion
 	case errors.Is(err, monitor.ErrErased):

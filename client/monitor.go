@@ -84,7 +84,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	for log := range d.logs() {
 		aside = append(aside, m.aside[log]...)
 		for _, current := range m.owned[log] {
-			answer, failure := ownersAnswer(ctx, d, current)
+			answer, failure := ownersAnswer(ctx, d, &monitor.Query{Sighting: current})
 			if err = worse(err, failure); failure == nil {
 				owned = append(owned, answer)
 			}

@@ -18,19 +18,21 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
+	var latest monitor.Query
 	answer, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		current, err := c.d.catchUp(fetch.During(ctx, fetch.Batch), label)
 		if err != nil {
 			return Answer{}, err
 		}
-		answer, err := ownersAnswer(ctx, c.d, current)
+		latest = monitor.Query{Sighting: current, Held: true}
+		answer, err := ownersAnswer(ctx, c.d, &latest)
 		if err = worse(err, c.d.flush(context.WithoutCancel(ctx))); err != nil {
 			return Answer{}, err
 		}
 		return answer, c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
 	})
 	if err == nil {
-		c.d.tell(answer, (*update.State).Tell)
+		c.d.tell(answer, &latest, (*update.State).Tell)
 	}
 	return answer, err
 }
@@ -47,9 +49,10 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 
 // tell notes that the app is being given an answer. It is a call's last step, and a later call saves it, so that
 // storage never says that the app knows what it may have died before learning.
-func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
+func (d *device) tell(answer Answer, judged *monitor.Query, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
 		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
+		monitor.EndDoubt(s, judged)
 		d.told = true
 	})
 }

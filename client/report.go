@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 
 	"keyferry.example/keyferry/client/internal/state"
@@ -103,7 +104,7 @@ func logReports(s *state.State) (logs []LogReport) {
 func reportOf(s *state.State, owned []Answer) Report {
 	report := Report{Logs: logReports(s), Owned: owned}
 	for _, n := range s.Notices {
-		change := Change{Log(n.Log), n.Label, n.Version, n.Value, n.Erased, Lie(n.Lie), Caveat(n.Caveat), n.Evidence}
+		change := Change{Log(n.Log), bytes.Clone(n.Label), n.Version, bytes.Clone(n.Value), n.Erased, Lie(n.Lie), Caveat(n.Caveat), bytes.Clone(n.Evidence)}
 		report.Changes, report.through = append(report.Changes, change), n.Serial
 	}
 	return report

@@ -725,3 +725,82 @@ func TestACallThatFailsDoesNotUseUpTheFlag(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateThatDiesDoesNotUseUpTheFlag(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for at := 1; ; at++ {
+			d := start.fork()
+			p := d.phone(withRecoveryKey)
+			p.update("alice", "first")
+			p.lose("a stolen key", true)
+			kept := d.fork()
+			d.set("alice", "a good key")
+			p.expect("alice", "a good key", 0)
+			p.recoverTo(kept)
+			p.disk.failAt, p.disk.applies = p.disk.saves+at, true
+			if errors.As(p.try("another"), new(*client.ConflictError)) {
+				return
+			}
+			p.disk.failAt = 0
+			p.restart()
+			kept.logs[1].put("alice", user("a stolen key, and another"))
+			if !p.own("alice").Reverted {
+				t.Errorf("after a death at save %d, the edit has no flag", at)
+			}
+		}
+	})
+}
+
+func TestAnAppThatEditsWhatItIsGivenChangesNoWarning(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "a stolen key")
+		kept := d.fork()
+		p.update("alice", "a good key")
+		p.recoverTo(kept)
+		clear(p.expect("alice", "a stolen key", 0).Value)
+		report, err := p.Monitor(ctx)
+		check(t, err)
+		for _, change := range report.Changes {
+			clear(change.Label)
+			clear(change.Value)
+		}
+		clear(report.Owned[0].Label)
+		p.expectReverted("a stolen key", 0, true)
+	})
+}
+
+func TestARevivedKeyThatAConflictHasShownIsNotAlsoAnotherDevicesChange(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "first")
+		p.monitor()
+		kept := d.fork()
+		p.update("alice", "second")
+		p.monitor()
+		p.recoverTo(kept)
+		if err := p.try("third"); !errors.As(err, new(*client.ConflictError)) {
+			t.Fatalf("got %v", err)
+		}
+		p.recoverTo(kept)
+		report, err := p.Monitor(ctx)
+		if check(t, err); slices.ContainsFunc(report.Changes, func(c client.Change) bool { return c.Caveat == "" }) {
+			t.Errorf("it is told %+v", report.Changes)
+		}
+	})
+}
+
+func TestAnOwnerIsGivenTheFlagForWhatAnotherDeviceSavesAfterALostSignUp(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		kept := d.fork()
+		p.update("alice", "mine")
+		p.recoverTo(kept)
+		kept.logs[1].put("alice", user("theirs"))
+		report, err := p.Monitor(ctx)
+		if check(t, err); !report.Owned[0].Reverted || !p.own("alice").Reverted {
+			t.Errorf("it has no flag: %+v", report.Changes)
+		}
+		p.expectReverted("theirs", 0, true)
+	})
+}

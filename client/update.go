@@ -43,9 +43,10 @@ type writer struct {
 	stored   []byte
 	nonce    string
 
-	forgotten int        // how many logs the device had forgotten when the call last started
-	sending   *delivery  // keeps one allowance of time over the offers to a log
-	redirect  *api.Error // the log's refusal of the last offer, if it said that the label lives in another
+	winner    monitor.Query // of a conflict
+	forgotten int           // how many logs the device had forgotten when the call last started
+	sending   *delivery     // keeps one allowance of time over the offers to a log
+	redirect  *api.Error    // the log's refusal of the last offer, if it said that the label lives in another
 }
 
 var (
@@ -80,11 +81,11 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		return answer, err
 	})
 	if conflict, ok := errors.AsType[*ConflictError](err); ok {
-		w.d.tell(conflict.Winner, w.Call.Return)
+		w.d.tell(conflict.Winner, &w.winner, w.Call.Return)
 		return Answer{}, err
 	}
 	if err == nil {
-		w.d.tell(answer, w.Call.Return)
+		w.d.tell(answer, new(monitor.Query), w.Call.Return)
 		return answer, nil
 	}
 	switch a := w.d.account(w.Label); {
@@ -178,18 +179,27 @@ func (w *writer) next() (step update.Step, alarm error) {
 // heedLoss lets no call build on a copy that the directory or this device knows to have been replaced. It may look like the
 // base or the call's own value, but another device had written since, and a write would end the warning that contacts are given.
 func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, error) {
-	copied, rests := w.Call.RestsOn(step)
+	a := w.d.account(w.Label)
+	if a == nil {
+		return step, nil
+	}
+	copied, rests := w.Call.RestsOn(&a.Writes, step)
 	if !rests {
 		return step, nil
 	}
-	var flagged Answer
-	if step.Action == update.Send { // a saved value differs from the last one verified even if nothing was lost
-		var err error
-		if flagged, err = ownersAnswer(ctx, w.d, w.Answers[copied]); err != nil {
-			return step, err
-		}
+	var (
+		flagged Answer
+		err     error
+	)
+	if step.Action == update.Send {
+		flagged, err = ownersAnswer(ctx, w.d, &monitor.Query{Sighting: w.Answers[copied], Held: true})
+	} else { // a saved value differs from the last one verified even if nothing was lost, so only the list can flag it
+		flagged.Reverted, err = readDoubt(ctx, w.d, w.Answers[copied])
 	}
-	w.d.amend(w.Label, func(a *state.Account) { w.Call.HeedLoss(&a.Writes, flagged.Reverted) })
+	if err != nil {
+		return step, err
+	}
+	w.d.amend(w.Label, func(a *state.Account) { w.Call.HeedLoss(&a.Writes, step, flagged.Reverted) })
 	return w.next()
 }
 
@@ -257,7 +267,8 @@ func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answ
 	if found := w.Answers[outcome.At]; outcome.Action == update.Saved {
 		answer, err = w.d.answer(ctx, found)
 	} else {
-		answer, err = ownersAnswer(ctx, w.d, found)
+		w.winner = monitor.Query{Sighting: found, Held: true}
+		answer, err = ownersAnswer(ctx, w.d, &w.winner)
 	}
 	if err = worse(err, w.d.flush(context.WithoutCancel(ctx))); err != nil {
 		return Answer{}, err

@@ -299,6 +299,11 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: a `Progress` callback that calls the client | 2 | fixed | [a-progress-callback-could-deadlock](bugs/a-progress-callback-could-deadlock.md) |
 | Lead: lookups that are each cut within a second, and a retired log | 2 | fixed | [short-lookups-never-passed-a-retired-log](bugs/short-lookups-never-passed-a-retired-log.md) |
 | Lead: limited tokens raise `loss-hidden` | - | no fault; the checkers wanted more than is promised | [the-clients-leads](bugs/the-clients-leads.md#limited-tokens-and-a-loss) |
+| wallets/01, 02 | 1 | fixed | [a-repeat-still-blessed-a-revived-key](bugs/a-repeat-still-blessed-a-revived-key.md) |
+| wallets/03 | 1 | fixed | [an-app-could-edit-its-warnings](bugs/an-app-could-edit-its-warnings.md) |
+| wallets/04 | 3 | fixed | [a-revived-key-was-also-anothers-change](bugs/a-revived-key-was-also-anothers-change.md) |
+| wallets/05 | 3 | fixed | [a-lost-sign-up-left-its-owner-unflagged](bugs/a-lost-sign-up-left-its-owner-unflagged.md) |
+| wallets/06 | 3 | fixed | [a-full-disk-stopped-the-example-for-good](bugs/a-full-disk-stopped-the-example-for-good.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

@@ -9,17 +9,18 @@ either. `Own`, a conflict and a failed save did the same. Seeds 6,002,118 and 6,
 **Cause.** Judging a value ends the doubt about its label. The call could still fail after that, on reading the directory's list of replaced values or on saving.
 
 **Fix.** The list can only add the flag, so an answer that has it already no longer fails for want of the list. If the call fails all the same, by an alarm or on saving, the doubt is put back.
+`Own` and an update have further steps, so they keep the doubt until their last, in which they move the base. Like the base, its end is stored with the next call.
 
 **Argument.** The first part turns a refusal into a verified answer with `Reverted` set, which is what the list would have given either way. The second restores a state in which the caveat is waiting and the doubt stands. An owner that has
 read the copy is in that state anyway. It can only add a flag and a caveat.
 
-**What we tried first.** Putting the doubt back for every failure is one rule fewer. But a `MonitorWithin` whose time holds one round trip would then lose the comparison at the list in every call, and never finish.
+**What we tried first.** Our first fix lacked that last part, and seed 6,009,161 showed an update that died at a later save. Putting the doubt back for every failure is one rule fewer. But a `MonitorWithin` whose time holds one round trip would then lose the comparison at the list in every call, and never finish.
 
-**What is left.** A process that dies between the save and the return has had the flag, as far as its storage knows. So has one that dies just after the return. The caveat is stored for both.
+**What is left.** A lookup that dies between its save and its return has had the flag, as far as its storage knows. So has one that dies just after the return. The caveat is stored for both.
 
-**Tests.** `TestACallThatFailsDoesNotUseUpTheFlag` fails the network, and then the disk, at every step of `Lookup` and `Own`. The excuse is gone from the search, and the old behaviour is the planted bug `failed-lookup-ends-the-doubt`.
+**Tests.** `TestACallThatFailsDoesNotUseUpTheFlag` fails the network, and then the disk, at every step of `Lookup` and `Own`, and `TestAnUpdateThatDiesDoesNotUseUpTheFlag` dies at every save. The excuse is gone from the search, and the old behaviour is the planted bug `failed-lookup-ends-the-doubt`.
 
-**Cost.** No request and no save is added. A `Monitor` whose save fails can give one caveat twice.
+**Cost.** No request and no save is added. A `Monitor` whose save fails can give one caveat twice, and so can a program that exits after `Own` with no `Acknowledge`.
 
 ## The other changes to the search's rules
 
@@ -35,4 +36,5 @@ The same review took each excuse of b972a7a7 to ec948f68 out in turn, read the t
 | The lost value is back, so no caveat is owed (4,441,292). | Harmless. The owner had the flag, and the label has the very value that it last verified. | Kept |
 | A caveat has a later value than the report's own answer (5,034,980). | Harmless. The caveat gives the app that version and its value. | Kept |
 | A write that has landed, or was saved past the copy, ends the blindness (6,002,449). | Harmless. That write was itself judged, and passes only as a `Replace` of an answer that had to have the flag. | Kept |
+| New: a `Replace` of a recovered answer that is told "saved" ends it too, even at version 0 (6,062,495). | Harmless, for the same reason. The user put the flagged bytes back on purpose, the request was lost, and after a retirement the copy passed for that write. | Added |
 | The lost value is the last that any answer gave, and nothing is lost if the copy has it. | Harmless, and closer to the promise than the last lookup was. | Kept |

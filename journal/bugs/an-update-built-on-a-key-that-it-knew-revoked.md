@@ -34,7 +34,7 @@ The search had met a trace of this kind, and we had wrongly excused it as "a val
 A device now makes that note as it follows the notice, if a lookup had shown a version that its updates had not met and that it had not sent. The note stops a repeat as it does a send: the copy no longer counts as the device's own, and the call conflicts with
 `MaybeSaved`, as it would have with no recovery. We first went by the flag here too. But a phone that has lost any entry flags its own unanswered value, since that differs from the last one that it verified, and such a repeat must succeed.
 Seed 4,572,271 then showed that comparing digests is not enough, since the other device may have put the base's value back, so the lookup's place counts too. Where a tombstone hides that place, the device takes the lookup for the later, at the cost of one conflict.
-A repeat whose value only the directory's list knows to be replaced still succeeds, with `Reverted` set.
+That [left two cases](a-repeat-still-blessed-a-revived-key.md).
 
 **Tests.** `TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced`, `TestMonitoringInTheBackgroundLetsNoUpdateBuildOnARevivedKey`, `TestARepeatDoesNotCallARevivedKeySaved`,
 `TestARepeatIsSavedIfARecoveryKeptItsValueAndLostOnlyOtherEntries` and `TestTracesOfAnOwnersLoss`. The seeds in this entry are of the trace as it then was, which has since gained a sign-up and a repeat.

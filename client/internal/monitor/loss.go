@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -155,19 +154,29 @@ func JudgeLosses(s *state.State, queries []*Query, failure error) {
 		case failure != nil && turnsOnCopy(s, q.Sighting):
 			q.Fail(failure)
 		default:
-			q.former = s.Recovery.Former[string(q.Label)]
+			former := s.Recovery.Former[string(q.Label)]
 			q.Reverted = judgeValue(s, q.Sighting)
+			if _, stands := s.Recovery.Former[string(q.Label)]; q.Reverted && !stands {
+				q.ended, q.notice = former, s.Recovery.Number()
+			}
 		}
 	}
 }
 
-// KeepDoubts puts back the doubt of each query that has failed since JudgeLosses flagged it. The app has
-// not had that flag, and the next value that it is given may be an edit of the revived one.
+// KeepDoubts puts back the doubt of each query that JudgeLosses has flagged, if it has failed since or is held. The
+// app has not had that flag, and the next value that it is given may be an edit of the revived one.
 func KeepDoubts(s *state.State, queries []*Query) {
 	for _, q := range queries {
-		if q.Err != nil && q.Reverted && q.former != (kt.Hash{}) {
-			s.SetFormer(string(q.Label), q.former)
+		if (q.Err != nil || q.Held) && q.ended != (kt.Hash{}) {
+			s.SetFormer(string(q.Label), q.ended)
 		}
+	}
+}
+
+// EndDoubt is for a held query whose answer the app is being given.
+func EndDoubt(s *state.State, q *Query) {
+	if q.ended != (kt.Hash{}) && q.notice == s.Recovery.Number() {
+		s.DropFormer(string(q.Label))
 	}
 }
 
@@ -199,7 +208,7 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 func TellReverted(s *state.State, current Sighting) {
 	if !s.Reverted.Has(current.Label, current.Opened.Bytes) {
 		s.Notify(state.Notice{
-			Log: current.Log, Label: bytes.Clone(current.Label), Version: current.Version, Value: current.Opened.Bytes,
+			Log: current.Log, Label: current.Label, Version: current.Version, Value: current.Opened.Bytes,
 			Erased: current.Opened.Kind == chain.KindErased, Caveat: state.CaveatReverted,
 		})
 	}

@@ -187,8 +187,9 @@ func (s *State) past(a *Account, l *Log) *Account {
 		s.Notify(Notice{Log: l.Name, Label: a.Label, Version: missed.Number(), Caveat: CaveatUnread})
 	}
 	if unread, ok := a.Writes.Unread(log); ok {
+		copied := a.Home().Copy != CopyNone && unread.Versions == 1 && unread.Same(a.Last) // as monitoring would have found
 		switch a.Last = unread.Content; {
-		case unread.Author == update.ThisDevice:
+		case unread.Author == update.ThisDevice, copied:
 		case unread.Kind == update.Value: // the user has yet to hear of it, so its copy is news
 			a.Last.Digest = kt.Hash{}
 		default: // an erasure cannot wait for its copy, whose lack is no alarm

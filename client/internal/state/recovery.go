@@ -134,7 +134,7 @@ func (s *State) TellOwner(a *Account, n Notice) {
 		// A lookup may have shown the device that value already. It is then another device's change, and no loss.
 		lost := n.Lie != "" || n.Erased || former != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode())
 		// Another device may have edited a revived value, so the doubt lasts until the latest one is judged, as a contact's does.
-		if revived := lost && n.Lie == "" && n.Caveat == ""; !revived || a.Writes.WroteLatest() {
+		if revived := lost && n.Lie == ""; !revived || a.Writes.WroteLatest() {
 			s.DropFormer(string(n.Label))
 		}
 		if lost {

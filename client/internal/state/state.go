@@ -125,7 +125,7 @@ const (
 // Notify adds a notice, and gives it its serial.
 func (s *State) Notify(n Notice) {
 	s.lastNotice++
-	n.Serial = s.lastNotice
+	n.Serial, n.Label = s.lastNotice, bytes.Clone(n.Label) // which may be the app's
 	s.Notices = append(s.Notices, n)
 	s.Reverted.add(n)
 	s.touch(kindNotice, n.Serial, "")

@@ -228,19 +228,32 @@ func (c *Call) outdated(s *State) bool {
 	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
 
-// RestsOn returns the copy, or its absence, on which a step rests, if the call's base is from a log that
+// RestsOn returns the copy, or its absence, on which a step rests, if it goes back to a log that
 // the device has forgotten, as it does in a recovery.
-func (c *Call) RestsOn(step Step) (copied Place, ok bool) {
+func (c *Call) RestsOn(s *State, step Step) (copied Place, ok bool) {
 	if copied = step.At; step.Action == Send {
 		copied.Versions--
 	}
-	return copied, (step.Action == Send || step.Action == Saved) && copied.Versions <= 1 && c.base.Log < 0
+	return copied, (step.Action == Send || step.Action == Saved) && copied.Versions <= 1 && c.origin(s, step).Log < 0
+}
+
+// origin returns the last version that a step is known to follow. That is the call's base, but a repeat that
+// finds its value saved goes back to the first call, however far the base has moved since.
+func (c *Call) origin(s *State, step Step) Place {
+	first := s.Landed.Place
+	if i := slices.IndexFunc(s.Seams, func(seam Seam) bool { return seam.Version == s.Landed }); i >= 0 {
+		first = s.Seams[i].Since
+	}
+	if step.Action == Saved && c.base.After(first) {
+		return first
+	}
+	return c.base.Place
 }
 
 // HeedLoss overtakes the call if that copy had been replaced, as the caller or [State.Lose] knows. The copy then
 // no longer counts as this device's own version, even if it has a value that was sent.
-func (c *Call) HeedLoss(s *State, replaced bool) {
-	if noted := s.Foreign.Versions == 0 && s.Foreign.After(c.base.Place); !replaced && !noted {
+func (c *Call) HeedLoss(s *State, step Step, replaced bool) {
+	if noted := s.Foreign.Versions == 0 && s.Foreign.After(c.origin(s, step)); !replaced && !noted {
 		return
 	}
 	if s.Lose(0); s.Landed.Versions == 1 {

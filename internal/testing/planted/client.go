@@ -144,7 +144,7 @@ var ClientBugs = []ClientBug{
 	}}, Fault{"wrote on top of a revived key unwarned", true}},
 	{Bug{"failed-lookup-ends-the-doubt", []Edit{
 		{"client/internal/monitor/doubts.go", " && (alarm || !q.Reverted)", ""},
-		{"client/internal/monitor/loss.go", "s.SetFormer(string(q.Label), q.former)", ""},
+		{"client/internal/monitor/loss.go", "s.SetFormer(string(q.Label), q.ended)", ""},
 	}}, Fault{"lost a key that it had verified to a recovery, and was not warned", true}},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},

@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// The phone's first call saved the value, another device replaced it, and a recovery has brought it back.
+func TestARepeatConflictsWithARevivedKeyWhoeverKnowsOfTheLoss(t *testing.T) {
+	between := map[string]func(p *phone){
+		"nothing":        func(*phone) {},
+		"Own":            func(p *phone) { p.own("alice") },
+		"Own and a move": func(p *phone) { p.own("alice"); p.d.declare(); p.d.move("alice") },
+	}
+	for _, knows := range []string{"the phone", "the directory", "the directory, after a Monitor"} {
+		for name, meanwhile := range between {
+			t.Run(knows+", "+name, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					p.update("alice", "first")
+					if p.lose("with a stolen key", true); knows == "the directory, after a Monitor" {
+						p.monitor()
+					}
+					kept := d.fork()
+					if d.set("alice", "without it"); knows == "the phone" {
+						p.expect("alice", "without it", 0)
+					}
+					if p.recoverTo(kept); knows != "the phone" {
+						kept.logs[1].record(chain.TopicDoubts, kept.logs[1], []byte("a record that lists everything"))
+					}
+					if meanwhile(p); knows != "the phone" && len(kept.logs) > 2 {
+						kept.logs[2].record(chain.TopicDoubts, kept.logs[1], []byte("a record that lists everything"))
+					}
+					err := p.try("with a stolen key")
+					if conflict, ok := errors.AsType[*client.ConflictError](err); !ok || !conflict.MaybeSaved || !conflict.Winner.Reverted {
+						t.Fatalf("got %v, %+v", err, conflict)
+					}
+					p.update("alice", "without it")
+				})
+			})
+		}
+	}
+}
+
+func TestARepeatOfWhatWasSavedSinceALossSucceeds(t *testing.T) {
+	for _, lost := range []string{"a key", "the sign-up"} {
+		for _, retired := range []bool{false, true} {
+			t.Run(lost+map[bool]string{true: ", in a log that has retired"}[retired], func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					if lost == "a key" {
+						p.update("alice", "first")
+					}
+					kept := d.fork()
+					p.update("alice", "second")
+					p.recoverTo(kept)
+					p.own("alice")
+					if p.lose("third", true); retired {
+						kept.migrate()
+						kept.retire(1)
+					}
+					p.update("alice", "third")
+				})
+			})
+		}
+	}
+}
