@@ -34,7 +34,7 @@ The latest testers still found new bugs, so the testing goes on. None of them lo
 | Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
 | `make test` on two cores | Twice, on cores that other work shared, in 20 and 25 minutes. The simulation's package timed out in one, and [a flaky test](bugs/a-flood-test-wanted-every-handshake.md) failed in the other. | A run that passes, on idle cores |
 
-Leads that nobody has followed: a callback that calls the client while a notice is followed may deadlock; limited tokens raise `loss-hidden` in two testers' checkers; and a replica or a witness whose clock was reset may hold up a cold start.
+Leads that nobody has followed: a callback that calls the client while a notice is followed may deadlock, and limited tokens raise `loss-hidden` in two testers' checkers.
 The JavaScript package is within 0.1% of its test's limit of 2 MB.
 
 ### What the fixes cost together
@@ -91,6 +91,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | room/04 | 3 | fixed, by refusing it in `init`; the way back still needs disk that 0.4.0 did not | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md#taking-back-a-small-share) |
 | Lead: a replica's or a witness's reset clock holds up a cold start | - | only while it is wrong, as the manual now says | [a-reset-clock-holds-a-cold-start-only-while-it-is-wrong](bugs/a-reset-clock-holds-a-cold-start-only-while-it-is-wrong.md) |
 | nightshift/02 | 2 | **open**; a recovery is the way on, and loses nothing | [a-recut-of-the-only-cell-holds-up-a-reseed](bugs/a-recut-of-the-only-cell-holds-up-a-reseed.md) |
+| Lead: a sequencer's damaged last frame | - | no bug: it is an old disk | [a-damaged-last-frame-passes-for-a-torn-one](bugs/a-damaged-last-frame-passes-for-a-torn-one.md) |
 | room/03 | 3 | fixed; it came with the fix of gains/02 | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | gains/02 | 3 | fixed; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | runbook/05 | 3 | fixed | [fsck-never-read-the-auditors-head](bugs/fsck-never-read-the-auditors-head.md) |

@@ -105,6 +105,8 @@ We also weighed having a giver drop nothing until the whole cell has its partiti
 **Tests.** `TestTakingBackARecutThatHasNotFinishedIsCheckedToo` and `TestAReplicaSaysWhatRoomItNeedsToTakeBackASmallShare` replace the expected failure, which had demanded a way back with no room. Each fails without its part of the fix.
 On real processes both kinds of giver stayed `copying` before, and are now refused. Starting the missing replica then ended the re-cut. With the disk enlarged by 1% at a time until `init` passed, the cell was back in service in six runs of six.
 
+A reviewer, a model that did not write the fix, read it and found the new tests a fair replacement. A swap that is half done can be refused in both directions, and then only a larger disk passes.
+
 **Cost.** The estimate can refuse a way back that would have fitted. In those runs it wanted a disk 2 to 5% larger than one that was seen to do.
 
 The tester also saw a re-cut that `init` had passed leave a disk with no byte free, so that the replica exited at its next epoch. The estimate now adds a sixteenth to the size after the change. `TestAReplicaAsksForMoreRoomThanItsGainsFill`.
