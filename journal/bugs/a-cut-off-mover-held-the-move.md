@@ -14,6 +14,9 @@ It then starts no work, and its lane is taken over as a dead mover's is. If all 
 **The argument.** Holds only spare labels some time frozen, so no answer depends on them. One is left out only while another is in force from a mover that sees both logs work, and that takes answers and a new head. So in a real outage no hold is left out, and there is no moment, as there was, in which all stand aside.
 Both fields are new and in JSON. Under a leader of 0.4.0 every hold counts, as it did then. A mover of 0.4.0 reports no trouble, and is trusted as it was.
 
+The helper for the operator's commands, a model, read the change and found it sound, with one exception to the argument. In a roll, an upgraded mover's hold is left out beside a mover of 0.4.0, which does not notice a new log that answers but signs nothing.
+The fence then goes on as it would in 0.4.0, until the last mover is upgraded.
+
 **What failed.** The tester suggested that a mover stand aside whenever the new log is silent to it. In a real outage all would do so together, and the fence would move. Our own first version had no four periods. When a stall ended, the first mover to notice then took
 the other's lane and did its work again, which `TestLateHeadsSendNoWorkToOtherCellsOrMovers` caught.
 

@@ -11,6 +11,8 @@ The manual says that a halted log refuses. The answers were right, since the new
 
 **The argument.** The change only adds refusals, and only between a halt and the next lease, when the code before that fix refused too. A server of 0.4.0 treats a relay's halt as it does the leader's. A server that never hears of the halt still lets the others stand in, as it still uses its lease.
 
+The helper for storage, a model, read the change and found it sound. It saw one harmless race: a lease from before the halt that arrives after it lets the others stand in until the next call.
+
 **Tests.** `TestNobodyStandsInForALeaderThatHasHalted` fails without it, and its followers fail without the relay's half. On real processes the 10 are now refused, with and without lookup servers, before and after the sequencers stop. With the sequencers only killed, all 16 are answered.
 
 **Cost.** Those lookups are refused from the halt, and not from the end of the lease.
