@@ -75,15 +75,15 @@ func (h *holdings) share() (share epoch.Share) {
 	return share
 }
 
-// readsPresent reports whether a query needs nothing of the log's past, at about the given size.
-func readsPresent(q *query.Query, size kt.Size) bool {
+// readsPresent reports whether a query needs nothing of the log's past, at about a view's size.
+func readsPresent(v *follow.View, q *query.Query) bool {
 	switch q.Op {
 	case api.OpTop:
 		return !q.Closing
 	case api.OpHead:
-		return present.Reaches(q.Head.Last, size)
+		return storeOf(v).Reaches(q.Head.Last, v.Size())
 	case api.OpSearch:
-		return !q.Search.Version.Set && present.Reaches(q.Search.Last, size)
+		return !q.Search.Version.Set && storeOf(v).Reaches(q.Search.Last, v.Size())
 	}
 	return false
 }
@@ -95,7 +95,7 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 	if store.IsHollow() || q.Writes() || q.Labelled && !store.Holds(q.Hash) {
 		return false
 	}
-	return readsPresent(q, v.Size()) || h.past.Load().Of(store)
+	return readsPresent(v, q) || h.past.Load().Of(store)
 }
 
 // holders returns the other lookup servers that may be able to answer a query, and then the replicas.

@@ -35,7 +35,9 @@ func (s *Server) keepPast(ctx context.Context) error {
 		if err != nil || began < rested || storeOf(v).IsHollow() || current.Of(storeOf(v)) && !current.IsDue() {
 			continue
 		}
-		next, err := past.Build(ctx, storeOf(v), s.pastConfig, s.copyLog)
+		config := s.pastConfig
+		config.Reach.Life = min(config.Reach.Life, storeOf(v).Span()/2)
+		next, err := past.Build(ctx, storeOf(v), config, s.copyLog)
 		took := s.env.Host.Uptime() - began
 		rested = began + took + pastRest + 2*took
 		switch {

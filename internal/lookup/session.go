@@ -38,7 +38,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		return read.Readers{}, err
 	}
 	readers := read.Readers{Log: v.Store.Log(), Prefix: &s.present, Label: &s.present}
-	if readsPresent(q, v.Size()) {
+	if readsPresent(v, q) {
 		return readers, nil
 	}
 	earlier := s.holdings.past.Load()

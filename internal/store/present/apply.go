@@ -186,8 +186,8 @@ func (s *Store) Confirm(head *epoch.Head) error {
 	if kt.LogRoot(&c.log, head.Size()) != head.Root {
 		return s.fail(diverged("the leaves do not add up to head %d", head.Size()))
 	}
-	if len(c.log.entries) >= 2*LogSpan {
-		c.log = c.log.trimmed(LogSpan)
+	if kt.Size(len(c.log.entries)) >= 2*s.span {
+		c.log = c.log.trimmed(s.span)
 	}
 	floor := max(kt.Size(s.floor.Load()), head.Size()-min(head.Size(), lag-1))
 	c.kept = s.keptAt(&c.log, floor)

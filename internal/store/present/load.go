@@ -86,7 +86,7 @@ func (l *loader) loadLog(ctx context.Context) error {
 		}
 	}
 	donor, size := l.Cell.Replicas[0].Name, c.head.Size()
-	edge, err := store.CallDonor(ctx, l.donors, edgeCall, donor, new(size-min(size, LogSpan)))
+	edge, err := store.CallDonor(ctx, l.donors, edgeCall, donor, new(size-min(size, l.span)))
 	if err != nil {
 		return err
 	}

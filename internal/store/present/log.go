@@ -11,6 +11,14 @@ import (
 // memory. At an entry a second it is six days.
 const LogSpan = 1 << 19
 
+// The tail is beside the budget, and takes up to 400 bytes for each entry of its span while it is trimmed.
+// So a store of under a GiB has a shorter span, which keeps that within the room that its node leaves the collector.
+const budgetPerEntry, leastSpan = 2048, 4096
+
+func spanFor(budget int64) kt.Size {
+	return kt.Size(min(max(budget/budgetPerEntry, leastSpan), LogSpan))
+}
+
 // logTail is the end of the log tree: all of it from some entry on, and before that only what proves
 // the frontier. It is a kt.LogReader for a client that holds no head, or one that reaches the tail.
 // A copy is not changed by what is appended to the original.

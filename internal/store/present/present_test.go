@@ -358,3 +358,27 @@ func TestAStoreRefusesWhatItDoesNotHold(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallStoreKeepsAShortLogTree(t *testing.T) {
+	const budget = 8 << 20
+	m := newModel(t, 8, 0).grow(4, 9)
+	config := m.config()
+	config.Budget = fixed(budget)
+	s := must(m.load(config))
+	for range 2*leastSpan + 100 {
+		e, head := m.commit()
+		must(0, m.follow(s, e, head))
+	}
+	size := s.Head().Size()
+	for name, s := range map[string]*Store{"followed": s, "loaded": must(m.load(config)), "hollow": s.Hollow()} {
+		if held := len(s.confirmed.Load().log.entries); held >= 2*budget/budgetPerEntry {
+			t.Errorf("%s: it holds %d entries", name, held)
+		}
+		if !s.Reaches(size-leastSpan/2, size) || s.Reaches(size-leastSpan, size) {
+			t.Errorf("%s: it does not know how far it reaches", name)
+		}
+	}
+	if s := newStore(nil, m.config()); s.Span() != LogSpan {
+		t.Errorf("a large store keeps %d entries", s.Span())
+	}
+}

@@ -24,7 +24,7 @@ func (s *Store) checkBudget() error {
 func (s *Store) Hollow() *Store {
 	config, c := s.config, s.confirmed.Load()
 	config.Share = epoch.Share{}
-	hollow := &Store{host: s.host, config: config, bits: s.bits}
+	hollow := &Store{host: s.host, config: config, bits: s.bits, span: s.span}
 	hollow.confirmed.Store(&confirmed{head: c.head, log: c.log})
 	hollow.floor.Store(s.floor.Load())
 	hollow.outgrown.Store(s.outgrown.Load())

@@ -59,6 +59,7 @@ type Store struct {
 	host     host.Host
 	config   Config
 	bits     epoch.Bits // that choose a shard
+	span     kt.Size    // see LogSpan
 	shards   []shard
 	tables   []table
 	cells    pool
@@ -96,7 +97,10 @@ type pending struct {
 
 func newStore(h host.Host, config Config) *Store {
 	bits := shardBits(config.Bits)
-	return &Store{host: h, config: config, bits: bits, shards: make([]shard, 1<<bits), tables: make([]table, 1<<bits), trails: newTrails(config.TrailBytes)}
+	return &Store{
+		host: h, config: config, bits: bits, span: spanFor(config.Budget()),
+		shards: make([]shard, 1<<bits), tables: make([]table, 1<<bits), trails: newTrails(config.TrailBytes),
+	}
 }
 
 // Head returns the last confirmed head.
@@ -122,7 +126,10 @@ func (s *Store) Log() kt.LogReader { return &s.confirmed.Load().log }
 
 // Reaches reports whether Log can bring a client from its last size, which may be zero, to a later one.
 // It leaves room for the heads that come before the proof is made.
-func Reaches(last, size kt.Size) bool { return last == 0 || size < last+LogSpan-1024 }
+func (s *Store) Reaches(last, size kt.Size) bool { return last == 0 || size < last+s.span-1024 }
+
+// Span returns how many of the last entries Log always has.
+func (s *Store) Span() kt.Size { return s.span }
 
 // Holds reports whether the store has a label's record.
 func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.config.Bits, hash) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
@@ -149,6 +150,23 @@ func TestFullLookupServersPassRequestsOn(t *testing.T) {
 			if r.Err != nil || r.Found != (i < len(labels)) {
 				t.Errorf("%s in a sync at %s: found is %v, with %v", asked[i], name, r.Found, r.Err)
 			}
+		}
+	}
+}
+
+// The server keeps 4,096 entries of the log tree, and trims them when it has twice as many.
+func TestASmallLookupServerAnswersHeadsOlderThanItKeeps(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
+	label := c.accounts(1)[0]
+	c.Layout.Logs[0].Period = 10 * time.Millisecond
+	c.restartLookups(8<<20, "old-lookup-1")
+	var phones []*client.Client
+	for c.logState("old").Head.Size < 9000 {
+		phones = append(phones, c.newPhone("old-lookup-1"))
+		c.must(second(c.lookUp(phones[len(phones)-1], label)))
+		c.Sleep(5 * time.Second)
+		for _, phone := range phones {
+			c.must(second(c.lookUp(phone.Clone(), label)))
 		}
 	}
 }
