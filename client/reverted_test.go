@@ -804,3 +804,27 @@ func TestAnOwnerIsGivenTheFlagForWhatAnotherDeviceSavesAfterALostSignUp(t *testi
 		p.expectReverted("theirs", 0, true)
 	})
 }
+
+func TestARepairThatAnotherProcessMakesOfAFlaggedAnswerIsNotFlagged(t *testing.T) {
+	for name, read := range map[string]func(*phone) client.Answer{
+		"Own": func(p *phone) client.Answer { return p.own("alice") },
+		"a conflict": func(p *phone) client.Answer {
+			conflict, _ := errors.AsType[*client.ConflictError](p.try("another"))
+			return conflict.Winner
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "a stolen key")
+				kept := d.fork()
+				p.update("alice", "a good key")
+				p.recoverTo(kept)
+				flagged := read(p)
+				p.restart()
+				check(t, second(p.Replace(ctx, flagged, []byte("a better key"))))
+				p.expectReverted("a better key", 0, false)
+			})
+		})
+	}
+}

@@ -3,7 +3,9 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -66,5 +68,41 @@ func TestARepeatOfWhatWasSavedSinceALossSucceeds(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Two values have no outcome. The second was saved, and another device has put the first in its place.
+func TestARepeatConflictsWithACopyOfAnEarlierValueWithNoOutcome(t *testing.T) {
+	for name, end := range map[string]func(*phone){
+		"retired":   func(p *phone) { p.d.migrate(); p.d.retire(0) },
+		"recovered": func(p *phone) { p.recoverTo(p.d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "first")
+				p.lose("a good key", false)
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if isWrite(*request) {
+						_, _ = deliver()
+						d.mu.Lock()
+						defer d.mu.Unlock()
+						d.logs[0].down = true
+						return nil, errLost
+					}
+					return deliver()
+				}
+				if err := p.try("a stolen key"); !errors.Is(err, client.ErrOutcomeUnknown) {
+					t.Fatalf("got %v", err)
+				}
+				synctest.Wait()
+				p.network, d.logs[0].down = nil, false
+				d.set("alice", "a good key")
+				end(p)
+				if conflict, ok := errors.AsType[*client.ConflictError](p.try("a stolen key")); !ok || !conflict.MaybeSaved {
+					t.Fatalf("got %+v, want a conflict that says that it may have been saved", conflict)
+				}
+			})
+		})
 	}
 }

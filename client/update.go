@@ -240,6 +240,9 @@ func (w *writer) send(ctx context.Context, slot update.Place, again bool) error 
 			return err
 		}
 	}
+	if w.previous != nil {
+		w.d.edit(func(s *state.State) { monitor.Supersede(s, w.Label, w.previous.Value) })
+	}
 	r, err := w.d.plan(slot.Log, w.Offer(slot, w.stored, w.nonce), false)
 	if err != nil || r.Empty() {
 		return err

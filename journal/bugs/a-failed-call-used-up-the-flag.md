@@ -16,7 +16,10 @@ read the copy is in that state anyway. It can only add a flag and a caveat.
 
 **What we tried first.** Our first fix lacked that last part, and seed 6,009,161 showed an update that died at a later save. Putting the doubt back for every failure is one rule fewer. But a `MonitorWithin` whose time holds one round trip would then lose the comparison at the list in every call, and never finish.
 
-**What is left.** A lookup that dies between its save and its return has had the flag, as far as its storage knows. So has one that dies just after the return. The caveat is stored for both.
+**A false flag that came with it** (class 3), found by its reviewer, a model. A program exited after `Own`, so the end of the doubt was not stored, and the next one passed that answer to `Replace`. Its own repair was then flagged.
+A `Replace` of a value whose caveat is waiting now ends the doubt as it sends: `TestARepairThatAnotherProcessMakesOfAFlaggedAnswerIsNotFlagged`.
+
+**What is left.** The reviewer read, and nobody has run, one more way: a `Sync` that fails in part and finds a second notice just then starts again, and drops a flagged result. A lookup that dies between its save and its return has had the flag, as far as its storage knows. So has one that dies just after the return. The caveat is stored for both.
 
 **Tests.** `TestACallThatFailsDoesNotUseUpTheFlag` fails the network, and then the disk, at every step of `Lookup` and `Own`, and `TestAnUpdateThatDiesDoesNotUseUpTheFlag` dies at every save. The excuse is gone from the search, and the old behaviour is the planted bug `failed-lookup-ends-the-doubt`.
 

@@ -180,6 +180,14 @@ func EndDoubt(s *state.State, q *Query) {
 	}
 }
 
+// Supersede is for a latest value that the app has passed to Replace. If its caveat is waiting the app has
+// had the flag, though the process that gave it may have ended before EndDoubt was stored.
+func Supersede(s *state.State, label, value []byte) {
+	if _, doubted := s.Recovery.Former[string(label)]; doubted && s.Reverted.Has(label, value) {
+		s.DropFormer(string(label))
+	}
+}
+
 // judgeValue tells the app if a label's current value shows it to have gone back, and reports whether
 // such a caveat is waiting to be acknowledged.
 func judgeValue(s *state.State, current Sighting) (reverted bool) {

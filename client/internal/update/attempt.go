@@ -51,6 +51,13 @@ func (s *State) overtake(n int) {
 	}
 }
 
+func (s *State) overtakeAllBut(value Content) {
+	s.Attempts = slices.Clone(s.Attempts)
+	for i, a := range s.Attempts {
+		s.Attempts[i].Overtaken = a.Overtaken || a.Digest != value.Digest
+	}
+}
+
 // fill ends the intent, for a slot that is seen to hold some content.
 func (s *State) fill(with Content) {
 	s.Attempts = slices.Clone(s.Attempts)

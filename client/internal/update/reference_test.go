@@ -176,7 +176,7 @@ func (d *device) overtaken(history []version) (must, may bool) {
 	}
 	for _, v := range history {
 		cut := slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log >= u.after.Log && cut.slot.Log < v.at.Log })
-		own := v.author == ThisDevice && (v.value == d.value || u.latest)
+		own := v.author == ThisDevice && (v.value == d.value || u.latest && !cut)
 		if v.at.After(u.after) && !own {
 			must = must || v.author != Mover || cut
 		}

@@ -133,6 +133,8 @@ func (s *State) advance(v Version) (by Author) {
 		s.Unseen = kt.Some(nowhere) // so it follows no version that the device knows
 	}
 	switch {
+	case by == ThisDevice && s.Unseen.Set: // the slot may have held any other, and this one been put back over it
+		s.overtakeAllBut(v.Content)
 	case by == ThisDevice: // a value that arrives late overtakes none that was offered after it
 		s.overtake(max(s.indexOf(v.Content), 0))
 	case by == Another, s.Unseen.Set: // what looks like a copy may have been put back over the value
