@@ -203,7 +203,8 @@ func (v *visit) judgeAnnouncement(t *state.Track) {
 }
 
 func (v *visit) conclude(t *state.Track) error {
-	if v.learned && v.r.Basis.Final != nil {
+	// In a running log new versions can wait for the next call, unless a proof about them has already failed in this one.
+	if v.learned && (v.r.Basis.Final != nil || v.task.failures > 0) {
 		v.monitored = false
 	}
 	if v.search.Found != nil && v.search.Versions() < t.Versions() {
