@@ -399,3 +399,4 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: `migrate start` beside a late trail | 1 | fixed | [a-move-copied-a-value-whose-erasure-came-late](bugs/a-move-copied-a-value-whose-erasure-came-late.md) |
 | A receipt of 0.2.0 whose log has gone (found here) | 3 | fixed | [an-old-receipt-could-not-be-recorded-again](bugs/an-old-receipt-could-not-be-recorded-again.md) |
 | Lead: a fresh import said that records were already there | 3 | nothing is lost or doubled; the message now says that it counts repeated batches | [an-import-counted-its-own-records-as-old](bugs/an-import-counted-its-own-records-as-old.md) |
+| Lead: `erase` beside an `init` in its folder | 3 | fixed; only the advice was wrong | [an-init-that-finished-was-called-cut-short](bugs/an-init-that-finished-was-called-cut-short.md) |

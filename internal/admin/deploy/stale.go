@@ -133,6 +133,9 @@ type CutShortError struct{ error }
 // logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
 func (f *Folder) CheckCurrent(ctx context.Context) error {
 	if s, err := readSecrets(f.Dir); err == nil && s.Revision > f.Revision() { // they are usually offline
+		if revisionOf(f.Dir) >= s.Revision {
+			return fmt.Errorf("%s reached revision %d while this command ran, so it may not have known every log and server: run it again", f.Dir, s.Revision)
+		}
 		return CutShortError{fmt.Errorf("%s has revision %d, but %s has only %d: %s", secretsFile, s.Revision, f.Dir, f.Revision(), s.finishAdvice())}
 	}
 	return cmp.Or(f.eachRevision(ctx, f.refuseLater), eachBundle(f.Dir, f.refuseLater))

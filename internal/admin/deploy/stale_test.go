@@ -136,6 +136,14 @@ func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
 	}
 }
 
+func TestACommandThatAnInitOvertookIsToldToRunAgain(t *testing.T) {
+	dir := deployed(t, small, tiny)
+	running := open(t, dir)
+	must(0, RenewCertificates(dir))
+	wantError(t, running.CheckCurrent(t.Context()), "while this command ran")
+	must(0, open(t, dir).CheckCurrent(t.Context()))
+}
+
 func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
 	replica := &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 	dir := deployed(t, small, strings.Replace(tiny, "127.0.0.1:2", replica.Addr().String(), 1))
