@@ -38,8 +38,42 @@ busy with other work, so we gave the sleepers' process the usual priority, and t
 So neither overload repeated. Every sleeper finished, updates went on, and lookups were as before once the wave had passed. The first run was also overloaded before its seal, when it missed up to a sixth of its lookups, and missed none from 10 s after it.
 While one range is slow, the sleepers that wait for it hold the generator's places, so the others' pace says little about the servers.
 
-The second run's misses after the wave fell in three single seconds, with none between. Those were refusals for want of memory, of which the model has a thirty-second too, so a stall of a few tenths of a second is enough. We did not find what stalled, and have not run the model again, which needs 45 GB of disk and more cores than we had to spare.
+The second run's misses after the wave fell in three single seconds, with none between. Those were refusals for want of memory, of which the model has a thirty-second too, so a stall of a few tenths of a second is enough. The next run found a likely cause.
 A third run ended in its move, when the disk got short. We did not run 0.4.0 through the model, so these runs do not show that the three changes were what the full size needed. Nothing has been run at full size.
+
+## The model again, on bcf5a9de
+
+That is after the gate's order changed. The seed was 8000001, with all 47.3 million heads and no range slowed. It took 27 GB of disk, and 20 of the 32 cores were open to it, but the machine's load was between 190 and 520.
+The sleepers' process had the usual priority again. We read each lookup server's metrics once a second.
+
+For the first 80 s the generator and the sequencers were starved of processors. We then raised their priority. That made an overload that nobody had planned, through the seal and into the wave.
+
+| Seconds | | Lookups | Operations missed |
+| --- | --- | ---: | ---: |
+| 0 to 80 | Starved; the seal at 40, the wave from 45 | 499,938 | 267,351 |
+| 80 to 100 | The last of these misses was at 91 | 124,855 | 7,139 |
+| 100 to 498 | The rest of the wave | 2,489,347 | 8,621 |
+| 498 to 504 | After it | 35,754 | 0 |
+
+So that overload ended 12 s after its cause. The new log was sent 1.06 searches for each lookup in the wave, 374 updates were missed in the whole run, and the independent check found nothing in 1.1 million records.
+
+**But the drill failed.** The wave took 453 s, and the model's patience is 240. After that one refusal strands a sleeper, and 35 of 62,500 met one. The rest closed.
+
+**Why it was slow.** The old log's lookup servers had about 1,200 MiB alive of their 1,270, so they stood at [the heap's ceiling](the-heaps-limit-passed-the-nodes-memory.md), and collected 2.4 times a second on their quarter of a core.
+A heap profile showed about 90 MiB that is bounded but in no budget: the end of the log tree, tops, and shared answers. Those come out of the collector's room, which is 768 MiB at full size. The model divides that room by 32, but not them.
+So it is the model's fault at this size, and it was [a bug on small servers](a-small-lookup-server-outgrew-its-memory.md). With 64 MiB more, they collected 0.6 times a second at the same rate of garbage.
+
+**The missed lookups** of the rest of the wave came in bursts of a second or two, about 6 s apart, as in the earlier run. From 122 s on, every refusal was by one of the new log's lookup servers, for want of memory for the token's requests.
+
+- Those used all of their quarter of a core, with or without the wave: 0.246 on average.
+- Each collected every 6.4 s. In the next run, which traced that, a collection took 80 to 115 ms of processor, which is a third to a half of a second's share.
+- 81% of the refusals came in the second in which that server's collection ended, or the one before. Those are 31% of the seconds.
+- A token's memory there holds about 250 searches, or a sixth of a second's. The machine did not stall: a timer beside them was never 50 ms late.
+
+So a server with nothing to spare falls behind while it collects, refuses the excess, and is well a second later. That is a cluster that is too small, and it feeds nothing. It fits the earlier run's 1,045 too, but we have no metrics of that run.
+A real server has 32 times the processors for a collection whose work does not grow as much, so we expect less of it there. We did not measure that.
+
+A second run, at the usual priority and a load of 120 to 260, starved its generator throughout, and we stopped it.
 
 ## The cost
 
