@@ -21,6 +21,8 @@ Outside a container it collected garbage without a pause. The manual tells opera
 A real server of 64 MiB, with a period of 10 ms, ran through 31,698 heads, one trim and three renewals of its past. No answer was wrong. It missed one lookup of 21,092, in ten seconds in which updates too took 2.7 s, on a busy machine.
 Its peak was 93 MiB with its program and its mapped files, and we did not measure it without those.
 
+The helper for the client, a model, read every user of the log tree and found no fault. It noted that an auditor's head from before the span is refused as "not the auditor's signature". The server then relays, so only the words are wrong.
+
 **Cost.** With 128 MiB a server proves from memory only heads of the last nine hours, and older ones from its files or through a replica. It builds its past again every four and a half hours. It also relays sooner while an auditor is that many heads behind.
 
 **What is left.** The answers about reserved labels, at most 16 MiB, and the tops that edge servers fetch are bounded but in no budget either. They came to 33 MiB in the model's wave. We have not run a wave against a full server of under 256 MiB, whose room is less than that.
