@@ -71,9 +71,11 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 			err = m.compareFinalHeads(ctx)
 		}
 	}
-	if err == nil && read(d, monitor.MissedSeal) {
+	if err == nil && read(d, func(s *state.State) bool { return monitor.MissedSeal(s) || monitor.LeftInDoubt(s, m.owned) }) {
 		clear(m.owned)
-		err = m.checkChain(ctx)
+		if err = m.checkChain(ctx); err == nil {
+			recovery = worse(checkOwnedCopies(ctx, d, m.owned, own), recovery)
+		}
 	}
 	if err == nil {
 		err = m.closeLogs(ctx)

@@ -308,6 +308,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | wallets/06 | 3 | fixed | [a-full-disk-stopped-the-example-for-good](bugs/a-full-disk-stopped-the-example-for-good.md) |
 | Seed 5317939: a repeat undid a revocation, after two values with no outcome and a log that is gone | 1 | fixed | [a-copy-passed-for-the-earlier-of-two-values](bugs/a-copy-passed-for-the-earlier-of-two-values.md) |
 | Seed 5387845: `Monitor` succeeded once after a proof had failed | 3 | fixed | [a-monitor-forgot-the-proof-that-had-failed](bugs/a-monitor-forgot-the-proof-that-had-failed.md) |
+| Seed 5428928: an owner's caveat came one `Monitor` late | 3 | fixed | [a-retirement-put-off-an-owners-caveat](bugs/a-retirement-put-off-an-owners-caveat.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

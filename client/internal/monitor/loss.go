@@ -145,6 +145,20 @@ func JudgeOwned(s *state.State, owned []Sighting) {
 	}
 }
 
+// LeftInDoubt reports whether an owned label that is in doubt has left the log in which monitoring saw it, as it
+// does if that log retires during the call. Its caveat waits for the next log's copy.
+func LeftInDoubt(s *state.State, owned map[int][]Sighting) bool {
+	for log, seen := range owned {
+		for _, current := range seen {
+			_, doubted := s.Recovery.Former[string(current.Label)]
+			if a := s.Accounts[string(current.Label)]; doubted && a != nil && !a.LivesIn(log) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // JudgeLosses sets Reverted in each query that shows its label to have gone back. If CompareCopies has
 // failed, so do the queries that needed it.
 func JudgeLosses(s *state.State, queries []*Query, failure error) {
