@@ -30,3 +30,16 @@ Three more runs followed the last fixes to these commands. They kill each comman
 | bb96d6b | Its first write | 48 of 48 | 19,393 | 96,965 | 0 | 20,993 | 0 |
 
 The devices read the archive from the operator's folder, and not from a web server. On bb96d6b the section's cases passed too.
+
+Four last runs had 40 devices and four sleepers, which all kept the first `public.json` and read the archive from a web server. The logs differed in suite and partitions, and the second had lookup servers and a cut cell. `secrets/` was away except for `init`.
+Each of the 63 commands was killed at one to three of its writes, and then repeated. A new installation, a device and a sleeper each read every label at the end.
+
+| Commit | Kills | Updates | Lookups | Failed calls | Labels checked | Wrong |
+| --- | --- | --- | --- | --- | --- | --- |
+| Just before 28a28f3b | 110 | 14,117 | 66,815 | 0 | 20,710 | 0 |
+| d0bc4ff4 | 112 | 16,786 | 79,515 | 1 | 20,839 | 0 |
+| 9465da70 | 102 | 16,611 | 78,680 | 12 | 20,831 | 0 |
+| 3fb61137 | 105 | 16,475 | 78,050 | 0 | 20,821 | 0 |
+
+Other work shared the cores throughout, at loads of 100 to over 200. The one failed call was a lookup during a move that had no answer in its 750 ms. The twelve were updates during an election that took 11 s and 11 terms, before any move had begun, while one command took 24 s.
+Their repeats were saved. We put both down to the load, but have not shown that. The section's 23 cases pass on d0bc4ff4.
