@@ -38,7 +38,7 @@ busy with other work, so we gave the sleepers' process the usual priority, and t
 So neither overload repeated. Every sleeper finished, updates went on, and lookups were as before once the wave had passed. The first run was also overloaded before its seal, when it missed up to a sixth of its lookups, and missed none from 10 s after it.
 While one range is slow, the sleepers that wait for it hold the generator's places, so the others' pace says little about the servers.
 
-The second run's misses after the wave fell in three single seconds, with none between. Those were refusals for want of memory, of which the model has a thirty-second too, so a stall of a few tenths of a second is enough. The next run found a likely cause.
+The second run's misses after the wave fell in three single seconds, with none between. Those were refusals for want of memory, of which the model has a thirty-second too, so a stall of a few tenths of a second is enough. Later runs found two likely causes.
 A third run ended in its move, when the disk got short. We did not run 0.4.0 through the model, so these runs do not show that the three changes were what the full size needed. Nothing has been run at full size.
 
 ## The model again, on bcf5a9de
@@ -46,7 +46,7 @@ A third run ended in its move, when the disk got short. We did not run 0.4.0 thr
 That is after the gate's order changed. The seed was 8000001, with all 47.3 million heads and no range slowed. It took 27 GB of disk, and 20 of the 32 cores were open to it, but the machine's load was between 190 and 520.
 The sleepers' process had the usual priority again. We read each lookup server's metrics once a second.
 
-For the first 80 s the generator and the sequencers were starved of processors. We then raised their priority. That made an overload that nobody had planned, through the seal and into the wave.
+For the first 80 s the generator was starved of processors, and we then raised its priority. We first took that time for an overload of the servers. But the new log's used about half of their share, and answered within 10 ms.
 
 | Seconds | | Lookups | Operations missed |
 | --- | --- | ---: | ---: |
@@ -55,7 +55,7 @@ For the first 80 s the generator and the sequencers were starved of processors. 
 | 100 to 498 | The rest of the wave | 2,489,347 | 8,621 |
 | 498 to 504 | After it | 35,754 | 0 |
 
-So that overload ended 12 s after its cause. The new log was sent 1.06 searches for each lookup in the wave, 374 updates were missed in the whole run, and the independent check found nothing in 1.1 million records.
+The new log was sent 1.06 searches for each lookup in the wave, 374 updates were missed in the whole run, and the independent check found nothing in 1.1 million records.
 
 **But the drill failed.** The wave took 453 s, and the model's patience is 240. After that one refusal strands a sleeper, and 35 of 62,500 met one. The rest closed.
 
@@ -70,10 +70,28 @@ So it is the model's fault at this size, and it was [a bug on small servers](a-s
 - 81% of the refusals came in the second in which that server's collection ended, or the one before. Those are 31% of the seconds.
 - A token's memory there holds about 250 searches, or a sixth of a second's. The machine did not stall: a timer beside them was never 50 ms late.
 
-So a server with nothing to spare falls behind while it collects, refuses the excess, and is well a second later. That is a cluster that is too small, and it feeds nothing. It fits the earlier run's 1,045 too, but we have no metrics of that run.
-A real server has 32 times the processors for a collection whose work does not grow as much, so we expect less of it there. We did not measure that.
+So a server with nothing to spare falls behind while it collects, refuses the excess, and is well a second later. That is a cluster that is too small, and it feeds nothing. A real server has 32 times the processors for a collection whose work does not grow as much, so we expect less of it there. We did not measure that.
 
 A second run, at the usual priority and a load of 120 to 260, starved its generator throughout, and we stopped it.
+
+### With 64 MiB more for each lookup server
+
+This ran 8c515d41 with seed 8000003, at the usual priority and a load of 95 to 195, and went on for 40 s after the wave. The further memory was only in our copy, so `make model` still lacks it. The generator was over 250 ms late in 163 of the 294 seconds, so trust no wait and no share of misses.
+
+| | 8c515d41 |
+| --- | --- |
+| All 62,500 sleepers had closed, with none failed | 206 s |
+| Updates missed in the whole run | 5 |
+| Searches of the new log for each lookup, in the wave | 1.09 |
+| Lookups missed in the wave | 13% |
+| In the first 30 s after it | 36 |
+| In the rest of those 40 s | 2,625 |
+| Violations | 0 |
+
+So the wave ended in time, updates went on, and lookups had a p99 of 57 ms in the next ten seconds.
+
+The misses at the end show the second cause. The generator was then 0.2 to 2.8 s late, and sent what was due all at once. The servers were below their share, and refused what did not fit a token's memory. The earlier run's generator was often late too.
+Either cause gives what that run saw: refusals for want of memory, in single seconds with none between. We have no metrics of it, so we cannot say which.
 
 ## The cost
 
