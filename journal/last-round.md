@@ -28,7 +28,7 @@ The latest testers still found new bugs, so the testing goes on. None of them lo
 | The independent check | 40 runs by two testers, with 2.7 million calls, real partitions, disk faults, power cuts and wrong clocks. No update was lost, and no answer was wrong. | All of it again after the last fix |
 | The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. `drill recovery` twice on 6ec587af. Each cause of a recovery, followed by a second, on f0e0a78a. | Fresh seeds after the last fix |
 | Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
-| Overload (N20, N21) | [Two runs of the scale model](bugs/overloads-that-fed-themselves.md), in which neither repeated | A run since the gate's order changed, and a control on 0.4.0. One run missed 1,045 lookups after its wave, and we do not know why. |
+| Overload (N20, N21) | [Four runs of the scale model](bugs/overloads-that-fed-themselves.md), two since the gate's order changed, and neither repeated. Lookups are missed while a server with no time to spare collects, or after a late generator's burst. | A control on 0.4.0, and a run on an idle machine. `make model` as it stands failed, with 35 sleepers past its patience. It passed with 64 MiB more for each lookup server. |
 | Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b | The same on the final code, and the cause of the longer waits in a move. Most single fixes were not timed. |
 | The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | |
 | Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
@@ -152,7 +152,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | record/93 (N22) | 2 | fixed, also with no leader for a whole lease | [an-election-refused-absent-labels](bugs/an-election-refused-absent-labels.md) |
 | The cells stood in for a leader that had halted (from that fix) | 3 | fixed | [others-stood-in-for-a-halted-leader](bugs/others-stood-in-for-a-halted-leader.md) |
 | Lead: no head with one sequencer down and the other two restarted | - | no bug: it is the manual's rule | [two-restarted-sequencers-wait-for-the-third](bugs/two-restarted-sequencers-wait-for-the-third.md) |
-| N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat in two runs of the scale model, with one range slowed | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
+| N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat in four runs of the scale model, two with one range slowed | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
 | outages/01 (a regression of this round) | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
 | outages/02 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | outages/03 | 2 | fixed | [a-leader-out-of-the-cells-reach-kept-office](bugs/a-leader-out-of-the-cells-reach-kept-office.md) |

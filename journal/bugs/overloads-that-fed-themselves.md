@@ -93,6 +93,8 @@ So the wave ended in time, updates went on, and lookups had a p99 of 57 ms in th
 The misses at the end show the second cause. The generator was then 0.2 to 2.8 s late, and sent what was due all at once. The servers were below their share, and refused what did not fit a token's memory. The earlier run's generator was often late too.
 Either cause gives what that run saw: refusals for want of memory, in single seconds with none between. We have no metrics of it, so we cannot say which.
 
+We began a control on 0.4.0, and stopped it before its nodes had started, for want of time.
+
 ## The cost
 
 In a wave, an update that waits for a turn can have one of monitoring go first in every four. A peer's work that would have waited between 2.5 and 3 s is now asked of another cell. We measured neither.
