@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
 )
 
 // traceLoss is what one phone must be told. Its places are in traceLedger.current.
@@ -27,9 +29,18 @@ func (w *traceWorld) noteLosses(copied string) {
 		since := w.current[p.loss.given:]
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
 			_, open := p.untold[copied]
-			wanted := open && p.offered[copied] == p.loss.given // it has itself sent that value to take the place of the lost one
+			wanted := open && p.offered[copied] >= p.loss.given // it has itself sent that value to take the place of the lost one
 			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, outdone: open && !wanted, blind: p.joined && !wanted}
 		}
+	}
+}
+
+// noteOffer is shown a write as it is sent. It follows the label's present value only if it names the next slot.
+func (w *traceWorld) noteOffer(p *tracePhone, write *traceWrite, d *directory, log int, request *api.Request) {
+	p.offered[write.value] = p.loss.given
+	update, err := kt.ParseUpdateRequest(request.Body)
+	if home := homeOf(w.branches[0]); err == nil && log < len(d.logs) && d.logs[log] == home && update.Next() == uint64(home.Count(update.Label)) {
+		p.offered[write.value] = len(w.current) - 1
 	}
 }
 
@@ -103,7 +114,7 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 		"a repeat of the revived value": slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"the same, after a revert":      slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"an edit after a failed lookup": slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, cut}, owner(lookupMove), revokes[1:], owner(lookupMove)),
-		"the same, after Own":           slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, ownMove, repeatMove)),
+		"the same, after Own":           slices.Concat(unheard, revokes, owner(lookupMove, recoverMove), []traceMove{shortWait}, owner(ownMove, repeatMove)),
 		"an edit of it":                 slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),
 	} {
 		t.Run(name, func(t *testing.T) {

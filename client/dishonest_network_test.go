@@ -149,7 +149,7 @@ func (w *traceWorld) carry(p *tracePhone, c *traceCall, url string, request *api
 	}
 	writes := slices.ContainsFunc(questionsOf(request), isWrite)
 	if writes && write != nil {
-		p.offered[write.value] = p.loss.given
+		w.noteOffer(p, write, d, log, request)
 	}
 	request, deliver := p.cross(d, url, request)
 	if deliver == nil {

@@ -55,7 +55,7 @@ type traceOwner struct {
 	expected map[string]bool        // those that the label may have without news
 	unheard  map[string]bool        // those that it has sent in vain. It cannot tell them from another device's equal ones.
 	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
-	offered  map[string]int         // its traceLoss.given when it last sent each value
+	offered  map[string]int         // the place in traceLedger.current that each value was last sent to follow
 	read     *client.Answer         // its latest
 	write    *traceWrite            // its latest
 	landed   string                 // the last of its values to reach a log
@@ -259,8 +259,9 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) && (answer.Version > 0 || chosen) { // or it may be the copy
 			p.loss.blind = false
 		}
-		clear(p.unheard)
-		if p.told[write.value] = true; !replaced {
+		delete(p.unheard, write.value)
+		if p.told[write.value] = true; !replaced { // or it has looked at no later slot
+			clear(p.unheard)
 			clear(p.expected)
 		}
 		p.expected[write.value] = true

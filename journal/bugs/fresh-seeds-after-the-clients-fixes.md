@@ -22,3 +22,16 @@ Its reviewer, a model, found that weaker in one way: an `Own` or a write could o
 **The last stage.** On 6ec587af, the scenario `devices` passed with seeds 0, 1, 3, 4, 5 and 7. With 2 and 6 it had 11 and 15 violations, all on labels whose app throws conflicts away, and none on those that use `Replace`.
 The walk passed at 3,1,2,0,0, with 35 million worlds, and found its planted bugs. The search found each of the 30 planted bugs, of 40, that we ran again. `drill faults` passed with seed 29017, and `drill recovery` with 30101 and 30102.
 The client changed once more, by [two lines](an-owner-was-given-an-edit-of-a-revived-key.md#three-seeds-of-the-long-run). The section's 41 cases passed on b0745e1, and the 28 of them that try the phone's checks again on 57e18628.
+
+## The last session
+
+Seeds from 5,200,000 up showed three faults of the client: [5,317,939](a-copy-passed-for-the-earlier-of-two-values.md), [5,387,845](a-monitor-forgot-the-proof-that-had-failed.md) and [5,428,928](a-retirement-put-off-an-owners-caveat.md).
+Two more were the rules' own, and the client was not changed for them. All five are in `TestSeedsThatOnceHidALie`.
+
+| Seed | The trace | Why no user is harmed | The rule now |
+| --- | --- | --- | --- |
+| 5,684,698 | A new device found the account erased, and sent the earlier key to follow the erasure. A recovery then lost the erasure, and the call was told "saved". | The label has the key that the user had asked for on top of the lost version. The rule, which was an hour old, took the call for one from before that version, since only a later `Monitor` gave it to the app. | A write follows the present value if its request names the next slot. |
+| 5,626,994 | The owner sent key 2 with no outcome, and the tablet saved the same bytes in that slot. A repeated `Replace` of an earlier value succeeded. `Monitor` then took key 2 for the owner's own. | The label has what the owner sent. This is the open bug of [equal bytes](what-no-client-can-tell.md#equal-bytes-in-one-slot), which the rule allows until a later save has seen the slot. A repeat that returns an earlier version has not. | Such a repeat leaves the other unanswered values open. |
+
+On 5fcd8dc2, the walk passed at 3,1,2,0,0, with 35 million worlds. The scenario `devices` passed with seeds 0, 1, 3, 4, 5 and 7. With 2 and 6 it had 11 and 19 violations, all on labels whose app uses `Update` and throws conflicts away.
+One commit of the client earlier, the search found all 41 planted bugs, by seed 6,611, and the walk found its own. 40 of the section's 41 cases passed there. The set-up of record/95 failed once, at a load of about 200, and its message was not kept. It then passed 11 times of 11.
