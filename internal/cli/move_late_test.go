@@ -25,7 +25,7 @@ func TestNoMoveCopiesAValueWhoseErasureCameLate(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			d := startRecoveryDrill(t)
 			d.run(0, "update", "--device=cli", "leaver", "personal")
-			fromBackup := d.copyReplicas()
+			fromBackup := d.copyReplicas("old")
 			d.run(0, "erase", "leaver")
 			d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
 			d.kill("old-")

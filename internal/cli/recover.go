@@ -204,8 +204,11 @@ func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (*recover
 	if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
 		return nil, err
 	}
+	job.Stopped = true
 	outcome, err := r.fillFromCopies(ctx, job)
-	if errors.As(err, new(recovery.Refusal)) && len(running) > 0 { // so that a refusal changes nothing
+	// A refusal changes nothing, and neither does a failure once the notice is out.
+	published := err != nil && job.Target != nil && (&deploy.Recovery{Notice: job.Shipped}).LeadsTo(job.Target)
+	if (published || errors.As(err, new(recovery.Refusal))) && len(running) > 0 {
 		err = errors.Join(err, r.during("starting the old nodes again", func() error { return r.cluster.Start(ctx, running...) }))
 	}
 	return outcome, err

@@ -9,10 +9,10 @@ import (
 )
 
 // copyReplicas backs up the old log's replicas, and returns the arguments that recover from those copies.
-func (d *recoveryDrill) copyReplicas() []string {
+func (d *recoveryDrill) copyReplicas(log string) []string {
 	args := []string{"recover"}
-	d.each("old-a", func(c *local.Cluster, node string) error {
-		args = append(args, "--copy=old="+d.path("backup/"+node))
+	d.each(log+"-a", func(c *local.Cluster, node string) error {
+		args = append(args, "--copy="+log+"="+d.path("backup/"+node))
 		return errors.Join(c.Stop(d.Context(), node), os.CopyFS(d.path("backup/"+node), os.DirFS(d.data(node))))
 	})
 	d.run(0, "up")
@@ -22,7 +22,7 @@ func (d *recoveryDrill) copyReplicas() []string {
 func TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.run(0, "update", "--device=cli", "leaver", "personal")
-	fromBackup := d.copyReplicas()
+	fromBackup := d.copyReplicas("old")
 	d.run(0, "erase", "leaver")
 	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
 	d.kill("old-")
@@ -63,4 +63,21 @@ func TestARecoveryEndsFromAFolderWhoseTokenKeyWasDropped(t *testing.T) {
 	d.kill("old-")
 	d.must(os.WriteFile(d.path("config/keys.json"), keys, 0o600))
 	d.says(0, "has taken over", "recover")
+}
+
+func TestALateTrailThatStopsLeavesASealedLogRunning(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "update", "--device=cli", "leaver", "personal")
+	for _, step := range [][]string{{"start"}, {"wait"}, {"seal", "--now"}} {
+		d.run(0, append([]string{"migrate"}, step...)...)
+	}
+	fromBackup := append(d.copyReplicas("new"), "--to=log3")
+	d.run(0, "erase", "leaver")
+	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
+	d.kill("new-")
+	d.run(0, fromBackup...)
+	d.run(0, "update", "--device=another", "leaver", "later")
+	d.must(os.Rename(d.path("elsewhere"), d.path("erasures")))
+	d.says(1, "later ones that would go with it", fromBackup...)
+	d.run(0, "erase", "leaver")
 }

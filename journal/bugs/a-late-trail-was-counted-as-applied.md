@@ -41,4 +41,23 @@ That value is erased only if the trail covers the label and the copy has erased 
 
 **Cost.** One question for each covered label of a repeat, where the comparison went in batches, and one for the target's census. The dry run asks them too. Not measured.
 
-**What is left.** The second fix goes by the list that the earlier fill left in `recovery/`, so another operator's folder does not ask.
+## What its tester found
+
+The stragglers tester, a model, showed six more on real processes. Release 0.4.0 passes 01, and cannot apply a late trail.
+
+| Case | Class | It showed | Fix |
+| --- | --- | --- | --- |
+| 01 | 1 | A revived value moved to a log that a second recovery then filled. A third copied it unasked, since it was older than that fill. | Such a version is asked about if both fills lacked the erasure. |
+| 02, 03 | 1 | After exit 0, a lookup server that was cut off served the value for its lease, and a sealed log for 5 s, or for good if cut off. | Once the notice is recorded, an entry counts as applied only when those servers have confirmed. |
+| 04 | 1 | The second fix above asked nothing if another folder or 0.4.0 had made the first recovery. We had left that as a limit. | The notices tell of that fill, which may then have lacked any earlier erasure. |
+| 05 | 1 | The trail was applied to a source that came back after the next fill. Its first version was then gone, so nothing was asked. We had thought of it, and wrongly judged it impossible. | A first version that the source has erased, and that a late entry names, is erased in the target. |
+| 06 | 3 | In a local cluster, a repeat that stopped left the sealed log stopped, so the `erase` that it advised failed. | The nodes are started again. |
+
+**Argument.** 01 and 04 only ask more. 02 and 03 only wait. 05 erases what a first fill from that copy would have written as erased, under the same condition as the first fix above.
+
+**Tests,** in that order: `TestALateValueThatMovedBeforeAFillIsAskedAbout`, `TestALateTrailIsAppliedOnlyOnceEveryServerHasConfirmed`, `TestALostLogThatAnotherFolderFilledIsNotPassedOver`,
+`TestALateTrailThatReachesASourceAfterTheFillReachesItsTarget` and `TestALateTrailThatStopsLeavesASealedLogRunning`. The seeds reach none of them.
+
+**Cost.** One call to each of those servers. After a recovery by 0.4.0, `--lost` in a move names every erasure from before it.
+
+**What is left.** Up to step 7, `recover` waits for no server's word, since a silent one must not hold up a notice. A server that is cut off then keeps a value that it already served, until its lease ends or, if its log is sealed, until it can read the new log.

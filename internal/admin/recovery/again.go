@@ -34,7 +34,7 @@ func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool
 			return p, err
 		}
 	}
-	if recorded != nil {
+	if p.tookOver = recorded != nil; p.tookOver {
 		p.notice.Successor = recorded.Successor
 	} else if err := r.checkUnrecorded(ctx, p, filled); err != nil {
 		return p, err
@@ -117,7 +117,7 @@ func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *prog
 	} else if err != nil {
 		return p, err
 	}
-	p.notice, p.abandoned = settled.notice, settled.abandoned
+	p.notice, p.abandoned, p.tookOver = settled.notice, settled.abandoned, settled.tookOver
 	return p, nil
 }
 

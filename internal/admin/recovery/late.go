@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -22,6 +25,8 @@ type lateness struct {
 	erasures []string
 	// The fill wrote only between these sizes.
 	began, filledBy kt.Size
+	// inherited is what the fill before lacked, whose copies a move may have brought before that.
+	inherited []string
 }
 
 // lateIn returns that for a log as it was at some size. If one of the notices leads to a log whose fill the folder knows nothing of,
@@ -42,6 +47,7 @@ func (r *Recovery) lateIn(log *layout.Log, size kt.Size, notices ...*chain.Notic
 			filledBy = p.Notice.FilledBy
 		}
 		if known {
+			late.inherited = late.erasures
 			late.erasures = slices.DeleteFunc(r.Trail.Preceding(l.Name, filledBy, left, p.outset.time), func(id string) bool { return slices.Contains(applied, id) })
 		}
 		if before = append(before, l.Name); own {
@@ -76,15 +82,23 @@ func (r *Recovery) noteLateness(p *plan, s *source) (more bool, err error) {
 	return len(s.late.erasures) > had && len(s.leavers) > 0, err
 }
 
-// lateFor returns those that may have been meant for a label's first version, because that may be a copy and is still a value.
-func (r *Recovery) lateFor(s *source, label []byte, record *store.Record) []string {
-	if size := record.Position(0).Size(); len(s.late.erasures) == 0 || size <= s.late.began || size > s.late.filledBy {
+// lateAbout returns those that may have been meant for a label's first version, because that may be a fill's copy.
+func (r *Recovery) lateAbout(s *source, label []byte, record *store.Record) []string {
+	size := record.Position(0).Size()
+	if len(s.late.erasures) == 0 || size > s.late.filledBy {
 		return nil
 	}
+	return slices.DeleteFunc(r.Trail.Naming(label), func(id string) bool {
+		return !slices.Contains(s.late.erasures, id) || size <= s.late.began && !slices.Contains(s.late.inherited, id)
+	})
+}
+
+// lateFor returns them if that version is still a value.
+func (r *Recovery) lateFor(s *source, label []byte, record *store.Record) []string {
 	if _, _, opens := record.Value(0); !opens || isErasure(record, 0) || record.Count() == 1 && record.Tombstoned() {
 		return nil
 	}
-	return slices.DeleteFunc(r.Trail.Naming(label), func(id string) bool { return !slices.Contains(s.late.erasures, id) })
+	return r.lateAbout(s, label, record)
 }
 
 // doomed reports whether the operator has named one of those.
@@ -117,9 +131,24 @@ func (r *Recovery) findUnreachable(ctx context.Context, p *plan, filled *progres
 	if err != nil || !p.movedInto {
 		return err
 	}
-	late, err := r.lateIn(r.Layout().Log(r.Target.Predecessor), math.MaxUint64)
+	late, err := r.lateIn(r.Layout().Log(r.Target.Predecessor), math.MaxUint64, p.past.notices...)
 	p.unreachable = slices.DeleteFunc(late.erasures, func(id string) bool {
 		return slices.ContainsFunc(p.sources, func(s *source) bool { return s.tookOver && slices.Contains(s.late.erasures, id) })
 	})
 	return err
+}
+
+// confirmErasures has the word of each server that could have gone on serving a late erasure's values, as `erase` does.
+func (r *Recovery) confirmErasures(ctx context.Context, plan *plan, p *progress) error {
+	errs := []error{r.ConfirmErasures(ctx, r.Target, p.filledBy)}
+	for _, log := range r.earlier() {
+		recorded := slices.ContainsFunc(plan.erasures, func(item protocol.Item) bool { return protocol.ErasuresAbout(item.Label) == log.ID() })
+		if end, _ := plan.notice.End(log.ID()); recorded && !r.Stopped && !slices.Contains(plan.abandoned, log.Name) {
+			errs = append(errs, r.ConfirmErasures(ctx, log, end.Size))
+		}
+	}
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("%w\nRepeat this command when those answer, or have left the cluster file. If a sealed log's replica is a --copy, use a backup of it", err)
+	}
+	return nil
 }

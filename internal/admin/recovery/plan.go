@@ -26,6 +26,7 @@ type plan struct {
 	repeated  bool            // an earlier run has written to the target
 	trees     trees
 
+	tookOver    bool     // the target has recorded its notice
 	movedInto   bool     // the target had labels before the first run
 	unreachable []string // the IDs of late erasures that may have been meant for some of those
 }

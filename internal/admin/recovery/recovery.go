@@ -32,6 +32,8 @@ type Recovery struct {
 	move.Operator
 	Target *layout.Log
 	Stolen bool
+	// Stopped says that the command has itself stopped every node of the earlier logs.
+	Stopped bool
 
 	// Copies, Heads and Lost are by the names of logs. Nothing is read of a log that is lost, and one that
 	// the layout lacks is named by its ID.
@@ -135,6 +137,10 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	}
 	if p.Notice != nil { // it may have been signed already
 		err := r.saveProgress(ctx, p) // first, or a backup from before these erasures could pass for one that has them
+		// No silent server holds up a notice.
+		if err == nil && plan.tookOver {
+			err = r.confirmErasures(ctx, plan, p)
+		}
 		p.premises.erasures = trail
 		return err
 	}

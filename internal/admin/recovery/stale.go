@@ -62,8 +62,8 @@ func (r *Recovery) eachStale(ctx context.Context, plan *plan, erase func(alone [
 			"To keep both, move the erasure's file out of erasures/. Then repeat this command", r.Target.Name, strings.Join(spared, ", "))
 	}
 	if len(plan.unreachable) > 0 { // not before the fill, since only then does the target take an erasure without its predecessor's word
-		return api.Errorf(api.Invalid, "an earlier recovery lacked some erasures (%s), and their values may have moved to log %q from one of which no whole copy is read. "+
-			"Once a real run has stopped here, erase their labels again, which exits with 3 while a dead log is in the cluster file. "+
+		return api.Errorf(api.Invalid, "an earlier recovery may have lacked some erasures (%s), and their values may have moved to log %q from one of which no whole copy is read. "+
+			"If another folder made that recovery, copy in the files of its recovery/. Otherwise, once a real run has stopped here, erase their labels again, which exits with 3 while a dead log is in the cluster file. "+
 			"Then move these entries out of erasures/, and repeat this command", strings.Join(plan.unreachable, ", "), r.Target.Name)
 	}
 	return nil
@@ -80,7 +80,9 @@ func (r *Recovery) findSuspects(plan *plan) (suspects []suspect, _ error) {
 			}
 			last, copied := r.lastVersion(record)
 			doomed := last == 0 && r.doomed(s, label, record)
-			if _, value, _ := record.Value(last); (doomed || copied && r.erased(s, v, label, record, last)) && !isErasure(record, last) {
+			_, value, opens := record.Value(last)
+			applied := last == 0 && !opens && len(r.lateAbout(s, label, record)) > 0 // to the source, since its end
+			if (doomed || copied && (applied || r.erased(s, v, label, record, last))) && !isErasure(record, last) {
 				suspects = append(suspects, suspect{bytes.Clone(label), bytes.Clone(value), doomed})
 			}
 		})

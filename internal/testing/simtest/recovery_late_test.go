@@ -468,3 +468,75 @@ func TestALateTrailIsAppliedAfterARecoveryFromABackupThatPrecedesItsNotice(t *te
 	r.fill(r.job("third", unsigned))
 	r.expect("alice", "erased")
 }
+
+func TestALateValueThatMovedBeforeAFillIsAskedAbout(t *testing.T) {
+	l := startLateTrail(t)
+	l.recover(l.job("third", l.stale))
+	next := l.addLog()
+	l.moveAll("third")
+	l.recover(l.job(next, l.kill("third")))
+	l.gatherTrail(l.from)
+	last := l.kill(next)
+	job := l.job(l.addLog(), last)
+	l.refuses(job, "--erasure "+l.id)
+	l.recover(wanting(job, l.id))
+	l.expect("alice", "erased")
+	l.expect("bob", secretOf("bob"))
+}
+
+func TestALateTrailIsAppliedOnlyOnceEveryServerHasConfirmed(t *testing.T) {
+	for _, silent := range []string{"old-a-1", "third-a-1"} {
+		t.Run(silent, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			job := l.job("third", l.stale)
+			job.Net = unconfirming{job.Net, silent}
+			if _, err := job.Fill(ctx); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), silent) {
+				t.Fatalf("the recovery gave %v", err)
+			}
+			l.checkUnapplied(l.id)
+			l.fill(l.job("third", l.stale))
+			if l.checkUnapplied(); l.reveals("old-a-1", "alice") {
+				t.Error("the sealed log still serves the value")
+			}
+		})
+	}
+}
+
+// unconfirming is a network on which one server confirms no erasure.
+type unconfirming struct {
+	rpc.Network
+	silent string
+}
+
+func (n unconfirming) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if node == n.silent && method == protocol.ConfirmErasures.Name {
+		return nil, api.Errorf(api.Unavailable, "it is cut off")
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+func TestALostLogThatAnotherFolderFilledIsNotPassedOver(t *testing.T) {
+	l := startLateTrail(t)
+	l.recover(l.job("third", l.stale))
+	next := l.addLog()
+	l.moveAll("third")
+	l.stop("third")
+	l.state = sim.NewDisk(2)
+	l.gatherTrail(l.from)
+	l.refuses(losing(l.job(next, l.stale), "third"), "lacked some erasures ("+l.id)
+}
+
+// The log comes back while the next one's notice is being signed.
+func TestALateTrailThatReachesASourceAfterTheFillReachesItsTarget(t *testing.T) {
+	l := startLateTrail(t)
+	l.recover(l.job("third", l.stale))
+	next, end := l.addLog(), l.kill("third")
+	l.fill(l.job(next, end))
+	l.restart("third")
+	l.gatherTrail(l.from)
+	l.fill(l.job("third", l.stale))
+	l.recover(trusting(l.job(next, l.kill("third")), end))
+	l.expect("alice", "erased")
+	l.expect("bob", secretOf("bob"))
+}
