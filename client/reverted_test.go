@@ -828,3 +828,26 @@ func TestARepairThatAnotherProcessMakesOfAFlaggedAnswerIsNotFlagged(t *testing.T
 		})
 	}
 }
+
+func TestWhatAnOwnerSavesOverAFlaggedEditIsNotFlagged(t *testing.T) {
+	for _, died := range []bool{false, true} {
+		t.Run(map[bool]string{false: "plainly", true: "after a conflict and a death"}[died], func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "a stolen key")
+				kept := d.fork()
+				p.update("alice", "a good key")
+				if p.recoverTo(kept); died {
+					_ = p.try("another")
+					p.restart()
+				}
+				kept.set("alice", "a stolen key, and another")
+				flagged := p.expect("alice", "a stolen key, and another", 0)
+				if check(t, second(p.Replace(ctx, flagged, []byte("a better key")))); !flagged.Reverted {
+					t.Error("the edit had no flag")
+				}
+				p.expectReverted("a better key", 0, false)
+			})
+		})
+	}
+}

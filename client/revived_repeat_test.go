@@ -106,3 +106,43 @@ func TestARepeatConflictsWithACopyOfAnEarlierValueWithNoOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatOfAValueThatARecoveryKeptSucceedsWhateverCameBetween(t *testing.T) {
+	for name, between := range map[string]func(*phone){
+		"Own":      func(p *phone) { p.own("alice") },
+		"a lookup": func(p *phone) { p.expect("alice", "second", 0) },
+		"Monitor":  func(p *phone) { check(p.t, second(p.Monitor(ctx))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "first")
+				p.lose("second", true)
+				kept := d.fork()
+				d.set("bob", "lost")
+				p.expect("bob", "lost", 0)
+				p.recoverTo(kept)
+				if between(p); p.update("alice", "second").Version != 0 {
+					t.Error("it is saved again")
+				}
+			})
+		})
+	}
+}
+
+// The revived key is among the values with no outcome, but the phone has seen the other one take its place.
+func TestAnUpdateConflictsWithARevivedKeyThatItsOwnUnansweredValueHadReplaced(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "a stolen key")
+		kept := d.fork()
+		p.lose("a stolen key", false)
+		p.lose("a good key", true)
+		p.expect("alice", "a good key", 0)
+		p.recoverTo(kept)
+		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+		if err := p.try("a stolen key, and another"); !errors.As(err, new(*client.ConflictError)) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}

@@ -310,6 +310,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Seed 5317939: a repeat undid a revocation, after two values with no outcome and a log that is gone | 1 | fixed | [a-copy-passed-for-the-earlier-of-two-values](bugs/a-copy-passed-for-the-earlier-of-two-values.md) |
 | Seed 5387845: `Monitor` succeeded once after a proof had failed | 3 | fixed | [a-monitor-forgot-the-proof-that-had-failed](bugs/a-monitor-forgot-the-proof-that-had-failed.md) |
 | Seed 5428928: an owner's caveat came one `Monitor` late | 3 | fixed | [a-retirement-put-off-an-owners-caveat](bugs/a-retirement-put-off-an-owners-caveat.md) |
+| owners/03, owners/04 (widened by our fixes) | 3 | fixed | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md) |
+| owners/01; owners/02 | 1; 3 | **open**; what is left of a failed call that used up the flag | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md#open) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

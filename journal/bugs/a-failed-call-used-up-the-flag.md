@@ -19,11 +19,22 @@ read the copy is in that state anyway. It can only add a flag and a caveat.
 **A false flag that came with it** (class 3), found by its reviewer, a model. A program exited after `Own`, so the end of the doubt was not stored, and the next one passed that answer to `Replace`. Its own repair was then flagged.
 A `Replace` of a value whose caveat is waiting now ends the doubt as it sends: `TestARepairThatAnotherProcessMakesOfAFlaggedAnswerIsNotFlagged`.
 
-**What is left.** The reviewer read, and nobody has run, one more way: a `Sync` that fails in part and finds a second notice just then starts again, and drops a flagged result. A lookup that dies between its save and its return has had the flag, as far as its storage knows. So has one that dies just after the return. The caveat is stored for both.
+**What is left.** The reviewer read, and nobody has run, one more way: a `Sync` that fails in part and finds a second notice just then starts again, and drops a flagged result.
 
 **Tests.** `TestACallThatFailsDoesNotUseUpTheFlag` fails the network, and then the disk, at every step of `Lookup` and `Own`, and `TestAnUpdateThatDiesDoesNotUseUpTheFlag` dies at every save. The excuse is gone from the search, and the old behaviour is the planted bug `failed-lookup-ends-the-doubt`.
 
 **Cost.** No request and no save is added. A `Monitor` whose save fails can give one caveat twice, and so can a program that exits after `Own` with no `Acknowledge`.
+
+## Open
+
+The tester of owners, a model, showed two more on running clusters. 0.4.0 has both, and the stored caveat survives both.
+
+**A lookup that is killed after its last save** (owners/01, class 1). Its storage is the same as that of a process which was given the flag and then exited, so the next value is flagged for both or for neither. A further save would only move that moment.
+The end of the doubt could wait for the next call, as it does for `Own`. But a program that makes one lookup and exits has no next call, so it would flag the owner's repair, and each value after that, until a `Monitor`. Doing just that for `Own` brought two false flags
+within the hour. It came twenty minutes before the last change was due, so we did not try it. `TestALookupThatDiesAfterItsLastSaveDoesNotUseUpTheFlag` shows it.
+
+**A failed `Own` or update after a lost sign-up** (owners/02, class 3). A missing copy ends the owner's doubt at once, so another device's sign-up is reported but not flagged. Keeping the doubt there would also turn a missing copy in a later log from an alarm
+into a caveat, which needs an argument that we had no time for. `TestAnOwnThatDiesAfterALostSignUpDoesNotUseUpTheFlag` shows it.
 
 ## The other changes to the search's rules
 

@@ -16,4 +16,4 @@ holds only the recovery's own copies, so neither stops its repeat. The place is 
 
 **Tests.** `TestARepeatConflictsWithARevivedKeyWhoeverKnowsOfTheLoss`, `TestARepeatOfWhatWasSavedSinceALossSucceeds`, and a new rule in the search, which had let `Own` excuse the repeat. The search's recoveries have no list, so it cannot find the first case.
 
-**Cost.** No request, since a saved answer read the list anyway. A phone that has lost other entries flags its own unanswered value in `Own`, as it does in a lookup, and its repeat after that now conflicts once too.
+**Cost.** No request, since a saved answer read the list anyway. It also brought [a false conflict](an-owners-own-value-passed-for-a-loss.md), which is mended.

@@ -207,16 +207,20 @@ func Supersede(s *state.State, label, value []byte) {
 func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
 	former, doubted := s.Recovery.Former[label]
+	owner := s.Accounts[label]
+	own := owner != nil && owner.Writes.WroteLatest() && owner.Writes.Latest.Place == current.Place() // saved since the recovery
 	switch shown := current.content(); {
 	case !doubted:
 	case awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log):
-		reverted = shown.Digest != former // Monitor will tell the owner of every version
-	case shown.Kind != update.Absent && shown.Digest == former:
+		reverted = shown.Digest != former && !own // Monitor will tell the owner of every version
+	case own && s.Reverted.In(s.Logs[0].ID, current.Label), shown.Kind != update.Absent && shown.Digest == former:
 		s.DropFormer(label)
 	default:
 		s.DropFormer(label)
 		TellReverted(s, current)
-		s.Amend(current.Label, func(a *state.Account) { a.Writes.Lose(0) })
+		if owner != nil && !owner.Writes.SentAfter(former, shown) {
+			s.Amend(current.Label, func(a *state.Account) { a.Writes.Lose(0) })
+		}
 		if awaitsCopy { // or the owner would be told twice
 			a := s.Accounts[label].Clone()
 			a.Last = shown

@@ -98,6 +98,13 @@ func (s *State) Idle() bool {
 // Lose notes another device's version that the updates never met, in the logs that a recovery has ended before this one.
 func (s *State) Lose(log int) { s.Foreign = later(s.Foreign, Place{Log: log}) }
 
+// SentAfter reports whether a copy is a value that was sent for a slot which is gone, and the digest is not that of
+// another value with no outcome. Such a copy differs from the last value verified even if nothing was lost.
+func (s *State) SentAfter(last kt.Hash, copied Content) bool {
+	landed := s.Landed.Content == copied && slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.Version == s.Landed })
+	return (landed || s.Unseen.Set && slices.Contains(s.Sent, copied.Digest)) && s.indexOf(Content{Value, last}) < 0
+}
+
 // WroteLatest reports whether the latest version is this device's, and not the first in its log.
 func (s *State) WroteLatest() bool { return s.Latest.Versions > 1 && s.Foreign != s.Latest.Place }
 

@@ -1,0 +1,22 @@
+# An owner's own value passed for a loss
+
+Class 3, owners/03 and 04. Found on running clusters by the tester of owners, a model. Our fixes of this session had widened both.
+
+**How it showed.**
+
+- A recovery kept a value whose reply had been lost, and nobody had replaced it. After `Own`, a lookup or `Monitor`, its repeat conflicted, and `keyferry update` said that it had been replaced.
+- An owner looked up a flagged edit of a revived key, and saved new keys with `Replace`. Its lookups flagged those too. After a death, `Monitor` also gave a caveat that named them.
+
+**Cause.** The comparison with the last verified value did not ask whether the device itself had written what it found.
+
+**Fix.** A copy that the device had sent for the lost slot no longer notes a loss for its updates, unless the last value that it verified is another with no outcome. And a version that it has saved since the recovery
+is not flagged while monitoring has yet to read the copy, or once the caveat for the copy is waiting.
+
+**Argument.** If the device had seen another's version replace the value that it sent, following the notice has noted that already, and the directory's list still counts. The copy keeps its flag and its caveat.
+A save since the recovery follows an answer that had the flag, and the owner still gets the caveat for the copy.
+
+**Tests.** `TestARepeatOfAValueThatARecoveryKeptSucceedsWhateverCameBetween` and `TestWhatAnOwnerSavesOverAFlaggedEditIsNotFlagged`. `TestAnUpdateConflictsWithARevivedKeyThatItsOwnUnansweredValueHadReplaced` holds the other side.
+
+**Cost.** None.
+
+**Not followed.** The tester also saw one needless conflict with a lookup between two recoveries that lose nothing, and a caveat for the owner's own value if a second recovery comes before any `Monitor`. Both err on the side of a warning.
