@@ -43,7 +43,7 @@ That value is erased only if the trail covers the label and the copy has erased 
 
 ## What its tester found
 
-The stragglers tester, a model, showed six more on real processes. Release 0.4.0 passes 01, and cannot apply a late trail.
+The stragglers tester, a model, showed seven more on real processes. Release 0.4.0 passes 01 and 07, and cannot apply a late trail.
 
 | Case | Class | It showed | Fix |
 | --- | --- | --- | --- |
@@ -52,11 +52,12 @@ The stragglers tester, a model, showed six more on real processes. Release 0.4.0
 | 04 | 1 | The second fix above asked nothing if another folder or 0.4.0 had made the first recovery. We had left that as a limit. | The notices tell of that fill, which may then have lacked any earlier erasure. |
 | 05 | 1 | The trail was applied to a source that came back after the next fill. Its first version was then gone, so nothing was asked. We had thought of it, and wrongly judged it impossible. | A first version that the source has erased, and that a late entry names, is erased in the target. |
 | 06 | 3 | In a local cluster, a repeat that stopped left the sealed log stopped, so the `erase` that it advised failed. | The nodes are started again. |
+| 07 | 1 | A second recovery erased a revived value that had moved to its target. A third, from a backup of that target from before the fill, brought it back. | In a copy from before a fill's end, the moved labels lack all that the earlier fill did. |
 
-**Argument.** 01 and 04 only ask more. 02 and 03 only wait. 05 erases what a first fill from that copy would have written as erased, under the same condition as the first fix above.
+**Argument.** 01, 04 and 07 only ask more. 02 and 03 only wait. 05 erases what a first fill from that copy would have written as erased, under the same condition as the first fix above.
 
 **Tests,** in that order: `TestALateValueThatMovedBeforeAFillIsAskedAbout`, `TestALateTrailIsAppliedOnlyOnceEveryServerHasConfirmed`, `TestALostLogThatAnotherFolderFilledIsNotPassedOver`,
-`TestALateTrailThatReachesASourceAfterTheFillReachesItsTarget` and `TestALateTrailThatStopsLeavesASealedLogRunning`. The seeds reach none of them.
+`TestALateTrailThatReachesASourceAfterTheFillReachesItsTarget`, `TestALateTrailThatStopsLeavesASealedLogRunning` and `TestABackupFromBeforeAFillLacksWhatThatErasedOfTheMovedValues`. The seeds reach none of them.
 
 **Cost.** One call to each of those servers. After a recovery by 0.4.0, `--lost` in a move names every erasure from before it.
 

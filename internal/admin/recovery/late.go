@@ -25,7 +25,7 @@ type lateness struct {
 	erasures []string
 	// The fill wrote only between these sizes.
 	began, filledBy kt.Size
-	// inherited is what the fill before lacked, whose copies a move may have brought before that.
+	// inherited is what the labels that a move brought before that may lack, since they may be an earlier fill's copies.
 	inherited []string
 }
 
@@ -52,6 +52,9 @@ func (r *Recovery) lateIn(log *layout.Log, size kt.Size, notices ...*chain.Notic
 		}
 		if before = append(before, l.Name); own {
 			late.began, late.filledBy = p.outset.size, filledBy
+			if size >= filledBy { // a fill sees to those last
+				late.inherited = slices.DeleteFunc(late.inherited, func(id string) bool { return !slices.Contains(late.erasures, id) })
+			}
 			break
 		}
 	}
@@ -74,23 +77,24 @@ func (r *Recovery) Unapplied() ([]string, error) {
 
 // noteLateness gives a source what its fill lacked, and reports whether that is more than it had. The copy may tell of a fill that the folder does not.
 func (r *Recovery) noteLateness(p *plan, s *source) (more bool, err error) {
-	had, notices := len(s.late.erasures), slices.Concat(p.past.notices, s.notices)
+	had, notices := len(s.late.erasures)+len(s.late.inherited), slices.Concat(p.past.notices, s.notices)
 	if s.filling != nil {
 		notices = append(notices, &chain.Notice{Successor: move.AsSuccessor(s.log), FilledBy: math.MaxUint64})
 	}
 	s.late, err = r.lateIn(s.log, s.end.Size, notices...)
-	return len(s.late.erasures) > had && len(s.leavers) > 0, err
+	return len(s.late.erasures)+len(s.late.inherited) > had && len(s.leavers) > 0, err
 }
 
 // lateAbout returns those that may have been meant for a label's first version, because that may be a fill's copy.
 func (r *Recovery) lateAbout(s *source, label []byte, record *store.Record) []string {
-	size := record.Position(0).Size()
-	if len(s.late.erasures) == 0 || size > s.late.filledBy {
+	size, late := record.Position(0).Size(), s.late.erasures
+	if size <= s.late.began {
+		late = s.late.inherited
+	}
+	if len(late) == 0 || size > s.late.filledBy {
 		return nil
 	}
-	return slices.DeleteFunc(r.Trail.Naming(label), func(id string) bool {
-		return !slices.Contains(s.late.erasures, id) || size <= s.late.began && !slices.Contains(s.late.inherited, id)
-	})
+	return slices.DeleteFunc(r.Trail.Naming(label), func(id string) bool { return !slices.Contains(late, id) })
 }
 
 // lateFor returns them if that version is still a value.

@@ -540,3 +540,17 @@ func TestALateTrailThatReachesASourceAfterTheFillReachesItsTarget(t *testing.T) 
 	l.expect("alice", "erased")
 	l.expect("bob", secretOf("bob"))
 }
+
+func TestABackupFromBeforeAFillLacksWhatThatErasedOfTheMovedValues(t *testing.T) {
+	l := startLateTrail(t)
+	l.recover(l.job("third", l.stale))
+	next := l.addLog()
+	l.moveAll("third")
+	early, third := l.backUp(next), l.kill("third")
+	l.gatherTrail(l.from)
+	l.recover(wanting(l.job(next, third), l.id))
+	l.stop(next)
+	l.recover(wanting(l.job(l.addLog(), early, third), l.id))
+	l.expect("alice", "erased")
+	l.expect("bob", secretOf("bob"))
+}
