@@ -112,5 +112,5 @@ A reviewer, a model that did not write the fix, read it and found the new tests 
 The tester also saw a re-cut that `init` had passed leave a disk with no byte free, so that the replica exited at its next epoch. The estimate now adds a sixteenth to the size after the change. `TestAReplicaAsksForMoreRoomThanItsGainsFill`.
 Its reviewer, a model that had not written it, found it sound for that, and too little for the peak, as above.
 
-**Runs.** Seeds 1,400,000 to 1,419,999 of `TestDiskSeeds` pass on 4f39d4c. The store has since changed only in that estimate, which no seed asks for. The gains tester's fuzzer ran 89 rounds of re-cuts on real processes, with the refusal got round, and lost nothing.
+**Runs.** Seeds 1,400,000 to 1,419,999 of `TestDiskSeeds` pass on 4f39d4c, and 7,700,000 to 7,719,999 on acfe4bf4. No seed asks for the estimate. The gains tester's fuzzer ran 89 rounds of re-cuts on real processes, with the refusal got round, and lost nothing.
 A replica exited there, at each start, while its disk lacked only the rounding of a copy's blocks. That fuzzer's variant with power cuts twice failed to mount its own disk again, so it has no result on this code.
