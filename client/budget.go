@@ -155,7 +155,7 @@ func (m *meter) send(ctx context.Context, d *delivery, request *api.Request) (*a
 	if m == nil {
 		return d.Send(ctx, request)
 	}
-	m.announce(ctx)
+	d.Excuse(func() { m.announce(ctx) })
 	var received atomic.Int64
 	request.Received = func(bytes int) { received.Add(int64(bytes)) }
 	reply, err := d.Send(ctx, request)

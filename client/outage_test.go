@@ -250,3 +250,29 @@ func TestLookupsThatAreCutShortNowAndThenGiveUpNoLogThatAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestOtherCallsThatAreEachCutShortGetPastARetiredLogToo(t *testing.T) {
+	alice := []byte("alice")
+	for name, call := range map[string]func(context.Context, *phone) error{
+		"Sync":   func(ctx context.Context, p *phone) error { return second(p.Sync(ctx, [][]byte{alice})) },
+		"Own":    func(ctx context.Context, p *phone) error { return second(p.Own(ctx, alice)) },
+		"Update": func(ctx context.Context, p *phone) error { return second(p.Update(ctx, alice, []byte("new"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "hers")
+				d.migrate()
+				d.retire(0)
+				p := d.phone()
+				for range 8 {
+					limited, cancel := context.WithTimeout(ctx, 230*time.Millisecond)
+					err := call(limited, p)
+					if cancel(); err == nil {
+						return
+					}
+				}
+				t.Error("a second of silence has not led to the archive")
+			})
+		})
+	}
+}

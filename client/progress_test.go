@@ -66,3 +66,12 @@ func TestProgressMayWaitForACallThatHasToLinkTwoHeads(t *testing.T) {
 		p.lookUpInProgress(func() {})
 	})
 }
+
+func TestASlowProgressIsNotChargedToTheLog(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "first")
+		p.recoverTo(d)
+		check(t, second(p.MonitorWithin(ctx, client.Budget{Progress: func(client.Progress) { time.Sleep(6 * time.Second) }})))
+	})
+}

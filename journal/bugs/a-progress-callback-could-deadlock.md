@@ -10,6 +10,9 @@ Class 2, in 0.4.0's design too. The tester of handsets, a model, read it in the 
 **Fix.** The callback runs on a task of its own, and the call waits for it only while its context lasts, so following a notice can end the call. Callbacks still take turns, and the last has returned before `MonitorWithin` does.
 A round trip that links two heads is counted, but not announced. The warning is gone.
 
+**A slow callback was charged to the log** (owners/05, class 3, in 0.4.0 too, found by the tester of owners, a model). A request's patience ran while the callback did, so one of 0.75 s had a healthy log refused unasked.
+Its time is now left out: `TestASlowProgressIsNotChargedToTheLog`. It still counts against `Budget.Time`.
+
 **Tests.** `TestProgressMayWaitForACallThatFollowsANotice` and `TestProgressMayWaitForACallThatHasToLinkTwoHeads`.
 
 **Cost.** One goroutine for each callback, which no longer ever comes on the caller's thread. It already came from others when logs were checked side by side.

@@ -8,6 +8,9 @@ Class 2. The tester of handsets, a model, read it in the code. It has now been s
 
 **Fix.** The silence of lookups that their context cuts short adds up, for each log, until any round with that log ends otherwise. The same install now gets its answer at the sixth lookup.
 
+We first did that for lookups alone, and the tester of owners, a model, showed the same fault in `Sync`, `Own` and `Update` (owners/06, class 3). Every call but `Monitor` now counts: `TestOtherCallsThatAreEachCutShortGetPastARetiredLogToo`.
+An owner that gives a serving log up early in this way is left with an unverified history, as after any other silence.
+
 **Argument.** It changes only when a lookup starts to look for the archive. The log is still asked first, and is given up only for an archive that proves its seal, as before. A dishonest log could always be silent for a second.
 An honest one is given up early only while it both has an archive and still serves, and a second's worth of lookups in a row were cut before it answered. The next `Monitor` then asks it again.
 

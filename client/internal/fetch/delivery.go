@@ -135,7 +135,7 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	now := n.options.Runtime.Uptime()
 	listed, _ := n.book.latest()
 	silence := max(leastSilence, hedges[e].first)
-	if call == Lookup {
+	if call != CatchUp {
 		silence -= time.Duration(log.Health.unheard.Load())
 	}
 	return &Delivery{
@@ -145,11 +145,11 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	}
 }
 
-// End is told whether the caller's context cut the delivery short. The silence of such lookups adds up until some
-// delivery ends otherwise, or an app whose lookups each get less than leastSilence would never find a log retired.
+// End is told whether the caller's context cut the delivery short. The silence of such deliveries adds up until one
+// ends otherwise, or an app whose calls each get less than leastSilence would never find a log retired. Monitor's has [WithShare] instead.
 func (d *Delivery) End(cut bool) {
 	switch unheard := &d.log.Health.unheard; {
-	case cut && d.call == Lookup && d.silent():
+	case cut && d.call != CatchUp && d.silent():
 		unheard.Add(int64(d.now() - d.began))
 	case unheard.Load() != 0:
 		unheard.Store(0)
@@ -245,6 +245,15 @@ func (d *Delivery) tooLate(at time.Duration) bool { return at > min(d.deadline, 
 // Prolong gives the delivery time for another attempt.
 func (d *Delivery) Prolong() {
 	d.deadline, d.hopeless = max(d.deadline, d.now()+d.retrying), max(d.hopeless, d.now()+d.retrying)
+}
+
+// Excuse runs something that is no wait for the log, and takes its time out of the delivery's account.
+func (d *Delivery) Excuse(f func()) {
+	before := d.now()
+	f()
+	took := d.now() - before
+	d.began, d.deadline, d.hopeless = d.began+took, d.deadline+took, d.hopeless+took
+	d.silentAt = max(d.silentAt, d.silentAt+took) // which may be for ever
 }
 
 // Renew gives the delivery its whole allowance again, for a request that follows one which was answered in part.
