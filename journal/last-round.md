@@ -200,7 +200,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | runbook/02 (from our fix of commands/02) | 1 | fixed | [a-repeated-fill-erased-a-moved-label](bugs/a-repeated-fill-erased-a-moved-label.md) |
 | runbook/04 | 1 | fixed | [a-trail-in-a-subfolder-was-skipped](bugs/a-trail-in-a-subfolder-was-skipped.md) |
 | The review of that fix: a later copy, a lost log in a move, a power cut; leads: the dry run, an unknown `--erasure` | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
-| stragglers/01 to 05, 07; 06 | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md#what-its-tester-found) |
+| stragglers/09 | 1 | **open**; it ends at step 9 | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md#what-its-tester-found) |
+| stragglers/01 to 05, 07, 08; 06 | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md#what-its-tester-found) |
 | Lead: a colleague's folder gets a notice before its trees | - | shown; the caveat is true and passes, so not changed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
 | Seed 840264 of the recoveries | 3 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | latecomers/01, 01b, 02, 04; latecomers/03 (from our fix of a late trail) | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |

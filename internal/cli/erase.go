@@ -164,7 +164,7 @@ func checkApplied(f *deploy.Folder, ignored func(id string) bool) error {
 	if err != nil || len(shipped.Notice) == 0 {
 		return err
 	}
-	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
+	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
 	if job.Trail, err = f.IndexErasures(); err != nil {
 		return err
 	}

@@ -71,8 +71,26 @@ func (r *Recovery) Unapplied() ([]string, error) {
 	if log == nil {
 		return nil, nil
 	}
-	late, err := r.lateIn(log, math.MaxUint64)
+	late, err := r.lateNow(log)
 	return late.erasures, err
+}
+
+// lateNow is lateIn for a log that has taken over. If the folder knows its fill, the earlier notices say what other folders' recoveries left.
+func (r *Recovery) lateNow(log *layout.Log) (lateness, error) {
+	p, err := r.loadProgress(log)
+	if err != nil {
+		return lateness{}, err
+	}
+	var notices []*chain.Notice
+	if _, known := p.applied(false); known {
+		notices = make([]*chain.Notice, len(r.Earlier))
+	}
+	for i := range notices {
+		if notices[i], err = chain.ParseNotice(r.Earlier[i]); err != nil {
+			return lateness{}, err
+		}
+	}
+	return r.lateIn(log, math.MaxUint64, notices...)
 }
 
 // noteLateness gives a source what its fill lacked, and reports whether that is more than it had. The copy may tell of a fill that the folder does not.
@@ -112,7 +130,7 @@ func (r *Recovery) doomed(s *source, label []byte, record *store.Record) bool {
 
 // checkLate reports whether a target that has taken over has erasures to catch up with, by the trail or because the operator has named one.
 func (r *Recovery) checkLate(ctx context.Context, named bool) (bool, error) {
-	late, err := r.lateIn(r.Target, math.MaxUint64)
+	late, err := r.lateNow(r.Target)
 	if err != nil || len(late.erasures) == 0 && !named {
 		return false, err
 	}

@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -553,4 +554,34 @@ func TestABackupFromBeforeAFillLacksWhatThatErasedOfTheMovedValues(t *testing.T)
 	l.recover(wanting(l.job(l.addLog(), early, third), l.id))
 	l.expect("alice", "erased")
 	l.expect("bob", secretOf("bob"))
+}
+
+func TestALateTrailIsNoticedThoughAnotherFolderMadeTheRecoveryBefore(t *testing.T) {
+	l := startLateTrail(t)
+	l.recover(l.job("third", l.stale))
+	l.state = sim.NewDisk(2)
+	next := l.addLog()
+	l.migrate("third", move.Pace{})
+	last, target := l.kill(next), l.addLog()
+	l.recover(l.job(target, last))
+	l.gatherTrail(l.from)
+	l.checkUnapplied(l.id)
+	l.refuses(l.job(target, last), "--erasure "+l.id)
+	l.fill(wanting(l.job(target, last), l.id))
+	l.expect("alice", "erased")
+	l.checkUnapplied()
+}
+
+func TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile(t *testing.T) {
+	knownbug.Expect(t, "still serves the value")
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	next := l.addLog()
+	l.migrate("third", move.Pace{})
+	l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "alice") })
+	last := l.kill(next)
+	l.need(fillAndPublish(ctx, wanting(l.job(l.addLog(), last), l.id)))
+	if l.Sleep(time.Minute); l.reveals("third-a-1", "alice") {
+		t.Error("the sealed log still serves the value")
+	}
 }
