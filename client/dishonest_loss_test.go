@@ -28,8 +28,8 @@ func (w *traceWorld) noteLosses(copied string) {
 	for _, p := range w.phones {
 		since := w.current[p.loss.given:]
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
-			_, open := p.untold[copied]
-			wanted := open && p.offered[copied] >= p.loss.given // it has itself sent that value to take the place of the lost one
+			over, open := p.offered[copied]
+			wanted := open && over >= p.loss.given // it has itself sent that value to take the place of the lost one
 			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, outdone: open && !wanted, blind: p.joined && !wanted}
 		}
 	}
@@ -39,8 +39,13 @@ func (w *traceWorld) noteLosses(copied string) {
 func (w *traceWorld) noteOffer(p *tracePhone, write *traceWrite, d *directory, log int, request *api.Request) {
 	p.offered[write.value] = p.loss.given
 	update, err := kt.ParseUpdateRequest(request.Body)
-	if home := homeOf(w.branches[0]); err == nil && log < len(d.logs) && d.logs[log] == home && update.Next() == uint64(home.Count(update.Label)) {
+	if home := homeOf(d); err != nil || log >= len(d.logs) || d.logs[log] != home || update.Next() != uint64(home.Count(update.Label)) {
+		return
+	}
+	if d == w.branches[0] {
 		p.offered[write.value] = len(w.current) - 1
+	} else if w.revivedFor(p) && write.value == w.current[p.loss.revived] && !p.loss.outdone { // it wants that back, and has yet to hear of the recovery
+		p.loss.blind = false
 	}
 }
 
@@ -110,12 +115,14 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 	revokes, reverts := tablet(play(updateMove, tabletPhone)), tablet(traceMove{kind: reviveMove, phone: tabletPhone, log: 1})
 	unheard := []traceMove{play(updateMove, ownerPhone), unanswered, play(updateMove, ownerPhone)}
 	cut := traceMove{kind: troubleMove, phone: ownerPhone, log: 2, variant: int(lostReply + accidents)}
+	heldSearch := traceMove{kind: troubleMove, phone: ownerPhone, log: 1, variant: int(heldReply)}
 	for name, trace := range map[string][]traceMove{
-		"a repeat of the revived value": slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
-		"the same, after a revert":      slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
-		"an edit after a failed lookup": slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, cut}, owner(lookupMove), revokes[1:], owner(lookupMove)),
-		"the same, after Own":           slices.Concat(unheard, revokes, owner(lookupMove, recoverMove), []traceMove{shortWait}, owner(ownMove, repeatMove)),
-		"an edit of it":                 slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),
+		"a repeat of the revived value":  slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
+		"the same, after a revert":       slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
+		"an edit after a failed lookup":  slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, cut}, owner(lookupMove), revokes[1:], owner(lookupMove)),
+		"the same, after Own":            slices.Concat(unheard, revokes, owner(lookupMove, recoverMove), []traceMove{shortWait}, owner(ownMove, repeatMove)),
+		"a revert that is sent after it": slices.Concat(owner(updateMove, backupMove, updateMove), []traceMove{heldSearch, {kind: reviveMove, phone: ownerPhone, log: 1}, {kind: recoverMove}}, owner(resumeMove, repeatMove, updateMove)),
+		"an edit of it":                  slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, start *directory) {

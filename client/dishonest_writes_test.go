@@ -55,7 +55,7 @@ type traceOwner struct {
 	expected map[string]bool        // those that the label may have without news
 	unheard  map[string]bool        // those that it has sent in vain. It cannot tell them from another device's equal ones.
 	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
-	offered  map[string]int         // the place in traceLedger.current that each value was last sent to follow
+	offered  map[string]int         // the place in traceLedger.current that each of those was last sent to follow
 	read     *client.Answer         // its latest
 	write    *traceWrite            // its latest
 	landed   string                 // the last of its values to reach a log
@@ -232,6 +232,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		began := p.untold[write.value]
 		if err == nil || errors.As(err, new(*client.ConflictError)) {
 			delete(p.untold, write.value)
+			delete(p.offered, write.value)
 		}
 		if err != nil {
 			w.judgeFailure(write, err, since)
