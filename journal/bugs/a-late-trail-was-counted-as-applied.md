@@ -38,6 +38,7 @@ Without the first fix only 1 of 500 seeds fails, and the seeds reach neither of 
 That value is erased only if the trail covers the label and the copy has erased it. We changed nothing for it.
 
 **Runs.** Each of the eight causes, with both halves of the one for a new log that died, on `init` and `node`, with one sequencer and one replica for each log. Each had a colleague's trail after step 9, a repeat, a new sign-up and a second recovery. All nine gave the right values and warnings.
+They passed again on 5ddf17cf, after the fixes below, with the 24 cases of this section and seeds 7,050,000 to 7,051,499. So did 8,500 other seeds from 7,000,000 up, on four commits before it.
 
 **Cost.** One question for each covered label of a repeat, where the comparison went in batches, and one for the target's census. The dry run asks them too. Not measured.
 
@@ -58,7 +59,7 @@ The stragglers tester, a model, showed nine more on real processes. Release 0.4.
 
 **Argument.** 01, 04, 07 and 08 only ask more. 02 and 03 only wait. 05 erases what a first fill from that copy would have written as erased, under the same condition as the first fix above.
 
-The storage helper, a model, read the fixes of 01 to 07 and found no fault. That of 08 has had no review.
+The storage helper, a model, read these fixes and found no fault. With 08, an incomplete erasure that missed the new log can be named as late until it is repeated.
 
 **Tests,** in that order: `TestALateValueThatMovedBeforeAFillIsAskedAbout`, `TestALateTrailIsAppliedOnlyOnceEveryServerHasConfirmed`, `TestALostLogThatAnotherFolderFilledIsNotPassedOver`,
 `TestALateTrailThatReachesASourceAfterTheFillReachesItsTarget`, `TestALateTrailThatStopsLeavesASealedLogRunning`, `TestABackupFromBeforeAFillLacksWhatThatErasedOfTheMovedValues`
