@@ -146,3 +146,29 @@ func TestAnUpdateConflictsWithARevivedKeyThatItsOwnUnansweredValueHadReplaced(t 
 		}
 	})
 }
+
+// Neither value has an outcome, and a lookup has shown the phone the good one in place of the other.
+func TestARepeatConflictsWithARevivedKeyThatAnotherUnansweredValueHadReplaced(t *testing.T) {
+	for _, oneSlot := range []bool{false, true} {
+		t.Run(map[bool]string{false: "in turn", true: "for one slot"}[oneSlot], func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				if p.update("alice", "first"); oneSlot {
+					p.lose("a good key", false)
+				}
+				p.lose("a stolen key", true)
+				kept := d.fork()
+				if oneSlot {
+					d.set("alice", "a good key")
+				} else {
+					p.lose("a good key", true)
+				}
+				p.expect("alice", "a good key", 0)
+				p.recoverTo(kept)
+				if conflict, ok := errors.AsType[*client.ConflictError](p.try("a stolen key")); !ok || !conflict.MaybeSaved || !conflict.Winner.Reverted {
+					t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
+				}
+			})
+		})
+	}
+}

@@ -17,3 +17,10 @@ holds only the recovery's own copies, so neither stops its repeat. The place is 
 **Tests.** `TestARepeatConflictsWithARevivedKeyWhoeverKnowsOfTheLoss`, `TestARepeatOfWhatWasSavedSinceALossSucceeds`, and a new rule in the search, which had let `Own` excuse the repeat. The search's recoveries have no list, so it cannot find the first case.
 
 **Cost.** No request, since a saved answer read the list anyway. It also brought [a false conflict](an-owners-own-value-passed-for-a-loss.md), which is mended.
+
+## Its own unanswered revocation
+
+The tester of echoes, a model, found a third case (echoes/01, class 1, in 0.4.0 too). A phone saved a key and then revoked it, with no outcome for either, and a lookup showed it the revocation. After the recovery, the repeat of the first call succeeded with no flag.
+
+A device notes no loss for a value that it had sent, since the copy may be that very value. But that left its *other* unanswered values standing too. As it follows the notice, it now keeps only the one that the lookup showed, and a repeat of any other conflicts.
+That only turns a save into a conflict, for a value that the device has seen replaced. It costs no request. `TestARepeatConflictsWithARevivedKeyThatAnotherUnansweredValueHadReplaced` shows it. The search was not taught this case.

@@ -27,6 +27,7 @@ func rememberOwned(s *state.State, left int) {
 			if s.Doubt(label, last); lookedPast(s, a, last) {
 				s.Amend(a.Label, func(a *state.Account) { a.Writes.Lose(left) })
 			}
+			s.Amend(a.Label, func(a *state.Account) { a.Writes.Outlast(last) })
 			continue
 		}
 		last := a.Last // an update has been quicker than the ownership

@@ -98,6 +98,15 @@ func (s *State) Idle() bool {
 // Lose notes another device's version that the updates never met, in the logs that a recovery has ended before this one.
 func (s *State) Lose(log int) { s.Foreign = later(s.Foreign, Place{Log: log}) }
 
+// Outlast takes the last value that the device verified before a recovery. If a lookup has shown it one that it had
+// sent, a copy of any other is out of date, and so no longer counts as its own.
+func (s *State) Outlast(last kt.Hash) {
+	if slices.Contains(s.Sent, last) && last != s.Latest.Digest {
+		s.overtakeAllBut(Content{Value, last})
+		s.Sent, s.Landed = []kt.Hash{last}, Version{}
+	}
+}
+
 // SentAfter reports whether a copy is a value that was sent for a slot which is gone, and the digest is not that of
 // another value with no outcome. Such a copy differs from the last value verified even if nothing was lost.
 func (s *State) SentAfter(last kt.Hash, copied Content) bool {
