@@ -65,9 +65,13 @@ func New(env *role.Env, o Options) (*Server, error) {
 	budget := new(atomic.Int64)
 	budget.Store(o.Budget)
 	held := newHoldings(locator, key, &o.Placement)
+	var auditorBehind kt.Size
+	if config.Auditor != nil {
+		auditorBehind = kt.Size(config.Auditor.MaxLag / log.Period)
+	}
 	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, present.Config{
-		Bits: log.PartitionBits, Window: config.Window, TrailBytes: cacheBytes / 4 * 3,
+		Bits: log.PartitionBits, Window: config.Window, TrailBytes: cacheBytes / 4 * 3, AuditorBehind: auditorBehind,
 		Budget:  func() int64 { return budget.Load() - cacheBytes },
 		Workers: (workers + 1) / 2, Loaders: workers, Applied: env.Scheduler.Applied,
 	})

@@ -23,6 +23,10 @@ Its peak was 93 MiB with its program and its mapped files, and we did not measur
 
 The helper for the client, a model, read every user of the log tree and found no fault. It noted that an auditor's head from before the span is refused as "not the auditor's signature". The server then relays, so only the words are wrong.
 
-**Cost.** With 128 MiB a server proves from memory only heads of the last nine hours, and older ones from its files or through a replica. It builds its past again every four and a half hours. It also relays sooner while an auditor is that many heads behind.
+**Cost.** With 128 MiB a server proves from memory only heads of the last nine hours, and older ones from its files or through a replica. It builds its past again every four and a half hours.
+
+**The fix brought a bug** (lanes/01, class 2, in no release). The tester of lanes, a model, stopped an auditor for 17,000 heads, far within `max_auditor_lag`. A server of 64 MiB then never became ready, since it needs the auditor's entry among those that it keeps.
+Behind the chart's Service that is an outage of the whole log. Author and reviewer had both taken it for relaying, and missed the readiness. The span now covers the greatest lag as well, up to what it was before.
+`TestASmallLookupServerIsReadyWhileTheAuditorIsWithinItsLag` fails without that. With the default lag and period, an audited log's server so keeps at least 90,000 entries. We calculate 36 MB at worst, which is more than the collector's room below 300 MiB, and a third of 0.4.0's.
 
 **What is left.** The answers about reserved labels, at most 16 MiB, and the tops that edge servers fetch are bounded but in no budget either. They came to 33 MiB in the model's wave. We have not run a wave against a full server of under 256 MiB, whose room is less than that.

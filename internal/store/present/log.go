@@ -15,8 +15,8 @@ const LogSpan = 1 << 19
 // So a store of under a GiB has a shorter span, which keeps that within the room that its node leaves the collector.
 const budgetPerEntry, leastSpan = 2048, 4096
 
-func spanFor(budget int64) kt.Size {
-	return kt.Size(min(max(budget/budgetPerEntry, leastSpan), LogSpan))
+func spanFor(c Config) kt.Size {
+	return min(max(kt.Size(max(c.Budget(), 0)/budgetPerEntry), c.AuditorBehind+leastSpan), LogSpan)
 }
 
 // logTail is the end of the log tree: all of it from some entry on, and before that only what proves

@@ -43,6 +43,8 @@ type Config struct {
 	Share  epoch.Share // of the records
 	// Budget returns the memory, in bytes, past which the store fails with ErrFull. It may rise.
 	Budget func() int64
+	// AuditorBehind is how many entries the log's auditor may lag by. The store must reach its head.
+	AuditorBehind kt.Size
 	// TrailBytes is memory, beside that, for the ends of the paths that are in demand.
 	TrailBytes int64
 	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.
@@ -98,7 +100,7 @@ type pending struct {
 func newStore(h host.Host, config Config) *Store {
 	bits := shardBits(config.Bits)
 	return &Store{
-		host: h, config: config, bits: bits, span: spanFor(config.Budget()),
+		host: h, config: config, bits: bits, span: spanFor(config),
 		shards: make([]shard, 1<<bits), tables: make([]table, 1<<bits), trails: newTrails(config.TrailBytes),
 	}
 }

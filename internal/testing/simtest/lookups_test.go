@@ -170,3 +170,16 @@ func TestASmallLookupServerAnswersHeadsOlderThanItKeeps(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallLookupServerIsReadyWhileTheAuditorIsWithinItsLag(t *testing.T) {
+	s := audited
+	s.lookups, s.auditorLag = 1, 5*time.Minute
+	c, _ := startAudited(t, 1, s)
+	c.Layout.Log("new").Period = 10 * time.Millisecond
+	c.Machine(newAuditor).Kill()
+	for from := c.logState("new").Head.Size; c.logState("new").Head.Size < from+4500; {
+		c.Sleep(time.Second)
+	}
+	c.restartLookups(8<<20, "new-lookup-1")
+	c.eventually(10*time.Second, "it is ready", c.ready["new-lookup-1"])
+}
