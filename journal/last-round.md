@@ -117,6 +117,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | N23 | 2 | fixed | [a-lookup-server-stayed-empty-or-useless](bugs/a-lookup-server-stayed-empty-or-useless.md) |
 | N24 | 2 | fixed | [the-heaps-limit-passed-the-nodes-memory](bugs/the-heaps-limit-passed-the-nodes-memory.md) |
 | A lookup server of 128 MiB outgrew that on a long log | 2 | fixed | [a-small-lookup-server-outgrew-its-memory](bugs/a-small-lookup-server-outgrew-its-memory.md) |
+| lanes/01 | 2 | fixed; it came with that fix, and was in no release | [a-small-lookup-server-outgrew-its-memory](bugs/a-small-lookup-server-outgrew-its-memory.md) |
+| lanes/02, lanes/03 | 3 | 02 came with the fix of census/01, and is fixed; 03 is 0.4.0's behaviour under a leader of 0.4.0 | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | N32 | 2 | fixed, through restarts too; no rule can tell all clocks ahead, or most at a cold start, from an outage | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | N33, the mover | 2 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | census/01 (what was left of that) | 2 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |

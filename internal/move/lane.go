@@ -68,7 +68,7 @@ func (l *lane) collect(now time.Duration) {
 func (l *lane) report(seen outlook) *protocol.Swept {
 	swept := &protocol.Swept{Rank: l.done}
 	if l.distance == 0 {
-		swept.Hold, swept.Trouble = new(min(unready(l.pieces, l.cut), seen.limit)), seen.trouble
+		swept.Hold, swept.Trouble = new(min(unready(l.pieces, l.cut), seen.limit)), &seen.trouble
 	}
 	for p := l.partitions.First; p < l.partitions.End; p++ {
 		swept.Partitions = append(swept.Partitions, p)

@@ -27,6 +27,7 @@ type hold struct {
 	lane    epoch.Partition // the first of the mover's
 	rank    epoch.Rank
 	trouble string        // see protocol.Swept
+	fine    bool          // the mover has said that it has none
 	expires time.Duration // an uptime
 	settles time.Duration // the uptime by which the others should agree on whether there is trouble
 }
@@ -34,13 +35,16 @@ type hold struct {
 func (h *holds) set(swept *protocol.Swept, now, period time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	latest := hold{swept.Partitions[0], *swept.Hold, swept.Trouble, now + holdFor*period, now + disagreeFor*interval(period)}
+	latest := hold{lane: swept.Partitions[0], rank: *swept.Hold, expires: now + holdFor*period, settles: now + disagreeFor*interval(period)}
+	if swept.Trouble != nil {
+		latest.trouble, latest.fine = *swept.Trouble, *swept.Trouble == ""
+	}
 	i := slices.IndexFunc(h.each, func(old hold) bool { return old.lane == latest.lane })
 	if i < 0 {
 		h.each = append(h.each, latest)
 		return
 	}
-	if old := h.each[i]; (old.trouble == "") == (latest.trouble == "") {
+	if old := h.each[i]; old.fine == latest.fine && (!latest.fine || now < old.expires) {
 		latest.settles = old.settles
 	}
 	h.each[i] = latest
@@ -51,7 +55,7 @@ func (h *holds) inForce(now time.Duration) []hold {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	alive := slices.DeleteFunc(slices.Clone(h.each), func(held hold) bool { return now >= held.expires })
-	if slices.ContainsFunc(alive, func(held hold) bool { return held.trouble == "" && now >= held.settles }) {
+	if slices.ContainsFunc(alive, func(held hold) bool { return held.fine && now >= held.settles }) {
 		return slices.DeleteFunc(alive, func(held hold) bool { return held.trouble != "" && now >= held.settles })
 	}
 	return alive

@@ -12,7 +12,7 @@ A tester, a model, showed on real processes that such a mover still stopped the 
 It then starts no work, and its lane is taken over as a dead mover's is. If all have trouble, all their holds count, and `status` gives one's reason and name. That replaces the first fix. A mover also keeps looking while labels are frozen, though the fence has arrived.
 
 **The argument.** Holds only spare labels some time frozen, so no answer depends on them. One is left out only while another is in force from a mover that sees both logs work, and that takes answers and a new head. So in a real outage no hold is left out, and there is no moment, as there was, in which all stand aside.
-Both fields are new and in JSON. Under a leader of 0.4.0 every hold counts, as it did then. A mover of 0.4.0 reports no trouble, and is trusted as it was.
+Both fields are new and in JSON. Under a leader of 0.4.0 every hold counts, as it did then. A mover of 0.4.0 says nothing either way, so its hold counts and overrides no other.
 
 The helper for the operator's commands, a model, read the change and found it sound, with one exception to the argument. In a roll, an upgraded mover's hold is left out beside a mover of 0.4.0, which does not notice a new log that answers but signs nothing.
 The fence then goes on as it would in 0.4.0, until the last mover is upgraded.
@@ -24,6 +24,10 @@ the other's lane and did its work again, which `TestLateHeadsSendNoWorkToOtherCe
 The tester's script passes in both its forms, at the full rate from 15 s after the cut, and with a single mover `status` names it. 100 fresh seeds from 8000100 passed, of the plain simulation and of that with lookup servers.
 
 **Cost.** A healthy move pays nothing. A mover that reaches no replica of its own log now holds the fence about 2 s longer, and for good under a leader of 0.4.0.
+
+**The fix brought a bug** (lanes/02, class 3, in no release), which the tester of lanes, a model, showed. We had taken a mover that reported no trouble for one that saw both logs work. In a real outage, one of 0.4.0 so overrode the one that was right, and 900 labels
+were frozen for 400. So did one that had just woken from a pause. Now only a mover that has said so for four periods with no lapse counts. `TestOnlyAMoverThatKeepsSeeingBothLogsWorkOverridesAnothersHold` has both.
+The same tester showed the cost above (lanes/03): until the leader is upgraded, a cut-off mover holds its lane as in 0.4.0. We keep no second mechanism for that part of a roll.
 
 ## A sealed log's erasures
 

@@ -177,8 +177,8 @@ type Swept struct {
 	Rank       epoch.Rank        `json:"rank"`
 	// Hold, if set, asks that the fence not pass it for now.
 	Hold *epoch.Rank `json:"hold,omitempty"`
-	// Trouble, if set, says why a log seems to this mover not to work. If another mover keeps having none, this one passes for dead.
-	Trouble string `json:"trouble,omitempty"`
+	// Trouble says why a log seems to this mover not to work. If another mover's stays empty, this one passes for dead. A mover of 0.4.0 sends none.
+	Trouble *string `json:"trouble,omitempty"`
 	// PadTo, if set, asks that epochs follow each other with no wait until the log has that size.
 	PadTo kt.Size `json:"pad_to,omitempty"`
 }
