@@ -29,7 +29,7 @@ func (w *traceWorld) noteLosses(copied string) {
 		since := w.current[p.loss.given:]
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
 			over, open := p.offered[copied]
-			wanted := open && over >= p.loss.given // it has itself sent that value to take the place of the lost one
+			wanted := max(over, p.asked[copied]) >= p.loss.given // it has itself asked for that value in place of the lost one
 			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, outdone: open && !wanted, blind: p.joined && !wanted}
 		}
 	}

@@ -55,6 +55,7 @@ type traceOwner struct {
 	expected map[string]bool        // those that the label may have without news
 	unheard  map[string]bool        // those that it has sent in vain. It cannot tell them from another device's equal ones.
 	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
+	asked    map[string]int         // its traceLoss.given at that moment
 	offered  map[string]int         // the place in traceLedger.current that each of those was last sent to follow
 	read     *client.Answer         // its latest
 	write    *traceWrite            // its latest
@@ -63,7 +64,7 @@ type traceOwner struct {
 }
 
 func newTraceOwner() traceOwner {
-	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}, untold: map[string]traceMoment{}, offered: map[string]int{}}
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}, untold: map[string]traceMoment{}, asked: map[string]int{}, offered: map[string]int{}}
 }
 
 // traceWrite is one call of Update or Replace.
@@ -226,13 +227,14 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	var answer client.Answer
 	since, known := w.moment(), len(w.known)-1
 	if _, open := p.untold[write.value]; !open {
-		p.untold[write.value] = since
+		p.untold[write.value], p.asked[write.value] = since, p.loss.given
 	}
 	judge := func(p *tracePhone, err error) string {
 		began := p.untold[write.value]
 		if err == nil || errors.As(err, new(*client.ConflictError)) {
 			delete(p.untold, write.value)
 			delete(p.offered, write.value)
+			delete(p.asked, write.value)
 		}
 		if err != nil {
 			w.judgeFailure(write, err, since)

@@ -46,7 +46,7 @@ The same review took each excuse of b972a7a7 to ec948f68 out in turn, read the t
 | An `Own` whose reply was held has moved the base. | The trace is harmless, but the rule was too loose. It did not ask which log had answered, and judged that answer's flag only after the write, when no flag is due. | Gone. A call that has returned is judged before the next, even if one of its requests is still held. |
 | While any call is held, no answer needs the flag. | Harmless only if that call is a `Monitor` that has returned the caveat and acknowledged it. | Gone, in the same way |
 | While any call is held, a `Monitor` needs no caveat. | The same | Gone, in the same way |
-| The phone had asked to put the old value back (seeds 5,008,184 and 5,023,057). | Harmless: the copy is what its user chose after seeing the lost value, and the caveat still comes. But the rule also excused a call that had sent nothing, or had begun before the phone was given that value. | The phone must have sent the value after it was given the lost one. |
+| The phone had asked to put the old value back (seeds 5,008,184 and 5,023,057). | Harmless: the copy is what its user chose after seeing the lost value, and the caveat still comes. But the rule also excused a call that had begun before the phone was given that value. | The call must have begun after that, or have named the slot after it. |
 | The lost value is back, so no caveat is owed (4,441,292). | Harmless. The owner had the flag, and the label has the very value that it last verified. | Kept |
 | A caveat has a later value than the report's own answer (5,034,980). | Harmless. The caveat gives the app that version and its value. | Kept |
 | A write that has landed, or was saved past the copy, ends the blindness (6,002,449). | Harmless. That write was itself judged, and passes only as a `Replace` of an answer that had to have the flag. | Kept |

@@ -26,12 +26,13 @@ The client changed once more, by [two lines](an-owner-was-given-an-edit-of-a-rev
 ## The last session
 
 Seeds from 5,200,000 up showed three faults of the client: [5,317,939](a-copy-passed-for-the-earlier-of-two-values.md), [5,387,845](a-monitor-forgot-the-proof-that-had-failed.md) and [5,428,928](a-retirement-put-off-an-owners-caveat.md).
-Three more were the rules' own, and the client was not changed for them. They are in `TestSeedsThatOnceHidALie` or `TestTracesOfAnOwnersLoss`. There the trace with `Own` now waits after the recovery, since its `Own` was refused without that, and it passed with the bug too.
+Four more were the rules' own, and the client was not changed for them. They are in `TestSeedsThatOnceHidALie` or `TestTracesOfAnOwnersLoss`. There the trace with `Own` now waits after the recovery, since its `Own` was refused without that, and it passed with the bug too.
 
 | Seed | The trace | Why no user is harmed | The rule now |
 | --- | --- | --- | --- |
 | 5,684,698 | A new device found the account erased, and sent the earlier key to follow the erasure. A recovery then lost the erasure, and the call was told "saved". | The label has the key that the user had asked for on top of the lost version. The rule, which was an hour old, took the call for one from before that version, since only a later `Monitor` gave it to the app. | A write follows the present value if its request names the next slot. |
 | 6,206,380, of the owner's trace alone | A device asked for its earlier key back, and the recovery came before it had sent that. It sent it to the dead log, and was told "saved" at the copy. | The same | A call that has sent nothing has had no value replaced. One that then sends the revived value to follow the lost one is not blind. |
+| 9,929 | The same, but the label had moved, so the request named no live slot. | The same | A call that began after the phone was given the lost value wants the earlier one back, whatever it has sent. Our narrowing to what was sent had gone too far. |
 | 5,626,994 | The owner sent key 2 with no outcome, and the tablet saved the same bytes in that slot. A repeated `Replace` of an earlier value succeeded. `Monitor` then took key 2 for the owner's own. | The label has what the owner sent. This is the open bug of [equal bytes](what-no-client-can-tell.md#equal-bytes-in-one-slot), which the rule allows until a later save has seen the slot. A repeat that returns an earlier version has not. | Such a repeat leaves the other unanswered values open. |
 
 On 5fcd8dc2, the walk passed at 3,1,2,0,0, with 35 million worlds. The scenario `devices` passed with seeds 0, 1, 3, 4, 5 and 7. With 2 and 6 it had 11 and 19 violations, all on labels whose app uses `Update` and throws conflicts away.
