@@ -585,3 +585,14 @@ func TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile(t *t
 		t.Error("the sealed log still serves the value")
 	}
 }
+
+func TestALateTrailIsNotSettledByAnErasureThatMissedTheNextLog(t *testing.T) {
+	knownbug.Expect(t, "the unapplied erasures are []")
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	next := l.addLog()
+	l.moveAll("third")
+	l.failToErase("alice", l.replica(next).Name)
+	l.expect("alice", secretOf("alice"))
+	l.checkUnapplied(l.id)
+}
