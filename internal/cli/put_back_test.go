@@ -3,12 +3,9 @@ package cli_test
 import (
 	"os"
 	"testing"
-
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func TestAnEarlierClusterFileDoesNotStartAnAbandonedLog(t *testing.T) {
-	knownbug.Expect(t, "exit code 0, want 1")
 	d := startRecoveryDrill(t)
 	earlier := d.read("local.toml")
 	d.kill("old-")

@@ -17,10 +17,9 @@ So it signed from head 1 under its old keys. A new installation was told that ev
 
 **Cost.** None for other changes.
 
-## Open: an abandoned log that still has its data
+## An abandoned log that still has its data
 
 guards/01, class 1, found by the tester of that fix, a model. Release 0.4.0 has it too.
 
 After step 9 of a recovery and an `erase`, `init` or `up` with the earlier cluster file exits with 0. The abandoned log then gives the erased value to a phone that has not heard the notice, and saves an update that is lost.
-The refusal above is only of an empty return, and the record of missed erasures hides only a sealed log's past. The cure is to refuse sequencers to a log that the folder's notice ends. The find came too late for that to be tested by another.
-`TestAnEarlierClusterFileDoesNotStartAnAbandonedLog` is marked as expected to fail.
+The refusal above is only of an empty return, and the record of missed erasures hides only a sealed log's past. Now a log that the folder's notice ends never gets its sequencers back. The test is `TestAnEarlierClusterFileDoesNotStartAnAbandonedLog`.

@@ -10,6 +10,21 @@ import (
 	"keyferry.example/keyferry/internal/move"
 )
 
+// refuseAbandonedReturn keeps a log that a recovery has left from signing again. It would serve what has since been erased, and lose what it saved.
+func (d *deployment) refuseAbandonedReturn(before *layout.Cluster) error {
+	shipped, err := ReadRecovery(d.dir)
+	if before == nil || err != nil {
+		return err
+	}
+	for _, end := range shipped.Ends() {
+		was, is := before.LogWithID(end.Log), d.manifest.Layout.LogWithID(end.Log)
+		if was != nil && is != nil && len(was.Sequencers) == 0 && len(is.Sequencers) > 0 {
+			return fmt.Errorf("a recovery has left log %q, so it can have no sequencers again, and nothing was changed: this may be an earlier cluster file", is.Name)
+		}
+	}
+	return nil
+}
+
 // noteMissedErasures is for a log that gets replicas again. An erasure leaves word for a log that has none,
 // but those of release 0.4.0 did not, and only the trail shows that they passed it over.
 func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
