@@ -407,6 +407,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |
 | nightshift/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md) |
 | guards/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md#an-abandoned-log-that-still-has-its-data) |
+| `up` quoted a stopped node's log too early (found here) | 3 | fixed | [a-nodes-last-words-came-too-late](bugs/a-nodes-last-words-came-too-late.md) |
 | Lead: `migrate start` beside a late trail | 1 | fixed | [a-move-copied-a-value-whose-erasure-came-late](bugs/a-move-copied-a-value-whose-erasure-came-late.md) |
 | A receipt of 0.2.0 whose log has gone (found here) | 3 | fixed | [an-old-receipt-could-not-be-recorded-again](bugs/an-old-receipt-could-not-be-recorded-again.md) |
 | Lead: a fresh import said that records were already there | 3 | nothing is lost or doubled; the message now says that it counts repeated batches | [an-import-counted-its-own-records-as-old](bugs/an-import-counted-its-own-records-as-old.md) |

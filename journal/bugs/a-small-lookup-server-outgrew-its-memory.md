@@ -28,5 +28,6 @@ The helper for the client, a model, read every user of the log tree and found no
 **The fix brought a bug** (lanes/01, class 2, in no release). The tester of lanes, a model, stopped an auditor for 17,000 heads, far within `max_auditor_lag`. A server of 64 MiB then never became ready, since it needs the auditor's entry among those that it keeps.
 Behind the chart's Service that is an outage of the whole log. Author and reviewer had both taken it for relaying, and missed the readiness. The span now covers the greatest lag as well, up to what it was before.
 `TestASmallLookupServerIsReadyWhileTheAuditorIsWithinItsLag` fails without that. With the default lag and period, an audited log's server so keeps at least 90,000 entries. We calculate 36 MB at worst, which is more than the collector's room below 300 MiB, and a third of 0.4.0's.
+The tester's script passes. A reviewer, a model, read that heads which come faster than the period, as in a seal's padding, could still use up the margin of 4,096. Nobody has run that.
 
 **What is left.** The answers about reserved labels, at most 16 MiB, and the tops that edge servers fetch are bounded but in no budget either. They came to 33 MiB in the model's wave. We have not run a wave against a full server of under 256 MiB, whose room is less than that.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -26,6 +27,8 @@ type Cluster struct {
 	Detach bool
 	// Program, if set, is the keyferry that those nodes run, in place of this program.
 	Program string
+
+	exits sync.Map // by name, a channel that is closed when the process that was last started here has ended
 }
 
 // Open opens a folder that Up or Prepare made.

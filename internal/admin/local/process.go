@@ -77,6 +77,7 @@ func (c *Cluster) start(ctx context.Context, name string) error {
 // awaitLock returns once a new process holds its data folder, which is how PID finds it.
 func (c *Cluster) awaitLock(ctx context.Context, name string, cmd *exec.Cmd) error {
 	exited := make(chan struct{})
+	c.exits.Store(name, exited)
 	go func() {
 		_ = cmd.Wait() // its log says why it ended
 		close(exited)
@@ -91,8 +92,11 @@ func (c *Cluster) awaitLock(ctx context.Context, name string, cmd *exec.Cmd) err
 	return nil
 }
 
-// obituary explains why a node is not running.
+// obituary explains why a node is not running. A node lets go of its folder before it says why it ends.
 func (c *Cluster) obituary(name string) error {
+	if exited, ok := c.exits.Load(name); ok {
+		_ = host.OS{}.Wait(context.Background(), exited.(chan struct{}), stopLimit) // either way its log is all that there is
+	}
 	log, _ := os.ReadFile(c.LogFile(name))
 	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
 	last := lines[len(lines)-1]
