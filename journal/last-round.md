@@ -406,7 +406,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | runbook/01, room/01, room/02, office/01 (new) | 2 | fixed | [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |
 | nightshift/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md) |
-| guards/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md#an-abandoned-log-that-still-has-its-data) |
+| guards/01, refusals/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md#an-abandoned-log-that-still-has-its-data) |
 | `up` quoted a stopped node's log too early (found here) | 3 | fixed | [a-nodes-last-words-came-too-late](bugs/a-nodes-last-words-came-too-late.md) |
 | Lead: `migrate start` beside a late trail | 1 | fixed | [a-move-copied-a-value-whose-erasure-came-late](bugs/a-move-copied-a-value-whose-erasure-came-late.md) |
 | A receipt of 0.2.0 whose log has gone (found here) | 3 | fixed | [an-old-receipt-could-not-be-recorded-again](bugs/an-old-receipt-could-not-be-recorded-again.md) |

@@ -23,3 +23,13 @@ guards/01, class 1, found by the tester of that fix, a model. Release 0.4.0 has 
 
 After step 9 of a recovery and an `erase`, `init` or `up` with the earlier cluster file exits with 0. The abandoned log then gives the erased value to a phone that has not heard the notice, and saves an update that is lost.
 The refusal above is only of an empty return, and the record of missed erasures hides only a sealed log's past. Now a log that the folder's notice ends never gets its sequencers back. The test is `TestAnEarlierClusterFileDoesNotStartAnAbandonedLog`.
+
+## Sequencers that were started empty
+
+refusals/01, class 1, found by another tester of that fix, a model. Release 0.4.0 has it too.
+
+The first refusal ends with "otherwise start them". An operator who did so from the first bundles had empty sequencers that answered, and `init` took an answer for proof that the log existed.
+That was the third fault in one place, and all three came of judging by the log's own nodes. `init` now asks the later logs whether this one has ended, as it does before it lets go of sequencers.
+If they are silent, the earlier checks alone decide, since a repair must stay possible. The end of `TestASealedLogThatIsLostCanLeaveTheClusterFile` fails without it.
+
+**Cost.** A sealed log's true sequencers can no longer come back either. It has no use for them.

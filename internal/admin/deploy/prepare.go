@@ -59,7 +59,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		if err := cmp.Or(d.refuseRunningLogs(), d.refuseAbandonedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before)); err != nil {
+		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before)); err != nil {
 			return err
 		}
 		if err := d.refuseEarlyRelease(before); err != nil {

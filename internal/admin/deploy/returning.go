@@ -8,18 +8,32 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt/chain"
 )
 
-// refuseAbandonedReturn keeps a log that a recovery has left from signing again. It would serve what has since been erased, and lose what it saved.
-func (d *deployment) refuseAbandonedReturn(before *layout.Cluster) error {
+// refuseEndedReturn keeps a log that was sealed or abandoned from signing again. It would serve what has since been
+// erased or replaced, and lose what it saved. Silence does not block, since this may be the repair of a live log.
+func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 	shipped, err := ReadRecovery(d.dir)
 	if before == nil || err != nil {
 		return err
 	}
-	for _, end := range shipped.Ends() {
-		was, is := before.LogWithID(end.Log), d.manifest.Layout.LogWithID(end.Log)
-		if was != nil && is != nil && len(was.Sequencers) == 0 && len(is.Sequencers) > 0 {
-			return fmt.Errorf("a recovery has left log %q, so it can have no sequencers again, and nothing was changed: this may be an earlier cluster file", is.Name)
+	for _, was := range before.Logs {
+		if is := d.manifest.Layout.Log(was.Name); is == nil || len(was.Sequencers) > 0 || len(is.Sequencers) == 0 {
+			continue
+		}
+		ended := slices.ContainsFunc(shipped.Ends(), func(end chain.End) bool { return end.Log == was.ID() })
+		if !ended && d.options.asksLogs() {
+			f, err := d.asOperator(before)
+			if err != nil {
+				return err
+			}
+			ending, _ := move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.Ending(context.Background(), was, before.After(was.Name))
+			f.Close()
+			ended = ending != move.Unended
+		}
+		if ended {
+			return fmt.Errorf("a seal or a recovery has left log %q, so it can have no sequencers again, and nothing was changed: this may be an earlier cluster file", was.Name)
 		}
 	}
 	return nil

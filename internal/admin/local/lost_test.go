@@ -25,7 +25,7 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	spec, err := deploy.ReadSpec(filepath.Join(r.Dir, "local.toml"))
 	r.must(err)
 	old := spec.Logs[0]
-	cells := old.Cells
+	cells, sequencers := old.Cells, old.Sequencers
 	old.Sealed, old.Sequencers, old.Cells, old.Movers, old.Witnesses = true, nil, nil, nil, nil
 	letGo := func(lost ...string) error {
 		return deploy.Init(r.Dir, spec, deploy.Options{AskNodes: true, Lost: lost})
@@ -49,6 +49,12 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	r.must(letGo())
 	if record, err := o.Read(t.Context(), "new", protocol.ErasuresLabel(r.Layout().Logs[0].ID(), 0)); !bytes.Equal(record, protocol.MissedErasures) {
 		t.Errorf("the log is put back with no word of the erasure that it missed: %v", err)
+	}
+
+	// A sequencer that answers may be one that was started from its first, empty bundle.
+	old.Sealed, old.Sequencers = false, sequencers
+	if err := letGo(); err == nil || !strings.Contains(err.Error(), "no sequencers again") {
+		t.Errorf("with its sequencers back, init gave %v", err)
 	}
 }
 
