@@ -172,3 +172,17 @@ func TestARepeatConflictsWithARevivedKeyThatAnotherUnansweredValueHadReplaced(t 
 		})
 	}
 }
+
+func TestASavedAnswerHasTheFlagWhileItsCaveatWaits(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "first")
+		p.lose("second", true)
+		kept := d.fork()
+		d.set("alice", "third")
+		p.expect("bob", "", 0)
+		if p.recoverTo(kept); !p.own("alice").Reverted || !p.update("alice", "second").Reverted {
+			t.Error("it has no flag")
+		}
+	})
+}

@@ -269,6 +269,7 @@ func (w *writer) unshown() *api.Error {
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answer, err error) {
 	if found := w.Answers[outcome.At]; outcome.Action == update.Saved {
 		answer, err = w.d.answer(ctx, found)
+		answer.Reverted = answer.Reverted || read(w.d, func(s *state.State) bool { return s.Reverted.Has(w.Label, w.value) })
 	} else {
 		w.winner = monitor.Query{Sighting: found, Held: true}
 		answer, err = ownersAnswer(ctx, w.d, &w.winner)

@@ -20,3 +20,12 @@ A save since the recovery follows an answer that had the flag, and the owner sti
 **Cost.** None.
 
 **Not followed.** The tester also saw one needless conflict with a lookup between two recoveries that lose nothing, and a caveat for the owner's own value if a second recovery comes before any `Monitor`. Both err on the side of a warning.
+
+## What its tester found
+
+The tester of echoes, a model, found two more of class 3.
+
+**A repeat had no flag while its caveat was waiting** (echoes/02, from this fix). The repeat now succeeds where it used to conflict, and a saved answer went only by the directory's list. It now heeds the caveat too, as `TestASavedAnswerHasTheFlagWhileItsCaveatWaits` shows.
+Nobody reviewed that line. An `Update` can still go on top of the device's own unanswered value if only another device knew it to be replaced, as it could if the call had been answered.
+
+**Open: a repair is still flagged after a move or a lost reply** (echoes/03). The device knows its own version only in the place where it saw it saved. It is a false warning, and came too late to mend. `TestAnOwnersRepairIsNotFlaggedOnceItHasMoved` shows it.

@@ -35,5 +35,8 @@ Four more were the rules' own, and the client was not changed for them. They are
 | 9,929 | The same, but the label had moved, so the request named no live slot. | The same | A call that began after the phone was given the lost value wants the earlier one back, whatever it has sent. Our narrowing to what was sent had gone too far. |
 | 5,626,994 | The owner sent key 2 with no outcome, and the tablet saved the same bytes in that slot. A repeated `Replace` of an earlier value succeeded. `Monitor` then took key 2 for the owner's own. | The label has what the owner sent. This is the open bug of [equal bytes](what-no-client-can-tell.md#equal-bytes-in-one-slot), which the rule allows until a later save has seen the slot. A repeat that returns an earlier version has not. | Such a repeat leaves the other unanswered values open. |
 
-On 5fcd8dc2, the walk passed at 3,1,2,0,0, with 35 million worlds. The scenario `devices` passed with seeds 0, 1, 3, 4, 5 and 7. With 2 and 6 it had 11 and 19 violations, all on labels whose app uses `Update` and throws conflicts away.
-One commit of the client earlier, the search found all 41 planted bugs, by seed 6,611, and the walk found its own. 40 of the section's 41 cases passed there. The set-up of record/95 failed once, at a load of about 200, and its message was not kept. It then passed 11 times of 11.
+The helper for recovery, a model, reviewed each of these changes. It noted that a call which was refused still counts as asked for, as it did before.
+
+On d6454ef0, the walk passed at 3,1,2,0,0, with 35 million worlds. The scenario `devices` passed with seeds 0, 1, 3, 4 and 5. With 2 and 6 it had 15 and 17 violations, all on labels whose app uses `Update` and throws conflicts away.
+With 7, two reads of its audit timed out, at a load of over 300. It passed on a quieter machine, and on four earlier commits. On 4755cd3c, seeds 0 to 11,999 passed, and the search found all 41 planted bugs. One line of the client changed after that.
+On 4ce9ca58, 40 of the section's 41 cases passed. The set-up of record/95 failed once, at a load of about 200, and its message was not kept. It then passed 11 times of 11.
