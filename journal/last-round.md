@@ -181,7 +181,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | rescue/07 | 2 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
 | tools/02 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
 | nightshift/04 | 3 | fixed | [a-backup-could-not-end-a-recovery](bugs/a-backup-could-not-end-a-recovery.md) |
-| nightshift/03 | 3; 2 | fixed | [a-filled-log-was-sealed-into](bugs/a-filled-log-was-sealed-into.md) |
+| guards/03, nightshift/03 | 3; 2 | fixed | [a-filled-log-was-sealed-into](bugs/a-filled-log-was-sealed-into.md) |
 | commands/01 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
 | commands/02 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
 | commands/03 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |

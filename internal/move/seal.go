@@ -144,11 +144,32 @@ func (o Operator) Conclude(ctx context.Context, log *layout.Log, proof []byte, r
 	} else if successor != log.ID() {
 		return kt.SignedRoot{}, api.Errorf(api.Invalid, "the seal of log %q names another successor", logs.from.Name)
 	}
+	if err := o.checkNotice(ctx, logs, final); err != nil {
+		return kt.SignedRoot{}, err
+	}
 	// The final head goes last, since whoever finds it there takes the rest for done. All of that was carried before the seal, as a rule.
 	if err := o.carryRecords(ctx, logs, record); err != nil {
 		return kt.SignedRoot{}, err
 	}
 	return final, record(ctx, protocol.RecordItem(chain.TopicSealed, logs.from.ID(), successor[:]), protocol.RecordItem(chain.TopicFinal, logs.from.ID(), chain.EncodeFinal(final)))
+}
+
+// checkNotice refuses a final head that a recovery to the new log has contradicted. No receipt for it could verify.
+func (o Operator) checkNotice(ctx context.Context, logs pair, final kt.SignedRoot) error {
+	record, err := o.Read(ctx, logs.to.Name, chain.TopicRecovery.Label(logs.to.ID()))
+	if api.Is(err, api.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	notice, err := chain.ParseNotice(record)
+	if err != nil {
+		return err
+	}
+	if end, _ := notice.End(logs.from.ID()); end.Root != final.Root {
+		return api.Errorf(api.Invalid, "a recovery has ended log %q at another head than its seal, so it needs no seal and no receipt: stop its nodes, and take them out of the cluster file", logs.from.Name)
+	}
+	return nil
 }
 
 // carryRecords copies to the new log all that the old one says about itself and the logs before it.

@@ -13,3 +13,11 @@ That can still happen, since replicas record a seal by themselves: the old log w
 **Tests.** `TestALogThatARecoveryHasFilledCannotBeSealedInto` and `TestANoticeEndsNoLogBeforeTheSealThatItsTargetRecords`. Both fail without the fix.
 
 **Cost.** One read in each command. An operator in that position now needs a third log, as the manual already said.
+
+## The other order
+
+guards/03, class 3, found by a tester of that fix, a model. Release 0.4.0 accepts that seal too.
+
+The old log had signed its seal, was recovered from an earlier backup, and came back after the notice. A repeated `migrate seal` skips the checks of a log that is sealed already, so it recorded a final head that the notice contradicts.
+No receipt could then verify, and `init` would not let the log go. The step that records a final head, for the command and for the replicas alike, now refuses one that differs from a recorded notice's. An equal head still gets its receipt.
+`TestARepeatedSealRecordsNoHeadThatANoticeContradicts` fails without it, and the tester's script passes. It costs one read before the record. The read and the write are two steps, so a notice that lands between them is not seen. No further tester has tried it.

@@ -246,27 +246,52 @@ func TestALogThatARecoveryHasFilledCannotBeSealedInto(t *testing.T) {
 	}
 }
 
-// The old log is sealed while the new one is down, and its replica comes back after the fill.
+// sealUnseenAndFill seals the old log while the new one is down, and fills that from a copy of before or after the seal.
+func sealUnseenAndFill(t *testing.T, copied string) *rescue {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	r.moveAll("old")
+	old, successor, given := r.Layout.Log("old").ID(), r.Layout.Log("new").ID(), r.backUp("old")
+	r.stop("new")
+	r.need(second(r.operator.Put(ctx, "old", protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, old, successor[:])})))
+	if last := r.kill("old"); copied == "after it" {
+		given = last
+	}
+	r.restart("new")
+	r.fill(r.job("new", given))
+	return r
+}
+
+// The old log's replica comes back after the fill.
 func TestANoticeEndsNoLogBeforeTheSealThatItsTargetRecords(t *testing.T) {
 	for _, copied := range []string{"before the seal", "after it"} {
 		t.Run(copied, func(t *testing.T) {
-			r := startRescue(t, 1)
-			r.set("alice", "hers")
-			r.moveAll("old")
-			old, successor, given := r.Layout.Log("old").ID(), r.Layout.Log("new").ID(), r.backUp("old")
-			r.stop("new")
-			r.need(second(r.operator.Put(ctx, "old", protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, old, successor[:])})))
-			if last := r.kill("old"); copied == "after it" {
-				given = last
-			}
-			r.restart("new")
-			r.fill(r.job("new", given))
+			r := sealUnseenAndFill(t, copied)
+			old := r.Layout.Log("old").ID()
 			r.restart("old")
 			r.eventually(time.Minute, "the seal is recorded", func() bool { return second(r.operator.Read(ctx, "new", chain.TopicFinal.Label(old))) == nil })
 			if r.stop("old"); copied == "after it" {
 				r.publish("new")
 			} else {
 				r.refuses(r.job("new"), "by its seal")
+			}
+		})
+	}
+}
+
+// The old log was sealed while the new one was down, and comes back after the notice.
+func TestARepeatedSealRecordsNoHeadThatANoticeContradicts(t *testing.T) {
+	for _, copied := range []string{"before the seal", "after it"} {
+		t.Run(copied, func(t *testing.T) {
+			r := sealUnseenAndFill(t, copied)
+			r.publish("new")
+			for _, m := range r.machines(r.nodesOf("old")) {
+				r.revive(m)
+			}
+			r.Sleep(15 * time.Second)
+			_, err := r.operator.Seal(ctx, "old")
+			if refused := err != nil && strings.Contains(err.Error(), "at another head"); refused != (copied == "before the seal") || !refused && err != nil {
+				t.Errorf("the seal gave %v", err)
 			}
 		})
 	}
