@@ -284,11 +284,11 @@ func TestARepeatedSealRecordsNoHeadThatANoticeContradicts(t *testing.T) {
 	for _, copied := range []string{"before the seal", "after it"} {
 		t.Run(copied, func(t *testing.T) {
 			r := sealUnseenAndFill(t, copied)
-			r.publish("new")
-			for _, m := range r.machines(r.nodesOf("old")) {
-				r.revive(m)
-			}
-			r.Sleep(15 * time.Second)
+			job := r.job("new")
+			notice := r.fill(job).Notice
+			r.need(notice.Sign(holderKey))
+			r.need(second(job.Publish(ctx, notice)))
+			r.restart("old")
 			_, err := r.operator.Seal(ctx, "old")
 			if refused := err != nil && strings.Contains(err.Error(), "at another head"); refused != (copied == "before the seal") || !refused && err != nil {
 				t.Errorf("the seal gave %v", err)
