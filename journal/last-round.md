@@ -2,40 +2,51 @@
 
 Every bug of release 0.4.0, and every one that this round's testers found, with its state. Each has an entry in [bugs/](bugs/).
 All testers, reviewers and authors were models. A name such as `storage/14` is a tester's case, and an N number a bug that was only argued.
-The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, those of `ledger`, `devices` and `backups` in 94e73df, and those of `tally`, `handsets` and `runbook` in 458bd2f. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
-`heirs`, `gains`, `leases`, `seconds`, `proofs`, `trails`, `latecomers`, `room`, `pockets` and `office` were found by testers of the fixes.
+The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, those of `ledger`, `devices` and `backups` in 94e73df, those of `tally`, `handsets` and `runbook` in 458bd2f, and those of `census`, `wallets` and `nightshift` in bcf5a9de. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
+`heirs`, `gains`, `leases`, `seconds`, `proofs`, `trails`, `latecomers`, `room`, `pockets`, `office`, `stragglers`, `owners`, `echoes`, `lanes`, `guards` and `refusals` were found by testers of the fixes.
 
 Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 is a crash, a hang or an outage. Class 3 breaks another promise.
 
 ## Where it stands
 
-**Sessions used: 3 of 4.**
+**Sessions used: 3 of 4.** A first try at the third was cut off before it handed in, and does not count. Its work is here too.
 
-108 of the 109 cases pass, on 57e18628. The one that does not is argued/12. Fresh testers have shown 56 more bugs, and testers of the fixes 74 in or beside those. The [README](../README.md#known-issues) lists the 13 that are open,
-each with a test that is expected to fail. Seven are class 1. [The witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue why they stay,
-and each has had a second reader. Those found three new bugs, now fixed, and no safe fix. Two of the client's are choices and not impossibilities: equal bytes, and the unconfirmed seal.
+108 of the 109 cases pass, on bddd78ec. The one that does not is argued/12. Fresh testers have shown 67 more bugs, and testers of the fixes 99 in or beside those. The [README](../README.md#known-issues) lists the 18 that are open,
+each with a test that is expected to fail. Nine are class 1.
 
-The latest testers still found new bugs, so the testing goes on. None of them lost a saved update under load. These deserve the next testers:
+- **Two have a fix left to try, and come first:** [a lookup that is killed after its last save](bugs/a-failed-call-used-up-the-flag.md#open) (owners/01), and [a sealed log between steps 7 and 9](bugs/a-late-trail-was-counted-as-applied.md) (stragglers/09).
+- For seven, [the witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue why they stay.
+  Each has had a second reader, who found no safe fix. Two are choices and not impossibilities: equal bytes, and the unconfirmed seal.
 
-- **A trail of erasures that comes late to a recovery.** Its first fix had five class 1 holes, and one destroyed a confirmed update.
-- **What an owner is told after a recovery.** Each reviewer found one more lost warning, and the search's rules for it have changed often.
-- **Wrong clocks.** The first tester who had them found four bugs.
+The latest testers still found new bugs, so the testing goes on. In the core they found one outage of a move, and no loss. These deserve the next testers:
+
+- **A trail of erasures that comes late to a recovery.** Its first fix had five class 1 holes, and a review and another tester have since found twelve more. Its design is fragile, and the seeds reach few of these cases.
+- **What an owner is told after a recovery.** Each tester finds one more lost or false warning, several came with our own fixes, and the search's rules for it change often.
+- **The last fixes, which no new tester has had:** 2f40e9df, d6454ef0, 871102b5, 5ddf17cf, and the one for guards/03.
 
 | Check | Done | Still owed |
 | --- | --- | --- |
-| The simulation | 6,000 seeds of each of seven kinds on 458bd2f, 3,000 of each of six on 0f39b76, and 20,000 of the disk faults on 4f39d4c. None failed. | 100,000 on the final code. On an idle core a plain seed takes 0.4 s, and one of all kinds about 6 s. |
-| The search for dishonest logs | About 230,000 fresh seeds up to 458bd2f. Since then a new honest story has shown lost warnings and wrong rules, and 40,000 pass on 43af1915. | 200,000 on one commit, which take over 16 minutes of 32 cores |
-| The independent check | 40 runs by two testers, with 2.7 million calls, real partitions, disk faults, power cuts and wrong clocks. No update was lost, and no answer was wrong. | All of it again after the last fix |
-| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. `drill recovery` twice on 6ec587af. Each cause of a recovery, followed by a second, on f0e0a78a. | Fresh seeds after the last fix |
-| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
+| The simulation | 6,000 seeds of each of seven kinds on 458bd2f, 20,000 of the disk faults on acfe4bf4, and 1,500 of recoveries on 5ddf17cf. None failed. | 100,000 on the final code. On an idle core a plain seed takes 0.4 s, and one of all kinds about 6 s. |
+| The search for dishonest logs | About 230,000 fresh seeds up to 458bd2f, and 345,000 since, on three commits. Five of those failed: three for bugs of the client, and two for wrong rules. All are mended. The walk passes on d6454ef0. | 200,000 that pass on one commit. Seeds below 6,400,000 are used. |
+| The independent check | 61 runs by three testers, with 4.3 million calls, real partitions, disk faults, power cuts and wrong clocks. The last 21 were on bcf5a9de. No update was lost, and no answer was wrong. | All of it again after the last fix |
+| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. `drill recovery` twice on 6ec587af. Each cause of a recovery, followed by a second, on 5ddf17cf. [The runbook](bugs/the-runbook-with-every-command-killed.md) four times, with every command killed. | Fresh seeds after the last fix |
+| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage, in 79 stories on 947d41c8. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
 | Overload (N20, N21) | [Four runs of the scale model](bugs/overloads-that-fed-themselves.md), two since the gate's order changed, and neither repeated. Lookups are missed while a server with no time to spare collects, or after a late generator's burst. | A control on 0.4.0, and a run on an idle machine. `make model` as it stands failed, with 35 sleepers past its patience. It passed with 64 MiB more for each lookup server. |
 | Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b | The same on the final code, and the cause of the longer waits in a move. Most single fixes were not timed. |
 | The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | |
 | Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
-| `make test` on two cores | Twice, on cores that other work shared, in 20 and 25 minutes. The simulation's package timed out in one, and [a flaky test](bugs/a-flood-test-wanted-every-handshake.md) failed in the other. | A run that passes, on idle cores |
+| `make test` on two cores | Three times, on cores that other work shared, in 20 to 25 minutes. The simulation's package timed out in one, and flaky tests, [since](bugs/a-flood-test-wanted-every-handshake.md) [mended](bugs/a-test-of-replies-wanted-no-shedding.md), failed in two. | A run that passes, on idle cores |
 
-Leads that nobody has followed: a callback that calls the client while a notice is followed may deadlock, and limited tokens raise `loss-hidden` in two testers' checkers.
-The JavaScript package is within 0.1% of its test's limit of 2 MB.
+Leads that nobody has followed:
+
+- An election of eleven terms, at a load of 300.
+- `init` once accepted a re-cut whose giver had 1.5 MB free, and that replica then waited for disk.
+- `status` says "ready to seal" though a recovery has filled the successor.
+- Three movers with two partitions share a hold, and cutting one off halved the pace.
+- An `erase` that failed after a recovery blocks moves with a message that blames the recovery.
+- A background `Monitor` can store an update's outcome before the app has recorded it, and a repeat after a crash then lacked `MaybeSaved`, once.
+
+The JavaScript package is within 0.4% of its test's limit of 2 MB.
 
 ### What the fixes cost together
 
