@@ -22,17 +22,17 @@ The latest testers still found new bugs, so the testing goes on. In the core the
 
 - **A trail of erasures that comes late to a recovery.** Its first fix had five class 1 holes, and a review and another tester have since found twelve more. Its design is fragile, and the seeds reach few of these cases.
 - **What an owner is told after a recovery.** Each tester finds one more lost or false warning, several came with our own fixes, and the search's rules for it change often.
-- **The last fixes, which no new tester has had:** 2f40e9df, d6454ef0, 871102b5, 5ddf17cf, and the one for guards/03.
+- **The last fixes, which no new tester has had** (those of lanes/01, lanes/02 and guards/01 held under one): 2f40e9df, d6454ef0, 871102b5, 5ddf17cf, and the one for guards/03.
 
 | Check | Done | Still owed |
 | --- | --- | --- |
 | The simulation | 6,000 seeds of each of seven kinds on 458bd2f, 20,000 of the disk faults on acfe4bf4, and 1,500 of recoveries on 5ddf17cf. None failed. | 100,000 on the final code. On an idle core a plain seed takes 0.4 s, and one of all kinds about 6 s. |
-| The search for dishonest logs | About 230,000 fresh seeds up to 458bd2f, and 345,000 since, on three commits. Five of those failed: three for bugs of the client, and two for wrong rules. All are mended. The walk passes on d6454ef0. | 200,000 that pass on one commit. Seeds below 6,400,000 are used. |
+| The search for dishonest logs | About 230,000 fresh seeds up to 458bd2f, and 345,000 since, on three commits. Five of those failed: three for bugs of the client, and two for wrong rules. All are mended. The walk passes on d6454ef0. **Of 200,000 on a41faf04, two fail and are not traced.** In 6466148 another device saves the bytes of an unanswered update, which looks like the known issue of equal bytes. In 6587579 an owner saves a revived key again with `Replace`, and the rule still wants it flagged. | Those two, and then 200,000 that pass on one commit, which take nine minutes of 32 idle cores. Seeds below 6,600,000 are used. |
 | The independent check | 61 runs by three testers, with 4.3 million calls, real partitions, disk faults, power cuts and wrong clocks. The last 21 were on bcf5a9de. No update was lost, and no answer was wrong. | All of it again after the last fix |
-| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. `drill recovery` twice on 6ec587af. Each cause of a recovery, followed by a second, on 5ddf17cf. [The runbook](bugs/the-runbook-with-every-command-killed.md) four times, with every command killed. | Fresh seeds after the last fix |
+| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. Both drills pass with seed 23631 on a41faf04. Each cause of a recovery, followed by a second, on 5ddf17cf. [The runbook](bugs/the-runbook-with-every-command-killed.md) four times, with every command killed. | Fresh seeds after the last fix |
 | Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage, in 79 stories on 947d41c8. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
 | Overload (N20, N21) | [Four runs of the scale model](bugs/overloads-that-fed-themselves.md), two since the gate's order changed, and neither repeated. Lookups are missed while a server with no time to spare collects, or after a late generator's burst. | A control on 0.4.0, and a run on an idle machine. `make model` as it stands failed, with 35 sleepers past its patience. It passed with 64 MiB more for each lookup server. |
-| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b | The same on the final code, and the cause of the longer waits in a move. Most single fixes were not timed. |
+| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b, and below on a41faf04 | The same on the final code, and the cause of the longer waits in a move. Most single fixes were not timed. |
 | The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | |
 | Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
 | `make test` on two cores | Three times, on cores that other work shared, in 20 to 25 minutes. The simulation's package timed out in one, and flaky tests, [since](bugs/a-flood-test-wanted-every-handshake.md) [mended](bugs/a-test-of-replies-wanted-no-shedding.md), failed in two. | A run that passes, on idle cores |
@@ -51,6 +51,8 @@ The JavaScript package is within 0.4% of its test's limit of 2 MB.
 ### What the fixes cost together
 
 [The manual](../docs/performance.md#one-machine) has the current figures. An earlier comparison, of 2abd369 with seed 9127, had the same extra core in the movers, and an update p99 in the move of 2.39 s against 1.88.
+A later one, of a41faf04 with seed 77113, three runs each, missed no operation in the move or after it. In the move the machine used 10.2 cores (10.1–10.2) against 9.0 (8.9–10.2),
+the lookup p99 was 16.3 ms (15.4–16.6) against 10.9 (10.1–13.3), and the update p99 2.29 s (2.16–2.52) against 1.87 (1.84–1.93). The wave closed in 7.5 s (7.3–7.5) against 7.1 (7.0–9.0).
 For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md) takes a lookup's median from 1 ms to 12.
 
 ## Replicas, copies and restores
