@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -77,6 +78,7 @@ type traceWrite struct {
 	era      int            // in which it was applied
 	saved    bool           // it has been applied, or a repeat of it has
 	decided  bool           // it ended in a save or a conflict
+	vouches  bool           // its value is that of the app's latest answer, which was flagged as reverted
 	denied   bool           // it said that it saved nothing
 	heard    []string       // the values that Monitor has reported since it began
 }
@@ -219,7 +221,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		what += fmt.Sprintf(" in place of %q", valueIn(*write.previous))
 	}
 	if write.first == nil {
-		write.first = write
+		write.first, write.vouches = write, p.read != nil && p.read.Reverted && valueIn(*p.read) == write.value
 	}
 	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
 	w.known = append(w.known, knownValue{value: write.value})
@@ -264,7 +266,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		delete(p.unheard, write.value)
 		if p.told[write.value] = true; !replaced { // or it has looked at no later slot
-			clear(p.unheard)
+			maps.DeleteFunc(p.unheard, func(value string, _ bool) bool { return !w.leavesOpen(write, value) })
 			clear(p.expected)
 		}
 		p.expected[write.value] = true
@@ -281,6 +283,13 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		return err
 	})
+}
+
+// leavesOpen reports whether another value can still be saved once a write has succeeded. That takes a repeat, which
+// fills no slot, and a value that was sent for the slot after it.
+func (w *traceWorld) leavesOpen(write *traceWrite, value string) bool {
+	over, open := write.by.offered[value]
+	return open && write.applied == nil && over == len(w.current)-1 && w.current[over] == write.value
 }
 
 func (w *traceWorld) judgeFailure(write *traceWrite, err error, since traceMoment) {

@@ -9,7 +9,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 ## Where it stands
 
-**Sessions used: 3 of 4.** A first try at the third was cut off before it handed in, and does not count. Its work is here too.
+**Sessions used: 4 of 4.** A first try at the third was cut off before it handed in, and does not count. Its work is here too.
 
 108 of the 109 cases pass, on bddd78ec. The one that does not is argued/12. Fresh testers have shown 67 more bugs, and testers of the fixes 99 in or beside those. The [README](../README.md#known-issues) lists the 18 that are open,
 each with a test that is expected to fail. Nine are class 1.
@@ -333,6 +333,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | echoes/01 | 1 | fixed | [a-repeat-still-blessed-a-revived-key](bugs/a-repeat-still-blessed-a-revived-key.md#its-own-unanswered-revocation) |
 | echoes/02 (from our fix of owners/03); echoes/03 | 3 | the first is fixed; the second is **open** | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
+| Seeds 6466148, 6587579 | test | the search's rules were wrong, and are mended | [two-rules-of-the-search-wanted-too-much](bugs/two-rules-of-the-search-wanted-too-much.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
 | Seeds 5003655, 5004991, 5005588 (from our fixes), 5003268 | 1; 3 | fixed | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
