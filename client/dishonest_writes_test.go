@@ -221,7 +221,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		what += fmt.Sprintf(" in place of %q", valueIn(*write.previous))
 	}
 	if write.first == nil {
-		write.first, write.vouches = write, p.read != nil && p.read.Reverted && valueIn(*p.read) == write.value
+		write.first, write.vouches = write, p.read != nil && p.read.Reverted && isFrom(w.branches[0].logs, *p.read) && valueIn(*p.read) == write.value
 	}
 	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
 	w.known = append(w.known, knownValue{value: write.value})

@@ -23,8 +23,13 @@ Its lookup of version 1 has no flag, and the search wanted one, because its ledg
 The owner had the warning and did what the manual advises, which is to save its own keys again. The search's older rule for lookups already let a phone's own save go unflagged, and asked for the caveat in its place. The newer rule now does so too,
 but only for the very version that the phone saved straight after a flagged answer with those bytes. The caveat is still owed.
 
-The manual said that the flag lasts "until it has a new value", which can be read either way here. It now says which. Without a move the flag does stay on such a version, since the caveat is then waiting with those bytes.
+This one is a choice, and it narrows the manual. That said the flag lasts "until it has a new value", and equal bytes are no new value, so by those words the old rule was right.
+Nobody is harmed: the app had the flag on those very bytes, a save of any others ends the flag as well, and contacts are still warned. Without a move the flag does stay on such a version, since the caveat is then waiting with those bytes.
 We could have made the two agree by raising the caveat early. That would warn an owner of a key that it has just confirmed, and would touch the code in which most of our own fixes went wrong.
+
+## Review
+
+The storage fixer, a model, checked both rules. It ran three planted bugs that are near them, and all still show. It asked that the flagged answer be from after the last recovery, or an earlier recovery's flag would excuse a later one, and that is added.
 
 ## Tests and cost
 
