@@ -283,6 +283,31 @@ func TestTheRoomThatAReplicaAsksForIsEnough(t *testing.T) {
 	}
 }
 
+// A drop rewrites the journal an epoch at a time, and frees nothing first if the partitions are only there.
+func TestTheRoomThatAGiverAsksForIsEnough(t *testing.T) {
+	m := newModel(63, 3).growWithoutErasing(40, 40)
+	whole, w := m.config(0), sim.New(t, 1)
+	heirs := m.filesAt(t, whole, 31)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", heirs, whole, false)})
+	for _, cut := range [][2]epoch.Range{
+		{whole.Range, {End: 1}}, {whole.Range, {End: 4}}, {whole.Range, {End: 7}}, {{End: 7}, {First: 3, End: 8}},
+	} {
+		held, given := whole, whole
+		held.Range, given.Range = cut[0], cut[1]
+		unmerged, length := m.inJournal(t, held, 30)
+		for _, files := range []sim.Snapshot{unmerged, m.filesAt(t, held, 30)} {
+			room, err := open(t, diskOf(files), held).room(&Recut{Given: given.Range})
+			must(t, err)
+			disk := diskOf(files)
+			disk.Fill(int(room.Needed))
+			must(t, settle(t, w, disk, given, from))
+			if held.Range.Covers(given.Range) && room.Needed > int64(length/8) {
+				t.Errorf("it asks for %d bytes to rewrite a journal of %d", room.Needed, length)
+			}
+		}
+	}
+}
+
 // holdsNoValueOf looks for the values of partitions that were given up, which no erasure would reach.
 func (m *model) holdsNoValueOf(t *testing.T, disk *sim.Disk, gone Config) {
 	t.Helper()

@@ -39,11 +39,12 @@ func (s *Store) changeBytes() int64 {
 type usage struct {
 	held                         epoch.Range
 	files, changes, journal, log int64
+	longest                      int64 // of the journal's records
 }
 
 // usage is for the writer.
 func (s *Store) usage() usage {
-	return usage{s.config.Range, s.fileBytes(), s.changeBytes(), s.journal.DiskBytes(), s.log.DiskBytes()}
+	return usage{s.config.Range, s.fileBytes(), s.changeBytes(), s.journal.DiskBytes(), s.log.DiskBytes(), s.journal.Longest()}
 }
 
 func (s *Store) room(q *Recut) (*Room, error) {
@@ -70,16 +71,38 @@ func (u *usage) room(disk host.Disk, q *Recut) (*Room, error) {
 		peak = span(u.held, peak)
 	}
 	free, err := disk.Free()
-	if err != nil || u.held.Covers(peak) {
-		return &Room{Free: free}, err
+	room := &Room{Free: free}
+	if !peak.Covers(u.held) {
+		room.Needed = u.toDrop(overlap(u.held, peak))
 	}
+	if !u.held.Covers(peak) {
+		room.Needed = max(room.Needed, u.toGain(peak, q))
+	}
+	return room, err
+}
+
+func (u *usage) share(bytes int64, r epoch.Range) int64 {
+	return bytes * int64(r.Len()) / int64(u.held.Len())
+}
+
+// manifestRoom is a block of most file systems.
+const manifestRoom = 4 << 10
+
+// toDrop is for a new manifest and, once the other partitions' files are gone, for taking them out of the journal.
+// That is done an epoch at a time, or else by a repair, which merges all that is left and copies the log tree.
+func (u *usage) toDrop(kept epoch.Range) int64 {
+	freed := u.files - u.share(u.files, kept)
+	rewrite, merge := 2*u.share(u.longest, kept), u.share(u.changes+u.changes/headroomShare, kept)+u.log
+	return manifestRoom + max(0, min(rewrite, merge)-freed)
+}
+
+func (u *usage) toGain(peak epoch.Range, q *Recut) int64 {
 	merged := u.files + u.changes
-	share := func(bytes int64, r epoch.Range) int64 { return bytes * int64(r.Len()) / int64(u.held.Len()) }
 	// The disk is fullest after the gains, or just before the journal is emptied to make room for them.
-	fullest := max(share(merged, peak), share(merged+u.journal, overlap(u.held, peak)))
+	fullest := max(u.share(merged, peak), u.share(merged+u.journal, overlap(u.held, peak)))
 	if q.Reordered {
-		fullest = share(merged, peak) + u.journal
+		fullest = u.share(merged, peak) + u.journal
 	}
-	fullest += share(merged, q.Given) / headroomShare
-	return &Room{Free: free, Needed: fullest - u.files - u.journal + u.log}, nil // each step copies the log tree
+	fullest += u.share(merged, q.Given) / headroomShare
+	return fullest - u.files - u.journal + u.log // each step copies the log tree
 }

@@ -63,6 +63,16 @@ func (j *Journal) DiskBytes() (total int64) {
 	return total
 }
 
+// Longest returns the most bytes of a record.
+func (j *Journal) Longest() (longest int64) {
+	for _, s := range j.list() {
+		for _, record := range s.records {
+			longest = max(longest, int64(record.size))
+		}
+	}
+	return longest
+}
+
 // list returns copies of the segments, which the writer's appends do not change.
 func (j *Journal) list() []segment {
 	j.mu.RLock()
