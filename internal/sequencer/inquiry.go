@@ -58,6 +58,9 @@ func (q inquiry) askReplicas(ctx context.Context) (*protocol.Tip, error) {
 func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*protocol.Tip, error) {
 	tips, err := askAll(ctx, q.host, q.net, protocol.ReadTip, replicas, reseedLimit)
 	if err != nil {
+		if len(q.log.VotingCells()) == 1 {
+			err = fmt.Errorf("%w; if a replica of the only voting cell stays copying, empty nothing, and use \"keyferry recover\"", err)
+		}
 		return nil, fmt.Errorf("every replica must say where the log ends: %w", err)
 	}
 	first := wire.Append(nil, tips[0])

@@ -20,4 +20,8 @@ Three cells were not affected.
 The third decides that an epoch was never signed, while partitions change hands. If it asks the heir before a hand-over and the giver after, it sees a partition that nobody holds, retracts a signed epoch, and forks the log. Asking twice should close that.
 But each earlier change to the hand-over brought faults of its own, and this one would risk a fork to spare a recovery that loses nothing.
 
+A second reader, the storage fixer, a model, looked for something smaller and found none that ends the first form. An epoch of which one partition's part is nowhere must be retracted, and only the first three parts together can do that.
+Letting `init` take the change back would do only until the first hand-over, after which the new replica has the only copy. The fourth part alone is safe, but mends only the second form.
+So the one change is that `reseed`'s refusal now names the way on, where a log has one voting cell.
+
 **Test.** `TestReseedingEndsARecutOfTheOnlyCell` has the first form, and is marked as expected to fail.

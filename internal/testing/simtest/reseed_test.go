@@ -231,7 +231,7 @@ func TestReseedingTakesBackAnEpochThatOnlyAFollowerHolds(t *testing.T) {
 
 // One replica has stopped for the re-cut before the next epoch, which the other has taken for its own partitions.
 func TestReseedingEndsARecutOfTheOnlyCell(t *testing.T) {
-	knownbug.Expect(t, "it is copying")
+	knownbug.Expect(t, "stays copying, empty nothing")
 	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{2}, bits: 4})
 	c.accounts(50)
 	c.Net.Intercept = func(m sim.Message) bool {
