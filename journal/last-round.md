@@ -40,7 +40,6 @@ The latest testers still found new bugs, so the testing goes on. In the core the
 Leads that nobody has followed:
 
 - An election of eleven terms, at a load of 300.
-- `init` once accepted a re-cut whose giver had 1.5 MB free, and that replica then waited for disk.
 - `status` says "ready to seal" though a recovery has filled the successor.
 - Three movers with two partitions share a hold, and cutting one off halved the pace.
 - An `erase` that failed after a recovery blocks moves with a message that blames the recovery.
@@ -104,6 +103,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | room/04 | 3 | fixed, by refusing it in `init`; the way back still needs disk that 0.4.0 did not | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md#taking-back-a-small-share) |
 | Lead: a replica's or a witness's reset clock holds up a cold start | - | only while it is wrong, as the manual now says | [a-reset-clock-holds-a-cold-start-only-while-it-is-wrong](bugs/a-reset-clock-holds-a-cold-start-only-while-it-is-wrong.md) |
 | nightshift/02 | 2 | **open**; a recovery is the way on, and loses nothing | [a-recut-of-the-only-cell-holds-up-a-reseed](bugs/a-recut-of-the-only-cell-holds-up-a-reseed.md) |
+| Lead: `init` accepted a re-cut whose giver had 1.5 MB free | 3 | fixed, by refusing it in `init` | [init-asked-no-room-of-a-giver](bugs/init-asked-no-room-of-a-giver.md) |
+| The repairs, read against their plan | - | nine differences, of which one is nightshift/02; the manual promised too much for three | [where-the-repairs-differ-from-their-plan](bugs/where-the-repairs-differ-from-their-plan.md) |
 | Lead: a sequencer's damaged last frame | - | no bug: it is an old disk | [a-damaged-last-frame-passes-for-a-torn-one](bugs/a-damaged-last-frame-passes-for-a-torn-one.md) |
 | room/03 | 3 | fixed; it came with the fix of gains/02 | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | gains/02 | 3 | fixed; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
