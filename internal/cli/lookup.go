@@ -46,10 +46,10 @@ func (h handset) lookupVersion(ctx context.Context, logName string, label []byte
 	if err != nil {
 		return client.Answer{}, err
 	}
-	logs := h.folder.Layout().Logs
-	first := slices.IndexFunc(logs, func(l *layout.Log) bool { return l.ID() == h.Logs()[0].Log.ID })
+	logs, oldest := h.folder.Layout().Logs, h.Logs()[0].Log.ID
+	first := slices.IndexFunc(logs, func(l *layout.Log) bool { return l.ID() == oldest })
 	answer, err := h.LookupVersion(ctx, slices.Index(logs, log)-first, label, v)
-	if err == nil && answer.Log.ID != log.ID() { // the device has just followed a notice, which renumbers its logs
+	if h.Logs()[0].Log.ID != oldest && !has[*client.MisbehaviorError](err) { // the device has just followed a notice, which renumbers its logs
 		return h.lookupVersion(ctx, logName, label, v)
 	}
 	return answer, err
