@@ -11,8 +11,6 @@ So it signed from head 1 under its old keys. A new installation was told that ev
 
 **What lost.** Refusing every return is simpler. But the `init` of 0.4.0 could take a live log's sequencers out, and putting them back is the repair.
 
-**What is left.** A first bundle that is started by hand, with no `init`, still holds the empty log and its keys. So the manual says to copy it once, and to delete it with its node.
-
 **Test.** `TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart`.
 
 **Cost.** None for other changes.
@@ -33,3 +31,19 @@ That was the third fault in one place, and all three came of judging by the log'
 If they are silent, the earlier checks alone decide, since a repair must stay possible. The end of `TestASealedLogThatIsLostCanLeaveTheClusterFile` fails without it.
 
 **Cost.** A sealed log's true sequencers can no longer come back either. It has no use for them.
+
+## A first bundle that is started by hand
+
+The entry's first fix left this. Where nodes run elsewhere, their bundles in the operator's folder keep the empty log. Copied out again after the retirement, with no `init`, they started it afresh.
+
+**Fix.** Every `init` and `rotate` takes the empty log out of the bundles of nodes that have left the cluster file. Such a sequencer then waits for peers, as on a new disk.
+
+**The argument.** It removes a folder's log only if that reads whole, at term 1, with no entry and no head. That is what `init` wrote: a sequencer that has voted or stored anything has a later term. Nor could it be of use again,
+since `init` already refuses to put a sequencer back whose bundle holds it. A removal that is cut short leaves a damaged folder or none, and neither starts a log.
+
+**What is left.** A copy of a first bundle that is kept elsewhere, and the bundles of a log that is still in the file. Any cell or witness with a head halts such a start. If all of them are emptied too, nothing tells it from the first start.
+That is a restore of the whole log, [where the promises end](../../docs/security.md#where-the-promises-end).
+
+**Test.** `TestARemovedSequencersBundleCannotStartItsLogAfresh`. The entry's first test now puts the empty logs back, as an earlier release leaves them.
+
+**Cost.** Each `init` reads the data of removed sequencers that is still in its folder.

@@ -3,6 +3,7 @@ package deploy
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -83,6 +84,28 @@ func (d *deployment) createLogs() error {
 		d.secrets.Logs[log.Name] = keys
 	}
 	return d.saveSecrets()
+}
+
+// dropEmptyLogs takes the empty log out of removed sequencers' bundles, from which an ended log could be started afresh.
+// Only what [create] wrote and no node has added to is removed, so nothing is lost.
+func (d *deployment) dropEmptyLogs() error {
+	bundles, err := Bundles(d.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	nodes := byName(d.manifest.Layout)
+	for _, name := range bundles {
+		if nodes[name] != nil {
+			continue
+		}
+		disk := host.Dir(Data(Bundle(d.dir, name)))
+		if held, err := sequencer.Check(disk); err == nil && held == (sequencer.Summary{Term: 1}) {
+			if err := sequencer.Wipe(disk); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Create puts an empty log in the bundle of each of its sequencers that has one under dir.

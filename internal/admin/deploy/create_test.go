@@ -1,12 +1,36 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"os"
 	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/sequencer/wal"
 )
+
+func TestARemovedSequencersBundleCannotStartItsLogAfresh(t *testing.T) {
+	const one, three = `sequencers = [{ name = "seq", address = "s:1" }]`,
+		`sequencers = [{ name = "unused", address = "s:1" }, { name = "used", address = "s:2" }, { name = "damaged", address = "s:3" }]`
+	dir := deployed(t, `"b:2"`, `"b:2"`+successor, one, three)
+	data := func(node string) host.Disk { return host.Dir(Data(Bundle(dir, node))) }
+	w := wal.NewWriter(data("used"))
+	must(0, w.SetTerm(2))
+	w.Close()
+	must(0, data("damaged").Remove("term"))
+	must(0, initText(dir, Options{}, `"b:2"`, `"b:2"`+successor, one, "sealed = true"))
+
+	staying := open(t, dir).Layout().Logs[1].Sequencers[0].Name
+	for node, want := range map[string]error{"unused": sequencer.ErrNoLog, "used": nil, "damaged": sequencer.ErrDamaged, staying: nil} {
+		if _, err := sequencer.Check(data(node)); !errors.Is(err, want) {
+			t.Errorf("the folder of %s gives %v, want %v", node, err, want)
+		}
+	}
+}
 
 func TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart(t *testing.T) {
 	var (
@@ -25,7 +49,11 @@ func TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart(t *testing.T) {
 	earlier := with(fmt.Sprintf("sequencers = [%s, %s, %s]", nodes...))
 	dir := deployed(t, earlier...)
 	survivor := open(t, copied(t, Bundle(dir, "seq-0")))
+	first := copied(t, Data(Bundle(dir, "seq-0")))
 	must(0, initText(dir, Options{}, with("sealed = true")...))
+	for i := range 3 { // as an earlier release left them
+		must(0, os.CopyFS(Data(Bundle(dir, fmt.Sprint("seq-", i))), os.DirFS(first)))
+	}
 	before := files(dir)
 
 	wantError(t, initText(dir, Options{}, earlier...), "none of its sequencers runs")

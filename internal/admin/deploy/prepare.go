@@ -200,6 +200,9 @@ func (d *deployment) write() error {
 	if err := d.createLogs(); err != nil {
 		return err
 	}
+	if err := d.dropEmptyLogs(); err != nil {
+		return err
+	}
 	for _, n := range d.manifest.Layout.Nodes() {
 		if !d.options.selects(n.Name) {
 			continue
