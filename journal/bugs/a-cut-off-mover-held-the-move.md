@@ -29,6 +29,16 @@ The tester's script passes in both its forms, at the full rate from 15 s after t
 were frozen for 400. So did one that had just woken from a pause. Now only a mover that has said so for four periods with no lapse counts. `TestOnlyAMoverThatKeepsSeeingBothLogsWorkOverridesAnothersHold` has both.
 The same tester showed the cost above (lanes/03): until the leader is upgraded, a cut-off mover holds its lane as in 0.4.0. We keep no second mechanism for that part of a roll.
 
+## More movers than partitions
+
+Class 3, a tester's lead, which the helper for the operator's commands, a model, followed in the simulation. With three movers and two partitions, the first and the third have one lane, and the leader keeps one hold for each lane.
+If one of the two is cut off, their reports overwrite each other, so it is never set aside. The rest of a move then took 39 to 155 s in six runs, against 37 to 38 s with four partitions. Every move ended, and every answer was right.
+
+**Fix.** `init` refuses to add a mover to a log that has one for each partition, as it does for a cell's replicas. The extra one never added any speed. A log that has more already keeps them, and this cost.
+The test is `TestALogGainsNoMoreMoversThanPartitions`.
+
+**What lost.** The extra mover could stand by. But only a mover with a lane of its own holds the fence, so if the others died the fence would run on through an outage. Naming the mover in its hold needs a new field and rules for a roll.
+
 ## A sealed log's erasures
 
 N33 also says that a sealed log's replica reads every erasure again at each start, and a lead that it waits for the next log while it holds a turn.

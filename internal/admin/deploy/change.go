@@ -40,6 +40,10 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 		r.checkFixed(logPlace(i), s.Logs[l.Name].Fixed, l.withDefaults())
 		r.require(l.Period <= MaxPeriod || i < len(before.Logs) && l.Period <= Duration(before.Logs[i].Period), logPlace(i).in("period"),
 			"period must be at most %v, or updates would give up before their head is signed", MaxPeriod)
+		// Two movers would share a lane, and the leader could not set aside the one that is cut off. An earlier release allowed it.
+		partitions := after.Logs[i].PartitionBits.All().Len()
+		r.require(len(l.Movers) <= partitions || i < len(before.Logs) && len(l.Movers) <= len(before.Logs[i].Movers), logPlace(i).in("movers"),
+			"log %q has %d movers: it can use at most %d, the number of partitions", l.Name, len(l.Movers), partitions)
 		if i >= len(before.Logs) {
 			err := move.CheckSuccessor(after, after.Logs[i])
 			r.require(err == nil, logPlace(i), "%v", err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -158,6 +159,29 @@ func TestALogKeepsALongPeriodThatAnEarlierReleaseGaveIt(t *testing.T) {
 		t.Error(err)
 	}
 	wantError(t, initText(dir, Options{}, `"1s"`, `"6s"`), "period must be at most")
+}
+
+func TestALogGainsNoMoreMoversThanPartitions(t *testing.T) {
+	with := func(movers int) []string {
+		text := "partition_bits = 1\nmovers = ["
+		for i := range movers {
+			text += fmt.Sprintf(`{ name = "mover-%d", address = "m:%[1]d" },`, i+1)
+		}
+		return []string{`period = "1s"`, text + "]"}
+	}
+	wantError(t, initText(t.TempDir(), Options{}, with(3)...), "at most 2, the number of partitions")
+	dir := deployed(t, with(2)...)
+	wantError(t, initText(dir, Options{}, with(3)...), "at most 2, the number of partitions")
+
+	must(0, edit(dir, Options{}, func(d *deployment) error { // as an earlier release could
+		old := d.manifest.Layout.Logs[0]
+		third := *old.Movers[1]
+		third.Name, third.Address = "mover-3", "m:3"
+		old.Movers = append(old.Movers, &third)
+		return nil
+	}))
+	must(0, initText(dir, Options{}, with(3)...))
+	wantError(t, initText(dir, Options{}, with(4)...), "at most 2, the number of partitions")
 }
 
 func TestANodeNeverStartsFromAnEarlierRevision(t *testing.T) {
