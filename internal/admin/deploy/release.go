@@ -29,13 +29,16 @@ type release struct {
 	lost          []string
 }
 
+func (f *Folder) operator() move.Operator {
+	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
+}
+
 func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 	if before == nil || !d.options.asksLogs() {
 		return nil
 	}
-	r := release{move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return before }}, d.manifest.Layout, d.options.Lost}
 	losing := slices.DeleteFunc(slices.Clone(before.Logs), func(l *layout.Log) bool {
-		after := r.after.Log(l.Name)
+		after := d.manifest.Layout.Log(l.Name)
 		return after != nil && (len(l.Sequencers) == 0 || len(after.Sequencers) > 0) && (len(l.Cells) == 0 || len(after.Cells) > 0)
 	})
 	if len(losing) == 0 {
@@ -49,7 +52,7 @@ func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 		return err
 	}
 	defer f.Close()
-	r.Net = f.Net()
+	r := release{f.operator(), d.manifest.Layout, d.options.Lost}
 	ctx, policy := context.Background(), retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: retry.Passing}
 	for _, log := range losing {
 		if err := retry.Run(ctx, r.Host, policy, func(int) error { return r.check(ctx, log) }); err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt/chain"
@@ -28,7 +27,7 @@ func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 			if err != nil {
 				return err
 			}
-			ending, _ := move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.Ending(context.Background(), was, before.After(was.Name))
+			ending, _ := f.operator().Ending(context.Background(), was, before.After(was.Name))
 			f.Close()
 			ended = ending != move.Unended
 		}
@@ -74,5 +73,5 @@ func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error
 	if err != nil || !slices.ContainsFunc(trail, passedOver) {
 		return err
 	}
-	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.NoteMissed(context.Background(), log)
+	return f.operator().NoteMissed(context.Background(), log)
 }
