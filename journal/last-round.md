@@ -423,6 +423,9 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |
 | nightshift/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md) |
 | guards/01, refusals/01 (new) | 1 | fixed | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md#an-abandoned-log-that-still-has-its-data) |
+| A first bundle that is started by hand after its log has left (what nightshift/01 left) | 1 | fixed for the bundles in the operator's folder | [an-earlier-cluster-file-restarted-a-retired-log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md#a-first-bundle-that-is-started-by-hand) |
+| Lead: three movers with two partitions | 3 | fixed, by refusing it in `init`; a log that has them keeps them | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md#more-movers-than-partitions) |
+| `lookup --log --version` on a device that meets a notice (found here) | 3 | fixed | [a-version-was-asked-of-the-wrong-log](bugs/a-version-was-asked-of-the-wrong-log.md) |
 | `up` quoted a stopped node's log too early (found here) | 3 | fixed | [a-nodes-last-words-came-too-late](bugs/a-nodes-last-words-came-too-late.md) |
 | Lead: `migrate start` beside a late trail | 1 | fixed | [a-move-copied-a-value-whose-erasure-came-late](bugs/a-move-copied-a-value-whose-erasure-came-late.md) |
 | A receipt of 0.2.0 whose log has gone (found here) | 3 | fixed | [an-old-receipt-could-not-be-recorded-again](bugs/an-old-receipt-could-not-be-recorded-again.md) |
