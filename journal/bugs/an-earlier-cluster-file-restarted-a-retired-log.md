@@ -39,7 +39,7 @@ The entry's first fix left this. Where nodes run elsewhere, their bundles in the
 **Fix.** Every `init` and `rotate` takes the empty log out of the bundles of nodes that have left the cluster file. Such a sequencer then waits for peers, as on a new disk.
 
 **The argument.** It removes a folder's log only if that reads whole, at term 1, with no entry and no head. That is what `init` wrote: a sequencer that has voted or stored anything has a later term. Nor could it be of use again,
-since `init` already refuses to put a sequencer back whose bundle holds it. A removal that is cut short leaves a damaged folder or none, and neither starts a log.
+since `init` already refuses to put a sequencer back whose bundle holds it. A removal that is cut short leaves a damaged folder or none, and neither starts a log. The helper for storage, a model, read the change and its tests, and accepted them.
 
 **What is left.** A copy of a first bundle that is kept elsewhere, and the bundles of a log that is still in the file. Any cell or witness with a head halts such a start. If all of them are emptied too, nothing tells it from the first start.
 That is a restore of the whole log, [where the promises end](../../docs/security.md#where-the-promises-end).

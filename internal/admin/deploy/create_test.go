@@ -51,6 +51,7 @@ func TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart(t *testing.T) {
 	survivor := open(t, copied(t, Bundle(dir, "seq-0")))
 	first := copied(t, Data(Bundle(dir, "seq-0")))
 	must(0, initText(dir, Options{}, with("sealed = true")...))
+	wantError(t, initText(dir, Options{}, earlier...), "none of its sequencers runs")
 	for i := range 3 { // as an earlier release left them
 		must(0, os.CopyFS(Data(Bundle(dir, fmt.Sprint("seq-", i))), os.DirFS(first)))
 	}
