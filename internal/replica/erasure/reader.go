@@ -4,6 +4,7 @@
 // go back, so a server of the sealed one keeps no list of its own: it reads them all after each
 // start, and is then right whether its disk is recent, restored or copied from a peer.
 // It has read them all only once it has come to a log that is not sealed, with none missing on the way.
+// Wherever that way ends, it also heeds each later log that has taken over by a recovery.
 package erasure
 
 import (
@@ -103,30 +104,48 @@ func (r *Reader) sync(ctx context.Context, target Target) error {
 	if r.target != target {
 		r.target, r.next = target, map[string]int{}
 	}
+	last, err := r.readChain(ctx)
+	if err = errors.Join(err, r.readHeirs(ctx, last)); err == nil {
+		r.current.Store(&target)
+	}
+	return err
+}
+
+// readChain reads the later logs in order, up to the first that is not sealed. It returns the last that it tried.
+func (r *Reader) readChain(ctx context.Context) (last string, _ error) {
 	var gone []*layout.Log // those just before later that have no replica
 	cluster := r.locator.Place().Cluster
-	for later := cluster.Successor(r.env.Self.Log); later != nil; later = cluster.Successor(later.Name) {
-		if len(later.Cells) == 0 {
+	last = r.env.Self.Log
+	for later := cluster.Successor(last); later != nil; later = cluster.Successor(last) {
+		if last = later.Name; len(later.Cells) == 0 {
 			gone = append(gone, later)
 			continue
 		}
 		if err := r.checkCarried(ctx, gone, later); err != nil {
-			return err
+			return last, err
 		}
 		// The seal comes first: a log that lacks it now has handed no earlier record to its successor.
 		seal, err := r.read(ctx, later, chain.TopicSealed.Label(later.ID()))
 		if err == nil {
 			err = r.readNew(ctx, later)
 		}
-		if err != nil {
-			return err
-		}
-		if gone = nil; seal == nil {
-			r.current.Store(&target)
-			return nil
+		if gone = nil; err != nil || seal == nil {
+			return last, err
 		}
 	}
-	return errors.New("its config/ ends with a sealed log, so it is out of date")
+	return last, errors.New("its config/ ends with a sealed log, so it is out of date")
+}
+
+// readHeirs reads the logs after one that have recorded a recovery's notice, since a dead log stays in the cluster file for a while.
+// A fill with no notice may still be dropped, so it destroys nothing. A log that is silent may only be waiting for a move.
+func (r *Reader) readHeirs(ctx context.Context, after string) error {
+	var errs []error
+	for _, later := range r.locator.Place().Cluster.After(after) {
+		if notice, err := r.read(ctx, later, chain.TopicRecovery.Label(later.ID())); err == nil && notice != nil {
+			errs = append(errs, r.readNew(ctx, later))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // checkCarried fails unless the records of the logs that have gone are in the one after them. A recovery carries

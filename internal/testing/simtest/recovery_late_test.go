@@ -573,17 +573,38 @@ func TestALateTrailIsNoticedThoughAnotherFolderMadeTheRecoveryBefore(t *testing.
 }
 
 func TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile(t *testing.T) {
-	knownbug.Expect(t, "still serves the value")
-	l := startLateTrail(t)
-	l.recoverAndThenBring()
-	next := l.addLog()
-	l.migrate("third", move.Pace{})
-	l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "alice") })
-	last := l.kill(next)
-	l.need(fillAndPublish(ctx, wanting(l.job(l.addLog(), last), l.id)))
-	if l.Sleep(time.Minute); l.reveals("third-a-1", "alice") {
-		t.Error("the sealed log still serves the value")
+	for _, dead := range []string{"stays down", "runs again"} {
+		t.Run("it "+dead, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			next := l.addLog()
+			l.migrate("third", move.Pace{})
+			l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "alice") })
+			last := l.kill(next)
+			job := wanting(l.job(l.addLog(), last), l.id)
+			l.fill(job)
+			if l.Sleep(time.Minute); !l.reveals("third-a-1", "alice") {
+				t.Fatal("a fill that may yet be dropped has destroyed the value")
+			}
+			if l.need(fillAndPublish(ctx, job)); dead == "runs again" {
+				l.restart(next)
+			}
+			if l.Sleep(time.Minute); l.reveals("third-a-1", "alice") {
+				t.Error("the sealed log still serves the value")
+			}
+			if !l.reveals("third-a-1", "bob") {
+				t.Error("the sealed log has lost a value that nobody erased")
+			}
+		})
 	}
+}
+
+func TestASealedLogNeedsNoWordFromALogThatWaitsForAMove(t *testing.T) {
+	r := startRescue(t, 1)
+	sealed := r.sealWithSecrets()
+	r.erase("alice")
+	r.stop(r.addLog())
+	r.checkOnlyAliceIsErased(sealed)
 }
 
 func TestALateTrailIsNotSettledByAnErasureThatMissedTheNextLog(t *testing.T) {

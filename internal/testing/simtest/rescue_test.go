@@ -36,6 +36,7 @@ type rescue struct {
 	earlier [][]byte
 
 	operatorSkew time.Duration
+	afterStep8   func(abandoned []string)
 }
 
 var (
@@ -230,7 +231,9 @@ func (r *rescue) publish(to string) *chain.Notice {
 	if before, err := chain.ParseNotice(r.shipped); err == nil && before.Number < outcome.Notice.Number {
 		r.earlier = append(r.earlier, r.shipped)
 	}
-	r.shipped = encoded
+	if r.shipped = encoded; r.afterStep8 != nil {
+		r.afterStep8(outcome.Abandoned)
+	}
 	r.dismiss(outcome.Abandoned...)
 	r.Sleep(11 * time.Second) // for the gate to open, and for a phone to ask the archive again
 	return outcome.Notice

@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
@@ -31,7 +32,7 @@ import (
 // After each step, no replica serves an erased value, each label has its value as of the chosen heads, and
 // each phone that wakes is told of every value that it verified and that has been lost. A new phone is warned of
 // each value that a recovery has known to be replaced. Some erasures fail and are given up, and a sealed log must
-// then keep its values. Some are in a trail that is brought only after the notice.
+// then keep its values. Some are in a trail that is brought only after the notice. Some reach a sealed log only through a recovery.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -207,8 +208,37 @@ func (s *saga) eraseOne() {
 		}
 		s.need(s.eraseFrom(s.distant, label))
 	}
+	s.noteErased(label)
+}
+
+func (s *saga) noteErased(label string) {
 	for _, v := range s.versions {
 		v.erased = v.erased || v.label == label
+	}
+}
+
+// eraseUnheard has the logs take an erasure that no sealed log can read before they die.
+// The sealed logs must then heed it as soon as the notice is out, with the dead ones still in the cluster file.
+func (s *saga) eraseUnheard() {
+	label := pick(s.cluster, s.labels)
+	s.Net.Intercept = func(m sim.Message) bool {
+		sealed := func(l *layout.Log) bool { return m.From == s.replica(l.Name) }
+		return m.Method != protocol.ReadRecord.Name || m.Answer || !slices.ContainsFunc(s.standing(), sealed)
+	}
+	if s.eraseFrom(s.folder, label) == nil {
+		s.t.Fatal("a sealed log has confirmed an erasure that it could not read")
+	}
+	s.noteErased(label)
+	s.afterStep8 = func(abandoned []string) {
+		s.afterStep8 = nil
+		s.Sleep(15 * time.Second)
+		for _, v := range s.versions {
+			for _, log := range s.standing() {
+				if v.label == label && !slices.Contains(abandoned, log.Name) && s.serves(log.Name, v) {
+					s.t.Fatalf("before step 9, log %s serves %s, which was erased", log.Name, v.text)
+				}
+			}
+		}
 	}
 }
 
@@ -296,10 +326,14 @@ func (s *saga) recoverSomehow() {
 	if s.Chance(0.3) {
 		dead, target = append(dead, target), s.addLog()
 	}
+	if len(s.standing()) > 0 && s.Chance(0.5) {
+		s.eraseUnheard()
+	}
 	for _, name := range dead {
 		s.logs[name].moment = s.now(name)
 	}
 	s.stop(dead...)
+	s.Net.Intercept = nil
 	if backups := s.logs[dead[0]].backups; len(backups) > 0 && s.Chance(0.3) { // a restore forks it, and an erasure follows
 		s.eraseOnAFork(pick(s.cluster, backups), dead)
 	}
