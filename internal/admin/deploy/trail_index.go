@@ -79,6 +79,7 @@ func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
 }
 
 // Preceding returns those of them that were sent to a log which has since been left, and whose labels have not all been erased again.
+// Only a repeat that completed counts, since any other may have missed a log to which the values have moved.
 // One that was killed names no log, and counts unless it is known to have begun after those had stopped.
 func (x *TrailIndex) Preceding(log string, size kt.Size, left []string, leftBy kt.Timestamp) (ids []string) {
 	precedes := func(e *TrailEntry) bool {
@@ -90,7 +91,7 @@ func (x *TrailIndex) Preceding(log string, size kt.Size, left []string, leftBy k
 	for _, mentions := range x.entries {
 		for _, e := range mentions {
 			repeats := func(m mention) bool {
-				return m.takenBy(log, size) || m.Complete && m.Started.After(e.Started) && !precedes(m.TrailEntry)
+				return m.Complete && (m.takenBy(log, size) || m.Started.After(e.Started) && !precedes(m.TrailEntry))
 			}
 			if precedes(e.TrailEntry) && !slices.ContainsFunc(mentions, repeats) {
 				ids = append(ids, e.ID)

@@ -18,7 +18,6 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -608,7 +607,6 @@ func TestASealedLogNeedsNoWordFromALogThatWaitsForAMove(t *testing.T) {
 }
 
 func TestALateTrailIsNotSettledByAnErasureThatMissedTheNextLog(t *testing.T) {
-	knownbug.Expect(t, "the unapplied erasures are []")
 	l := startLateTrail(t)
 	l.recoverAndThenBring()
 	next := l.addLog()
@@ -616,4 +614,6 @@ func TestALateTrailIsNotSettledByAnErasureThatMissedTheNextLog(t *testing.T) {
 	l.failToErase("alice", l.replica(next).Name)
 	l.expect("alice", secretOf("alice"))
 	l.checkUnapplied(l.id)
+	l.erase("alice")
+	l.checkUnapplied()
 }
