@@ -165,18 +165,29 @@ func checkApplied(f *deploy.Folder, ignored func(id string) bool) error {
 		return err
 	}
 	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
-	if job.Trail, err = f.IndexErasures(); err != nil {
+	trail, err := f.IndexErasures()
+	if err != nil {
 		return err
 	}
+	job.Trail = trail
 	late, err := job.Unapplied()
 	if late = slices.DeleteFunc(late, ignored); err != nil || len(late) == 0 {
 		return err
 	}
 	logs := f.Layout().Logs
 	filled := logs[slices.IndexFunc(logs, shipped.LeadsTo)] // with no such log, nothing is late
-	return api.Errorf(api.Unfinished, "the last recovery was made without these erasures, so their values may be served again: %s.\n"+
-		"Repeat 'keyferry recover --to %s' with the same copies. If those are gone, or a move from that log has begun, erase the labels again, "+
-		"and then move any entry of release 0.4.0 or earlier out of erasures/", strings.Join(late, ", "), filled.Name)
+	var advice []string
+	if failed := slices.DeleteFunc(slices.Clone(late), trail.Completed); len(failed) > 0 { // which may be younger than the recovery
+		advice = append(advice, fmt.Sprintf("these erasures did not complete, and log %q has not taken them, so their values may still be served: %s.\n"+
+			"Repeat each 'keyferry erase', or give it up by moving its file out of erasures/. For one from before the last recovery, "+
+			"you can instead repeat 'keyferry recover --to %[1]s' with the same copies", filled.Name, strings.Join(failed, ", ")))
+	}
+	if late = slices.DeleteFunc(late, func(id string) bool { return !trail.Completed(id) }); len(late) > 0 {
+		advice = append(advice, fmt.Sprintf("the last recovery was made without these erasures, so their values may be served again: %s.\n"+
+			"Repeat 'keyferry recover --to %s' with the same copies. If those are gone, or a move from that log has begun, erase the labels again until that exits with 0, "+
+			"and then move any entry of release 0.4.0 or earlier out of erasures/", strings.Join(late, ", "), filled.Name))
+	}
+	return api.Errorf(api.Unfinished, "%s", strings.Join(advice, ".\nAlso, "))
 }
 
 func describeTrail(entries []deploy.TrailEntry) string {

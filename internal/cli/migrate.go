@@ -186,6 +186,7 @@ func (a *app) awaitMove(ctx context.Context, f *deploy.Folder, log string) error
 	if err != nil {
 		return err
 	}
+	p.Obstacle = obstacle(ctx, f, log)
 	if err := a.print(p, "The move out of the %s log: %s.", log, describeMove(p)); err != nil {
 		return err
 	}
@@ -241,6 +242,8 @@ func describeMove(p move.Progress) string {
 		return moved + ", and the log is sealed"
 	case !p.Declared:
 		return "not started"
+	case p.Done && p.Obstacle != "":
+		return fmt.Sprintf("%s, but the log cannot be sealed (%s)", moved, p.Obstacle)
 	case p.Done:
 		return moved + ", ready to seal"
 	case p.Paused && p.Obstacle != "":

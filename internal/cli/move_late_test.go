@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -40,4 +42,37 @@ func TestNoMoveCopiesAValueWhoseErasureCameLate(t *testing.T) {
 			d.phone("reader", "").sees("leaver", "erased").sees("account-0", "imported key 0")
 		})
 	}
+}
+
+// The colleague's folder still has the dead log's nodes, as every folder has until step 9.
+func TestAnErasureThatFailedAfterARecoveryIsNotBlamedOnIt(t *testing.T) {
+	d := startRecoveryDrill(t)
+	colleague := t.TempDir()
+	d.must(os.CopyFS(filepath.Join(colleague, "config"), os.DirFS(d.path("config"))))
+	d.kill("old-")
+	d.run(0, "recover")
+	d.run(0, "down")
+	d.exec(3, "erase", "--dir", colleague, "account-0")
+	d.run(0, "up")
+	d.addThirdLog()
+	d.must(os.CopyFS(d.path("erasures"), os.DirFS(filepath.Join(colleague, "erasures"))))
+	if out := d.run(3, "erasures"); strings.Contains(out, "recovery was made without") {
+		t.Error(out)
+	}
+	d.refusesToMove("Repeat each 'keyferry erase'")
+	d.run(0, "erase", "account-0")
+	d.run(0, "migrate", "start")
+}
+
+func TestAMoveWhoseSuccessorARecoveryHasFilledIsNotReadyToSeal(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "migrate", "start")
+	d.says(0, "ready to seal", "migrate", "wait")
+	d.kill("old-")
+	d.must(os.MkdirAll(d.path("recovery/new.notice.new/obstacle"), 0o700))
+	d.says(1, "new.notice", "recover")
+	d.run(0, "up")
+	const why = "cannot be sealed (a recovery has filled"
+	d.says(0, why, "status")
+	d.says(0, why, "migrate", "wait")
 }

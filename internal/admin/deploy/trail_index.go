@@ -60,6 +60,11 @@ func (x *TrailIndex) Has(id string) bool {
 	return slices.ContainsFunc(x.all, func(e *TrailEntry) bool { return e.ID == id })
 }
 
+// Completed reports whether an ID is that of an erasure which every server confirmed.
+func (x *TrailIndex) Completed(id string) bool {
+	return slices.ContainsFunc(x.all, func(e *TrailEntry) bool { return e.ID == id && e.Complete })
+}
+
 // Naming returns the IDs of the erasures that named a label.
 func (x *TrailIndex) Naming(label []byte) (ids []string) {
 	for _, e := range x.naming(label) {

@@ -95,8 +95,11 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 	})
 	r.checkEndings(ctx, o)
 	for _, l := range r.Logs {
-		if p := l.Move; p != nil && p.Declared && !p.Resting {
-			next := cluster.Successor(l.Name)
+		switch p, next := l.Move, cluster.Successor(l.Name); {
+		case p == nil || !p.Declared || p.Sealed:
+		case p.Done:
+			p.Obstacle = r.filled(ctx, o, next)
+		case !p.Resting:
 			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next), l.moversTrouble)
 		}
 	}

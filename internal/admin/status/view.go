@@ -117,11 +117,11 @@ func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
 // stall says why the move out of the log stands still, if it does.
 func (l *Log) stall(history []sample) string {
 	switch stuck := stuckFor(history, l.Name); {
-	case l.Move == nil || !l.Move.Declared || l.Move.Resting:
+	case l.Move == nil || !l.Move.Declared:
 		return ""
 	case l.Move.Obstacle != "":
 		return l.Move.Obstacle
-	case stuck >= stuckLimit:
+	case !l.Move.Resting && stuck >= stuckLimit:
 		return "no label has moved for " + span(stuck)
 	default:
 		return ""
