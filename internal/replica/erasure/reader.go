@@ -30,6 +30,8 @@ import (
 
 const (
 	readLimit = 1500 * time.Millisecond
+	// noticeLimit leaves time to confirm an erasure while a later log is silent.
+	noticeLimit = time.Second
 	// awaitLimit is how long a request waits for a reading that is under way.
 	awaitLimit = time.Second
 	mostQueued = 256
@@ -137,15 +139,32 @@ func (r *Reader) readChain(ctx context.Context) (last string, _ error) {
 }
 
 // readHeirs reads the logs after one that have recorded a recovery's notice, since a dead log stays in the cluster file for a while.
-// A fill with no notice may still be dropped, so it destroys nothing. A log that is silent may only be waiting for a move.
+// A fill with no notice may still be dropped, so it destroys nothing.
 func (r *Reader) readHeirs(ctx context.Context, after string) error {
+	logs := r.locator.Place().Cluster.After(after)
+	recovered := make([]bool, len(logs))
+	_ = host.Each(r.env.Host, len(logs), len(logs), func(i int) error { // none fails
+		recovered[i] = r.showsNotice(ctx, logs[i])
+		return nil
+	})
 	var errs []error
-	for _, later := range r.locator.Place().Cluster.After(after) {
-		if notice, err := r.read(ctx, later, chain.TopicRecovery.Label(later.ID())); err == nil && notice != nil {
+	for i, later := range logs {
+		if recovered[i] {
 			errs = append(errs, r.readNew(ctx, later))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// showsNotice asks side by side, and takes silence for no, since the log may only be waiting for a move.
+func (r *Reader) showsNotice(ctx context.Context, log *layout.Log) bool {
+	replicas, labels := r.locator.Place().Counterparts(log), &protocol.Labels{Each: [][]byte{chain.TopicRecovery.Label(log.ID())}}
+	errs := make([]error, len(replicas))
+	_ = host.Each(r.env.Host, len(replicas), len(replicas), func(i int) error { // each has its own error
+		_, errs[i] = protocol.ReadRecord.Call(ctx, r.env.Net, replicas[i], labels, noticeLimit)
+		return nil
+	})
+	return slices.Contains(errs, nil)
 }
 
 // checkCarried fails unless the records of the logs that have gone are in the one after them. A recovery carries

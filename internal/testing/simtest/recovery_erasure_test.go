@@ -194,18 +194,25 @@ func TestAValueSavedAfterAnErasureOutlastsARecovery(t *testing.T) {
 // failToErase tries while some machines are down, and returns the ID of that attempt.
 func (r *rescue) failToErase(label string, down ...string) string {
 	r.t.Helper()
-	before, err := r.folder.Erasures()
-	r.need(err)
 	for _, name := range down {
 		r.Machine(name).Kill()
 	}
-	if r.eraseFrom(r.folder, label) == nil {
-		r.t.Fatalf("an erasure completed without %v", down)
-	}
+	id := r.attemptToErase(label)
 	for _, name := range down {
 		r.revive(r.Machine(name))
 	}
 	r.Sleep(20 * time.Second)
+	return id
+}
+
+// attemptToErase returns the ID of an erasure that must not complete.
+func (r *rescue) attemptToErase(label string) string {
+	r.t.Helper()
+	before, err := r.folder.Erasures()
+	r.need(err)
+	if r.eraseFrom(r.folder, label) == nil {
+		r.t.Fatal("the erasure completed")
+	}
 	after, err := r.folder.Erasures()
 	r.need(err)
 	return slices.DeleteFunc(after, func(e deploy.TrailEntry) bool {

@@ -598,11 +598,15 @@ func TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile(t *t
 	}
 }
 
+// The operator can reach that log, and the sealed one cannot.
 func TestASealedLogNeedsNoWordFromALogThatWaitsForAMove(t *testing.T) {
 	r := startRescue(t, 1)
 	sealed := r.sealWithSecrets()
+	idle := r.addLogOf(shape{sequencers: 1, cells: []int{1, 1, 1, 1}, bits: 1})
+	for _, m := range r.machines(r.nodesOf(idle)) {
+		r.Net.Cut(r.replica("old"), m)
+	}
 	r.erase("alice")
-	r.stop(r.addLog())
 	r.checkOnlyAliceIsErased(sealed)
 }
 

@@ -81,8 +81,10 @@ func (r *rescue) addMover(log *layout.Log) {
 	r.boot(log.Movers[0])
 }
 
-func (r *rescue) addLog() string {
-	log := r.layOut(len(r.Layout.Logs), lean)
+func (r *rescue) addLog() string { return r.addLogOf(lean) }
+
+func (r *rescue) addLogOf(s shape) string {
+	log := r.layOut(len(r.Layout.Logs), s)
 	r.Layout = &layout.Cluster{Logs: append(slices.Clone(r.Layout.Logs), log)}
 	for _, node := range r.nodesOf(log.Name) {
 		r.boot(node)

@@ -98,6 +98,7 @@ type saga struct {
 	users    []*user
 	robbed   bool
 	distant  *deploy.Folder // has the erasures that are yet to be brought
+	unheard  []string       // the IDs of erasures that only a sealed log failed to confirm, and that the operator still wants
 }
 
 func runSaga(t *testing.T, seed uint64) {
@@ -225,9 +226,7 @@ func (s *saga) eraseUnheard() {
 		sealed := func(l *layout.Log) bool { return m.From == s.replica(l.Name) }
 		return m.Method != protocol.ReadRecord.Name || m.Answer || !slices.ContainsFunc(s.standing(), sealed)
 	}
-	if s.eraseFrom(s.folder, label) == nil {
-		s.t.Fatal("a sealed log has confirmed an erasure that it could not read")
-	}
+	s.unheard = append(s.unheard, s.attemptToErase(label))
 	s.noteErased(label)
 	s.afterStep8 = func(abandoned []string) {
 		s.afterStep8 = nil
@@ -257,11 +256,15 @@ func (s *saga) failToEraseOne() {
 	s.failToErase(pick(s.cluster, s.labels), replicas...)
 }
 
-// givingUp moves out of the trail each failed erasure that a recovery asks about, and leaves the others there.
+// givingUp moves out of the trail each failed erasure that a recovery asks about, unless it is wanted, and leaves the others there.
 func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 	if _, err := job.Preview(ctx, true); err != nil {
 		for _, asked := range regexp.MustCompile(`erasure (\S+) did not complete`).FindAllStringSubmatch(err.Error(), -1) {
-			s.need(os.Remove(filepath.Join(s.folder.Dir, "erasures", asked[1]+".json")))
+			if slices.Contains(s.unheard, asked[1]) {
+				job.Erasures = append(job.Erasures, asked[1])
+			} else {
+				s.need(os.Remove(filepath.Join(s.folder.Dir, "erasures", asked[1]+".json")))
+			}
 		}
 	}
 	job.Trail = s.job(job.Target.Name).Trail
