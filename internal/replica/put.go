@@ -239,10 +239,12 @@ func (p put) erase(s *standing) *write.Draft {
 		return p.end(s, protocol.Saved)
 	case only && (last > 0 || !bytes.Equal(value, p.value)):
 		return p.end(s, protocol.Differs)
-	case closed && (last == 0 || !s.opens(last-1)):
+	case closed && last == 0:
 		return p.end(s, protocol.Saved)
-	case s.head.Final:
+	case s.head.Final: // even if this replica has dropped the values, since the record that told it to may be lost
 		return p.end(s, protocol.Refused)
+	case closed && !s.opens(last-1):
+		return p.end(s, protocol.Saved)
 	case closed:
 		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: last}
 	case s.frozen: // a mover needs the value, and its copy is erased in turn

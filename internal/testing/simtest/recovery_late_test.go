@@ -610,6 +610,15 @@ func TestASealedLogNeedsNoWordFromALogThatWaitsForAMove(t *testing.T) {
 	r.checkOnlyAliceIsErased(sealed)
 }
 
+// The record of the first erasure went with the dead log, and the replica that is asked has dropped the value.
+func TestARepeatedErasureIsRecordedAgainForASealedLog(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.erase("alice")
+	l.checkUnapplied()
+	l.checkOnlyAliceIsErased(l.sealed)
+}
+
 func TestALateTrailIsNotSettledByAnErasureThatMissedTheNextLog(t *testing.T) {
 	l := startLateTrail(t)
 	l.recoverAndThenBring()
