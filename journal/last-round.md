@@ -216,8 +216,10 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | runbook/02 (from our fix of commands/02) | 1 | fixed | [a-repeated-fill-erased-a-moved-label](bugs/a-repeated-fill-erased-a-moved-label.md) |
 | runbook/04 | 1 | fixed | [a-trail-in-a-subfolder-was-skipped](bugs/a-trail-in-a-subfolder-was-skipped.md) |
 | The review of that fix: a later copy, a lost log in a move, a power cut; leads: the dry run, an unknown `--erasure` | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
-| guards/02 | 3 | **open** | [a-failed-repeat-settled-a-late-erasure](bugs/a-failed-repeat-settled-a-late-erasure.md) |
-| stragglers/09 | 1 | **open**; it ends at step 9 | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md#what-its-tester-found) |
+| guards/02; lead: a failed `erase` was blamed on the recovery | 3 | fixed | [a-failed-repeat-settled-a-late-erasure](bugs/a-failed-repeat-settled-a-late-erasure.md) |
+| toolshed/01 | 1 | fixed | [a-repeated-erasure-left-no-record](bugs/a-repeated-erasure-left-no-record.md) |
+| Lead: "ready to seal" though a recovery had filled the successor | 3 | fixed | [a-filled-log-was-sealed-into](bugs/a-filled-log-was-sealed-into.md#status-said-ready-to-seal) |
+| stragglers/09 | 1 | fixed | [a-sealed-log-stopped-at-a-dead-one](bugs/a-sealed-log-stopped-at-a-dead-one.md) |
 | stragglers/01 to 05, 07, 08; 06 | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md#what-its-tester-found) |
 | Lead: a colleague's folder gets a notice before its trees | - | shown; the caveat is true and passes, so not changed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
 | Seed 840264 of the recoveries | 3 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |

@@ -96,7 +96,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | O9 | Adjacent releases run together | Holds. An old app whose tokens have `lookup_labels` needs an upgrade step | `RollingUpgrade` |
 | O10 | `fsck` and `evidence` | Holds | `FsckFailsValuesThatNobodyErased`, `AWitnessesEvidenceIsCheckedOffline` |
 | O11 | `reseed` loses nothing | Holds. It refuses in a re-cut of the only cell: known issue | `ReseedingNeedsEveryReplicaAndWitnessToAgree`, `reseed` |
-| O12, O13, O14 | Erasure reaches every disk, and stays | Holds, but for two cases after a recovery that lacked an erasure: known issues | `ErasureSeeds`, `ErasureReachesEveryDisk`, `NoOldDiskOrCopyRevivesAnErasedValue`, `erase_sealed` |
+| O12, O13, O14 | Erasure reaches every disk, and stays | Holds | `ErasureSeeds`, `ErasureReachesEveryDisk`, `NoOldDiskOrCopyRevivesAnErasedValue`, `erase_sealed` |
 | O15 | `recover` can be repeated, and never chooses | Holds | `RecoverySeeds`, `RecoverFromAFork`, `AnInterruptedRecoveryGoesOnFromASoundCopy` |
 | O16 | A recovery hides no loss from a phone that saw the value | Holds for the caveat. The flag on an answer can be lost or false: known issues | `OnlyTheRightNoticeMovesAPhone`, `ALossSurvivesACrashAtEverySave` |
 | O17 | Keys rotate while it serves | Holds | `RotationWithNoRestart`, `AnInterruptedRotationIsFinishedByItsRepeat` |

@@ -21,3 +21,8 @@ guards/03, class 3, found by a tester of that fix, a model. Release 0.4.0 accept
 The old log had signed its seal, was recovered from an earlier backup, and came back after the notice. A repeated `migrate seal` skips the checks of a log that is sealed already, so it recorded a final head that the notice contradicts.
 No receipt could then verify, and `init` would not let the log go. The step that records a final head, for the command and for the replicas alike, now refuses one that differs from a recorded notice's. An equal head still gets its receipt.
 `TestARepeatedSealRecordsNoHeadThatANoticeContradicts` fails without it, and the tester's script passes. It costs one read before the record. The read and the write are two steps, so a notice that lands between them is not seen. No further tester has tried it.
+
+## Status said "ready to seal"
+
+A lead, class 3, which repeated on real processes. `status` and `migrate wait` said so of a move whose successor a recovery had filled, since only a move with labels left was asked for an obstacle.
+They and the dashboard now give the seal's refusal. `TestAMoveWhoseSuccessorARecoveryHasFilledIsNotReadyToSeal` fails without that. It costs one read for a move that has ended and is not sealed, and one more survey in `migrate wait`.

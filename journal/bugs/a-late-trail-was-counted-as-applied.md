@@ -55,7 +55,7 @@ The stragglers tester, a model, showed nine more on real processes. Release 0.4.
 | 06 | 3 | In a local cluster, a repeat that stopped left the sealed log stopped, so the `erase` that it advised failed. | The nodes are started again. |
 | 07 | 1 | A second recovery erased a revived value that had moved to its target. A third, from a backup of that target from before the fill, brought it back. | In a copy from before a fill's end, the moved labels lack all that the earlier fill did. |
 | 08 | 1 | The folder that made the last recovery noticed no late trail for a log that another folder's recovery had left. | It reads the earlier notices too. |
-| 09 | 1 | A sealed log served a revived value from exit 0 until step 9. | **Open**, see below. |
+| 09 | 1 | A sealed log served a revived value from exit 0 until step 9. | [It reads past the dead log](a-sealed-log-stopped-at-a-dead-one.md). |
 
 **Argument.** 01, 04, 07 and 08 only ask more. 02 and 03 only wait. 05 erases what a first fill from that copy would have written as erased, under the same condition as the first fix above.
 
@@ -68,8 +68,5 @@ and `TestALateTrailIsNoticedThoughAnotherFolderMadeTheRecoveryBefore`. The seeds
 **Cost.** One call to each of those servers. After a recovery by 0.4.0, `--lost` in a move names every erasure from before it.
 
 **What is left.** Up to step 7, `recover` waits for no server's word, since a silent one must not hold up a notice. A server that is cut off then keeps a value that it already served, until its lease ends or, if its log is sealed, until it can read the new log.
-
-09 is the same with no cut. A sealed log's replica reads the later logs in order, and stops at the dead one while that is in the cluster file. Reading on past it would mend that, but a replica would then destroy values on the word of a fill that may never be published.
-The case came twelve minutes before the last change was due, so we did not try it. `TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile` shows it.
 
 Eleven class 1 cases in one review, after five in the last, say that this design is too intricate: it infers from positions which values an earlier fill wrote. Expect more in chains of two or three recoveries with moves between.
