@@ -2,12 +2,12 @@ package cli_test
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/move"
 )
 
 // addThirdLog lets the log that a recovery has filled move on.
@@ -44,18 +44,19 @@ func TestNoMoveCopiesAValueWhoseErasureCameLate(t *testing.T) {
 	}
 }
 
-// The colleague's folder still has the dead log's nodes, as every folder has until step 9.
+// The entry is that of an erasure before step 9 which no log answered. The command would take 20 s to give up.
 func TestAnErasureThatFailedAfterARecoveryIsNotBlamedOnIt(t *testing.T) {
 	d := startRecoveryDrill(t)
-	colleague := t.TempDir()
-	d.must(os.CopyFS(filepath.Join(colleague, "config"), os.DirFS(d.path("config"))))
 	d.kill("old-")
 	d.run(0, "recover")
-	d.run(0, "down")
-	d.exec(3, "erase", "--dir", colleague, "account-0")
-	d.run(0, "up")
 	d.addThirdLog()
-	d.must(os.CopyFS(d.path("erasures"), os.DirFS(filepath.Join(colleague, "erasures"))))
+	folder, err := deploy.Open(d.dir)
+	d.must(err)
+	defer folder.Close()
+	entry, err := folder.StartErasure([][]byte{[]byte("account-0")}, "")
+	d.must(err)
+	unanswered := move.Erasure{Logs: []move.LogErasure{{Log: "old", Failure: "silence"}, {Log: "new", Failure: "silence"}}}
+	d.must(folder.FinishErasure(entry, unanswered, false))
 	if out := d.run(3, "erasures"); strings.Contains(out, "recovery was made without") {
 		t.Error(out)
 	}
