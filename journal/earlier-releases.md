@@ -16,4 +16,7 @@ We also compared its table of formats with the marks and the stored JSON fields 
 
 The runs have shown two bugs: [one in going back](bugs/an-earlier-init-looked-like-a-fork.md), and [one in recording a receipt again](bugs/an-old-receipt-could-not-be-recorded-again.md).
 
+**Again, with a new script.** It has 30 imported accounts and seven owners, and takes e771368d as the earlier build. It also moves out of an audited log, and deletes the second log's nodes. All 84 runs pass on e771368d with one fix,
+[for a bug that they showed](bugs/a-version-was-asked-of-the-wrong-log.md), and 18,334 answers were checked. Its first version wanted each lookup to show the latest save, though a lookup may be stale. It now asks again while the answer's head is older than that save.
+
 **Not covered.** These clusters were made by `up` and stopped for the upgrade, and their phones were the `keyferry` command.

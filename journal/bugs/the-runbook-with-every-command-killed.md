@@ -43,3 +43,6 @@ Each of the 63 commands was killed at one to three of its writes, and then repea
 
 Other work shared the cores throughout, at loads of 100 to over 200. The one failed call was a lookup during a move that had no answer in its 750 ms. The twelve were updates during an election that took 11 s and 11 terms, before any move had begun, while one command took 24 s.
 Their repeats were saved. We put both down to the load, but have not shown that. The section's 23 cases pass on d0bc4ff4.
+
+One small run on 55038cd4 had four devices that saved and looked up throughout, in a cluster that `up` made. Of its 39 commands, 28 were killed at one of their first four writes, and the others ended before that. No call failed, and every label was right.
+The section's cases pass on that commit too.
