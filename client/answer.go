@@ -49,6 +49,7 @@ type Answer struct {
 	// Reverted says that a recovery may have taken the label back from what this device last saw. Lookup, Sync, Own, a conflict
 	// and Report.Owned set it until the label has a new value, or its [CaveatReverted] is acknowledged. If the directory itself
 	// says that the value had been replaced, they set it for any device, and only a new value clears it.
+	// A new value clears it only once the app has been given the flag: see [Client.Acknowledge].
 	Reverted bool
 	// Unconfirmed says that the answer comes from after a seal that other phones may not have been shown, so the
 	// label's owner may still be watching an earlier log. See [CaveatSeal]. A [Pin] lifts it.

@@ -122,11 +122,13 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 	revokes, reverts := tablet(play(updateMove, tabletPhone)), tablet(traceMove{kind: reviveMove, phone: tabletPhone, log: 1})
 	unheard := []traceMove{play(updateMove, ownerPhone), unanswered, play(updateMove, ownerPhone)}
 	cut := traceMove{kind: troubleMove, phone: ownerPhone, log: 2, variant: int(lostReply + accidents)}
+	killed := traceMove{kind: troubleMove, phone: ownerPhone, log: 2, variant: int(crash + accidents)}
 	heldSearch := traceMove{kind: troubleMove, phone: ownerPhone, log: 1, variant: int(heldReply)}
 	for name, trace := range map[string][]traceMove{
 		"a repeat of the revived value":  slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"the same, after a revert":       slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
 		"an edit after a failed lookup":  slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, cut}, owner(lookupMove), revokes[1:], owner(lookupMove)),
+		"the same, after one that died":  slices.Concat(owner(updateMove), revokes, owner(lookupMove, recoverMove), []traceMove{{kind: waitMove}, killed}, owner(lookupMove), revokes[1:], owner(lookupMove)),
 		"the same, after Own":            slices.Concat(unheard, revokes, owner(lookupMove, recoverMove), []traceMove{shortWait}, owner(ownMove, repeatMove)),
 		"a revert that is sent after it": slices.Concat(owner(updateMove, backupMove, updateMove), []traceMove{heldSearch, {kind: reviveMove, phone: ownerPhone, log: 1}, {kind: recoverMove}}, owner(resumeMove, repeatMove, updateMove)),
 		"an edit of it":                  slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),

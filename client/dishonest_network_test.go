@@ -71,7 +71,7 @@ const (
 type trouble struct {
 	accident
 	at             int  // which request or save it strikes, or zero for the first write
-	lasting        bool // the requests after it are lost
+	lasting        bool // the requests after it are lost, or the save that it strikes is kept
 	struck         bool
 	held, released chan struct{}
 }
@@ -83,7 +83,7 @@ func (w *traceWorld) trouble(m traceMove) string {
 		held: make(chan struct{}), released: make(chan struct{}),
 	}
 	if p.next.trouble = t; t.accident == crash {
-		return fmt.Sprintf("%s will die at save %d", p.name, t.at+1)
+		return fmt.Sprintf("%s will die %s save %d", p.name, map[bool]string{false: "at", true: "just after"}[t.lasting], t.at+1)
 	}
 	what := [...]string{"lose", "lose the reply to", "be late with", "wait to send", "wait for the reply to"}[t.accident]
 	which := map[bool]string{true: "its write", false: fmt.Sprint("request ", t.at)}[t.at == 0]
@@ -108,7 +108,7 @@ func (p *tracePhone) begin(c *traceCall) (held chan struct{}) {
 		return nil
 	}
 	if c.trouble.accident == crash {
-		p.disk.failAt = p.disk.saves + c.trouble.at + 1
+		p.disk.failAt, p.disk.applies = p.disk.saves+c.trouble.at+1, c.trouble.lasting
 	}
 	return c.trouble.held
 }

@@ -131,47 +131,6 @@ func TestMonitorSucceedsWhileAnAnnouncedSuccessorIsDown(t *testing.T) {
 	})
 }
 
-// diesAtEachSave has a call die just after each of its saves in turn. Another device then writes, and the phone reads that.
-func diesAtEachSave(t *testing.T, lose func(*phone) *directory, call func(*phone) (client.Answer, error)) {
-	run(t, func(t *testing.T, start *directory) {
-		for at := 1; ; at++ {
-			p := start.fork().phone(withRecoveryKey)
-			p.recoverTo(lose(p))
-			p.disk.failAt, p.disk.applies = p.disk.saves+at, true
-			if second(call(p)) == nil {
-				return
-			}
-			p.disk.failAt = 0
-			p.restart()
-			p.d.set("alice", "another device's")
-			answer, err := call(p)
-			if check(t, err); !answer.Reverted {
-				t.Fatal("the first answer since the loss has no flag")
-			}
-		}
-	})
-}
-
-func TestALookupThatDiesAfterItsLastSaveDoesNotUseUpTheFlag(t *testing.T) {
-	knownbug.Expect(t, "has no flag")
-	diesAtEachSave(t, func(p *phone) *directory {
-		p.d.set("alice", "a stolen key")
-		kept := p.d.fork()
-		p.d.set("alice", "a good key")
-		p.expect("alice", "a good key", 0)
-		return kept
-	}, func(p *phone) (client.Answer, error) { return p.Lookup(ctx, []byte("alice")) })
-}
-
-func TestAnOwnThatDiesAfterALostSignUpDoesNotUseUpTheFlag(t *testing.T) {
-	knownbug.Expect(t, "has no flag")
-	diesAtEachSave(t, func(p *phone) *directory {
-		kept := p.d.fork()
-		p.update("alice", "mine")
-		return kept
-	}, func(p *phone) (client.Answer, error) { return p.Own(ctx, []byte("alice")) })
-}
-
 func TestAnOwnersRepairIsNotFlaggedOnceItHasMoved(t *testing.T) {
 	knownbug.Expect(t, "its own value is flagged")
 	run(t, func(t *testing.T, d *directory) {

@@ -366,7 +366,11 @@ func TestALookupAheadOfTheOwnershipLeavesALossToIt(t *testing.T) {
 				p.d = kept
 				p.restart()
 				p.expect("alice", value, 2)
-				p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted, "") // and the version itself
+				want := []client.Caveat{client.CaveatRecovered, client.CaveatLost, client.CaveatReverted, ""} // and the version itself
+				if value != "lost" {
+					want = append(want, client.CaveatReverted) // which the lookup has flagged
+				}
+				p.cautioned(want...)
 			})
 		})
 	}

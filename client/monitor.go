@@ -24,11 +24,19 @@ import (
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged. A label that cannot be checked, as for want of a token, stops no other: see [LabelError].
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
+	flagged := monitor.Flagged{}
+	defer tellFlags(c.d, flagged)
+	return c.report(ctx, flagged)
+}
+
+// report is Monitor but for its last step.
+func (c *Client) report(ctx context.Context, flagged monitor.Flagged) (Report, error) {
 	if deadline, limited := ctx.Deadline(); limited {
 		ctx = fetch.WithShare(ctx, c.d.options.Runtime, time.Until(deadline))
 	}
 	owned, err := guarded(ctx, c.d, pollAlways, func(ctx context.Context) ([]Answer, error) {
-		return (&monitoring{d: c.d, owned: map[int][]monitor.Sighting{}, aside: map[int][]error{}}).run(ctx)
+		clear(flagged) // after a new notice, each is judged again
+		return (&monitoring{d: c.d, flagged: flagged, owned: map[int][]monitor.Sighting{}, aside: map[int][]error{}}).run(ctx)
 	})
 	var report Report
 	alarm := c.d.decide(func(s *state.State) error {
@@ -44,6 +52,7 @@ type monitoring struct {
 	owned   map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
 	aside   map[int][]error            // by log, why some labels could not be checked; under the same
 	excused map[int]error              // by log, a refusal that did not matter at the time; under the same
+	flagged monitor.Flagged            // under the same
 }
 
 func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
@@ -57,7 +66,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	meter.each(ctx, d, func() { err = m.checkChain(ctx) }, func() {
 		if meter.hurries() || err == nil {
 			meter.each(ctx, d,
-				func() { recovery = checkRecovery(ctx, d, contacts) },
+				func() { recovery = m.checkRecovery(ctx, contacts) },
 				func() { finals = m.compareFinalHeads(ctx) })
 		}
 	}, func() {
@@ -66,7 +75,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 		}
 	})
 	if err == nil {
-		recovery = worse(checkOwnedCopies(ctx, d, m.owned, own), recovery)
+		recovery = worse(m.checkOwnedCopies(ctx, own), recovery)
 		if err = finals; meter.hurries() && read(d, monitor.MovesMark) != before {
 			err = m.compareFinalHeads(ctx)
 		}
@@ -74,7 +83,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	if err == nil && read(d, func(s *state.State) bool { return monitor.MissedSeal(s) || monitor.LeftInDoubt(s, m.owned) }) {
 		clear(m.owned)
 		if err = m.checkChain(ctx); err == nil {
-			recovery = worse(checkOwnedCopies(ctx, d, m.owned, own), recovery)
+			recovery = worse(m.checkOwnedCopies(ctx, own), recovery)
 		}
 	}
 	if err == nil {
@@ -86,7 +95,9 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	for log := range d.logs() {
 		aside = append(aside, m.aside[log]...)
 		for _, current := range m.owned[log] {
-			answer, failure := ownersAnswer(ctx, d, &monitor.Query{Sighting: current})
+			q := &monitor.Query{Sighting: current}
+			answer, failure := ownersAnswer(ctx, d, q)
+			m.noteFlags(q)
 			if err = worse(err, failure); failure == nil {
 				owned = append(owned, answer)
 			}

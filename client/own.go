@@ -24,7 +24,7 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-		latest = monitor.Query{Sighting: current, Held: true}
+		latest = monitor.Query{Sighting: current}
 		answer, err := ownersAnswer(ctx, c.d, &latest)
 		if err = worse(err, c.d.flush(context.WithoutCancel(ctx))); err != nil {
 			return Answer{}, err
@@ -47,14 +47,24 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	return c.d.flush(ctx)
 }
 
-// tell notes that the app is being given an answer. It is a call's last step, and a later call saves it, so that
-// storage never says that the app knows what it may have died before learning.
+// tell notes that the app is being given an answer, which becomes the base of the next update. It is a call's last step,
+// and a later call saves it, so that storage never says that the app knows what it may have died before learning.
 func (d *device) tell(answer Answer, judged *monitor.Query, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
 		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
-		monitor.EndDoubt(s, judged)
+		flagsOf(judged).EndDoubts(s)
 		d.told = true
 	})
+}
+
+// tellFlags is tell for a call that moves no base.
+func tellFlags(d *device, flagged monitor.Flagged) {
+	if len(flagged) > 0 {
+		d.edit(func(s *state.State) {
+			flagged.EndDoubts(s)
+			d.told = true
+		})
+	}
 }
 
 // placed returns an answer's version, which may be from before the logs were renumbered. One that the

@@ -130,14 +130,23 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	d.edit(func(s *state.State) {
 		monitor.JudgeLosses(s, queries, err)
 		d.doubts.Judge(s, queries, unlisted, errors.As(unlisted, new(*MisbehaviorError)))
-		monitor.KeepDoubts(s, queries)
 	})
 	if err := d.flush(ctx); err != nil {
 		for _, q := range queries {
 			q.Fail(worse(d.raise(q.Err), err))
 		}
-		d.edit(func(s *state.State) { monitor.KeepDoubts(s, queries) })
 	}
+}
+
+// flagsOf returns the flags that the answers to some queries carry.
+func flagsOf(queries ...*monitor.Query) monitor.Flagged {
+	flagged := monitor.Flagged{}
+	for _, q := range queries {
+		if q.Err == nil {
+			flagged.Add(q)
+		}
+	}
+	return flagged
 }
 
 func fetchDoubts(ctx context.Context, d *device, queries []*monitor.Query) (err error) {
@@ -179,12 +188,13 @@ func doubted(d *device) (owned, contacts []string) {
 }
 
 // checkOwnedCopies takes what monitoring has shown of the owned labels, and looks up those that are then still in doubt.
-func checkOwnedCopies(ctx context.Context, d *device, owned map[int][]monitor.Sighting, labels []string) (err error) {
+func (m *monitoring) checkOwnedCopies(ctx context.Context, labels []string) (err error) {
+	d := m.d
 	var values []monitor.Sighting
 	d.edit(func(s *state.State) {
 		for log := range s.Logs {
-			monitor.JudgeOwned(s, owned[log])
-			values = append(values, owned[log]...)
+			monitor.JudgeOwned(s, m.owned[log], m.flagged)
+			values = append(values, m.owned[log]...)
 		}
 	})
 	for _, current := range values { // its owner hears of it until it saves again, as its contacts do
@@ -193,17 +203,18 @@ func checkOwnedCopies(ctx context.Context, d *device, owned map[int][]monitor.Si
 			d.edit(func(s *state.State) { monitor.TellReverted(s, current) })
 		}
 	}
-	return worse(err, compareLabels(ctx, d, labels))
+	return worse(err, m.compareLabels(ctx, labels))
 }
 
 // checkRecovery does the rest, which needs nothing that monitoring shows.
-func checkRecovery(ctx context.Context, d *device, contacts []string) error {
+func (m *monitoring) checkRecovery(ctx context.Context, contacts []string) error {
+	d := m.d
 	var notice, copies error
 	meterOf(ctx).each(ctx, d, func() {
 		if read(d, func(s *state.State) bool { return s.Recovery.First && !s.Recovery.Compared }) {
 			notice = compareNotice(ctx, d)
 		}
-	}, func() { copies = compareLabels(ctx, d, contacts) })
+	}, func() { copies = m.compareLabels(ctx, contacts) })
 	return worse(notice, copies)
 }
 
@@ -211,13 +222,16 @@ func checkRecovery(ctx context.Context, d *device, contacts []string) error {
 const comparePage = 10_000
 
 // compareLabels looks up those that are in doubt. One that the token no longer covers stays so, until a lookup is allowed to show it.
-func compareLabels(ctx context.Context, d *device, labels []string) (err error) {
+func (m *monitoring) compareLabels(ctx context.Context, labels []string) (err error) {
+	d := m.d
 	ctx = fetch.During(ctx, fetch.Batch)
 	for page := range slices.Chunk(labels, comparePage) {
 		var queries []*monitor.Query
 		d.edit(func(s *state.State) {
 			for _, label := range page {
-				if _, doubted := s.Recovery.Former[label]; doubted {
+				// Each earlier call may have been a process of its own. A hurried one would never get past what they have judged.
+				judged := m.flagged[label] != 0 || meterOf(ctx).hurries() && s.Reverted.InAny(s.Logs, []byte(label))
+				if _, doubted := s.Recovery.Former[label]; doubted && !judged {
 					queries = append(queries, &monitor.Query{Label: []byte(label)})
 				}
 			}
@@ -229,6 +243,7 @@ func compareLabels(ctx context.Context, d *device, labels []string) (err error) 
 			}
 		})
 		results, _ := resultsOf(ctx, d, queries) // each has its own error
+		m.noteFlags(queries...)
 		for _, result := range results {
 			if !api.Is(result.Err, api.Forbidden) {
 				err = worse(err, result.Err)
@@ -239,6 +254,15 @@ func compareLabels(ctx context.Context, d *device, labels []string) (err error) 
 		}
 	}
 	return err
+}
+
+// noteFlags takes even those of queries that failed later, since the report has their caveats.
+func (m *monitoring) noteFlags(queries ...*monitor.Query) {
+	m.d.edit(func(*state.State) {
+		for _, q := range queries {
+			m.flagged.Add(q)
+		}
+	})
 }
 
 func compareNotice(ctx context.Context, d *device) error {

@@ -112,7 +112,8 @@ func reportOf(s *state.State, owned []Answer) Report {
 
 // Acknowledge says that the user has been told of a report's changes, so they are not reported
 // again. It also lifts their alarms, which until then stop updates. With any report, even an empty one,
-// it stores that the app has been given the result of each Own and update that has returned.
+// it stores that the app has been given the result of each call that has returned: an update's outcome,
+// its base, and each [Answer.Reverted].
 func (c *Client) Acknowledge(ctx context.Context, report Report) error {
 	c.d.edit(func(s *state.State) { s.Acknowledge(report.through) })
 	return c.d.flush(ctx)

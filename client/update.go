@@ -192,7 +192,7 @@ func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, e
 		err     error
 	)
 	if step.Action == update.Send {
-		flagged, err = ownersAnswer(ctx, w.d, &monitor.Query{Sighting: w.Answers[copied], Held: true})
+		flagged, err = ownersAnswer(ctx, w.d, &monitor.Query{Sighting: w.Answers[copied]})
 	} else { // a saved value differs from the last one verified even if nothing was lost, so only the list can flag it
 		flagged.Reverted, err = readDoubt(ctx, w.d, w.Answers[copied])
 	}
@@ -271,7 +271,7 @@ func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answ
 		answer, err = w.d.answer(ctx, found)
 		answer.Reverted = answer.Reverted || read(w.d, func(s *state.State) bool { return s.Reverted.Has(w.Label, w.value) })
 	} else {
-		w.winner = monitor.Query{Sighting: found, Held: true}
+		w.winner = monitor.Query{Sighting: found}
 		answer, err = ownersAnswer(ctx, w.d, &w.winner)
 	}
 	if err = worse(err, w.d.flush(context.WithoutCancel(ctx))); err != nil {

@@ -14,7 +14,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 108 of the 109 cases pass, on bddd78ec. The one that does not is argued/12. Fresh testers have shown 67 more bugs, and testers of the fixes 99 in or beside those. The [README](../README.md#known-issues) lists the 18 that are open,
 each with a test that is expected to fail. Nine are class 1.
 
-- **Two have a fix left to try, and come first:** [a lookup that is killed after its last save](bugs/a-failed-call-used-up-the-flag.md#open) (owners/01), and [a sealed log between steps 7 and 9](bugs/a-late-trail-was-counted-as-applied.md) (stragglers/09).
+- **Two have a fix left to try, and come first:** [a lookup that is killed after its last save](bugs/a-failed-call-used-up-the-flag.md#a-call-that-dies) (owners/01), and [a sealed log between steps 7 and 9](bugs/a-late-trail-was-counted-as-applied.md) (stragglers/09).
 - For seven, [the witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue why they stay.
   Each has had a second reader, who found no safe fix. Two are choices and not impossibilities: equal bytes, and the unconfirmed seal.
 
@@ -331,7 +331,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Seed 5387845: `Monitor` succeeded once after a proof had failed | 3 | fixed | [a-monitor-forgot-the-proof-that-had-failed](bugs/a-monitor-forgot-the-proof-that-had-failed.md) |
 | Seed 5428928: an owner's caveat came one `Monitor` late | 3 | fixed | [a-retirement-put-off-an-owners-caveat](bugs/a-retirement-put-off-an-owners-caveat.md) |
 | owners/03, owners/04 (widened by our fixes) | 3 | fixed | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md) |
-| owners/01; owners/02 | 1; 3 | **open**; what is left of a failed call that used up the flag | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md#open) |
+| owners/01; owners/02 | 1; 3 | fixed; what was left of a failed call that used up the flag | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md#a-call-that-dies) |
 | owners/05; owners/06 | 3 | fixed | [a-progress-callback-could-deadlock](bugs/a-progress-callback-could-deadlock.md), [short-lookups-never-passed-a-retired-log](bugs/short-lookups-never-passed-a-retired-log.md) |
 | echoes/01 | 1 | fixed | [a-repeat-still-blessed-a-revived-key](bugs/a-repeat-still-blessed-a-revived-key.md#its-own-unanswered-revocation) |
 | echoes/02 (from our fix of owners/03); echoes/03 | 3 | the first is fixed; the second is **open** | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |

@@ -63,7 +63,7 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 			fmt.Fprintf(m.out, "%q: has no account\n", r.Label)
 		}
 	}
-	return err
+	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // or a contact's next keys would get this run's warning
 }
 
 // check catches up, and warns of every change to the account that this device did not make.

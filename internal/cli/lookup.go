@@ -34,7 +34,10 @@ func (a *app) lookupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.printAnswer(h, answer, describeAnswer(answer))
+		if err := a.printAnswer(h, answer, describeAnswer(answer)); err != nil {
+			return err
+		}
+		return h.Acknowledge(context.WithoutCancel(ctx), client.Report{}) // or the label's next value would get this one's warning
 	})
 }
 

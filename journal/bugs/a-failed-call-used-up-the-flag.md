@@ -19,22 +19,33 @@ read the copy is in that state anyway. It can only add a flag and a caveat.
 **A false flag that came with it** (class 3), found by its reviewer, a model. A program exited after `Own`, so the end of the doubt was not stored, and the next one passed that answer to `Replace`. Its own repair was then flagged.
 A `Replace` of a value whose caveat is waiting now ends the doubt as it sends: `TestARepairThatAnotherProcessMakesOfAFlaggedAnswerIsNotFlagged`.
 
-**What is left.** The reviewer read, and nobody has run, one more way: a `Sync` that fails in part and finds a second notice just then starts again, and drops a flagged result.
-
 **Tests.** `TestACallThatFailsDoesNotUseUpTheFlag` fails the network, and then the disk, at every step of `Lookup` and `Own`, and `TestAnUpdateThatDiesDoesNotUseUpTheFlag` dies at every save. The excuse is gone from the search, and the old behaviour is the planted bug `failed-lookup-ends-the-doubt`.
 
 **Cost.** No request and no save is added. A `Monitor` whose save fails can give one caveat twice, and so can a program that exits after `Own` with no `Acknowledge`.
 
-## Open
+## A call that dies
 
-The tester of owners, a model, showed two more on running clusters. 0.4.0 has both, and the stored caveat survives both.
+The tester of owners, a model, showed two more on running clusters. 0.4.0 has both, and the stored caveat survived both.
 
-**A lookup that is killed after its last save** (owners/01, class 1). Its storage is the same as that of a process which was given the flag and then exited, so the next value is flagged for both or for neither. A further save would only move that moment.
-The end of the doubt could wait for the next call, as it does for `Own`. But a program that makes one lookup and exits has no next call, so it would flag the owner's repair, and each value after that, until a `Monitor`. Doing just that for `Own` brought two false flags
-within the hour. It came twenty minutes before the last change was due, so we did not try it. `TestALookupThatDiesAfterItsLastSaveDoesNotUseUpTheFlag` shows it.
+- **owners/01, class 1.** A lookup was killed after its last save, which had ended the doubt. Another device edited the revived key, and the next lookup gave that with no flag. `Sync` and `Monitor` did the same.
+- **owners/02, class 3.** A missing copy ended the owner's doubt at once. If that `Own` or update then failed, another device's sign-up was reported but not flagged.
 
-**A failed `Own` or update after a lost sign-up** (owners/02, class 3). A missing copy ends the owner's doubt at once, so another device's sign-up is reported but not flagged. Keeping the doubt there would also turn a missing copy in a later log from an alarm
-into a caveat, which needs an argument that we had no time for. `TestAnOwnThatDiesAfterALostSignUpDoesNotUseUpTheFlag` shows it.
+**Fix.** There is now one rule, in place of the putting back above. Judging a value raises the caveat and leaves the doubt. Every call ends the doubts that it has flagged as its last step, in memory, and a later call stores that.
+A missing copy leaves the doubt too. The command's `lookup` and the example call `Acknowledge` once they have printed, as the wrappers' `close` does. No format changes.
+
+**Argument.** Storage says that a doubt has ended only after a call has returned its flag or its caveat, or for a value that is the lost one or the device's own. Until then the state is the one from before the call, with a caveat waiting, which `Own` already left.
+A standing doubt can only add a flag or a caveat, with one exception: it turns a missing copy from an alarm into a caveat. That needs every earlier log to have gone before the owner read anything in it, on a device that has verified a lost value and has not been told.
+It would get the same caveat if the call that died had never been made. A doubt ends only under the notice that it was judged under, so a `Sync` that starts again for a second notice no longer drops a flag.
+
+**What we weighed.** A process that was given the flag and exited leaves the same storage as one that died, so one of them must be misjudged, and we chose the needless warning. Flagging every value until the caveat is acknowledged would be simpler,
+but would flag the owner's repair on every contact that had not monitored since. A mark on the stored caveat needs a new format.
+
+**What came with it.** Background tasks that each exit at once would have looked up the same first 500 revived contacts for ever. So a call that follows one which ran out of time leaves the labels whose caveat is waiting.
+
+**Tests.** `client/flag_test.go` kills each call after each save, and checks that a flag which was given is not given again. The search's crashes used to lose the save that they struck, and half now keep it. The old order is the planted bug `doubt-ends-before-the-return`.
+`TestALookupAheadOfTheOwnershipLeavesALossToIt` wants one more caveat, for the sign-up that its lookup flags.
+
+**Cost.** A Go program that exits with no further call and no `Acknowledge` flags the label's next value too, and may get the caveat twice. The end of a doubt is one small save in the next call. No request is added otherwise.
 
 ## The other changes to the search's rules
 

@@ -18,16 +18,14 @@ type Query struct {
 	Log   int             // the next to ask
 	Left  chain.Tombstone // what sent it there; zero if a seal did
 	Owned bool            // it comes alone, from a call of the owner's, whose lookup token may not cover the label
-	Held  bool            // its call has further steps that may fail; see KeepDoubts
 	// Once Done, it has either an error or the sighting of its current value.
 	Done     bool
 	Err      error
 	Sighting Sighting
 	Reverted bool // see JudgeLosses
 
-	copyAsked bool    // see CompareCopies
-	ended     kt.Hash // the doubt that its flag has ended, or zero
-	notice    uint64  // the number of the notice that it was judged under
+	copyAsked    bool   // see CompareCopies
+	flaggedUnder uint64 // see Flagged
 }
 
 // Fail ends a query.

@@ -138,10 +138,11 @@ func awaitsCopy(s *state.State, label []byte) bool {
 }
 
 // JudgeOwned takes what monitoring has shown of the owned labels, since the lookup token may not cover them.
-func JudgeOwned(s *state.State, owned []Sighting) {
+func JudgeOwned(s *state.State, owned []Sighting, flagged Flagged) {
 	for _, current := range owned {
-		if !turnsOnCopy(s, current) {
-			judgeValue(s, current)
+		if q := (&Query{Label: current.Label, Sighting: current}); !turnsOnCopy(s, current) {
+			judgeValue(s, q)
+			flagged.Add(q)
 		}
 	}
 }
@@ -169,43 +170,44 @@ func JudgeLosses(s *state.State, queries []*Query, failure error) {
 		case failure != nil && turnsOnCopy(s, q.Sighting):
 			q.Fail(failure)
 		default:
-			former := s.Recovery.Former[string(q.Label)]
-			q.Reverted = judgeValue(s, q.Sighting)
-			if _, stands := s.Recovery.Former[string(q.Label)]; q.Reverted && !stands {
-				q.ended, q.notice = former, s.Recovery.Number()
-			}
+			judgeValue(s, q)
 		}
 	}
 }
 
-// KeepDoubts puts back the doubt of each query that JudgeLosses has flagged, if it has failed since or is held. The
-// app has not had that flag, and the next value that it is given may be an edit of the revived one.
-func KeepDoubts(s *state.State, queries []*Query) {
-	for _, q := range queries {
-		if (q.Err != nil || q.Held) && q.ended != (kt.Hash{}) {
-			s.SetFormer(string(q.Label), q.ended)
-		}
+// Flagged has the labels whose doubt one call has turned into a caveat, each with the number of the notice that it was
+// judged under. The doubt stands until the app is given that flag, since the call may yet fail or die, and the next value
+// that the app is given may be an edit of the revived one.
+type Flagged map[string]uint64
+
+// Add takes a query that has been judged.
+func (f Flagged) Add(q *Query) {
+	if q.flaggedUnder != 0 {
+		f[string(q.Label)] = q.flaggedUnder
 	}
 }
 
-// EndDoubt is for a held query whose answer the app is being given.
-func EndDoubt(s *state.State, q *Query) {
-	if q.ended != (kt.Hash{}) && q.notice == s.Recovery.Number() {
-		s.DropFormer(string(q.Label))
+// EndDoubts is for a call that is returning. It must not be stored before that call has returned.
+func (f Flagged) EndDoubts(s *state.State) {
+	for label, notice := range f {
+		if notice == s.Recovery.Number() {
+			s.DropFormer(label)
+		}
 	}
 }
 
 // Supersede is for a latest value that the app has passed to Replace. If its caveat is waiting the app has
-// had the flag, though the process that gave it may have ended before EndDoubt was stored.
+// had the flag, though the process that gave it may have ended before the end of the doubt was stored.
 func Supersede(s *state.State, label, value []byte) {
 	if _, doubted := s.Recovery.Former[string(label)]; doubted && s.Reverted.Has(label, value) {
 		s.DropFormer(string(label))
 	}
 }
 
-// judgeValue tells the app if a label's current value shows it to have gone back, and reports whether
-// such a caveat is waiting to be acknowledged.
-func judgeValue(s *state.State, current Sighting) (reverted bool) {
+// judgeValue raises the caveat if a query shows its label to have gone back. It sets Reverted if such a
+// caveat is waiting to be acknowledged, or is yet to come.
+func judgeValue(s *state.State, q *Query) {
+	current := q.Sighting
 	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
 	former, doubted := s.Recovery.Former[label]
 	owner := s.Accounts[label]
@@ -213,11 +215,11 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	switch shown := current.content(); {
 	case !doubted:
 	case awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log):
-		reverted = shown.Digest != former && !own // Monitor will tell the owner of every version
+		q.Reverted = shown.Digest != former && !own // Monitor will tell the owner of every version
 	case own && s.Reverted.In(s.Logs[0].ID, current.Label), shown.Kind != update.Absent && shown.Digest == former:
 		s.DropFormer(label)
 	default:
-		s.DropFormer(label)
+		q.flaggedUnder = s.Recovery.Number()
 		TellReverted(s, current)
 		if owner != nil && !owner.Writes.SentAfter(former, shown) {
 			s.Amend(current.Label, func(a *state.Account) { a.Writes.Lose(0) })
@@ -228,7 +230,7 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 			s.SetAccount(a)
 		}
 	}
-	return reverted || s.Reverted.Has(current.Label, current.Opened.Bytes)
+	q.Reverted = q.Reverted || s.Reverted.Has(current.Label, current.Opened.Bytes)
 }
 
 // TellReverted raises the caveat for a label's current value, unless it is waiting to be acknowledged.

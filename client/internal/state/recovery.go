@@ -19,7 +19,8 @@ type Recovery struct {
 	// Compared says that the notice has been compared with its successor's record of it.
 	Compared bool
 	Heads    []LeftHead
-	// Former has the last value that the device verified of each label, until it is compared with the recovered one.
+	// Former has the last value that the device verified of each label, until the recovered one proves
+	// to be the same, or the app has been given the flag.
 	Former map[string]kt.Hash
 }
 
@@ -105,6 +106,11 @@ func (r *Reverted) Has(label, value []byte) bool {
 	return slices.ContainsFunc(r.values[string(label)], func(told revived) bool { return bytes.Equal(told.value, value) })
 }
 
+// InAny is In for any of some logs.
+func (r *Reverted) InAny(logs []*Log, label []byte) bool {
+	return slices.ContainsFunc(logs, func(l *Log) bool { return r.In(l.ID, label) })
+}
+
 // SetFormer begins the duty to compare a label's recovered value with this one.
 func (s *State) SetFormer(label string, value kt.Hash) {
 	put(&s.Recovery.Former, label, value)
@@ -133,8 +139,8 @@ func (s *State) TellOwner(a *Account, n Notice) {
 	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && s.unreadBefore(a, n.Log.Index) {
 		// A lookup may have shown the device that value already. It is then another device's change, and no loss.
 		lost := n.Lie != "" || n.Erased || former != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode())
-		// Another device may have edited a revived value, so the doubt lasts until the latest one is judged, as a contact's does.
-		if revived := lost && n.Lie == ""; !revived || a.Writes.WroteLatest() {
+		// Another device may have written since, so the doubt lasts until the app is given the latest value, as a contact's does.
+		if !lost || a.Writes.WroteLatest() {
 			s.DropFormer(string(n.Label))
 		}
 		if lost {
@@ -156,7 +162,7 @@ func (s *State) unreadBefore(a *Account, log int) bool {
 }
 
 // judgeStoredAbsences takes those that an earlier client stored unjudged. It may since have ended the doubt that
-// a recovery left, on being shown the value that it had saved again, so that doubt is first restored.
+// a recovery left, on being shown the value that it had saved again, so that doubt is restored meanwhile.
 func (s *State) judgeStoredAbsences() {
 	lossy := s.Recovery.Notice != nil && (len(s.Recovery.Heads) > 0 || s.Recovery.Notice.Diverged)
 	for _, l := range s.Logs {
@@ -164,10 +170,13 @@ func (s *State) judgeStoredAbsences() {
 			if !a.lacksCopy(l.Index) {
 				continue
 			}
-			if lossy && a.Last.Kind == update.Value && s.unreadBefore(a, l.Index) {
+			restored := lossy && a.Last.Kind == update.Value && s.unreadBefore(a, l.Index)
+			if restored {
 				s.SetFormer(label, a.Last.Digest)
 			}
-			s.SetAccount(a)
+			if s.SetAccount(a); restored {
+				s.DropFormer(label)
+			}
 		}
 	}
 }

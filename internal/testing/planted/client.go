@@ -144,7 +144,10 @@ var ClientBugs = []ClientBug{
 	}}, Fault{"wrote on top of a revived key unwarned", true}},
 	{Bug{"failed-lookup-ends-the-doubt", []Edit{
 		{"client/internal/monitor/doubts.go", " && (alarm || !q.Reverted)", ""},
-		{"client/internal/monitor/loss.go", "s.SetFormer(string(q.Label), q.ended)", ""},
+		{"client/internal/monitor/loss.go", "q.flaggedUnder = s.Recovery.Number()", "s.DropFormer(label)"},
+	}}, Fault{"lost a key that it had verified to a recovery, and was not warned", true}},
+	{Bug{"doubt-ends-before-the-return", []Edit{
+		{"client/lookup.go", "		return results[0].Answer, err\n", "		tellFlags(c.d, flagsOf(query))\n		return results[0].Answer, worse(err, c.d.flush(ctx))\n"},
 	}}, Fault{"lost a key that it had verified to a recovery, and was not warned", true}},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},

@@ -141,5 +141,5 @@ func History(h client.History) string {
 
 // Finish stores that the app has had the result of each call that has returned, as it closes the client.
 func Finish(c *client.Client) {
-	_ = c.Acknowledge(context.Background(), client.Report{}) // if that fails it is as after a crash, which costs a conflict at most
+	_ = c.Acknowledge(context.Background(), client.Report{}) // if that fails it is as after a crash, which costs a conflict or a warning at most
 }

@@ -1,0 +1,136 @@
+package client_test
+
+// The flag of a revived key is used up only by a call that gives it to the app.
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/client"
+)
+
+func loseAContactsRevocation(p *phone) *directory {
+	p.d.set("alice", "a stolen key")
+	kept := p.d.fork()
+	p.d.set("alice", "a good key")
+	p.expect("alice", "a good key", 0)
+	return kept
+}
+
+func loseARevocation(p *phone) *directory {
+	p.update("alice", "a stolen key")
+	kept := p.d.fork()
+	p.update("alice", "a good key")
+	return kept
+}
+
+func loseASignUp(p *phone) *directory {
+	kept := p.d.fork()
+	p.update("alice", "mine")
+	return kept
+}
+
+type flagCall func(context.Context, *phone) error
+
+var flagReaders = map[string]flagCall{
+	"Lookup":  func(ctx context.Context, p *phone) error { return second(p.Lookup(ctx, []byte("alice"))) },
+	"Sync":    func(ctx context.Context, p *phone) error { return second(p.Sync(ctx, [][]byte{[]byte("alice")})) },
+	"Monitor": func(ctx context.Context, p *phone) error { return second(p.Monitor(ctx)) },
+	"MonitorWithin": func(ctx context.Context, p *phone) error {
+		return second(p.MonitorWithin(ctx, client.Budget{Time: time.Minute}))
+	},
+}
+
+// diesAtEachSave has a call die just after each of its saves in turn, and last as it returns. Another device then writes, and the phone reads that.
+func diesAtEachSave(t *testing.T, lose func(*phone) *directory, call flagCall) {
+	run(t, func(t *testing.T, start *directory) {
+		for at, returned := 1, false; !returned; at++ {
+			p := start.fork().phone(withRecoveryKey)
+			p.recoverTo(lose(p))
+			p.disk.failAt, p.disk.applies = p.disk.saves+at, true
+			returned = !errors.Is(call(ctx, p), client.ErrNotSaved)
+			p.disk.failAt = 0
+			p.restart()
+			p.d.set("alice", "another device's")
+			if !p.expect("alice", "another device's", 0).Reverted {
+				t.Fatalf("after a death at save %d, the first answer since the loss has no flag", at)
+			}
+		}
+	})
+}
+
+func TestALookupThatDiesAfterItsLastSaveDoesNotUseUpTheFlag(t *testing.T) {
+	for name, call := range flagReaders {
+		t.Run(name+" of a contact", func(t *testing.T) { diesAtEachSave(t, loseAContactsRevocation, call) })
+		t.Run(name+" of the owner", func(t *testing.T) { diesAtEachSave(t, loseARevocation, call) })
+		t.Run(name+" after a lost sign-up", func(t *testing.T) { diesAtEachSave(t, loseASignUp, call) })
+	}
+}
+
+func TestAnOwnThatDiesAfterALostSignUpDoesNotUseUpTheFlag(t *testing.T) {
+	diesAtEachSave(t, loseASignUp, func(ctx context.Context, p *phone) error { return second(p.Own(ctx, []byte("alice"))) })
+	t.Run("nor does an update", func(t *testing.T) {
+		diesAtEachSave(t, loseASignUp, func(_ context.Context, p *phone) error { return p.try("again") })
+	})
+}
+
+func TestAFlagThatTheAppHasBeenGivenIsNotGivenToTheNextValue(t *testing.T) {
+	sequels := map[string]func(*phone){
+		"in the same process": func(*phone) {},
+		"after Acknowledge": func(p *phone) {
+			check(p.t, p.Acknowledge(ctx, client.Report{}))
+			p.restart()
+		},
+		"after another call": func(p *phone) {
+			p.expect("bob", "", 0)
+			p.restart()
+		},
+	}
+	losses := map[string]func(*phone) *directory{"a contact": loseAContactsRevocation, "the owner": loseARevocation, "a sign-up": loseASignUp}
+	for reader, call := range flagReaders {
+		for loss, lose := range losses {
+			for sequel, then := range sequels {
+				t.Run(reader+", "+loss+", "+sequel, func(t *testing.T) {
+					run(t, func(t *testing.T, d *directory) {
+						p := d.phone(withRecoveryKey)
+						p.recoverTo(lose(p))
+						check(t, call(ctx, p))
+						then(p)
+						p.d.set("alice", "a repair")
+						p.expectReverted("a repair", 0, false)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestBackgroundTasksThatExitAtOnceGetThroughEveryRevivedKey(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p, labels := d.phone(withRecoveryKey), make([][]byte, 600)
+		setAll := func(value string) {
+			for i := range labels {
+				labels[i] = []byte(contactLabel(i))
+				d.logs[0].Put(labels[i], user(value))
+			}
+			d.logs[0].Commit(time.Second)
+		}
+		setAll("revoked")
+		kept := d.fork()
+		setAll("good")
+		check(t, second(p.Sync(ctx, labels)))
+		p.recoverTo(kept)
+		p.network = new(requests).over(500*time.Millisecond, healthy)
+		report, err := client.Report{}, client.ErrPaused
+		for calls := 0; calls < 20 && err != nil; calls++ {
+			p.restart()
+			report, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
+			awaitStragglers()
+		}
+		if check(t, err); len(report.Changes) != len(labels)+2 { // with the recovery and the lost head
+			t.Errorf("it reports %d changes", len(report.Changes))
+		}
+	})
+}
