@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -133,4 +134,46 @@ func TestBackgroundTasksThatExitAtOnceGetThroughEveryRevivedKey(t *testing.T) {
 			t.Errorf("it reports %d changes", len(report.Changes))
 		}
 	})
+}
+
+func TestAnOwnersRepairIsNotFlaggedOnceItHasMoved(t *testing.T) {
+	const edit, repair = "a stolen key, and another", "a better key"
+	readers := map[string]func(p *phone, log int) client.Answer{
+		"Lookup": func(p *phone, log int) client.Answer { return p.expect("alice", repair, log) },
+		"Own":    func(p *phone, _ int) client.Answer { return p.own("alice") },
+	}
+	for reader, read := range readers {
+		for _, story := range []struct {
+			name     string
+			answered bool
+			moves    int
+		}{{"a move", true, 1}, {"a lost reply", false, 0}, {"both", false, 1}} {
+			t.Run(reader+" after "+story.name, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					p.recoverTo(loseARevocation(p))
+					p.d.set("alice", edit)
+					flagged, saved := p.expect("alice", edit, 0), false
+					p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+						reply, err := deliver()
+						if saved = saved || string(p.d.logs[1].latest("alice")) == string(user(repair)); saved && !story.answered {
+							return nil, errLost
+						}
+						return reply, err
+					}
+					if _, err := p.Replace(ctx, flagged, []byte(repair)); (err == nil) != story.answered {
+						t.Fatalf("the repair ends with %v", err)
+					}
+					if p.network = nil; story.moves > 0 {
+						p.d.declare()
+						p.d.move("alice")
+					}
+					if read(p, story.moves).Reverted {
+						t.Error("its own value is flagged")
+					}
+					p.expectReverted(repair, story.moves, false)
+				})
+			})
+		}
+	}
 }

@@ -130,20 +130,3 @@ func TestMonitorSucceedsWhileAnAnnouncedSuccessorIsDown(t *testing.T) {
 		check(t, err)
 	})
 }
-
-func TestAnOwnersRepairIsNotFlaggedOnceItHasMoved(t *testing.T) {
-	knownbug.Expect(t, "its own value is flagged")
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone(withRecoveryKey)
-		p.update("alice", "a stolen key")
-		kept := d.fork()
-		p.update("alice", "a good key")
-		p.recoverTo(kept)
-		kept.set("alice", "a stolen key, and another")
-		check(t, second(p.Replace(ctx, p.expect("alice", "a stolen key, and another", 0), []byte("a better key"))))
-		kept.declare()
-		if kept.move("alice"); p.expect("alice", "a better key", 1).Reverted {
-			t.Error("its own value is flagged")
-		}
-	})
-}

@@ -334,7 +334,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | owners/01; owners/02 | 1; 3 | fixed; what was left of a failed call that used up the flag | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md#a-call-that-dies) |
 | owners/05; owners/06 | 3 | fixed | [a-progress-callback-could-deadlock](bugs/a-progress-callback-could-deadlock.md), [short-lookups-never-passed-a-retired-log](bugs/short-lookups-never-passed-a-retired-log.md) |
 | echoes/01 | 1 | fixed | [a-repeat-still-blessed-a-revived-key](bugs/a-repeat-still-blessed-a-revived-key.md#its-own-unanswered-revocation) |
-| echoes/02 (from our fix of owners/03); echoes/03 | 3 | the first is fixed; the second is **open** | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |
+| echoes/02 (from our fix of owners/03); echoes/03 | 3 | fixed | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | Seeds 6466148, 6587579 | test | the search's rules were wrong, and are mended | [two-rules-of-the-search-wanted-too-much](bugs/two-rules-of-the-search-wanted-too-much.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |

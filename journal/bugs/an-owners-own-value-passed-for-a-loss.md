@@ -28,4 +28,6 @@ The tester of echoes, a model, found two more of class 3.
 **A repeat had no flag while its caveat was waiting** (echoes/02, from this fix). The repeat now succeeds where it used to conflict, and a saved answer went only by the directory's list. It now heeds the caveat too, as `TestASavedAnswerHasTheFlagWhileItsCaveatWaits` shows.
 Nobody reviewed that line. An `Update` can still go on top of the device's own unanswered value if only another device knew it to be replaced, as it could if the call had been answered.
 
-**Open: a repair is still flagged after a move or a lost reply** (echoes/03). The device knows its own version only in the place where it saw it saved. It is a false warning, and came too late to mend. `TestAnOwnersRepairIsNotFlaggedOnceItHasMoved` shows it.
+**A repair was still flagged after a move or a lost reply** (echoes/03). The device knew its own version only in the place where it saw it saved. It now also knows a copy of that version, if it has read every log between to its end,
+and a later version with a value that it has sent for the next slot. Both follow a version that it had seen in the recovered logs, so the write followed an answer that had the flag. Only the device's own bytes lose the flag,
+and the copy still gets its caveat. `TestAnOwnersRepairIsNotFlaggedOnceItHasMoved` shows it. It costs nothing. If the recovered log retires unread, its successor's copy of the repair can still be flagged, since the device cannot tell what came between.

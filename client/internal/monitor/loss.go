@@ -211,7 +211,7 @@ func judgeValue(s *state.State, q *Query) {
 	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
 	former, doubted := s.Recovery.Former[label]
 	owner := s.Accounts[label]
-	own := owner != nil && owner.Writes.WroteLatest() && owner.Writes.Latest.Place == current.Place() // saved since the recovery
+	own := owner != nil && owner.Writes.Wrote(update.Version{Place: current.Place(), Content: current.content()}) // saved since the recovery
 	switch shown := current.content(); {
 	case !doubted:
 	case awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log):

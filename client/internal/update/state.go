@@ -114,8 +114,21 @@ func (s *State) SentAfter(last kt.Hash, copied Content) bool {
 	return (landed || s.Unseen.Set && slices.Contains(s.Sent, copied.Digest)) && s.indexOf(Content{Value, last}) < 0
 }
 
-// WroteLatest reports whether the latest version is this device's, and not the first in its log.
-func (s *State) WroteLatest() bool { return s.Latest.Versions > 1 && s.Foreign != s.Latest.Place }
+// WroteLatest reports whether the latest version is this device's, and not the first in its log, or is a copy of such a one.
+func (s *State) WroteLatest() bool {
+	if s.Latest.Versions > 1 {
+		return s.Foreign != s.Latest.Place
+	}
+	own := later(s.Base, s.Landed.Place)
+	return own.Log >= 0 && own.Versions > 1 && own.After(s.Foreign) && !slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.After(own) })
+}
+
+// Wrote reports whether a version has the value that this device has put on top of another, in the logs that it
+// still follows. It may have moved since, or its reply been lost.
+func (s *State) Wrote(v Version) bool {
+	sent := s.Latest.Versions > 0 && v.After(s.Latest.Place) && slices.Contains(s.Sent, v.Digest)
+	return sent || s.WroteLatest() && v.Same(s.Latest.Content)
+}
 
 // overwritten reports whether another device has written since a version.
 func (s *State) overwritten(since Version) bool {
