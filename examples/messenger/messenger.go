@@ -50,20 +50,25 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 	}
 	results, err := m.directory.Sync(ctx, labels)
 	for _, r := range results {
-		switch {
-		case r.Err != nil:
-			fmt.Fprintf(m.out, "%q: unknown for now\n", r.Label)
-		case r.Reverted || m.distrusts(r.Label, r.Value):
-			fmt.Fprintf(m.out, "%q: WARNING: a recovery may have brought back a revoked key, so none is shown\n", r.Label)
-		case r.Unconfirmed:
-			fmt.Fprintf(m.out, "%q: WARNING: %v, from a log that its owner may not be watching\n", r.Label, keysIn(r.Value))
-		case r.Found:
-			fmt.Fprintf(m.out, "%q: %v, as of %s\n", r.Label, keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
-		default:
-			fmt.Fprintf(m.out, "%q: has no account\n", r.Label)
+		if _, unseen := fmt.Fprintf(m.out, "%q: %s\n", r.Label, m.describeContact(r)); unseen != nil {
+			return errors.Join(err, unseen)
 		}
 	}
 	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // or a contact's next keys would get this run's warning
+}
+
+func (m *messenger) describeContact(r client.Result) string {
+	switch {
+	case r.Err != nil:
+		return "unknown for now"
+	case m.suspect(r.Answer):
+		return "WARNING: a recovery may have brought back a revoked key, so none is shown"
+	case r.Unconfirmed:
+		return fmt.Sprintf("WARNING: %v, from a log that its owner may not be watching", keysIn(r.Value))
+	case r.Found:
+		return fmt.Sprintf("%v, as of %s", keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
+	}
+	return "has no account"
 }
 
 // check catches up, and warns of every change to the account that this device did not make.

@@ -196,12 +196,17 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.operate("update", "--device", "thief", "alice", strings.Repeat("g", 32))
 	d.operate("update", "--device", "phone", "erin", strings.Repeat("p", 32))
 	d.expect("erin/tablet", "contacts erin", 0, `\[(70){8}\]`)
-	d.expect("bob/phone", "contacts alice", 0, `\[(67){8}\]`)
+	for _, contact := range []string{"bob/phone", "carol/phone", "dave/phone"} {
+		d.expect(contact, "contacts alice", 0, `\[(67){8}\]`)
+	}
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed`)
 	d.operate("recover", "--stolen", fmt.Sprint("--head=old=", stolen.Size))
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": WARNING: a recovery .* none is shown\n$`)
 	d.expect("bob/phone", "check", 0, `WARNING: a recovery has left "alice" with \[(73){8}\]`)
 	d.expect("bob/phone", "contacts alice", 0, `none is shown`)
+
+	d.expect("carol/phone", "contacts alice", 0, `none is shown`)
+	d.unheard("dave/phone", "contacts alice")
 
 	d.expect("erin/tablet", "publish", 1, `^$`)
 
@@ -209,6 +214,10 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.expect("alice/phone", "check", 0, `WARNING: a recovery has left your account`)
 	d.expect("alice/phone", "publish", 0, `^WARNING: a recovery .*\n.* one of \[\w+\]`)
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
+
+	// A contact that has yet to be shown the warning cannot tell that repair from an edit of the revived key.
+	d.expect("carol/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
+	d.expect("dave/phone", "contacts alice", 0, `none is shown`)
 }
 
 func TestPublicFileThatIsNotOne(t *testing.T) {
