@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -544,6 +546,34 @@ func TestFailedCheckChangesNothing(t *testing.T) {
 			p.network = nil
 			p.restart()
 			expectClosed(t, d, p.monitor("tablet"))
+		}
+	})
+}
+
+func TestARepeatEndsIfItsLabelHasVanished(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		absent := p.own("alice")
+		p.loseReplies(-1, true)
+		if _, err := p.Replace(ctx, absent, []byte("true")); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatalf("got %v", err)
+		}
+		p.network = nil
+		p.monitor()
+		d.logs[0].retract("alice")
+		d.sleep(20)
+		limited, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var requests atomic.Int64
+		p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if requests.Add(1) > 100 {
+				cancel()
+			}
+			return deliver()
+		}
+		_, err := p.Replace(limited, absent, []byte("true"))
+		if lie, ok := errors.AsType[*client.MisbehaviorError](err); !ok || lie.Lie != client.LieRewritten {
+			t.Errorf("after %d requests it ends with %v", requests.Load(), err)
 		}
 	})
 }

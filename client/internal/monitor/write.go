@@ -134,8 +134,11 @@ type slotSearch struct {
 	into *update.Sight
 }
 
+// apply leaves the version unseen if the log has proven the whole label absent. The search for the greatest judges that.
 func (q *slotSearch) apply(*state.State, *state.Log) {
-	q.w.Answers[q.found.Place()], *q.into = q.found, q.sight()
+	if !q.found.Absent {
+		q.w.Answers[q.found.Place()], *q.into = q.found, q.sight()
+	}
 }
 
 // offer asks the log to add a value after the known version, and to answer with the search that follows. Any other
