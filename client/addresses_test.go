@@ -173,6 +173,21 @@ func TestPhoneLooksFurtherIfAnotherLogHasTheAddress(t *testing.T) {
 		"the log has retired":     func(d *directory) int { d.migrate(); d.retire(0); return 1 },
 	}
 	for name, leave := range leavings {
+		t.Run(name+", and the other lacks its path", func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(listing)
+				p.update("alice", "keys")
+				home := leave(d)
+				p.network = new(requests).over(0, func(url string) error {
+					if slices.Contains(urls(0), url) {
+						return api.Errorf(api.NotFound, "no such operation: POST to /v1/OPERATION")
+					}
+					return nil
+				})
+				p.expect("alice", "keys", home)
+				p.update("alice", "more keys")
+			})
+		})
 		for other, size := range map[string]int{"shorter": 2, "longer": 200} {
 			t.Run(name+", and the other is "+other, func(t *testing.T) {
 				run(t, func(t *testing.T, d *directory) {

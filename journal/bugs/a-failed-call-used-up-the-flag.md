@@ -45,6 +45,8 @@ but would flag the owner's repair on every contact that had not monitored since.
 **Tests.** `client/flag_test.go` kills each call after each save, and checks that a flag which was given is not given again. The search's crashes used to lose the save that they struck, and half now keep it. The old order is the planted bug `doubt-ends-before-the-return`.
 `TestALookupAheadOfTheOwnershipLeavesALossToIt` wants one more caveat, for the sign-up that its lookup flags.
 
+Seeds 6,603,000 to 6,618,999 of the search pass, but for [an older bug](an-update-read-a-vanished-slot-for-ever.md). A model that had not written the change reviewed it.
+
 **Cost.** A Go program that exits with no further call and no `Acknowledge` flags the label's next value too, and may get the caveat twice. The end of a doubt is one small save in the next call. No request is added otherwise.
 
 ## The other changes to the search's rules

@@ -14,3 +14,17 @@ such refusal does not yet have the list read. The archive is [taken only if](fre
 **Test.** `TestPhoneLooksFurtherIfAnotherLogHasTheAddress`.
 
 **Cost.** A call that is about to be refused as behind asks the archive's server first, and may wait a second for it.
+
+## A gateway that lacks the path
+
+Case satchels/01, class 2. Found by the tester of satchels, a model.
+
+**How it showed.** A retired log's URL came to lead to another log's gateway under a path that it lacks, or to the registrar. Every call of sleepers and new installations then failed for good as `not-found`.
+
+**Cause.** A gateway refuses an unknown path with the code that a log gives for a missing version. The client took it for the log's own word, and so never tried the archive.
+
+**Fix.** The client takes that refusal for an outage, as it does any other server's 404. It goes by the message, which is the same in every release. A new code would have mended only upgraded servers.
+
+**Test.** The same test has that server too.
+
+**Cost.** An app with a wrong path in its URL is refused with "try later" and that message, where it had a lasting error.
