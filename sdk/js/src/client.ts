@@ -29,13 +29,14 @@ export class Client {
   readonly #storage: StateStorage;
   readonly #running = new Map<AbortController, Promise<unknown>>();
   readonly #reports = new WeakMap<Report, number>();
-  readonly #closed = new AbortController();
+  readonly #closed: AbortController;
   #closing: Promise<void> | undefined;
 
-  private constructor(bridge: Bridge, storage: StateStorage) {
+  private constructor(bridge: Bridge, storage: StateStorage, closed: AbortController) {
     this.#bridge = bridge;
     this.#id = bridge.newId();
     this.#storage = storage;
+    this.#closed = closed;
   }
 
   /** The same as the function `open`. */
@@ -45,17 +46,20 @@ export class Client {
       throw new TypeError('keyferry: open needs tokens, and a storage such as await indexedDBStorage("directory")');
     }
     try {
+      // All of the options are read before the first wait, since the app may go on to reuse the object.
       const parsed = typeof bundle === "object" && !ArrayBuffer.isView(bundle);
-      const client = new Client(await loadBridge(options.wasm), storage);
-      await client.#call("open", {
+      const closed = new AbortController();
+      const args = {
         bundle: bytes("bundle", parsed ? JSON.stringify(bundle) : (bundle as Bytes)),
         pins: list("pins", pins).map((p) => ({
           log: String(p.log),
           size: count("size", p.size),
           root: String(p.root),
         })),
-        host: hostOf(options, client.#closed.signal),
-      });
+        host: hostOf(options, closed.signal),
+      };
+      const client = new Client(await loadBridge(options.wasm), storage, closed);
+      await client.#call("open", args);
       return client;
     } catch (error) {
       await storage.close?.();
@@ -165,6 +169,9 @@ export class Client {
 
 function budgetOf({ timeMs, bytes, onProgress }: MonitorOptions) {
   if (timeMs === undefined && bytes === undefined && onProgress === undefined) return undefined;
+  if (onProgress != null && typeof onProgress !== "function") {
+    throw new TypeError("keyferry: onProgress must be a function");
+  }
   return {
     timeMs: count("timeMs", timeMs ?? 0),
     bytes: count("bytes", bytes ?? 0),

@@ -3,6 +3,8 @@ import { bytes, list } from "./arguments.js";
 import type { Options, StateRecord } from "./types.js";
 
 export function hostOf(options: Options, closed: AbortSignal) {
+  const { storage, fetch: send } = options;
+  const tokens = options.tokens.bind(options);
   // The client abandons a slow request without cancelling it, and its socket would keep Node running.
   const open = new Set<AbortController>();
   closed.addEventListener("abort", () => {
@@ -10,12 +12,12 @@ export function hostOf(options: Options, closed: AbortSignal) {
   });
   return {
     token: async (label: Uint8Array | null) => {
-      const token = await options.tokens(label);
+      const token = await tokens(label);
       if (typeof token !== "string") throw new TypeError("tokens must return a string");
       return token;
     },
     load: async () => {
-      const records = await options.storage.load();
+      const records = await storage.load();
       return list("what load returns", records).map((r) => ({
         key: bytes("a key", r.key),
         value: bytes("a value", r.value),
@@ -23,7 +25,7 @@ export function hostOf(options: Options, closed: AbortSignal) {
     },
     save: async (changes: StateRecord[]) => {
       closed.throwIfAborted(); // another client may have the storage by now
-      await options.storage.save(changes);
+      await storage.save(changes);
     },
     send: (method: string, url: string, headers: Record<string, string>, body: Uint8Array<ArrayBuffer>) => {
       const init: RequestInit = method === "POST" ? { method, headers, body, redirect: "error" } : { method, headers };
@@ -31,7 +33,7 @@ export function hostOf(options: Options, closed: AbortSignal) {
       open.add(controller);
       controller.signal.addEventListener("abort", () => open.delete(controller));
       if (closed.aborted) controller.abort();
-      return exchange(options.fetch ?? fetch, url, init, controller);
+      return exchange(send ?? fetch, url, init, controller);
     },
   };
 }

@@ -112,7 +112,9 @@ test("the package is under 2 MB compressed", async (t) => {
 test("an app type-checks against the package", () =>
   run("tsc", ["--noEmit", "--strict", "--module", "nodenext", "types.ts"], { cwd: app }));
 
-for (const chapter of ["beforeMove", "restarts", "overlaps", "mistakes", "badNetworks"]) tellInJavaScript(chapter);
+for (const chapter of ["beforeMove", "restarts", "overlaps", "mistakes", "reusedOptions", "badNetworks"]) {
+  tellInJavaScript(chapter);
+}
 test("beforeMove, in Kotlin", needsJava, () => inKotlin("beforeMove"));
 
 test("the example page saves a value once, and keeps its state from a second tab", needsBrowser, () =>

@@ -81,6 +81,7 @@ const chapters = {
     expect([text(good.answer.value), long.error.name], ["key-0", "RejectedError"]);
     for (const label of [7, null, "\ud800", [1], new Uint16Array(1)]) await failure(TypeError, phone.lookup(label));
     await failure(TypeError, phone.acknowledge({}));
+    await failure(TypeError, phone.monitor({ onProgress: "bar" }));
     await failure(TypeError, phone.replace({ ...good.answer, head: {} }, "value"));
     const odd = { ...good.answer, found: 1n, head: { ...good.answer.head, sealed: 0n } };
     await failure(keyferry.ConflictError, phone.replace({ ...odd, label: user }, "value"));
@@ -109,6 +110,16 @@ const chapters = {
     await failure(keyferry.CancelledError, stuck.lookup(user, { signal: AbortSignal.timeout(20) }));
     await Promise.all([failure(keyferry.CancelledError, stuck.monitor()), stuck.close()]);
     await failure(keyferry.CancelledError, stuck.logs());
+  },
+
+  async reusedOptions({ user, bundle, tokens }) {
+    const [first, second] = [keyferry.memoryStorage(), keyferry.memoryStorage()];
+    const options = { bundle, tokens, storage: first };
+    const opening = keyferry.open(options);
+    Object.assign(options, { storage: second, tokens: () => "not a token", fetch: () => Promise.reject(new Error()) });
+    const phone = await opening;
+    await phone.own(user).finally(() => phone.close());
+    expect([[...(await first.load())].length > 0, [...(await second.load())].length], [true, 0]);
   },
 
   async badNetworks({ user, open }) {
