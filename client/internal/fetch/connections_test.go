@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,44 @@ func TestTheNextTryIsOnANewConnection(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOneSilenceCostsOneLookupAmongSeveralLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var forgotten sync.Map
+		var handshakes atomic.Int64
+		n := New(Options{Runtime: clock.System(), ReadPatience: 750 * time.Millisecond, Transport: transportFunc(func(url string, request *api.Request) (*api.Reply, error) {
+			if time.Sleep(10 * time.Millisecond); request.Reconnect {
+				forgotten.Delete(url)
+				handshakes.Add(1)
+			}
+			if _, dead := forgotten.Load(url); dead {
+				time.Sleep(20 * time.Second)
+				return nil, errors.New("timed out")
+			}
+			return new(api.Reply), nil
+		})})
+		refused := func(_ time.Duration, last error) error { return last }
+		logs := []*Log{{URLs: []string{"old"}, Health: new(Health), Refused: refused}, {URLs: []string{"new"}, Health: new(Health), Refused: refused}}
+		failures := 0
+		for round := range 4 {
+			for _, log := range logs {
+				if round == 1 {
+					forgotten.Store(log.URLs[0], true)
+				}
+			}
+			time.Sleep(time.Second)
+			for _, log := range logs {
+				if _, err := n.Begin(t.Context(), log, Lookup, nil, 0).Send(t.Context(), &api.Request{Op: api.OpSearch}); err != nil {
+					failures++
+				}
+			}
+		}
+		if failures != 1 || handshakes.Load() != 2 {
+			t.Errorf("%d lookups failed, and %d connections were replaced", failures, handshakes.Load())
+		}
+		time.Sleep(time.Minute)
+	})
 }
 
 // handshakes is a server's queue of new connections. It closes those that would wait too long.

@@ -240,7 +240,16 @@ func (d *Delivery) giveUp(began time.Duration) {
 	}
 	for _, url := range d.flying {
 		d.peers.Report(url, d.now(), peer.Failed)
+		d.silence.Store(int64(began))
 	}
+}
+
+// mayBeForgotten reports, once, whether some log has been silent since this one last answered. If it has only this
+// address, no hedge could get past a connection that the same NAT has forgotten.
+func (d *Delivery) mayBeForgotten(url string) bool {
+	trusted := &d.log.Health.trusted
+	last := trusted.Load()
+	return last > 0 && last < d.silence.Load() && !d.anyBut([]string{url}) && trusted.CompareAndSwap(last, int64(d.now()))
 }
 
 func (d *Delivery) now() time.Duration { return d.options.Runtime.Uptime() }
@@ -450,7 +459,7 @@ func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 	if url != "" {
 		d.tried, d.flying = append(d.tried, url), append(d.flying, url)
 		own := *request
-		own.Reconnect = slices.Contains(d.spurned, url) || d.peers.Failed(url)
+		own.Reconnect = d.mayBeForgotten(url) || slices.Contains(d.spurned, url) || d.peers.Failed(url)
 		// Cancelling the loser of a hedge would cost its connection, just when the log is busy.
 		d.options.Runtime.Go(func() { d.attempt(context.WithoutCancel(ctx), url, &own, box) })
 	}
@@ -467,6 +476,9 @@ func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, bo
 	}
 	own.Connecting = func() { box.settleBy.Store(int64(start + settling)) }
 	reply, err := d.roundTrip(ctx, url, own)
+	if err == nil {
+		d.log.Health.trusted.Store(int64(d.now()))
+	}
 	// Only the first reply measures the network: a later one measures a replica's trouble.
 	if box.put(arrival{url, reply, err}) {
 		d.log.Health.trips[d.effort].Measure(cmp.Or(began, d.now()) - start)

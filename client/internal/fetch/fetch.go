@@ -4,6 +4,7 @@ package fetch
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -36,6 +37,8 @@ type Network struct {
 	options Options
 	book    *addressBook
 	peers   peer.Table
+	// silence is the uptime from which the last delivery to be given up had heard nothing.
+	silence atomic.Int64
 }
 
 // New returns a network of which nothing is known yet.

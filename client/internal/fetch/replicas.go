@@ -41,6 +41,8 @@ type Health struct {
 	trips   [efforts]peer.Timer
 	extras  peer.Budget
 	unheard atomic.Int64 // see Delivery.End
+	// trusted is the uptime at which the log last answered, or had its connections replaced for a silence.
+	trusted atomic.Int64
 }
 
 // begin counts a request, and returns its usual length and the length at which it is hedged.
