@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -453,6 +455,47 @@ func (s *schedule) write(p *phone) {
 	for _, other := range s.phones {
 		if other != p {
 			s.news[other] = append(s.news[other], value)
+		}
+	}
+}
+
+// The thief saves as much as one update may hold in every epoch, and some epochs pass in each of the phone's round trips.
+func TestAnOwnerCatchesUpWithAThiefWhoNeverStops(t *testing.T) {
+	calls := map[string]func(context.Context, *phone) error{
+		"Own":     func(ctx context.Context, p *phone) error { return second(p.Own(ctx, []byte("alice"))) },
+		"Monitor": func(ctx context.Context, p *phone) error { return second(p.Monitor(ctx)) },
+	}
+	for name, call := range calls {
+		for _, pace := range []struct{ epochs, values int }{{2, 8}, {6, 1}, {10, 8}} {
+			t.Run(fmt.Sprint(name, pace), func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone()
+					p.update("alice", "mine")
+					d.sleep(8)
+					var written []string
+					limited, cancel := context.WithCancel(ctx)
+					defer cancel()
+					var turn sync.Mutex
+					p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+						turn.Lock()
+						defer turn.Unlock()
+						for epoch := 0; epoch < pace.epochs && !request.Anonymous && limited.Err() == nil; epoch++ {
+							for range pace.values {
+								written = append(written, fmt.Sprint("thief ", len(written)))
+								d.logs[0].Put([]byte("alice"), user(written[len(written)-1]))
+							}
+							d.logs[0].Commit(time.Second)
+						}
+						if len(written) > 12*pace.epochs*pace.values {
+							cancel()
+						}
+						return deliver()
+					}
+					check(t, call(limited, p))
+					p.network = nil
+					p.monitor(written...)
+				})
+			})
 		}
 	}
 }

@@ -13,7 +13,13 @@ import (
 	"keyferry.example/keyferry/client"
 )
 
-var errRemoved = errors.New("this device's key may have been published and then removed; publish again only to undo that")
+// mostTries bounds the conflicts of one run, since a thief with the account's token could win every race.
+const mostTries = 10
+
+var (
+	errRemoved = errors.New("this device's key may have been published and then removed; publish again only to undo that")
+	errOutrun  = errors.New("another device keeps changing the account, so this one's key is not saved; run check to see those changes")
+)
 
 // edit is one call of Replace. It is stored until its outcome has been shown, because only the very same call
 // can learn how it ended. To make the edit afresh could bring back a key that has been revoked since.
@@ -31,13 +37,17 @@ func (m *messenger) publish(ctx context.Context) error {
 	if err == nil {
 		current, err = m.resume(ctx, current)
 	}
-	for done := false; err == nil && !done && !m.soundIn(current); {
-		current, done, err = m.add(ctx, current)
+	for tries, done := 0, false; err == nil && !done && !m.soundIn(current); tries++ {
+		if tries == mostTries {
+			err = errOutrun
+		} else {
+			current, done, err = m.add(ctx, current)
+		}
 	}
 	if err == nil {
 		err = m.showKeys("this device is %v, one of %v\n", m.key, keysIn(current.Value))
 	}
-	if err != nil && !errors.Is(err, errRemoved) {
+	if err != nil && !errors.Is(err, errRemoved) && !errors.Is(err, errOutrun) {
 		return err
 	}
 	if unkept := os.RemoveAll(m.editFile()); unkept != nil {

@@ -147,7 +147,7 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 	}
 	// A new owner of a user's label does not know what to ask for until it has been initialised.
 	if learn && (t.Owner != nil || !start.Set || a.Reserved()) {
-		v.askVersions(t.Versions(), o.ahead(a, t))
+		v.askVersions(t.Versions(), o.ahead(r, a, t))
 	}
 }
 
@@ -186,8 +186,11 @@ func (o *Owner) start(r *Round, a *state.Account) (start kt.Optional[kt.Position
 }
 
 // ahead returns how many updates to ask for.
-func (o *Owner) ahead(a *state.Account, t *state.Track) uint64 {
+func (o *Owner) ahead(r *Round, a *state.Account, t *state.Track) uint64 {
 	switch {
+	// One more would need another search, and so on for as long as a thief keeps writing. It can wait for the next call.
+	case o.search.Found != nil && o.search.Versions() > t.Versions() && r.Basis.Final == nil && !a.Reserved():
+		return min(o.search.Versions()-t.Versions(), mostAhead)
 	case o.search.Found != nil:
 		return min(max(o.search.Versions(), t.Versions())-t.Versions()+1, mostAhead)
 	case a.LivesIn(t.Log) && t.Owner == nil && o.goal == checkEntries:

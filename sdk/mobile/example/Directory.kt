@@ -41,6 +41,7 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
      */
     fun addKey(user: String, key: ByteArray) {
         var previous = client.own(null, user.toByteArray())
+        var tries = 10 // a thief with the user's token could win every race
         while (true) {
             val kept = previous.value?.takeUnless { suspect(previous) } ?: ByteArray(0) // a recovery may have revived a revoked key
             if (key.toList() in kept.toList().chunked(key.size)) return
@@ -49,7 +50,7 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
                 return trust(user, previous.value) // the key alone may be that very value
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)
-                if (failure.kind != Keyferry.KindConflict || failure.maybeSaved) throw thrown
+                if (failure.kind != Keyferry.KindConflict || failure.maybeSaved || --tries == 0) throw thrown
                 previous = failure.winner
             }
         }

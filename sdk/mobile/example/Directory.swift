@@ -50,14 +50,14 @@ final class Directory {
     /// have been saved and then revoked, so call it again only if the user asks. examples/messenger shows how to find out.
     func add(key: Data, for user: String) throws {
         var previous = try client.own(nil, label: Data(user.utf8))
-        while true {
+        for tries in 1...10 { // a thief with the user's token could win every race
             let kept = suspect(previous) ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
             if kept.range(of: key) != nil { return }
             do {
                 _ = try client.replace(nil, previous: previous, value: kept + key)
                 return trust(previous.value, of: user) // the key alone may be that very value
             } catch {
-                guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict, !failure.maybeSaved,
+                guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict, !failure.maybeSaved, tries < 10,
                       let winner = failure.winner else { throw error }
                 previous = winner
             }
