@@ -338,6 +338,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | satchels/01 | 2 | fixed | [another-log-at-the-address-stranded-phones](bugs/another-log-at-the-address-stranded-phones.md#a-gateway-that-lacks-the-path) |
 | satchels/02 | 3 | fixed | [one-silence-cost-a-lookup-for-each-log](bugs/one-silence-cost-a-lookup-for-each-log.md) |
 | satchels/04 | 2 | fixed | [a-thief-who-kept-writing-outran-the-owner](bugs/a-thief-who-kept-writing-outran-the-owner.md) |
+| satchels/05 | 3 | fixed | [the-example-repeated-an-edit-that-could-not-fit](bugs/the-example-repeated-an-edit-that-could-not-fit.md) |
 | satchels/03 | 1; 3 | fixed | [a-reused-options-object-redirected-saves](bugs/a-reused-options-object-redirected-saves.md) |
 | Seed 6605008 of the search | 2 | fixed | [an-update-read-a-vanished-slot-for-ever](bugs/an-update-read-a-vanished-slot-for-ever.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |

@@ -167,6 +167,11 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.operate("update", "--device", "importer", "alice", "too short for a key")
 	d.expect("alice/phone", "publish", 0, `one of \[\w+\]`)
 
+	d.operate("update", "--device", "importer", "fay", strings.Repeat("f", 1<<16))
+	d.expect("fay/phone", "publish", 1, `^$`) // there is no room for its key
+	d.operate("update", "--device", "importer", "fay", strings.Repeat("f", 32))
+	d.expect("fay/phone", "publish", 0, `one of \[(66){8} \w+\]`)
+
 	// A device that has lost its state has to begin watching again.
 	if err := os.Remove(filepath.Join(d.dir, "alice/phone/directory.state")); err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -47,13 +48,19 @@ func (m *messenger) publish(ctx context.Context) error {
 	if err == nil {
 		err = m.showKeys("this device is %v, one of %v\n", m.key, keysIn(current.Value))
 	}
-	if err != nil && !errors.Is(err, errRemoved) && !errors.Is(err, errOutrun) {
+	if err != nil && !settles(err) {
 		return err
 	}
 	if unkept := os.RemoveAll(m.editFile()); unkept != nil {
 		return errors.Join(err, unkept)
 	}
 	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // so that the next run is no repeat of this one
+}
+
+// settles reports whether an error is an edit's outcome, so that there is nothing to repeat.
+func settles(err error) bool {
+	neverSaved := api.Is(err, api.TooLarge) && !errors.Is(err, client.ErrOutcomeUnknown)
+	return neverSaved || errors.Is(err, errRemoved) || errors.Is(err, errOutrun)
 }
 
 // soundIn reports whether a value has this device's key, and not because a recovery may have brought that back.
