@@ -13,6 +13,6 @@ with a later version, the owner is level with its search, and asks for one more 
 
 **What is left.** A thief who wins every race can still keep the owner from saving, until the account service revokes his token.
 
-**Test.** `TestAnOwnerCatchesUpWithAThiefWhoNeverStops`. The examples' bound was checked with the tester's script, in Go only.
+**Test.** `TestAnOwnerCatchesUpWithAThiefWhoNeverStops`. The examples' bound was checked with the tester's script, in Go only. Seeds 6,620,000 to 6,634,999 of the search pass, and a model that had not written the change reviewed it.
 
 **Cost.** None. It saves one question.
