@@ -115,9 +115,9 @@ func (r *Recovery) lateAbout(s *source, label []byte, record *store.Record) []st
 	return slices.DeleteFunc(r.Trail.Naming(label), func(id string) bool { return !slices.Contains(late, id) })
 }
 
-// lateFor returns them if that version is still a value.
+// lateFor returns them if that version is still a value. A sealed log's may be so on another disk, whatever this copy has dropped.
 func (r *Recovery) lateFor(s *source, label []byte, record *store.Record) []string {
-	if _, _, opens := record.Value(0); !opens || isErasure(record, 0) || record.Count() == 1 && record.Tombstoned() {
+	if _, _, opens := record.Value(0); !opens && !s.sealed() || isErasure(record, 0) || record.Count() == 1 && record.Tombstoned() {
 		return nil
 	}
 	return r.lateAbout(s, label, record)

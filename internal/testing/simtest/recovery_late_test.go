@@ -630,3 +630,24 @@ func TestALateTrailIsNotSettledByAnErasureThatMissedTheNextLog(t *testing.T) {
 	l.erase("alice")
 	l.checkUnapplied()
 }
+
+// The record went with the log that was filled, and the copy that is read next has dropped the value.
+func TestARecoveryRecordsAgainALateErasureThatASealedCopyHasHeeded(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	next := l.addLog()
+	l.migrate("third", move.Pace{})
+	sealed := l.backUp("third")
+	l.stop(next)
+	filled := l.addLog()
+	l.recover(wanting(losing(l.job(filled, sealed), next), l.id))
+	l.Sleep(purgeTime)
+	l.stop(filled)
+	job := losing(l.job(l.addLog(), l.backUp("third")), filled)
+	l.refuses(job, "--erasure "+l.id)
+	l.recover(wanting(job, l.id))
+	l.expect("alice", "erased")
+	l.rewind(sealed)
+	l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "bob") })
+	l.checkWithheld("alice")
+}
