@@ -24,16 +24,22 @@ import (
 
 // findSuperseded leaves out a log whose key was stolen, since the thief can have written anything after its end.
 func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
-	for _, s := range p.sources {
+	var arrivals []arrival // in the sources so far
+	for i, s := range p.sources {
 		if r.Stolen || p.past.saysStolen(s.end.Log) {
 			continue
 		}
 		s.superseded = map[string]bool{}
-		err := r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version) {
-			if version > 0 || s.log.Predecessor == "" { // in a later log, version 0 is a copy or a sign-up, and replaces nothing
-				s.superseded[string(label)] = true
-			}
-		})
+		err := s.compareArrivals(arrivals)
+		if err == nil {
+			err = r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version, value []byte) {
+				if version > 0 || s.log.Predecessor == "" {
+					s.superseded[string(label)] = true
+				} else if value != nil && i+1 < len(p.sources) {
+					arrivals = append(arrivals, arrival{fingerprint(label), fingerprint(value)})
+				}
+			})
+		}
 		if err != nil {
 			return err
 		}
@@ -41,10 +47,33 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 	return nil
 }
 
+// arrival is a first version that a later log took after its end. It is a copy or a sign-up, and so replaces only another value in a log before.
+// A whole move may have come after the end, so it is kept as fingerprints.
+type arrival struct{ label, value uint64 }
+
+// compareArrivals notes the labels that went on to a later log with another value than they end with here.
+func (s *source) compareArrivals(arrivals []arrival) error {
+	if len(arrivals) == 0 {
+		return nil
+	}
+	byLabel := func(a, b arrival) int { return cmp.Compare(a.label, b.label) }
+	slices.SortFunc(arrivals, byLabel)
+	return s.eachUser(func(_ survivor, label []byte, record *store.Record) {
+		last, _ := lastBeforeTombstone(record)
+		_, value, _ := record.Value(last)
+		own := arrival{fingerprint(label), fingerprint(value)}
+		for i, _ := slices.BinarySearchFunc(arrivals, own, byLabel); i < len(arrivals) && arrivals[i].label == own.label; i++ {
+			if arrivals[i] != own {
+				s.superseded[string(label)] = true
+			}
+		}
+	})
+}
+
 func everyCopy(survivor) bool { return true }
 
 // scanBeyond shows visit each user's label whose last value in some copy is from an entry that the end lacks.
-func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivor) bool, visit func(label []byte, version kt.Version)) error {
+func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivor) bool, visit func(label []byte, version kt.Version, value []byte)) error {
 	var mu sync.Mutex
 	for _, v := range s.survivors {
 		shared := s.shared(v)
@@ -54,9 +83,10 @@ func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivo
 		err := host.Each(r.Host, v.Range().Len(), runtime.GOMAXPROCS(0), func(i int) error {
 			err := v.Scan(v.Range().First+epoch.Partition(i), v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
 				if last, valued := lastBeforeTombstone(record); valued && record.Position(last).Size() > shared && !isErasure(record, last) && !chain.IsReserved(label) {
+					_, value, _ := record.Value(last)
 					mu.Lock()
 					defer mu.Unlock()
-					visit(label, last)
+					visit(label, last, value)
 				}
 			})
 			return cmp.Or(err, v.Err(), ctx.Err())

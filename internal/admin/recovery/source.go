@@ -61,7 +61,7 @@ type source struct {
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it
 
-	superseded map[string]bool // the labels that it is known to have written after its end
+	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value
 
 	void bool // a fill that the operator has overruled wrote to it
 	// rejudged has the originals of some of an unpublished fill's copies. Those are passed over, since the trail can judge only an original.

@@ -563,3 +563,19 @@ func TestACopyThatCameTooLateForOneFillIsListedByTheNext(t *testing.T) {
 	r.recover(trusting(r.job(r.addLog(), dropped, r.kill("new")), chosen))
 	r.expectFlagged("alice", true)
 }
+
+// Alice's next key is known only as the copy that a move made of it, after both logs' chosen heads.
+func TestANewContactIsWarnedOfAKeyWhoseReplacementHasMoved(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "revoked")
+	r.set("bob", "same")
+	old, chosen := r.backUp("old"), r.backUp("new")
+	r.set("alice", "current")
+	r.moveAll("old")
+	r.stop("old")
+	dropped := r.kill("new")
+	r.recover(trusting(r.job(r.addLog(), old, dropped), chosen))
+	r.expect("alice", "revoked")
+	r.expectFlagged("alice", true)
+	r.expectFlagged("bob", false)
+}
