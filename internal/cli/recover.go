@@ -37,7 +37,7 @@ type recovering struct {
 	to, archive         string
 	copies, heads, lost []string
 	erasures            []string
-	stolen, dry         bool
+	stolen, revive, dry bool
 
 	folder  *deploy.Folder
 	cluster *local.Cluster // nil unless the nodes are on this machine
@@ -62,6 +62,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
 	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that did not complete or that an earlier recovery lacked, and is still wanted; may be repeated")
+	flags.BoolVar(&r.revive, "revive", false, "keep moved values that the log before has erased, if their erasure is not in the trail")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")
@@ -134,7 +135,7 @@ func adviseOnCopies(err error) error {
 // parse reads the flags, before anything is stopped.
 func (r *recovering) parse() (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
-		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
+		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}
 	// A log that the folder lacks is named by its ID.

@@ -91,6 +91,7 @@ func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *prog
 	same := *r
 	same.Stolen, same.Heads, same.Lost = false, map[string]Head{}, nil  // the notice has settled any theft
 	same.Erasures = slices.Concat(r.Erasures, filled.premises.erasures) // the fill has settled those
+	same.Revive = true
 	if shipped, err := chain.ParseNotice(r.Shipped); err == nil && successorOf(shipped) == r.Target.ID() && len(r.Earlier) > 0 {
 		same.Shipped = r.Earlier[len(r.Earlier)-1] // which the fill went by, and a copy may be too early to hold
 	}

@@ -139,6 +139,36 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 	return api.Errorf(api.Invalid, "%s", strings.Join(slices.Sorted(maps.Keys(problems)), "\n"))
 }
 
+// checkTrail refuses to copy a moved value that the log before has erased, unless the trail says so. Either an erasure is missing from
+// the trail, or it failed in the later log and was given up. The copies are the same in both cases.
+func (r *Recovery) checkTrail(_ context.Context, p *plan) error {
+	for _, s := range p.sources {
+		before := p.source(s.log.Predecessor)
+		if r.Revive || before == nil {
+			continue
+		}
+		revived, err := s.collect(len(before.emptied) > 0, func(v survivor, label []byte, record *store.Record) []byte {
+			if last, _ := r.lastVersion(record); last > 0 || !before.emptied[string(label)] {
+				return nil
+			}
+			return r.lastValue(s, v, label, record)
+		})
+		if err != nil {
+			return err
+		}
+		var labels []string
+		for _, item := range revived {
+			labels = append(labels, fmt.Sprintf("%q", item.Label))
+		}
+		if len(labels) > 0 {
+			return api.Errorf(api.Invalid, "log %q has erased the values that the copy of %q has for %s, and the trail has no such erasure. Put every operator's trail in erasures/. "+
+				"If one is lost, erase those labels again, which exits with 3, and name that with --erasure. To serve the values again, say --revive",
+				before.log.Name, s.log.Name, strings.Join(labels, ", "))
+		}
+	}
+	return nil
+}
+
 // remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
 // which may be lost, or have been copied too early.
 func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {

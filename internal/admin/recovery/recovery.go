@@ -45,6 +45,7 @@ type Recovery struct {
 	Earlier   [][]byte // those before it, oldest first
 	Trail     Trail
 	Erasures  []string                                     // the IDs of those in it that failed, and that the operator still wants
+	Revive    bool                                         // keep the moved values that the log before has erased, and that no erasure in it covers
 	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 
 	State     host.Disk // keeps the progress

@@ -34,13 +34,14 @@ type findings struct {
 	erasures  []protocol.Item      // its records of sealed logs' erasures
 	withheld  protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
 	erasedAt  map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
+	emptied   map[string]bool      // the labels whose values it has erased since they moved on
 	leavers   []leaver             // its labels that the audit trail names
 	unasked   []string             // the IDs of failed erasures that alone would destroy a value of its
 	unapplied []string             // those of late ones that may have been meant for one
 }
 
 func newFindings() *findings {
-	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}}
+	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, emptied: map[string]bool{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -52,6 +53,7 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.signUps, more.signUps)
 	maps.Copy(f.doubts, more.doubts)
 	maps.Copy(f.erasedAt, more.erasedAt)
+	maps.Copy(f.emptied, more.emptied)
 	f.unasked, f.unapplied = append(f.unasked, more.unasked...), append(f.unapplied, more.unapplied...)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
@@ -99,6 +101,9 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 	found, sealed := newFindings(), s.sealed()
 	refilled := slices.ContainsFunc(s.later, func(later *source) bool { return later.filling != nil })
 	err := v.Scan(p, v.Head().Size(), func(hash epoch.LabelHash, label []byte, record *store.Record) {
+		if isEmptied(record) && len(s.later) > 0 {
+			found.emptied[string(label)] = true
+		}
 		topic, _ := chain.ParseLabel(label)
 		switch {
 		case protocol.IsErasuresLabel(label):
@@ -205,6 +210,15 @@ func (s *source) voids(label []byte, record *store.Record) bool {
 func isErasure(record *store.Record, v kt.Version) bool {
 	_, value, _ := record.Value(v)
 	return bytes.Equal(value, erasedMark)
+}
+
+// isEmptied reports whether a label's last value has moved on, and has been erased since.
+func isEmptied(record *store.Record) bool {
+	if !record.Tombstoned() || record.Count() < 2 {
+		return false
+	}
+	_, _, opens := record.Value(kt.Version(record.Count() - 2))
+	return !opens
 }
 
 var fingerprintSeed = maphash.MakeSeed()

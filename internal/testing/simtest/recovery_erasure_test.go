@@ -444,3 +444,37 @@ func TestAnErasureFailsIfTheLogsKnowASuccessorThatTheFolderLacks(t *testing.T) {
 		t.Errorf("the erasure gave %v", err)
 	}
 }
+
+// Alice was erased after the new log's backup, from a folder whose trail is not at hand. Bob saved again before it.
+func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
+	for way, want := range map[string]string{"the trail is brought": "erased", "she is erased again": "erased", "it is given up": "personal"} {
+		t.Run(way, func(t *testing.T) {
+			r := startRescue(t, 1)
+			colleague := r.colleague()
+			r.set("alice", "personal")
+			r.set("bob", "personal")
+			r.moveAll("old")
+			r.need(r.eraseFrom(colleague, "bob"))
+			r.set("bob", "later")
+			stale := r.backUp("new")
+			r.need(r.eraseFrom(colleague, "alice"))
+			r.stop("new")
+			last := r.kill("old")
+			job := r.job(r.addLog(), stale, last)
+			r.refuses(job, `has for "alice", and the trail has no such erasure`)
+			switch way {
+			case "the trail is brought":
+				r.gatherTrail(colleague)
+				job = r.job("third", stale, last)
+			case "she is erased again":
+				id := r.attemptToErase("alice")
+				job = wanting(r.job("third", stale, last), id)
+			default:
+				job.Revive = true
+			}
+			r.recover(job)
+			r.expect("alice", want)
+			r.expect("bob", "later")
+		})
+	}
+}

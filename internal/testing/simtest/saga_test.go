@@ -267,7 +267,7 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 			}
 		}
 	}
-	job.Trail = s.job(job.Target.Name).Trail
+	job.Trail, job.Revive = s.job(job.Target.Name).Trail, s.distant != nil // whose trail is applied afterwards
 	return job
 }
 
@@ -392,9 +392,14 @@ func (s *saga) noteListed(job *recovery.Recovery, ends map[string]*moment, repea
 		return
 	}
 	for label, v := range end.held {
-		later := log.held[label]
-		movedBefore := s.logs[logNames[s.charge+1]].held[label] != nil
-		v.listed = v.listed || !s.robbed && log.givenWhole && later != nil && later != v && !later.erased && later.follows(v) && !movedBefore
+		knows := log // the log that had the label last
+		if next := logNames[s.charge+1]; s.logs[next].held[label] != nil {
+			if knows = s.logs[next]; ends[next] == nil || ends[next].disks == nil || ends[next].held[label] != nil {
+				continue
+			}
+		}
+		later := knows.held[label]
+		v.listed = v.listed || !s.robbed && knows.givenWhole && later != nil && later != v && !later.erased && later.follows(v)
 	}
 }
 
