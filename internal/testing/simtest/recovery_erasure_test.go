@@ -451,9 +451,10 @@ func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			r := startRescue(t, 1)
 			colleague := r.colleague()
-			r.set("alice", "personal")
+			r.set("alice", "first")
 			r.set("bob", "personal")
 			r.moveAll("old")
+			r.set("alice", "personal")
 			r.need(r.eraseFrom(colleague, "bob"))
 			r.set("bob", "later")
 			stale := r.backUp("new")
