@@ -32,7 +32,7 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		return nil, err
 	}
 	run := &dryRecovery{DryRun: true, Target: r.to, Running: []string{}, Signatures: shipped.Threshold, Irreversible: []string{
-		"Every update after those heads is lost, and the phones that saw one are told.",
+		"Every update after those heads is lost, and the phones that saw one are told. One that has moved to a later log is kept.",
 		fmt.Sprintf("The %s log is filled from those heads, and can never be filled from others.", r.to),
 		"A phone that has followed the notice never asks the earlier logs again.",
 	}}

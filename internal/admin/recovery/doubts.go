@@ -26,7 +26,7 @@ import (
 func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 	var arrivals []arrival // in the sources so far
 	for i, s := range p.sources {
-		if r.Stolen || p.past.saysStolen(s.end.Log) {
+		if s.stolen = r.Stolen || p.past.saysStolen(s.end.Log); s.stolen {
 			continue
 		}
 		s.superseded = map[string]bool{}
@@ -139,7 +139,11 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 		if err != nil {
 			return err
 		}
-		err = r.putAll(ctx, protocol.Copy, items, p, func(_ protocol.Item, result protocol.PutResult) {
+		untrusted, err := r.findUntrusted(ctx, plan, s, p)
+		if err != nil {
+			return err
+		}
+		err = r.putAll(ctx, protocol.Copy, append(items, untrusted...), p, func(_ protocol.Item, result protocol.PutResult) {
 			if result.Outcome == protocol.Saved {
 				commitments = append(commitments, result.Leaf.Commitment)
 			}

@@ -579,3 +579,35 @@ func TestANewContactIsWarnedOfAKeyWhoseReplacementHasMoved(t *testing.T) {
 	r.expectFlagged("alice", true)
 	r.expectFlagged("bob", false)
 }
+
+// A mover has copied what the thief wrote after the trusted head. Bob's value is the same as it was then.
+func TestAValueThatMovedAfterATheftIsFlagged(t *testing.T) {
+	for _, to := range []string{"new", "third"} {
+		for _, copied := range []string{"at that head", "at its last"} {
+			t.Run("to "+to+", with the old log "+copied, func(t *testing.T) {
+				r := startRescue(t, 1)
+				r.set("alice", "hers")
+				r.set("bob", "his")
+				trusted := r.backUp("old")
+				r.set("alice", "forged")
+				r.set("carol", "forged")
+				r.moveAll("old")
+				copies := []backup{r.kill("old")}
+				if copied == "at that head" {
+					copies[0] = trusted
+				}
+				if to == "third" {
+					copies = append(copies, r.kill("new"))
+					r.addLog()
+				}
+				r.recover(stolen(r.job(to, copies...), trusted))
+				r.expectFlagged("alice", true)
+				r.expectFlagged("bob", false)
+				if copied == "at its last" { // no other lists her
+					r.expectFlagged("carol", true)
+				}
+				r.checkANewOwnerIsWarnedUntilSheSaves()
+			})
+		}
+	}
+}
