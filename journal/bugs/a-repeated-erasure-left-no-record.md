@@ -14,3 +14,9 @@ One that had been down for the first erasure, or that was restored later, served
 **Test.** `TestARepeatedErasureIsRecordedAgainForASealedLog` fails without it, and both forms of the tester's script pass.
 
 **Cost.** One record, and so one head, for each repeat of up to 2,048 labels.
+
+## The same in a recovery
+
+We looked for the mistake elsewhere, and showed it in simulated time only. A recovery with `--erasure` had a sealed log drop a value, and the filled log was then lost with that record.
+The next recovery read a sealed copy that had dropped the value, asked nothing and recorded nothing, so a restored replica served it. Such a copy now raises the same question as any other.
+Nothing more is destroyed unless the operator names the erasure. `TestARecoveryRecordsAgainALateErasureThatASealedCopyHasHeeded` fails without it, and 900 fresh seeds pass. The same helper reviewed it.
