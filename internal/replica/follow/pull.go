@@ -64,15 +64,23 @@ type puller struct {
 	outrun     bool          // whether any source did
 	broken     bool          // whether a source sent something since then that breaks the chain held here
 
-	inStep atomic.Pointer[layout.Node] // the sequencer that has just passed a probe, or nil
+	patch  *layout.Cell           // what patchwork stands for, until that is given up
+	inStep atomic.Pointer[source] // which has just passed a probe, or nil
 }
 
 func (p *puller) pullOnce(ctx context.Context) error {
 	if p.choose(ctx); len(p.round) == 0 { // a sealed log of one cell, until the layout changes
 		return cmp.Or(p.checkLeftBehind(ctx), host.Sleep(ctx, p.env.Host, time.Second))
 	}
+	from := p.from
+	if from == patchwork {
+		if !p.findPatch(ctx) {
+			return p.giveUp(ctx)
+		}
+		from.cell = p.patch
+	}
 	before, known, began := p.store.Cursor(), kt.Size(p.leases.size.Load()), p.env.Host.Uptime()
-	feed, err := p.pull(ctx, p.from, before)
+	feed, err := p.pull(ctx, from, before)
 	p.hear(p.from.cell, err)
 	// A source lags if it sends more slowly than the log grows. So does a sequencer that lacks a head
 	// which the leader had before the call.
@@ -102,14 +110,30 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	if api.Is(err, api.NotFound) {
 		p.trimmed, p.outrun = p.trimmed || p.from.cell != nil, true
 	}
-	p.from, p.chosen, p.fruitless = p.round[(slices.Index(p.round, p.from)+1)%len(p.round)], now, p.fruitless+1
+	return p.giveUp(ctx)
+}
+
+// findPatch reports whether there is a patchwork that is not simply one of the cells, which have all just been tried.
+func (p *puller) findPatch(ctx context.Context) bool {
+	if p.patch == nil {
+		if patch, err := p.bestHolders(ctx, p.fruitless/len(p.round)); err == nil && p.Place().Log.Cell(patch.Name) == nil {
+			p.patch = patch
+		}
+	}
+	return p.patch != nil
+}
+
+// giveUp goes on to the next source.
+func (p *puller) giveUp(ctx context.Context) error {
+	p.from, p.patch = p.round[(slices.Index(p.round, p.from)+1)%len(p.round)], nil
+	p.chosen, p.fruitless = p.env.Host.Uptime(), p.fruitless+1
 	if p.fruitless%len(p.round) != 0 {
 		return nil
 	}
 	return p.endRound(ctx)
 }
 
-// probeAfter is how long a server stays away from its first choice of sequencer before it probes that.
+// probeAfter is how long a server stays away from its first choice before it probes that.
 const probeAfter = 2 * time.Second
 
 // choose brings the sources up to date between rounds, and returns to the first of them when it is time.
@@ -125,15 +149,21 @@ func (p *puller) choose(ctx context.Context) {
 	first, now := p.round[0], p.env.Host.Uptime()
 	at := slices.IndexFunc(p.round, p.from.is)
 	p.from = p.round[max(at, 0)]
+	probes := first.sequencer != nil || p.from == patchwork // or it would wait for every cell in turn again
 	switch {
 	case at <= 0 || p.fruitless > 0:
-	case first.sequencer == nil && now-p.chosen > p.detour(), first.sequencer != nil && p.inStep.Swap(nil) == first.sequencer:
+	case !probes && now-p.chosen > p.detour(), probes && p.hasPassed(first):
 		p.from = first
-	case first.sequencer != nil && now-p.chosen > probeAfter:
+	case probes && now-p.chosen > probeAfter:
 		p.chosen = now
 		heads := p.store.Cursor().Heads
-		p.env.Host.Go(func() { p.probe(ctx, first.sequencer, heads) })
+		p.env.Host.Go(func() { p.probe(ctx, first, heads) })
 	}
+}
+
+func (p *puller) hasPassed(first source) bool {
+	passed := p.inStep.Swap(nil)
+	return passed != nil && passed.is(first)
 }
 
 // detour is how long a server stays away from its first choice of cell.
@@ -144,12 +174,20 @@ func (p *puller) detour() time.Duration {
 	return standInFor
 }
 
-// probe finds out whether a sequencer has a head. It runs beside the pulls, so a silent one delays none.
-func (p *puller) probe(ctx context.Context, sequencer *layout.Node, size kt.Size) {
-	request := protocol.PullRequest{After: epoch.Cursor{Epochs: size, Heads: max(size, 1) - 1}, Range: p.held.First.Range()}
-	if feed, err := protocol.Pull.Call(ctx, p.env.Net, sequencer.Name, &request, pullLimit); err == nil && len(feed.Heads) > 0 {
-		p.inStep.Store(sequencer)
+// probe finds out whether a source has a head. It runs beside the pulls, so a silent one delays none.
+func (p *puller) probe(ctx context.Context, from source, size kt.Size) {
+	nodes := []*layout.Node{from.sequencer}
+	if from.cell != nil {
+		nodes = from.cell.Holders(p.held)
 	}
+	for _, node := range nodes {
+		first := max(p.held.First, node.Partitions.First)
+		request := protocol.PullRequest{After: epoch.Cursor{Epochs: size, Heads: max(size, 1) - 1}, Range: first.Range()}
+		if feed, err := protocol.Pull.Call(ctx, p.env.Net, node.Name, &request, pullLimit); err != nil || len(feed.Heads) == 0 {
+			return
+		}
+	}
+	p.inStep.Store(&from)
 }
 
 // endRound draws the conclusion when every source has been tried in vain.

@@ -131,15 +131,23 @@ func (l *life) isOvertaken(ctx context.Context) bool {
 	return overtaken
 }
 
-// load has a Loader copy each partition from a replica that has all that the last store had.
 func (f *Follower) load(ctx context.Context) error {
+	from, err := f.bestHolders(ctx, f.sample)
+	if err != nil {
+		return err
+	}
+	return f.options.Storage.(Loader).Copy(ctx, from)
+}
+
+// bestHolders makes a cell of replicas that have all that this server has, or last had. It is named after their cells.
+func (f *Follower) bestHolders(ctx context.Context, turn int) (*layout.Cell, error) {
 	had, surveys := f.State(), f.surveyPeers(ctx)
 	var cells []string
 	from := new(layout.Cell)
 	for rest := f.Place().Self.Partitions; rest.Len() > 0; {
-		cell, holder := bestHolder(surveys, &had, rest.First, f.sample)
+		cell, holder := bestHolder(surveys, &had, rest.First, turn)
 		if holder == nil {
-			return fmt.Errorf("no replica that answers has partition %d at size %d or later", rest.First, max(had.Cursor.Heads, 1))
+			return nil, fmt.Errorf("no replica that answers has partition %d at size %d or later", rest.First, max(had.Cursor.Heads, 1))
 		}
 		part := *holder
 		part.Partitions = holder.Partitions.Overlap(rest)
@@ -149,7 +157,7 @@ func (f *Follower) load(ctx context.Context) error {
 		}
 	}
 	from.Name = strings.Join(cells, "+")
-	return f.options.Storage.(Loader).Copy(ctx, from)
+	return from, nil
 }
 
 // bestHolder chooses among the holders of a partition that have come furthest, by turn.

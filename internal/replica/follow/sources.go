@@ -12,6 +12,9 @@ type source struct {
 	cell      *layout.Cell
 }
 
+// patchwork stands for the best holder of each range, of whichever cell. It serves when every cell lacks a replica.
+var patchwork = source{cell: new(layout.Cell)}
+
 // is compares sources that may be of different layouts.
 func (s source) is(other source) bool {
 	return s.cell != nil && other.cell != nil && s.cell.Name == other.cell.Name ||
@@ -24,8 +27,10 @@ const directLookups = 16
 
 // sources lists a follower's upstreams. For a voting replica, or one of a few lookup servers, it lists
 // the sequencers and then the voting cells, which keep a longer feed and outlive them once the log is sealed.
+// A voting replica needs no patchwork, since it repairs itself from any holders if the sequencers cannot help.
 func (l *life) sources() (sources []source) {
-	if place := l.Place(); place.Votes() || place.Self.Role == layout.Lookup && len(place.Log.Lookups) <= directLookups {
+	place := l.Place()
+	if place.Votes() || place.Self.Role == layout.Lookup && len(place.Log.Lookups) <= directLookups {
 		for _, sequencer := range l.sequencers() {
 			sources = append(sources, source{sequencer: sequencer})
 		}
@@ -33,6 +38,9 @@ func (l *life) sources() (sources []source) {
 	_, cells := l.above()
 	for _, other := range cells {
 		sources = append(sources, source{cell: other})
+	}
+	if !place.Votes() && len(cells) > 1 && slices.ContainsFunc(cells, func(c *layout.Cell) bool { return len(c.Holders(l.held)) > 1 }) {
+		sources = append(sources, patchwork)
 	}
 	return sources
 }

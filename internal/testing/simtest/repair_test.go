@@ -2,7 +2,9 @@ package simtest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -267,6 +269,50 @@ func TestServersCopyWhileEachCellLacksAReplica(t *testing.T) {
 	c.Machine("old-lookup-1").Restart()
 	c.Sleep(time.Second)
 	c.eventually(20*time.Second, "the lookup server is ready", func() bool { return c.ready["old-lookup-1"]() })
+}
+
+// So many lookup servers do not pull from the sequencers, and nor does a follower, whose first replica needs all that are struck.
+func TestServersFollowTheLogWhileEachCellLacksAReplica(t *testing.T) {
+	for name, strike := range map[string]func(*cluster, *sim.Machine){
+		"killed":  func(_ *cluster, m *sim.Machine) { m.Kill() },
+		"cut off": func(c *cluster, m *sim.Machine) { c.Net.Isolate(m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 1, followers: 1, lookups: 17, cells: []int{6, 6, 6}, bits: 3})
+			c.accounts(20)
+			for _, name := range []string{"old-a-1", "old-b-2", "old-c-3"} {
+				strike(c, c.Machine(name))
+			}
+			c.Sleep(10 * time.Second)
+			servers := append(layout.Names(c.Layout.Log("old").Lookups), "old-d-1")
+			for range 15 { // for longer than a lookup server stays away from its own cell
+				signed := c.oracle.last["old"]
+				c.Sleep(time.Second)
+				for _, name := range servers {
+					if heads := status(c, protocol.ReplicaStatus, name).Cursor.Heads; heads < signed {
+						t.Fatalf("at %v, %s is at size %d, and the log had %d a second ago", c.Elapsed(), name, heads, signed)
+					}
+				}
+			}
+
+			c.Net.Heal()
+			c.reviveAll()
+			c.Sleep(15 * time.Second)
+			cells := map[string]*layout.Cell{}
+			c.Net.Intercept = func(m sim.Message) bool {
+				if m.Method == protocol.Pull.Name && !m.Answer && slices.Contains(servers, m.From.Name) {
+					to := c.Layout.Log("old").CellOf(m.To.Name)
+					if cells[m.From.Name] = cmp.Or(cells[m.From.Name], to); cells[m.From.Name] != to {
+						t.Errorf("%s still pulls from several cells", m.From.Name)
+					}
+				}
+				return true
+			}
+			c.saveAndWait("user-1", 3*time.Second)
+			c.Net.Intercept = nil
+			c.finish()
+		})
+	}
 }
 
 func TestAFolderOfAnotherLogIsNotRepaired(t *testing.T) {
