@@ -21,3 +21,6 @@ After the last mendings 1,500 more seeds passed, the last 500 on the final logic
 The fourth, 31021, gave up while signing up, on a reset connection. We did not find why, and it passed when the load had fallen.
 
 **What it leaves out.** Each log has one sequencer and one replica, and no fault strikes during a step. Flags and files are the business of the command's own drills.
+
+**Seed 8391438** failed, and the model was wrong. Its operator said `--stolen` over an earlier recovery's false start, which stood in for a lost log, and met the refusal that the manual lists for that.
+The model had left the flag out only for a false start of the same recovery, and now does so for an earlier one too. No check changed.

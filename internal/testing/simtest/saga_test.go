@@ -78,6 +78,7 @@ type logModel struct {
 	sealed  bool
 	// givenWhole says that the last recovery had its latest disks, whichever head it chose.
 	givenWhole bool
+	falseStart bool    // a fill that was never published wrote to it
 	ended      *moment // by a notice; a log that is lost ends at one with no disks
 }
 
@@ -346,7 +347,7 @@ func (s *saga) recoverSomehow() {
 		s.bringTrail()
 		job, tried = s.choose(target)
 		s.fill(s.givingUp(job))
-		s.logs[target].moment = s.now(target)
+		s.logs[target].moment, s.logs[target].falseStart = s.now(target), true
 		s.stop(target)
 		target = s.addLog()
 	}
@@ -355,6 +356,9 @@ func (s *saga) recoverSomehow() {
 	}
 	job, ends := s.choose(target)
 	job.Stolen = job.Stolen && (tried == nil || len(job.Lost) == 0) // or it asks whether the false start is a thief's
+	for name, end := range ends {                                   // as it does of an earlier one that stands in for a log which was lost then
+		job.Stolen = job.Stolen && (!s.logs[name].falseStart || end.disks == nil || s.logs[name].ended == nil || !losesAny(ends))
+	}
 	s.t.Logf("  to %s, with %v lost and the heads of %v", target, job.Lost, slices.Sorted(maps.Keys(job.Heads)))
 	s.recover(s.givingUp(job))
 	if s.distant != nil {
@@ -412,6 +416,10 @@ func overlay(held map[string]*version, ends map[string]*moment) map[string]*vers
 		}
 	}
 	return held
+}
+
+func losesAny(ends map[string]*moment) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(ends)), func(end *moment) bool { return end.disks == nil })
 }
 
 func overrules(ends, tried map[string]*moment) bool {
