@@ -13,14 +13,16 @@ const traceVariants = 840
 
 type traceDraw struct{ *rand.Rand }
 
-// drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and in another the
+// drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and perhaps a warning that is cut short. In another the
 // servers are of a release that knows nothing of that. The third may have one more story.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	traces := r.traces(seed, honest)
 	switch seed % 3 {
 	case 0:
-		traces = append(traces, r.crossing(honest))
+		if traces = append(traces, r.crossing(honest)); honest && r.oneIn(2) {
+			traces = append(traces, r.interruptedWarning())
+		}
 	case 1:
 		for i := range traces {
 			traces[i] = slices.Concat(steps(0, ignoreMove), steps(1, ignoreMove), traces[i])

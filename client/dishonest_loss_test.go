@@ -108,6 +108,19 @@ func (r traceDraw) ownersLoss() []traceMove {
 		meanwhile(2), r.maybe(traceMove{kind: backupMove}, call(), traceMove{kind: recoverMove}), []traceMove{call(), call()})
 }
 
+// interruptedWarning has an accident strike a phone's first call after its loss. The tablet then edits the revived value.
+func (r traceDraw) interruptedWarning() []traceMove {
+	reader, first := ownerPhone, drawFrom(r, lookupMove, lookupMove, ownMove, monitorMove, updateMove)
+	if r.oneIn(2) {
+		reader, first = contactPhone, drawFrom(r, lookupMove, lookupMove, monitorMove)
+	}
+	mishap := traceMove{kind: troubleMove, phone: reader, log: r.IntN(5), variant: int(drawFrom(r, lostReply+accidents, crash, crash+accidents, crash+accidents))}
+	edit := []traceMove{play(ownMove, tabletPhone), play(updateMove, tabletPhone)}
+	return slices.Concat(
+		[]traceMove{play(updateMove, ownerPhone), {kind: backupMove}}, edit, []traceMove{play(lookupMove, reader), {kind: recoverMove}, {kind: waitMove}, mishap, play(first, reader)},
+		edit, []traceMove{r.move(lookupMove, reader)})
+}
+
 // Each of these takes too many moves in a row to be drawn often.
 func TestTracesOfAnOwnersLoss(t *testing.T) {
 	owner := func(kinds ...*moveKind) (moves []traceMove) {

@@ -43,6 +43,7 @@ but would flag the owner's repair on every contact that had not monitored since.
 **What came with it.** Background tasks that each exit at once would have looked up the same first 500 revived contacts for ever. So a call that follows one which ran out of time leaves the labels whose caveat is waiting.
 
 **Tests.** `client/flag_test.go` kills each call after each save, and checks that a flag which was given is not given again. The search's crashes used to lose the save that they struck, and half now keep it. The old order is the planted bug `doubt-ends-before-the-return`.
+Neither planted bug showed in 10,000 seeds, so one honest seed in six now has a trace of just this story.
 `TestALookupAheadOfTheOwnershipLeavesALossToIt` wants one more caveat, for the sign-up that its lookup flags.
 
 Seeds 6,603,000 to 6,618,999 of the search pass, but for [an older bug](an-update-read-a-vanished-slot-for-ever.md). A model that had not written the change reviewed it.
