@@ -43,14 +43,23 @@ func (d hangingDisk) Create(name string) (host.File, error) {
 	return hangingFile{file, d}, err
 }
 
+func (d hangingDisk) Sync() error {
+	d.linger()
+	return d.Disk.Sync()
+}
+
 func (f hangingFile) Sync() error {
-	for *f.disk.hung {
-		host.Sleep(context.Background(), f.disk.host, tick)
-	}
-	if d := f.disk.slow(); d > 0 {
-		host.Sleep(context.Background(), f.disk.host, d)
-	}
+	f.disk.linger()
 	return f.File.Sync()
+}
+
+func (d hangingDisk) linger() {
+	for *d.hung {
+		host.Sleep(context.Background(), d.host, tick)
+	}
+	if pause := d.slow(); pause > 0 {
+		host.Sleep(context.Background(), d.host, pause)
+	}
 }
 
 // group is three nodes in term 1. Whichever leads keeps proposing its own name.
