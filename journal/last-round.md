@@ -170,6 +170,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | The cells stood in for a leader that had halted (from that fix) | 3 | fixed | [others-stood-in-for-a-halted-leader](bugs/others-stood-in-for-a-halted-leader.md) |
 | Lead: no head with one sequencer down and the other two restarted | - | no bug: it is the manual's rule | [two-restarted-sequencers-wait-for-the-third](bugs/two-restarted-sequencers-wait-for-the-third.md) |
 | N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat in four runs of the scale model, two with one range slowed | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
+| Lead: no election while syncs take over half a second (in 0.4.0 too) | 2 | **open**: found too late for a change to voting | [slow-syncs-elect-no-leader](bugs/slow-syncs-elect-no-leader.md) |
 | outages/01 (a regression of this round) | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
 | outages/02 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | outages/03 | 2 | fixed | [a-leader-out-of-the-cells-reach-kept-office](bugs/a-leader-out-of-the-cells-reach-kept-office.md) |

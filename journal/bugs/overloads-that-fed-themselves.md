@@ -95,6 +95,11 @@ Either cause gives what that run saw: refusals for want of memory, in single sec
 
 We began a control on 0.4.0, and stopped it before its nodes had started, for want of time.
 
+### What the model does not scale
+
+This is by reading only. The model divides the collector's room by 32, but not the 16 MiB of `sharedBytes` or the tops. So its failure looks like the model's own.
+But those 33 MiB also exceed the collector's room in a real lookup server below about 256 MiB, and no wave has tested one.
+
 ## The cost
 
 In a wave, an update that waits for a turn can have one of monitoring go first in every four. A peer's work that would have waited between 2.5 and 3 s is now asked of another cell. We measured neither.
