@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func loseAContactsRevocation(p *phone) *directory {
@@ -176,4 +177,20 @@ func TestAnOwnersRepairIsNotFlaggedOnceItHasMoved(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOwnersRepairIsNotFlaggedOnceItsLogHasRetired(t *testing.T) {
+	knownbug.Expect(t, "its own value is flagged")
+	const edit, repair = "a stolen key, and another", "a better key"
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseARevocation(p))
+		p.d.set("alice", edit)
+		check(t, second(p.Replace(ctx, p.expect("alice", edit, 0), []byte(repair))))
+		p.d.migrate()
+		p.d.retire(1)
+		if p.own("alice").Reverted {
+			t.Error("its own value is flagged")
+		}
+	})
 }

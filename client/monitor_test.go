@@ -14,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -498,4 +499,35 @@ func TestAnOwnerCatchesUpWithAThiefWhoNeverStops(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestMonitorEndsBesideAThiefThoughEachRoundTripTakesAWindow(t *testing.T) {
+	knownbug.Expect(t, "Monitor is still chasing the thief")
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.sleep(8)
+		limited, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var turn sync.Mutex
+		written := 0
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			turn.Lock()
+			defer turn.Unlock()
+			for epoch := 0; epoch < 4 && !request.Anonymous && limited.Err() == nil; epoch++ {
+				written++
+				d.logs[0].Put([]byte("alice"), user(fmt.Sprint("thief ", written)))
+				d.logs[0].Commit(window / 4)
+			}
+			if written > 100 {
+				cancel()
+			}
+			return deliver()
+		}
+		if _, err := p.Monitor(limited); limited.Err() != nil {
+			t.Fatalf("Monitor is still chasing the thief after %d versions", written)
+		} else {
+			check(t, err)
+		}
+	})
 }

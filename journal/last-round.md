@@ -52,6 +52,7 @@ The JavaScript package is within 0.4% of its test's limit of 2 MB.
 [The manual](../docs/performance.md#one-machine) has the current figures. An earlier comparison, of 2abd369 with seed 9127, had the same extra core in the movers, and an update p99 in the move of 2.39 s against 1.88.
 A later one, of a41faf04 with seed 77113, three runs each, missed no operation in the move or after it. In the move the machine used 10.2 cores (10.1–10.2) against 9.0 (8.9–10.2),
 the lookup p99 was 16.3 ms (15.4–16.6) against 10.9 (10.1–13.3), and the update p99 2.29 s (2.16–2.52) against 1.87 (1.84–1.93). The wave closed in 7.5 s (7.3–7.5) against 7.1 (7.0–9.0).
+One of 0a7410b, with seed 4417, had 7.6 server cores against 7.0, a lookup p99 in the move of 14.0 ms against 10.5, an update p99 of 2.43 s against 1.95, and a `Monitor` p99 in the wave of 1.9 s against 1.2. That last gap did not repeat in the manual's runs.
 For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md) takes a lookup's median from 1 ms to 12.
 
 ## Replicas, copies and restores
@@ -348,6 +349,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Seed 6605008 of the search | 2 | fixed | [an-update-read-a-vanished-slot-for-ever](bugs/an-update-read-a-vanished-slot-for-ever.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | Seeds 6466148, 6587579 | test | the search's rules were wrong, and are mended | [two-rules-of-the-search-wanted-too-much](bugs/two-rules-of-the-search-wanted-too-much.md) |
+| Seed 7096438; lastphones/02 (from our fix of satchels/04) | 1; 3 | **open** | [a-thief-who-kept-writing-outran-the-owner](bugs/a-thief-who-kept-writing-outran-the-owner.md#open) |
+| What is left of echoes/03, once the log retires | 3 | **open** | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
 | Seeds 5003655, 5004991, 5005588 (from our fixes), 5003268 | 1; 3 | fixed | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |

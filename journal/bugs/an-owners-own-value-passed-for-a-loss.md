@@ -30,4 +30,4 @@ Nobody reviewed that line. An `Update` can still go on top of the device's own u
 
 **A repair was still flagged after a move or a lost reply** (echoes/03). The device knew its own version only in the place where it saw it saved. It now also knows a copy of that version, if it has read every log between to its end,
 and a later version with a value that it has sent for the next slot. Both follow a version that it had seen in the recovered logs, so the write followed an answer that had the flag. Only the device's own bytes lose the flag,
-and the copy still gets its caveat. `TestAnOwnersRepairIsNotFlaggedOnceItHasMoved` shows it. It costs nothing. If the recovered log retires unread, its successor's copy of the repair can still be flagged, since the device cannot tell what came between.
+and the copy still gets its caveat. `TestAnOwnersRepairIsNotFlaggedOnceItHasMoved` shows it. It costs nothing. If the recovered log retires unread, its successor's copy of the repair can still be flagged, since the device cannot tell what came between. That is open, as `TestAnOwnersRepairIsNotFlaggedOnceItsLogHasRetired`.
