@@ -338,6 +338,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Seed 5428928: an owner's caveat came one `Monitor` late | 3 | fixed | [a-retirement-put-off-an-owners-caveat](bugs/a-retirement-put-off-an-owners-caveat.md) |
 | owners/03, owners/04 (widened by our fixes) | 3 | fixed | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md) |
 | owners/01; owners/02 | 1; 3 | fixed; what was left of a failed call that used up the flag | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md#a-call-that-dies) |
+| lastphones/01 | 1 | fixed | [a-failed-call-used-up-the-flag](bugs/a-failed-call-used-up-the-flag.md#an-aborted-sync-in-javascript) |
 | owners/05; owners/06 | 3 | fixed | [a-progress-callback-could-deadlock](bugs/a-progress-callback-could-deadlock.md), [short-lookups-never-passed-a-retired-log](bugs/short-lookups-never-passed-a-retired-log.md) |
 | echoes/01 | 1 | fixed | [a-repeat-still-blessed-a-revived-key](bugs/a-repeat-still-blessed-a-revived-key.md#its-own-unanswered-revocation) |
 | echoes/02 (from our fix of owners/03); echoes/03 | 3 | fixed | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |

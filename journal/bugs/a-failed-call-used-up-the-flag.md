@@ -50,6 +50,19 @@ Seeds 6,603,000 to 6,618,999 of the search pass, but for [an older bug](an-updat
 
 **Cost.** A Go program that exits with no further call and no `Acknowledge` flags the label's next value too, and may get the caveat twice. The end of a doubt is one small save in the next call. No request is added otherwise.
 
+## An aborted sync in JavaScript
+
+Class 1, found by the lastphones tester, a model (lastphones/01). A `sync` of a revived contact was aborted, or its client closed, during one of its last saves, and it rejected.
+Another device edited the revived key, and the next `sync` gave that with no flag.
+
+**Cause.** `Client.Sync` had returned the flag and ended the doubt. The wrapper then saw the cancelled context, and threw the results away. The mobile wrapper always returns them.
+
+**Fix.** A cancelled `sync` resolves if any answer is `Reverted`, and otherwise rejects as before. Each result holds its own error, so this gives the app only what the Go client gave. It had no second reader.
+
+**Tests.** `TestACancelledSyncKeepsARevertedAnswer` checks the rule, but not the wrapper's use of it. On a running cluster, the tester's script lost the flag in 5 or 6 of 8 aborted syncs before, and in none in one run after.
+
+**Cost.** No request and no save is added. An app can get results from a `sync` that it aborted.
+
 ## The other changes to the search's rules
 
 The same review took each excuse of b972a7a7 to ec948f68 out in turn, read the traces that then failed, and asked whether a user is harmed.

@@ -143,3 +143,14 @@ func History(h client.History) string {
 func Finish(c *client.Client) {
 	_ = c.Acknowledge(context.Background(), client.Report{}) // if that fails it is as after a crash, which costs a conflict or a warning at most
 }
+
+// SyncError is the error of a whole Sync, for a wrapper that gives either the results or an error.
+// A cancelled call fails, unless it has a Reverted answer: the client counts that flag as given.
+func SyncError(ctx context.Context, results []client.Result) error {
+	for i := range results {
+		if results[i].Reverted {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
