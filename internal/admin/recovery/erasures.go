@@ -148,8 +148,8 @@ func (r *Recovery) checkTrail(_ context.Context, p *plan) error {
 			continue
 		}
 		revived, err := s.collect(len(before.emptied) > 0, func(v survivor, label []byte, record *store.Record) []byte {
-			// If the first version still opens, this copy has not taken the erasure.
-			if _, _, opens := record.Value(0); !opens || !before.emptied[string(label)] || r.erased(s, v, label, record, 0) {
+			// If the first version still opens, this copy has not taken the erasure. A moved mark of erasure opens for good.
+			if _, _, opens := record.Value(0); !opens || isErasure(record, 0) || !before.emptied[string(label)] || r.erased(s, v, label, record, 0) {
 				return nil
 			}
 			return r.lastValue(s, v, label, record)

@@ -479,3 +479,17 @@ func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
 		})
 	}
 }
+
+// The repeat empties the mark in the old log, and leaves its copy in the new one.
+func TestAMovedMarkOfErasureIsNotTakenForAnErasedValue(t *testing.T) {
+	r := startRescue(t, 1)
+	colleague := r.colleague()
+	r.set("alice", "personal")
+	r.need(r.eraseFrom(colleague, "alice"))
+	r.moveAll("old")
+	r.need(r.eraseFrom(colleague, "alice"))
+	r.set("alice", "later")
+	next, last := r.kill("new"), r.kill("old")
+	r.recover(r.job(r.addLog(), next, last))
+	r.expect("alice", "later")
+}
