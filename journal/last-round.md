@@ -224,6 +224,9 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | toolshed/02 | 1 | fixed | [a-moved-replacement-warned-nobody](bugs/a-moved-replacement-warned-nobody.md) |
 | toolshed/03 | 1 | fixed, by a refusal; its script needs the way on | [a-recovery-ignored-the-old-logs-erasure](bugs/a-recovery-ignored-the-old-logs-erasure.md) |
 | toolshed/04 | 1 | fixed; the value is flagged, and not dropped | [a-thiefs-value-moved-unflagged](bugs/a-thiefs-value-moved-unflagged.md) |
+| lastrites/01 | 1 | **open** | [a-recovery-ignored-the-old-logs-erasure](bugs/a-recovery-ignored-the-old-logs-erasure.md) |
+| lastrites/02 | 3 | **open** | [a-thiefs-value-moved-unflagged](bugs/a-thiefs-value-moved-unflagged.md) |
+| lastrites/03 | 3 | fixed | [a-recovery-ignored-the-old-logs-erasure](bugs/a-recovery-ignored-the-old-logs-erasure.md) |
 | Lead: "ready to seal" though a recovery had filled the successor | 3 | fixed | [a-filled-log-was-sealed-into](bugs/a-filled-log-was-sealed-into.md#status-said-ready-to-seal) |
 | stragglers/09 | 1 | fixed | [a-sealed-log-stopped-at-a-dead-one](bugs/a-sealed-log-stopped-at-a-dead-one.md) |
 | stragglers/01 to 05, 07, 08; 06 | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md#what-its-tester-found) |

@@ -18,3 +18,16 @@ The dry run and the manual no longer say that every later update is lost, and th
 **Cost.** An honest update from after the trusted head is flagged too, until its owner saves again, since nothing tells it from a forgery. If any label differs, each unmoved one is compared once more, and each that differs is then read, sixteen at a time. Not measured.
 
 **What is left.** A sign-up from after that head is flagged only if a copy of the old log has it, since nothing else lists a running log's labels.
+
+## Open: a fill cannot be repeated once a flagged label is erased
+
+lastrites/02, class 3. Found on real processes by the lastrites tester, a model. It came too late for a reviewed fix, and none was tried.
+
+**How it showed.** After step 5 a flagged label was erased, and `recover` was run with the same copies from a folder that lacked `recovery/`. It failed with "an earlier run has listed others", and asked for those copies.
+The fix above brought this to `--stolen`. Other recoveries had it before.
+
+**Cause.** `listDoubts` and `findUntrusted` build the list again from the values that still open, so it shrinks, and it can be written only once.
+
+**Likely fix.** Accept a list that the target already has, if it holds every commitment of the new one.
+
+**Test.** `TestAFillIsRepeatedFromAnotherFolderAfterAFlaggedLabelIsErased` is expected to fail.
