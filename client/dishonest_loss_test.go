@@ -160,11 +160,5 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 // In this seed a label is erased in the middle of Own, and a recovery then loses both the erasure and the value that Own returned.
 func TestARevivedKeyIsFlaggedThoughTheLaterOneWasErasedDuringOwn(t *testing.T) {
 	knownbug.Expect(t, "was given a revived key with no flag")
-	run(t, func(t *testing.T, start *directory) {
-		for _, trace := range drawTraces(7096438, true) {
-			if outcome := playTrace(start, trace, true); outcome.fault != "" {
-				t.Errorf("%s\n%s", outcome.fault, strings.Join(outcome.told, "\n"))
-			}
-		}
-	})
+	playSeed(t, 7096438, true)
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 var (
@@ -31,6 +33,22 @@ func TestSeedsThatOnceHidALie(t *testing.T) {
 				if outcome := playTrace(start, trace, honest); outcome.fault != "" {
 					t.Errorf("seed %d: %s", seed, outcome.fault)
 				}
+			}
+		}
+	})
+}
+
+// In this seed a label gets a tombstone and no copy. The first log refuses its owner once, after a second move.
+func TestAMissingCopyIsNoticedThoughItsOwnerIsRefusedAfterTwoMoves(t *testing.T) {
+	knownbug.Expect(t, "accepted (absent) from log 2, and nobody noticed")
+	playSeed(t, 7181033, false)
+}
+
+func playSeed(t *testing.T, seed uint64, honest bool) {
+	run(t, func(t *testing.T, start *directory) {
+		for _, trace := range drawTraces(seed, honest) {
+			if outcome := playTrace(start, trace, honest); outcome.fault != "" {
+				t.Errorf("%s\n%s", outcome.fault, strings.Join(outcome.told, "\n"))
 			}
 		}
 	})

@@ -355,6 +355,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Seeds 6466148, 6587579 | test | the search's rules were wrong, and are mended | [two-rules-of-the-search-wanted-too-much](bugs/two-rules-of-the-search-wanted-too-much.md) |
 | Seed 7096438; lastphones/02 (from our fix of satchels/04) | 1; 3 | **open** | [a-thief-who-kept-writing-outran-the-owner](bugs/a-thief-who-kept-writing-outran-the-owner.md#open) |
 | What is left of echoes/03, once the log retires | 3 | **open** | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |
+| Seed 7181033 | 1 | **open** | [a-missing-copy-went-unnoticed-after-two-moves](bugs/a-missing-copy-went-unnoticed-after-two-moves.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
 | Seeds 5003655, 5004991, 5005588 (from our fixes), 5003268 | 1; 3 | fixed | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
