@@ -107,6 +107,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: `init` accepted a re-cut whose giver had 1.5 MB free | 3 | fixed, by refusing it in `init` | [init-asked-no-room-of-a-giver](bugs/init-asked-no-room-of-a-giver.md) |
 | The repairs, read against their plan | - | nine differences, of which one is nightshift/02; the manual promised too much for three | [where-the-repairs-differ-from-their-plan](bugs/where-the-repairs-differ-from-their-plan.md) |
 | bedrock/01 | 2 | fixed | [a-feed-needed-one-whole-cell](bugs/a-feed-needed-one-whole-cell.md) |
+| capstone/01, 02 (from that fix) | 2 | fixed on real processes; no test of their own | [a-feed-needed-one-whole-cell](bugs/a-feed-needed-one-whole-cell.md#what-its-tester-found) |
 | Lead: a sequencer's damaged last frame | - | no bug: it is an old disk | [a-damaged-last-frame-passes-for-a-torn-one](bugs/a-damaged-last-frame-passes-for-a-torn-one.md) |
 | room/03 | 3 | fixed; it came with the fix of gains/02 | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | gains/02 | 3 | fixed; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |

@@ -18,3 +18,17 @@ from another cell, would wait for each silent replica again every time.
 **Test.** `TestServersFollowTheLogWhileEachCellLacksAReplica` fails without the fix, with replicas that are killed and that are cut off. The tester's script passes.
 
 **Cost.** None while some cell is whole and the log advances. While it stalls, each round of a server's sources also asks those cells' replicas for their state. Not measured.
+
+
+## What its tester found
+
+The capstone tester, a model, reviewed the fix and showed two regressions on real processes. Both are class 2, and were in no release. It wrote the mend, and the lead, a model, read it.
+
+- **capstone/01.** A follower whose four upstreams all lacked the same range no longer turned to the voters after 30 s. The new survey counted any replica that answered as a sign of life. A cell now counts only if its holders answer, as in a pull.
+- **capstone/02.** A follower panicked if a re-cut shrank its range during that survey. The patchwork was made for the new range, and the pull asked it for the old. The caller now names the range.
+
+The tester's scripts fail without the mend, in 3 of 3 and 4 of 4 runs, and pass with it. It costs nothing.
+
+**The project has no test of its own for either.** In the simulation, 34 timings of a re-cut did not reach the panic. Our test of the stall failed with the mend, without it, and before the first fix too. We did not find out whether that is the test's fault or a further bug.
+
+The tester also argued, and did not run, that the first stall remains if a replica in each cell answers for its state but cannot deliver its feed.

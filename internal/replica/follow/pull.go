@@ -116,7 +116,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 // findPatch reports whether there is a patchwork that is not simply one of the cells, which have all just been tried.
 func (p *puller) findPatch(ctx context.Context) bool {
 	if p.patch == nil {
-		if patch, err := p.bestHolders(ctx, p.fruitless/len(p.round)); err == nil && p.Place().Log.Cell(patch.Name) == nil {
+		if patch, err := p.bestHolders(ctx, p.held, p.fruitless/len(p.round)); err == nil && p.Place().Log.Cell(patch.Name) == nil {
 			p.patch = patch
 		}
 	}

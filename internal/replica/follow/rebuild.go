@@ -132,7 +132,7 @@ func (l *life) isOvertaken(ctx context.Context) bool {
 }
 
 func (f *Follower) load(ctx context.Context) error {
-	from, err := f.bestHolders(ctx, f.sample)
+	from, err := f.bestHolders(ctx, f.Place().Self.Partitions, f.sample)
 	if err != nil {
 		return err
 	}
@@ -140,11 +140,11 @@ func (f *Follower) load(ctx context.Context) error {
 }
 
 // bestHolders makes a cell of replicas that have all that this server has, or last had. It is named after their cells.
-func (f *Follower) bestHolders(ctx context.Context, turn int) (*layout.Cell, error) {
+func (f *Follower) bestHolders(ctx context.Context, held epoch.Range, turn int) (*layout.Cell, error) {
 	had, surveys := f.State(), f.surveyPeers(ctx)
 	var cells []string
 	from := new(layout.Cell)
-	for rest := f.Place().Self.Partitions; rest.Len() > 0; {
+	for rest := held; rest.Len() > 0; {
 		cell, holder := bestHolder(surveys, &had, rest.First, turn)
 		if holder == nil {
 			return nil, fmt.Errorf("no replica that answers has partition %d at size %d or later", rest.First, max(had.Cursor.Heads, 1))

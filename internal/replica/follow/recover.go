@@ -44,11 +44,12 @@ func (f *Follower) surveyCells(ctx context.Context, cells []*layout.Cell) []surv
 	}
 	_ = host.Each(f.env.Host, len(surveys), len(surveys), func(i int) error { // a silent peer stays nil
 		s := &surveys[i]
-		return host.Each(f.env.Host, len(s.peers), len(s.peers), func(j int) (err error) {
+		err := host.Each(f.env.Host, len(s.peers), len(s.peers), func(j int) (err error) {
 			s.states[j], err = protocol.ReplicaStatus.Call(ctx, f.env.Net, s.peers[j].Name, &rpc.None{}, callLimit)
-			f.hear(s.cell, err)
 			return err
 		})
+		f.hear(s.cell, err) // as in a pull, a cell that lacks a replica is silent
+		return err
 	})
 	return surveys
 }
