@@ -29,6 +29,9 @@ The capstone tester, a model, reviewed the fix and showed two regressions on rea
 
 The tester's scripts fail without the mend, in 3 of 3 and 4 of 4 runs, and pass with it. It costs nothing.
 
-**The project has no test of its own for either.** In the simulation, 34 timings of a re-cut did not reach the panic. Our test of the stall failed with the mend, without it, and before the first fix too. We did not find out whether that is the test's fault or a further bug.
+`TestAFollowerTurnsToTheVotersIfItsUpstreamsAllLackOneRange` shows the first. Its first form killed the replicas, and failed with the mend and before the first fix too. By reading, the simulation's refused connection wraps an `api.Error`, and so passes for an answer.
+The tester's script kills real processes, and passes. So the test cuts the power, and the simulation keeps that flaw.
+
+**The panic has no test in the project.** In the simulation, 34 timings of a re-cut did not reach it.
 
 The tester also argued, and did not run, that the first stall remains if a replica in each cell answers for its state but cannot deliver its feed.

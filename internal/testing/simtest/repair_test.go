@@ -315,6 +315,29 @@ func TestServersFollowTheLogWhileEachCellLacksAReplica(t *testing.T) {
 	}
 }
 
+func TestAFollowerTurnsToTheVotersIfItsUpstreamsAllLackOneRange(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 2})
+	c.changeOld(func(l *layout.Log) {
+		for range 4 {
+			l.Cells = append(l.Cells, newCell(l, "a", 2))
+		}
+		l.Cells = append(l.Cells, newCell(l, "b", 1))
+	})
+	c.Sleep(30 * time.Second)
+	log := c.Layout.Log("old")
+	last := log.Cells[5]
+	_, upstreams := log.Upstreams(last)
+	for _, cell := range upstreams {
+		c.Machine(cell.Replicas[0].Name).PowerCut()
+	}
+	c.Sleep(90 * time.Second)
+	signed := c.oracle.last["old"]
+	c.Sleep(2 * time.Second)
+	if heads := status(c, protocol.ReplicaStatus, last.Replicas[0].Name).Cursor.Heads; heads < signed {
+		t.Errorf("it is at size %d, and the log had %d two seconds ago", heads, signed)
+	}
+}
+
 func TestAFolderOfAnotherLogIsNotRepaired(t *testing.T) {
 	c := withFiles(t, usual)
 	files, m := c.Machine("old-c-1").Disk.Snapshot(), c.Machine("new-c-1")
