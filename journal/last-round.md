@@ -2,8 +2,8 @@
 
 Every bug of release 0.4.0, and every one that this round's testers found, with its state. Each has an entry in [bugs/](bugs/).
 All testers, reviewers and authors were models. A name such as `storage/14` is a tester's case, and an N number a bug that was only argued.
-The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, those of `ledger`, `devices` and `backups` in 94e73df, those of `tally`, `handsets` and `runbook` in 458bd2f, and those of `census`, `wallets` and `nightshift` in bcf5a9de. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
-`heirs`, `gains`, `leases`, `seconds`, `proofs`, `trails`, `latecomers`, `room`, `pockets`, `office`, `stragglers`, `owners`, `echoes`, `lanes`, `guards` and `refusals` were found by testers of the fixes.
+The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, those of `ledger`, `devices` and `backups` in 94e73df, those of `tally`, `handsets` and `runbook` in 458bd2f, those of `census`, `wallets` and `nightshift` in bcf5a9de, and those of `bedrock`, `satchels` and `toolshed` in e771368d. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
+`heirs`, `gains`, `leases`, `seconds`, `proofs`, `trails`, `latecomers`, `room`, `pockets`, `office`, `stragglers`, `owners`, `echoes`, `lanes`, `guards`, `refusals`, `capstone`, `lastphones` and `lastrites` were found by testers of the fixes.
 
 Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 is a crash, a hang or an outage. Class 3 breaks another promise.
 
@@ -11,41 +11,46 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 **Sessions used: 4 of 4.** A first try at the third was cut off before it handed in, and does not count. Its work is here too.
 
-108 of the 109 cases pass, on bddd78ec. The one that does not is argued/12. Fresh testers have shown 67 more bugs, and testers of the fixes 99 in or beside those. The [README](../README.md#known-issues) lists the 18 that are open,
-each with a test that is expected to fail. Nine are class 1.
+108 of the 109 cases pass, on c2811d86. The one that does not is argued/12. Fresh testers have shown 77 more bugs, and testers of the fixes 106 in or beside those. The [README](../README.md#known-issues) lists the 20 that are open,
+each with a test that is expected to fail. Ten are class 1.
 
-- **Two have a fix left to try, and come first:** [a lookup that is killed after its last save](bugs/a-failed-call-used-up-the-flag.md#a-call-that-dies) (owners/01), and [a sealed log between steps 7 and 9](bugs/a-late-trail-was-counted-as-applied.md) (stragglers/09).
+- **Three were found in the last hour, and no fix has been tried:** [a missing copy after two moves](bugs/a-missing-copy-went-unnoticed-after-two-moves.md), [an erasure in the middle of `Own`](bugs/a-thief-who-kept-writing-outran-the-owner.md#open), which came with a fix of ours,
+  and [an erased value that a recovery revives if its trail is lost](bugs/a-recovery-ignored-the-old-logs-erasure.md).
 - For seven, [the witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue why they stay.
   Each has had a second reader, who found no safe fix. Two are choices and not impossibilities: equal bytes, and the unconfirmed seal.
 
-The latest testers still found new bugs, so the testing goes on. In the core they found one outage of a move, and no loss. These deserve the next testers:
+The round ended while every tester was still finding bugs. In the core the last two found outages, and no loss. Whoever goes on should look here first:
 
-- **A trail of erasures that comes late to a recovery.** Its first fix had five class 1 holes, and a review and another tester have since found twelve more. Its design is fragile, and the seeds reach few of these cases.
-- **What an owner is told after a recovery.** Each tester finds one more lost or false warning, several came with our own fixes, and the search's rules for it change often.
-- **The last fixes, which no new tester has had** (those of lanes/01, lanes/02 and guards/01 held under one): 2f40e9df, d6454ef0, 871102b5, 5ddf17cf, and the one for guards/03.
+- **A trail of erasures that comes late to a recovery, or never.** Each tester has found more holes. Its design is fragile, and the seeds reach few of these cases.
+- **What an owner is told after a recovery.** Each tester finds one more lost or false warning, and several came with our own fixes.
+- **The last three fixes,** 0823fecc, 83d1cf7f and a3844498. Each passes its finder's script. They came after the last session's first hour, had no new tester, and but for the third no second reader.
+- **The search's rules.** Issue 30 wanted none loosened, and that was not kept. A model that had not written them went through each change. Four were real loosenings and have been undone, and the others had wanted more than the manual.
+  [One more](bugs/two-rules-of-the-search-wanted-too-much.md) narrows the manual. Of six bugs that this reader planted, two slip past the search, also under the stricter rules: `Outlast` doing nothing, which a unit test catches, and `SentAfter` accepting any sent value, which none does.
 
 | Check | Done | Still owed |
 | --- | --- | --- |
-| The simulation | 6,000 seeds of each of seven kinds on 458bd2f, 20,000 of the disk faults on acfe4bf4, and 1,500 of recoveries on 5ddf17cf. None failed. | 100,000 on the final code. On an idle core a plain seed takes 0.4 s, and one of all kinds about 6 s. |
-| The search for dishonest logs | About 230,000 fresh seeds up to 458bd2f, and 345,000 since, on three commits. Five of those failed: three for bugs of the client, and two for wrong rules. All are mended. The walk passes on d6454ef0. **Of 200,000 on a41faf04, two fail and are not traced.** In 6466148 another device saves the bytes of an unanswered update, which looks like the known issue of equal bytes. In 6587579 an owner saves a revived key again with `Replace`, and the rule still wants it flagged. | Those two, and then 200,000 that pass on one commit, which take nine minutes of 32 idle cores. Seeds below 6,600,000 are used. |
-| The independent check | 61 runs by three testers, with 4.3 million calls, real partitions, disk faults, power cuts and wrong clocks. The last 21 were on bcf5a9de. No update was lost, and no answer was wrong. | All of it again after the last fix |
-| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. Both drills pass with seed 23631 on a41faf04. Each cause of a recovery, followed by a second, on 5ddf17cf. [The runbook](bugs/the-runbook-with-every-command-killed.md) four times, with every command killed. | Fresh seeds after the last fix |
-| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage, in 79 stories on 947d41c8. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
+| The simulation | 46,000 plain seeds on c2811d86, 3,000 of recoveries on fd51bbd3, 20,000 of the disk faults on acfe4bf4, and 6,000 of each of seven kinds on 458bd2f. None failed. | 100,000 on the final code. On an idle core a plain seed takes 0.4 s, and one of all kinds about 6 s. |
+| The search for dishonest logs | About 800,000 fresh seeds on earlier commits, whose failures are mended. **Of 200,000 on c2811d86, two fail:** 7096438 and 7181033, which are known issues. Each ended its batch of 500 early. | Their fixes, and then 200,000 that pass on one commit. Seeds below 7,200,000 are used. |
+| The independent check | 89 runs by five testers, with 6 million calls, real partitions, disk faults, power cuts and wrong clocks. The last five were on c2811d86, with 382,872 calls and 698 faults. No update was lost, and no answer was wrong. | A run after the last three fixes |
+| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. Both drills pass with seed 5977 on c2811d86. Each cause of a recovery, followed by a second, on e4a0789b. [The runbook](bugs/the-runbook-with-every-command-killed.md) with every command killed. | The same |
+| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage, in 84 stories on c2811d86. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
 | Overload (N20, N21) | [Four runs of the scale model](bugs/overloads-that-fed-themselves.md), two since the gate's order changed, and neither repeated. Lookups are missed while a server with no time to spare collects, or after a late generator's burst. | A control on 0.4.0, and a run on an idle machine. `make model` as it stands failed, with 35 sleepers past its patience. It passed with 64 MiB more for each lookup server. |
-| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b, and below on a41faf04 | The same on the final code, and the cause of the longer waits in a move. Most single fixes were not timed. |
-| The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | |
+| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on c2811d86 | The cause of the longer waits in a move. Most single fixes were not timed. |
+| The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | A second pass after e771368d. Each later fix changed its own pages. |
 | Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
-| `make test` on two cores | Three times, on cores that other work shared, in 20 to 25 minutes. The simulation's package timed out in one, and flaky tests, [since](bugs/a-flood-test-wanted-every-handshake.md) [mended](bugs/a-test-of-replies-wanted-no-shedding.md), failed in two. | A run that passes, on idle cores |
+| `make test` on two cores | It passes on e771368d, in 23 minutes with some of the compiling. On 32 idle cores it takes under four. | |
 
 Leads that nobody has followed:
 
-- An election of eleven terms, at a load of 300.
-- `status` says "ready to seal" though a recovery has filled the successor.
-- Three movers with two partitions share a hold, and cutting one off halved the pace.
-- An `erase` that failed after a recovery blocks moves with a message that blames the recovery.
+- With a mover that lost large packets, one update of 86 had no outcome, once.
+- With the trail lost, a sealed replica that stopped 2 s after an erasure served the value again after a recovery, once.
+- A `Sync` of 500 values of 32 KiB failed on a replica of 64 MiB, once.
 - A background `Monitor` can store an update's outcome before the app has recorded it, and a repeat after a crash then lacked `MaybeSaved`, once.
 
-The JavaScript package is within 0.4% of its test's limit of 2 MB.
+Some limits are only in their entries, with no test: a node whose whole disk goes back [remembers no revision](bugs/nodes-ran-on-old-or-damaged-files.md#what-remains), a copy of a first bundle [can start an empty log](bugs/an-earlier-cluster-file-restarted-a-retired-log.md),
+and [the repairs differ from their plan](bugs/where-the-repairs-differ-from-their-plan.md).
+
+The JavaScript package is within 0.2% of its test's limit of 2 MB.
 
 ### What the fixes cost together
 
@@ -107,7 +112,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: `init` accepted a re-cut whose giver had 1.5 MB free | 3 | fixed, by refusing it in `init` | [init-asked-no-room-of-a-giver](bugs/init-asked-no-room-of-a-giver.md) |
 | The repairs, read against their plan | - | nine differences, of which one is nightshift/02; the manual promised too much for three | [where-the-repairs-differ-from-their-plan](bugs/where-the-repairs-differ-from-their-plan.md) |
 | bedrock/01 | 2 | fixed | [a-feed-needed-one-whole-cell](bugs/a-feed-needed-one-whole-cell.md) |
-| capstone/01, 02 (from that fix) | 2 | fixed on real processes; no test of their own | [a-feed-needed-one-whole-cell](bugs/a-feed-needed-one-whole-cell.md#what-its-tester-found) |
+| capstone/01, 02 (from that fix) | 2 | fixed; the second has no test of its own | [a-feed-needed-one-whole-cell](bugs/a-feed-needed-one-whole-cell.md#what-its-tester-found) |
 | Lead: a sequencer's damaged last frame | - | no bug: it is an old disk | [a-damaged-last-frame-passes-for-a-torn-one](bugs/a-damaged-last-frame-passes-for-a-torn-one.md) |
 | room/03 | 3 | fixed; it came with the fix of gains/02 | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | gains/02 | 3 | fixed; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
@@ -360,7 +365,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
 | Seeds 5003655, 5004991, 5005588 (from our fixes), 5003268 | 1; 3 | fixed | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
-| Issue 30's 200,000 fresh seeds | - | not done: about 34,000 fresh seeds over several commits; on the last, only 0 to 11,999 | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
+| Issue 30's 200,000 fresh seeds | - | run on c2811d86; two fail | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
 
 ## Tokens, connectors and CI
 
