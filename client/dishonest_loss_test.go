@@ -65,16 +65,9 @@ func isFrom(logs []*testLog, answer client.Answer) bool {
 
 // judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
 func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
-	if w.noteGiven(p, answer, since) && p.loss.lost != nil && w.revivedFor(p) && !answer.Reverted && !w.vouchedFor(p, answer) {
+	if w.noteGiven(p, answer, since) && p.loss.lost != nil && w.revivedFor(p) && !answer.Reverted {
 		w.breaks("%s was given a revived key with no flag, although it had verified a later one", p.name)
 	}
-}
-
-// vouchedFor reports whether an answer has the very version that a phone saved after it was given that value with a flag.
-// It is still owed the caveat.
-func (w *traceWorld) vouchedFor(p *tracePhone, answer client.Answer) bool {
-	last := w.last
-	return last != nil && last.by == p && last.first.vouches && last.era == w.era() && *last.applied == placedVersion{answer.Log.ID, answer.Version}
 }
 
 // noteGiven reports whether an answer is from after the last recovery, and only then takes it.
@@ -161,4 +154,10 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 func TestARevivedKeyIsFlaggedThoughTheLaterOneWasErasedDuringOwn(t *testing.T) {
 	knownbug.Expect(t, "was given a revived key with no flag")
 	playSeed(t, 7096438, true)
+}
+
+// In this seed a revived key moves before its owner has read the copy. The owner is given the flag, and saves the same bytes.
+func TestARevivedKeyStaysFlaggedThoughItsOwnerSavesItAgain(t *testing.T) {
+	knownbug.Expect(t, "was given a revived key with no flag")
+	playSeed(t, 6587579, true)
 }

@@ -78,7 +78,6 @@ type traceWrite struct {
 	era      int            // in which it was applied
 	saved    bool           // it has been applied, or a repeat of it has
 	decided  bool           // it ended in a save or a conflict
-	vouches  bool           // its value is that of the app's latest answer, which was flagged as reverted
 	denied   bool           // it said that it saved nothing
 	heard    []string       // the values that Monitor has reported since it began
 }
@@ -221,7 +220,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		what += fmt.Sprintf(" in place of %q", valueIn(*write.previous))
 	}
 	if write.first == nil {
-		write.first, write.vouches = write, p.read != nil && p.read.Reverted && isFrom(w.branches[0].logs, *p.read) && valueIn(*p.read) == write.value
+		write.first = write
 	}
 	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
 	w.known = append(w.known, knownValue{value: write.value})

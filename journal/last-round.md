@@ -11,7 +11,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 **Sessions used: 4 of 4.** A first try at the third was cut off before it handed in, and does not count. Its work is here too.
 
-108 of the 109 cases pass, on c2811d86. The one that does not is argued/12. Fresh testers have shown 77 more bugs, and testers of the fixes 106 in or beside those. The [README](../README.md#known-issues) lists the 20 that are open,
+108 of the 109 cases pass, on c2811d86. The one that does not is argued/12. Fresh testers have shown 77 more bugs, and testers of the fixes 106 in or beside those. The [README](../README.md#known-issues) lists the 21 that are open,
 each with a test that is expected to fail. Ten are class 1.
 
 - **Three were found in the last hour, and no fix has been tried:** [a missing copy after two moves](bugs/a-missing-copy-went-unnoticed-after-two-moves.md), [an erasure in the middle of `Own`](bugs/a-thief-who-kept-writing-outran-the-owner.md#open), which came with a fix of ours,
@@ -25,7 +25,7 @@ The round ended while every tester was still finding bugs. In the core the last 
 - **What an owner is told after a recovery.** Each tester finds one more lost or false warning, and several came with our own fixes.
 - **The last three fixes,** 0823fecc, 83d1cf7f and a3844498. Each passes its finder's script. They came after the last session's first hour, had no new tester, and but for the third no second reader.
 - **The search's rules.** Issue 30 wanted none loosened, and that was not kept. A model that had not written them went through each change. Four were real loosenings and have been undone, and the others had wanted more than the manual.
-  [One more](bugs/two-rules-of-the-search-wanted-too-much.md) narrows the manual. Of six bugs that this reader planted, two slip past the search, also under the stricter rules: `Outlast` doing nothing, which a unit test catches, and `SentAfter` accepting any sent value, which none does.
+  [One more](bugs/two-rules-of-the-search-wanted-too-much.md) narrowed the manual, and was taken back. Of six bugs that this reader planted, two slip past the search, also under the stricter rules: `Outlast` doing nothing, which a unit test catches, and `SentAfter` accepting any sent value, which none does.
 
 | Check | Done | Still owed |
 | --- | --- | --- |
@@ -358,7 +358,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | satchels/03 | 1; 3 | fixed | [a-reused-options-object-redirected-saves](bugs/a-reused-options-object-redirected-saves.md) |
 | Seed 6605008 of the search | 2 | fixed | [an-update-read-a-vanished-slot-for-ever](bugs/an-update-read-a-vanished-slot-for-ever.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
-| Seeds 6466148, 6587579 | test | the search's rules were wrong, and are mended | [two-rules-of-the-search-wanted-too-much](bugs/two-rules-of-the-search-wanted-too-much.md) |
+| Seeds 6466148, 6587579 | test; 3 | the first was a wrong rule, and is mended; the second is **open** | [two-rules-of-the-search-wanted-too-much](bugs/two-rules-of-the-search-wanted-too-much.md) |
 | Seed 7096438; lastphones/02 (from our fix of satchels/04) | 1; 3 | **open** | [a-thief-who-kept-writing-outran-the-owner](bugs/a-thief-who-kept-writing-outran-the-owner.md#open) |
 | What is left of echoes/03, once the log retires | 3 | **open** | [an-owners-own-value-passed-for-a-loss](bugs/an-owners-own-value-passed-for-a-loss.md#what-its-tester-found) |
 | Seed 7181033 | 1 | **open** | [a-missing-copy-went-unnoticed-after-two-moves](bugs/a-missing-copy-went-unnoticed-after-two-moves.md) |

@@ -2,7 +2,7 @@
 
 At the start of the last round a model listed what the brief and the documents of 0.4.0 promised. After the fixes, the helper for the operator's commands, also a model, went through that list.
 
-The pass was made up to e771368d. The README's known issues have since gained seven rows, and override a "holds" below. At least S3 and C4 are touched.
+The pass was made up to e771368d. The README's known issues have since gained eight rows, and override a "holds" below. At least S3 and C4 are touched.
 
 **Method.** For each promise we read today's manual, and found the tests that hold the code to it. We read the code where two pages disagreed, where no test was to be found, and for all of the operator's tools. So "holds" means that the manual still
 says it, that the named tests exist for it, and that no open bug contradicts it. We matched most tests by name, and left running them to CI. So it is no proof: the testers found most of this round's bugs behind such tests. Test names lack their `Test`, and a name in lower case is a script of `internal/cli/testdata`.

@@ -1,5 +1,7 @@
 # Two rules of the search wanted too much
 
+**The second change below was taken back.** It weakened a promise, which is no fix. The rule and the manual are as they were, and 6587579 is an open bug of class 3: `TestARevivedKeyStaysFlaggedThoughItsOwnerSavesItAgain`.
+
 Seeds 6466148 and 6587579 of the search for dishonest logs failed on a41faf04, in a run of 200,000. The lead, a model, traced them. Both operators are honest. Neither seed shows a key that was lost or passed off, and the client did not change.
 
 ## 6466148: a repeat closed a slot that it had not filled
@@ -33,4 +35,4 @@ The storage fixer, a model, checked both rules. It ran three planted bugs that a
 
 ## Tests and cost
 
-Both seeds are in `TestSeedsThatOnceHidALie`. Nothing costs anything at run time.
+The first seed is in `TestSeedsThatOnceHidALie`. Nothing costs anything at run time.
