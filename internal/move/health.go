@@ -57,9 +57,12 @@ func (s Survey) latest(log *layout.Log) (latest protocol.ReplicaState) {
 }
 
 // Outage is the part of the test that one look at a log's servers can tell.
-func (s Survey) Outage(log *layout.Log) string {
+func (s Survey) Outage(log *layout.Log) string { return s.outage(log, Server.Ready) }
+
+// outage counts only the servers that pass a test.
+func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 	latest, voters := s.latest(log), log.VotingCells()
-	ready := func(server string) bool { return answers(s[server].State) && !s[server].State.Unready }
+	ready := func(server string) bool { return counts(s[server]) }
 	current := func(n *layout.Node) bool {
 		return ready(n.Name) && s[n.Name].State.Timestamp+kt.Timestamp((mostLag+log.Period).Milliseconds()) >= latest.Timestamp
 	}
@@ -91,14 +94,19 @@ func Fewest(log *layout.Log, cells []*layout.Cell, test func(replica string) boo
 	return slices.Min(holders)
 }
 
-// Judge says why a log cannot answer lookups or save updates, or is empty. It starts from a survey, and if that shows
-// nothing wrong, it watches for a new head for a period and the given patience.
-func (o Operator) Judge(ctx context.Context, log *layout.Log, s Survey, patience time.Duration) string {
+// Judge says why a log cannot answer lookups or save updates, or is empty. It starts from a survey, and returns the one
+// that its verdict rests on. Unless too many servers are down or loading, it watches for a period and the given patience,
+// until the log has a new head and enough ready servers. On a busy machine a sound server is unready between two leases,
+// so one look at its readiness is no verdict.
+func (o Operator) Judge(ctx context.Context, log *layout.Log, s Survey, patience time.Duration) (string, Survey) {
+	if s.outage(log, Server.answers) != "" {
+		return s.Outage(log), s
+	}
 	var h health
 	for began := o.Host.Uptime(); ; s = o.Survey(ctx, log) {
 		outage := h.outage(s, log, o.Host.Uptime())
-		if outage != stalled || o.Host.Uptime()-began > patience+log.Period || host.Sleep(ctx, o.Host, min(pause, log.Period/2)) != nil {
-			return outage
+		if outage == "" || o.Host.Uptime()-began > patience+log.Period || host.Sleep(ctx, o.Host, min(pause, log.Period/2)) != nil {
+			return outage, s
 		}
 	}
 }
@@ -106,7 +114,7 @@ func (o Operator) Judge(ctx context.Context, log *layout.Log, s Survey, patience
 // awaitHealth returns once a log is seen to work.
 func (o Operator) awaitHealth(ctx context.Context, log *layout.Log) error {
 	_, err := insist(ctx, o, func() (none struct{}, _ error) {
-		if outage := o.Judge(ctx, log, o.Survey(ctx, log), patience); outage != "" {
+		if outage, _ := o.Judge(ctx, log, o.Survey(ctx, log), patience); outage != "" {
 			return none, api.Errorf(api.Unavailable, "every phone would then depend on log %q, but %s", log.Name, outage)
 		}
 		return none, nil

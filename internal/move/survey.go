@@ -81,8 +81,8 @@ func inLog(log *layout.Log, trouble string) string { return "log " + log.Name + 
 // strain says which of a log's servers keeps lookups or updates waiting, or is empty. Each must apply every epoch
 // of a move, so only the fence can give it relief. One that is far behind has some other trouble, and is not asked much.
 func (s Survey) strain(log *layout.Log) string {
-	nodes := slices.DeleteFunc(surveyed(log), func(n *layout.Node) bool { return !answers(s[n.Name].State) })
-	if len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, func(n *layout.Node) bool { return answers(s[n.Name].State) }) {
+	nodes := slices.DeleteFunc(surveyed(log), func(n *layout.Node) bool { return !s[n.Name].answers() })
+	if len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, func(n *layout.Node) bool { return s[n.Name].answers() }) {
 		return fmt.Sprintf("the lookup servers of the %s log have yet to load", log.Name) // from the disks that a move keeps busy
 	}
 	var latest protocol.ReplicaState
@@ -108,9 +108,13 @@ func surveyed(log *layout.Log) []*layout.Node {
 	return slices.Concat(layout.ReplicasOf(log.VotingCells()), log.Lookups)
 }
 
-func answers(state *protocol.ReplicaState) bool {
-	return state != nil && state.Phase == protocol.Serving && !state.Unaudited
+// answers reports whether the server is running and has loaded its data.
+func (s Server) answers() bool {
+	return s.State != nil && s.State.Phase == protocol.Serving && !s.State.Unaudited
 }
+
+// Ready reports whether the server says that phones should be sent to it.
+func (s Server) Ready() bool { return s.answers() && !s.State.Unready }
 
 // Memory returns how many more versions fit in every lookup server of some logs. If none does, it says where.
 func (s Survey) Memory(logs ...*layout.Log) (versions uint64, obstacle string) {

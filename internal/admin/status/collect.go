@@ -169,19 +169,36 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	switch n.Role { // a role that is still opening its disk does not answer
 	case layout.Replica, layout.Lookup:
 		server := move.AskServer(ctx, net, from)
-		if n.Replica, n.Memory = server.State, server.Room; n.Replica != nil && !usage.Ready { // as when it is stopping
-			n.Replica.Unready = true
+		if server.State != nil && !usage.Ready { // as when it is stopping
+			server.State.Unready = true
 		}
+		n.note(server)
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	}
-	n.State, n.Waiting = n.state(), n.Waits()
+	n.State = n.state()
 	return n
+}
+
+// note records what a replica or lookup server said of itself.
+func (n *Node) note(server move.Server) {
+	n.Replica, n.Memory = server.State, server.Room
+	n.State, n.Waiting = n.state(), n.Waits()
+}
+
+// ready holds a replica or lookup server to the test by which its log is judged.
+func (n *Node) ready() bool {
+	if n.Role == layout.Replica || n.Role == layout.Lookup {
+		return move.Server{State: n.Replica}.Ready()
+	}
+	return n.Usage.Ready
 }
 
 func (n *Node) state() string {
 	switch s := n.Sequencer; {
-	case n.Usage.Ready:
+	case n.Usage == nil:
+		return "down"
+	case n.ready():
 		return "ready"
 	case n.Replica != nil && n.Replica.Phase != protocol.Serving:
 		return string(n.Replica.Phase)

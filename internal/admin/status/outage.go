@@ -54,9 +54,16 @@ func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes 
 		return "it is waiting to start: " + l.Waiting
 	case !l.Sealed && len(of.Sequencers) > 0 && countRunning(of.Sequencers, nodes) <= len(of.Sequencers)/2:
 		return cmp.Or(survey.Outage(of), "too few of its sequencers are running to save updates")
-	default:
-		return o.Judge(ctx, of, survey, electionTime)
 	}
+	outage, last := o.Judge(ctx, of, survey, electionTime)
+	if outage != "" { // the list of nodes must show what the verdict rests on
+		for _, n := range slices.Concat(of.Replicas(), of.Lookups) {
+			if server, asked := last[n.Name]; asked {
+				nodes[n.Name].note(server)
+			}
+		}
+	}
+	return outage
 }
 
 // survey has what the servers said.

@@ -40,6 +40,8 @@ type servers struct {
 	nodes map[string]*Node
 	signs bool
 	size  atomic.Uint64
+	// No replica is ready before this.
+	leased time.Time
 }
 
 func (s *servers) Call(ctx context.Context, node, method string, request []byte, _ time.Duration) ([]byte, error) {
@@ -49,6 +51,7 @@ func (s *servers) Call(ctx context.Context, node, method string, request []byte,
 			return nil, errors.New("down")
 		}
 		state := *s.nodes[node].Replica
+		state.Unready = state.Unready || time.Now().Before(s.leased)
 		if s.signs {
 			state.Head.Size += kt.Size(s.size.Add(1))
 		}
@@ -101,6 +104,28 @@ func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 			o := move.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: !test.stalled}}
 			if got := test.log.judge(t.Context(), o, of, r.byName(), r.survey()); (got == "") != (test.want == "") || !strings.Contains(got, test.want) {
 				t.Errorf("%+v gave %q", test, got)
+			}
+		})
+	}
+}
+
+func TestTheNodesAgreeWithAVerdictThatOutlastsAGapBetweenLeases(t *testing.T) {
+	for gap, want := range map[time.Duration]struct{ outage, state string }{
+		2 * time.Second: {"", "ready"},
+		time.Minute:     {"some of its labels have no ready replica", "not-ready"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			of, r := threeCells(), new(Report)
+			for _, from := range slices.Concat(of.Sequencers, of.Replicas()) {
+				n := &Node{Name: from.Name, Role: layout.Replica, Usage: &deploy.Usage{Ready: true}}
+				n.note(move.Server{State: &protocol.ReplicaState{Phase: protocol.Serving}})
+				n.Replica.Head.Size = 9
+				r.Nodes = append(r.Nodes, n)
+			}
+			o := move.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: true, leased: time.Now().Add(gap)}}
+			outage := new(Log).judge(t.Context(), o, of, r.byName(), r.survey())
+			if state := r.byName()["b1"].State; outage != want.outage || state != want.state {
+				t.Errorf("with no lease for %v, the outage is %q and a replica is %s", gap, outage, state)
 			}
 		})
 	}
