@@ -63,7 +63,7 @@ test-chart:
 	go test -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
 # The last release, built from its commit.
-RELEASE := 155f384
+RELEASE := 6f6d00a
 bin/keyferry-$(RELEASE):
 	rm -rf bin/release && mkdir -p bin/release && git archive $(RELEASE) | tar -x -C bin/release
 	go -C bin/release build -trimpath -buildvcs=false -o ../$(@F) ./cmd/keyferry && rm -r bin/release
