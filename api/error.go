@@ -52,6 +52,7 @@ func (c Code) Temporary() bool {
 // Error is a refusal. Its message never holds a label or a value.
 type Error struct {
 	Code       Code          `json:"code"`
+	Reason     Reason        `json:"reason,omitempty"` // read it with ReasonOf
 	Message    string        `json:"message"`
 	RetryAfter time.Duration `json:"retry_after_ns,omitempty"`
 	Leader     string        `json:"leader,omitempty"` // with NotLeader, if one is known

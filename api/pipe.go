@@ -23,7 +23,7 @@ const (
 	flagAttached   = 128 // says that a reply is as AppendAttached writes it
 )
 
-// ErrMalformedPiped is also how a server of a release before 0.4.0 refuses any piped request but a plain search.
+// ErrMalformedPiped reports a request or a reply on a pipeline that cannot be parsed.
 var ErrMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
 
 // PipedRequest is a Request as it travels on a pipeline.

@@ -146,10 +146,10 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	return reply, nil
 }
 
-// mayPassAlone reports whether HTTP might not meet a refusal. An earlier release pipes only searches,
-// and on pipelines any stranger can use up the share of the requests that have no token.
+// mayPassAlone reports whether HTTP might not meet a refusal.
+// On pipelines any stranger can use up the share of the requests that have no token.
 func mayPassAlone(op api.Op, refusal *api.Error) bool {
-	return *refusal == *api.ErrMalformedPiped || op.Public() && refusal.Code == api.Overloaded
+	return op.Public() && refusal.Code == api.Overloaded
 }
 
 // expand restores the draft's bytes, and starts to fetch the tops that have now been named often enough.

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -40,10 +39,6 @@ const (
 	// leastSilence is how long a log goes unheard before the client asks whether it has retired.
 	leastSilence = time.Second
 )
-
-// noSuchPath begins the refusal with which every release's gateway meets a path that it lacks. It has the code that a log
-// gives for a missing version, but comes from some other server, as when a retired log's address has been given away.
-const noSuchPath = "no such operation"
 
 var errNoAnswer = api.Errorf(api.Unavailable, "no replica answered in time")
 
@@ -498,7 +493,7 @@ func (d *Delivery) roundTrip(ctx context.Context, url string, request *api.Reque
 		call = d.peers.BeginBulk(url)
 	}
 	reply, err := d.options.Transport.RoundTrip(ctx, url, request)
-	if api.Is(err, api.NotFound) && strings.HasPrefix(api.AsError(err).Message, noSuchPath) {
+	if api.ReasonOf(err) == api.UnknownPath { // as when a retired log's address has been given away
 		err = api.Errorf(api.Unavailable, "the log is not at this address: %s", api.AsError(err).Message)
 	}
 	if call != nil {

@@ -22,15 +22,15 @@ import (
 var ErrNotHeld = present.ErrNotHeld
 
 // ErrOutrun refuses a proof that took longer than a lookup server keeps a head. Only a replica keeps them all.
-var ErrOutrun = api.Errorf(api.Unavailable, "that proof takes longer than this lookup server keeps a head")
+var ErrOutrun = api.Outrun.Refusal("")
 
 // IsNotHeld recognises ErrNotHeld and ErrOutrun, from another server too.
 func IsNotHeld(err error) bool {
-	return err != nil && *api.AsError(err) == *ErrNotHeld || IsOutrun(err)
+	return api.ReasonOf(err) == api.NotHeld || IsOutrun(err)
 }
 
 // IsOutrun recognises ErrOutrun likewise.
-func IsOutrun(err error) bool { return err != nil && *api.AsError(err) == *ErrOutrun }
+func IsOutrun(err error) bool { return api.ReasonOf(err) == api.Outrun }
 
 // Holdings is the data that a server proves from.
 type Holdings interface {

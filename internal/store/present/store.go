@@ -27,7 +27,7 @@ import (
 const lag = 4
 
 // ErrNotHeld refuses to read a label outside the store's share, or anything in a hollow store.
-var ErrNotHeld = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
+var ErrNotHeld = api.NotHeld.Refusal("")
 
 // ErrPassed refuses to read at a head that is no longer among the last few.
 var ErrPassed = api.Errorf(api.Behind, "this lookup server no longer holds that head")

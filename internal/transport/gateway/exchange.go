@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errPath    = api.Errorf(api.NotFound, "no such operation: POST to %sOPERATION", api.PathPrefix)
+	errPath    = api.UnknownPath.Refusal(": POST to " + api.PathPrefix + "OPERATION")
 	errMethod  = api.Errorf(api.Invalid, "every operation is a POST")
 	errNoToken = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
 	errMinSize = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)

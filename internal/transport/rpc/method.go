@@ -4,8 +4,8 @@ package rpc
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,14 +53,12 @@ func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, 
 // Unknown reports whether a node refused the call because it has no such method. It then did nothing,
 // so a release that adds a call can safely fall back on the one before. See internal/transport/protocol/README.md.
 func (m Method[Q, A]) Unknown(err error) bool {
-	refusal, refused := errors.AsType[*api.Error](err)
-	return refused && *refusal == *api.AsError(errUnknown(m.Name))
+	return api.ReasonOf(err) == api.UnknownCall && strings.HasSuffix(api.AsError(err).Message, " "+m.Name)
 }
 
-// errUnknown is temporary, since the node may be starting or about to be upgraded. Later releases match its text.
-func errUnknown(method string) error {
-	return api.Errorf(api.Unavailable, "this node does not answer %s", method)
-}
+// errUnknown is temporary, since the node may be starting or about to be upgraded. It ends with the method's name,
+// because a handler may pass on the refusal of another call that it made.
+func errUnknown(method string) error { return api.UnknownCall.Refusal(method) }
 
 // Handle makes mux answer the call with serve, which may keep the request.
 func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, error)) {
