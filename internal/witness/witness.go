@@ -1,12 +1,13 @@
-// Package witness is a log's memory outside its own machines. A witness follows the signed heads
-// and keeps the latest, so that a log restored from a backup halts instead of forking.
+// Package witness is a log's memory outside its own machines. A witness stores each head before the log signs it,
+// and keeps the latest signed one, so that a log which was restored from a backup, or cloned, cannot fork.
 package witness
 
 import (
+	"bytes"
 	"context"
-	"errors"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
-	"io/fs"
 	"sync/atomic"
 	"time"
 
@@ -17,14 +18,18 @@ import (
 	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
-const callLimit = 500 * time.Millisecond
+// callLimit leaves room for a new connection to a sequencer on another continent.
+const callLimit = 2 * time.Second
+
+// maxWaiting bounds the changes that wait for the disk.
+const maxWaiting = 16
 
 // looksPerPeriod bounds how often the witness asks for a head. A replica holds the question until
 // the next head comes, so at the usual period one is nearly always waiting.
@@ -32,8 +37,13 @@ const looksPerPeriod = 4
 
 type witness struct {
 	env     *role.Env
+	config  *kt.Configuration
 	auditor *audit.Auditor
+	saving  *host.Slots                           // one, so that each change sees the one before
 	seen    atomic.Pointer[protocol.WitnessState] // only ever what is on disk
+
+	broken  chan struct{} // closed once a save has failed
+	failure error         // that save's, guarded by saving
 }
 
 // Run witnesses the node's log until ctx ends or the disk fails.
@@ -45,8 +55,10 @@ func Run(ctx context.Context, env *role.Env) error {
 	protocol.WitnessStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.WitnessState, error) {
 		return w.seen.Load(), nil
 	})
+	protocol.Reserve.Handle(env.Mux, w.reserve)
+	protocol.SetClosure.Handle(env.Mux, w.setClosure)
 	w.observe()
-	if err := host.All(ctx, env.Host, w.follow, w.report); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, w.follow, w.report, w.watchDisk); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -61,10 +73,49 @@ func open(env *role.Env) (*witness, error) {
 	if seen.Head.Size > 0 && config.VerifyHead(seen.Head) != nil {
 		return nil, fmt.Errorf("the folder holds a head of another log than %s: give each witness its own", env.Self.Log)
 	}
-	w := &witness{env: env}
+	w := &witness{env: env, config: config, saving: host.NewSlots(env.Host, 1, maxWaiting), broken: make(chan struct{})}
+	seen.Incarnation = drawIncarnation()
 	w.seen.Store(&seen)
 	w.auditor, err = audit.New(env, config)
 	return w, err
+}
+
+// drawIncarnation never returns zero, which stands for no witness.
+func drawIncarnation() uint64 {
+	var drawn [8]byte
+	_, _ = rand.Read(drawn[:]) // never fails
+	return binary.BigEndian.Uint64(drawn[:]) | 1
+}
+
+// change stores what a function makes of the witness's state, and returns the state then.
+func (w *witness) change(ctx context.Context, apply func(protocol.WitnessState) protocol.WitnessState) (*protocol.WitnessState, error) {
+	if err := w.saving.Take(ctx, host.Forever); err != nil {
+		return nil, err
+	}
+	defer w.saving.Release()
+	if w.failure != nil {
+		return nil, w.failure
+	}
+	held := w.seen.Load()
+	next := apply(*held)
+	if !bytes.Equal(wire.Append(nil, (*record)(held)), wire.Append(nil, (*record)(&next))) {
+		if w.failure = save(w.env.Disk, &next); w.failure != nil {
+			close(w.broken)
+			return nil, w.failure
+		}
+	} else if next.Warm == held.Warm {
+		return held, nil
+	}
+	w.seen.Store(&next)
+	return &next, nil
+}
+
+// watchDisk stops the witness after a failed save, since its file may then hold either state.
+func (w *witness) watchDisk(ctx context.Context) error {
+	if err := w.env.Host.Wait(ctx, w.broken, host.Forever); err != nil {
+		return err
+	}
+	return w.failure
 }
 
 // follow keeps the latest head, until it meets a fork. The evidence is then never overwritten.
@@ -72,13 +123,11 @@ func (w *witness) follow(ctx context.Context) error {
 	for held := w.seen.Load(); len(held.Fork) == 0; held = w.seen.Load() {
 		due := w.env.Host.Uptime() + w.env.Log().Period/looksPerPeriod
 		next, err := w.auditor.Await(ctx, held.Head)
+		if err == nil {
+			_, err = w.change(ctx, func(now protocol.WitnessState) protocol.WitnessState { return followed(now, held.Head, next) })
+		}
 		if err != nil {
 			w.env.Logger.Debug("no head from a replica", "error", err)
-		} else if next.Head.Size > held.Head.Size || len(next.Fork) > 0 {
-			if err := file.Save(w.env.Disk, (*record)(&next)); err != nil {
-				return err
-			}
-			w.seen.Store(&next)
 		}
 		if err := host.Sleep(ctx, w.env.Host, due-w.env.Host.Uptime()); err != nil {
 			return err
@@ -94,7 +143,7 @@ func (w *witness) reportFork(ctx context.Context) error {
 	var leader rpc.Rotation
 	for {
 		log := w.env.Log()
-		_, err := protocol.ReportFork.CallAny(ctx, w.env.Net, &leader, layout.Names(log.Sequencers), w.seen.Load(), 2*callLimit)
+		_, err := protocol.ReportFork.CallAny(ctx, w.env.Net, &leader, layout.Names(log.Sequencers), w.seen.Load(), callLimit)
 		if api.Is(err, api.Halted) {
 			return nil
 		}
@@ -117,7 +166,7 @@ func (w *witness) report(ctx context.Context) error {
 			continue
 		}
 		sequencers := layout.Names(w.env.Log().Sequencers)
-		if _, err := protocol.Report.CallAny(ctx, w.env.Net, &leader, sequencers, &before.Head, 2*callLimit); err != nil {
+		if _, err := protocol.Report.CallAny(ctx, w.env.Net, &leader, sequencers, &before.Head, callLimit); err != nil {
 			w.env.Logger.Debug("head not accepted", "error", err)
 		}
 	}
@@ -128,28 +177,6 @@ func (w *witness) observe() {
 		promauto.With(w.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "keyferry_witness_" + name, Help: help}, read)
 	}
 	gauge("size", "Size of the latest head on the witness's disk.", func() float64 { return float64(w.seen.Load().Head.Size) })
+	gauge("reserved_size", "Size of the latest head that the witness has reserved.", func() float64 { return float64(w.seen.Load().Reserved.Size) })
 	gauge("forked", "1 once the witness holds evidence of a fork.", func() float64 { return float64(min(len(w.seen.Load().Fork), 1)) })
-}
-
-var file = durable.File{Name: "witnessed", Magic: "keyferry witness 1\n"}
-
-type record protocol.WitnessState
-
-func (r *record) Code(c *wire.Codec) {
-	protocol.CodeSignedRoot(&r.Head, c)
-	c.Bytes(&r.Fork)
-}
-
-// Check returns what a witness's folder holds, which is nothing if the folder is new.
-func Check(disk host.Disk) (seen protocol.WitnessState, err error) {
-	switch err = file.Load(disk, (*record)(&seen)); {
-	case errors.Is(err, fs.ErrNotExist):
-		err = nil
-	case errors.Is(err, durable.ErrDamaged):
-		err = fmt.Errorf("%w: remove it while the log is running, and the witness starts again from the present head", err)
-	}
-	if len(seen.Fork) == 0 {
-		seen.Fork = nil
-	}
-	return seen, err
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math/bits"
+
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -9,6 +11,13 @@ import (
 
 // WitnessStatus returns what a witness holds on its disk.
 var WitnessStatus = rpc.Method[rpc.None, WitnessState]{Name: "witness-status", Callers: []layout.Role{layout.Sequencer}}
+
+// Reserve asks a witness to store a head that is about to be signed, and returns what the witness then holds.
+// It has taken the reservation exactly if that state Holds the reservation's last checkpoint.
+var Reserve = rpc.Method[Reservation, WitnessState]{Name: "reserve", Callers: []layout.Role{layout.Sequencer}}
+
+// SetClosure closes a dead log at one of its witnesses, or opens it again. It returns once that is on disk.
+var SetClosure = rpc.Method[Closure, WitnessState]{Name: "set-closure"}
 
 // ReportFork shows the leading sequencer a witness's evidence. It fails with api.Halted once that
 // has halted the log.
@@ -42,4 +51,96 @@ type WitnessState struct {
 	// Fork, unless it is empty, is an answer to api.OpConsistency whose signed head does not
 	// extend Head. With the log's configuration, anyone can check that.
 	Fork []byte `json:"fork,omitempty"`
+	// Reserved is the greatest head that the witness has agreed to, which may never have been signed.
+	Reserved Checkpoint `json:"reserved,omitzero"`
+	// Voted is the head that the cells had voted on when Reserved was taken. Only padding lies between the two.
+	Voted   Checkpoint `json:"voted,omitzero"`
+	Closure Closure    `json:"closure,omitempty"`
+
+	// Incarnation is drawn at each start and never stored. A witness of 0.5.0 sends none.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// Warm says that this incarnation has taken a reservation.
+	Warm bool `json:"warm,omitempty"`
+}
+
+// Latest returns the checkpoint that the next reservation must extend. A signed head takes the place of a
+// reservation that is no larger, since it shows that the reservation was either used or lost.
+func (s *WitnessState) Latest() Checkpoint {
+	if s.Reserved.Size > s.Head.Size {
+		return s.Reserved
+	}
+	return Checkpoint{s.Head.Size, s.Head.Root}
+}
+
+// Holds reports whether the witness consents to the signing of a head, and of those before it.
+func (s *WitnessState) Holds(head Checkpoint) bool {
+	return s.Latest() == head && s.Closure == Open && len(s.Fork) == 0
+}
+
+// Checkpoint is a head without its signature.
+type Checkpoint struct {
+	Size kt.Size `json:"size"`
+	Root kt.Hash `json:"root"`
+}
+
+// Code implements wire.Message.
+func (p *Checkpoint) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Size)
+	c.Fixed(p.Root[:])
+}
+
+// Closure says whether a recovery has ended a log. A witness of a closed log takes no reservation, and clears no cold start.
+type Closure uint8
+
+// The closures.
+const (
+	Open          Closure = iota
+	Closed                // until the operator opens it again
+	ClosedForGood         // the recovery's notice is recorded
+)
+
+// MaxPadding bounds the empty entries that one reservation covers.
+const MaxPadding = 256
+
+// Reservation is the end of a log, up to the last head that the leader is about to sign.
+// It starts at or before what the witness holds, so the witness can compute that it extends that.
+type Reservation struct {
+	From kt.LogFrontier
+	// Entries follow From. The last is that of the epoch which awaits its head.
+	Entries []kt.LogEntry
+	// Padding is how many copies of the last entry the log has committed to append after it.
+	Padding kt.Size
+	// Signed is the head before the last entry. Its size is zero in an empty log.
+	Signed kt.SignedRoot
+}
+
+// Code implements wire.Message.
+func (r *Reservation) Code(c *wire.Codec) {
+	wire.Uint(c, &r.From.Size)
+	wire.Slice(c, &r.From.Heads, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
+	wire.Slice(c, &r.Entries, func(e *kt.LogEntry, c *wire.Codec) {
+		wire.Uint(c, &e.Timestamp)
+		c.Fixed(e.PrefixRoot[:])
+	})
+	wire.Uint(c, &r.Padding)
+	CodeSignedRoot(&r.Signed, c)
+	c.Require(len(r.From.Heads) == bits.OnesCount64(uint64(r.From.Size)) && len(r.Entries) > 0 && r.Padding <= MaxPadding)
+}
+
+// Voted returns the size at the last of the entries.
+func (r *Reservation) Voted() kt.Size { return r.From.Size + kt.Size(len(r.Entries)) }
+
+// Last returns the greatest head that is to be signed.
+func (r *Reservation) Last() Checkpoint { return r.At(r.Voted() + r.Padding) }
+
+// At returns the log's head at a size, or the zero checkpoint if the reservation does not cover that size.
+func (r *Reservation) At(size kt.Size) Checkpoint {
+	if size < r.From.Size || size > r.Voted()+r.Padding {
+		return Checkpoint{}
+	}
+	log := r.From
+	for i := 0; log.Size < size; i++ {
+		log.Append(r.Entries[min(i, len(r.Entries)-1)])
+	}
+	return Checkpoint{size, log.Root()}
 }
