@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/present"
@@ -39,20 +40,15 @@ type Options struct {
 type Follower struct {
 	*cell.Locator
 	Audits  *Audits
+	Leases  *lease.Keeper
 	env     *role.Env
 	options Options
 	leader  rpc.Rotation
 	tree    tree
-	leases  leases
-	dues    dues
-	fences  questions[epoch.Rank] // see Fence
-	polls   questions[[]*protocol.ReplicaState]
 	auditor *audit.Auditor
 	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
+	outage  atomic.Bool // neither this server nor the cells above it can get a lease
 	showing atomic.Bool // a phone's head is on its way to the leader
-
-	inquiries  *host.Rounds[inquiry, []bool] // see Untouched
-	successors rpc.Peers
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
@@ -73,12 +69,9 @@ type Follower struct {
 
 // New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
-	f := &Follower{Locator: locator, env: env, options: options, successors: rpc.Peers{Host: env.Host}}
+	f := &Follower{Locator: locator, env: env, options: options}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
-	f.leases.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, f.renew)
-	f.fences = newQuestions(env.Host, pacing{rest: fenceGap}, f.askFence)
-	f.polls = newQuestions(env.Host, pacing{rest: pollGap}, f.pollVoters)
-	f.inquiries = host.NewRounds(env.Host, f.askSuccessor)
+	f.Leases = lease.NewKeeper(env, f)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
@@ -92,7 +85,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 // Relay starts answering the nodes that follow a replica, or are rebuilt from it.
 func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Pull.Handle(mux, f.relayFeed)
-	protocol.Lease.Handle(mux, f.relayLease)
+	protocol.Lease.Handle(mux, f.Leases.Relay)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Retract.Handle(mux, f.serveRetract)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -48,7 +49,7 @@ func (f *Follower) ShowLeader(ctx context.Context, head kt.SignedRoot) error {
 		f.showing.Store(false)
 		close(done)
 	})
-	if err := f.env.Host.Wait(ctx, done, readIndexLimit); err != nil {
+	if err := f.env.Host.Wait(ctx, done, lease.AskLimit); err != nil {
 		return err
 	}
 	return verdict

@@ -79,7 +79,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		}
 		from.cell = p.patch
 	}
-	before, known, began := p.store.Cursor(), kt.Size(p.leases.size.Load()), p.env.Host.Uptime()
+	before, known, began := p.store.Cursor(), p.Leases.LogSize(), p.env.Host.Uptime()
 	feed, err := p.pull(ctx, from, before)
 	p.hear(p.from.cell, err)
 	// A source lags if it sends more slowly than the log grows. So does a sequencer that lacks a head

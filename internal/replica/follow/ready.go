@@ -5,23 +5,22 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// Ready reports whether phones should be sent to this server. With no lease, one that nobody will second, or a lease
+// Ready reports whether phones should be sent to this server. With no lease, one that nobody will confirm, or a lease
 // behind, it refuses most lookups, so it is ready then only if the others are no better off. They all still prove tombstones and the past.
 func (f *Follower) Ready() bool {
 	state := f.State()
-	current := f.SeemsLeased(epoch.EndRank) && !f.leases.unseconded.Load() && state.Cursor.Heads >= f.Due()
-	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.leases.outage.Load())
+	current := f.Leases.Current(state.Cursor.Heads)
+	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.outage.Load())
 }
 
 // watchOutage finds out, while the lease cannot be renewed, whether the log has lost its leader or this server the log.
 func (l *life) watchOutage(ctx context.Context) error {
 	for !l.State().Sealed {
-		l.leases.outage.Store(l.leases.failing.Load() && l.mostCellsLackALeader(ctx))
+		l.outage.Store(l.Leases.Leaderless() && l.mostCellsLackALeader(ctx))
 		if err := host.Sleep(ctx, l.env.Host, 500*time.Millisecond); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -25,8 +26,8 @@ const (
 	// standInFor is how long a follower stays with a stand-in. Going back to an upstream that is
 	// still cut off delays a head for all the cells below, so it is not tried often.
 	standInFor = time.Minute
-	// relayLimit is longer than readIndexLimit, which tells a silent relay from a silent leader.
-	relayLimit = readIndexLimit + 200*time.Millisecond
+	// relayLimit is longer than lease.AskLimit, which tells a silent relay from a silent leader.
+	relayLimit = lease.AskLimit + 200*time.Millisecond
 )
 
 // tree is what a replica knows of the cells above it.

@@ -3,11 +3,11 @@ package query
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -22,10 +22,10 @@ type Query struct {
 	Turn admission.Turn
 	// Absence is the step for version 0, if the router found the label absent and has evaluated it already.
 	Absence *kt.Step
-	// Seconded is set once other nodes have confirmed the lease for its label, or stood in for the leader, since it arrived.
-	Seconded bool
-	// Leaderless is shared by the queries of a batch, and holds the first refusal for want of the leader.
-	Leaderless *atomic.Pointer[api.Error]
+	// Heard is what other nodes have said about its label since it arrived.
+	Heard lease.Heard
+	// Freshness is the outcome of the read path's check of promise P3.
+	Freshness Freshness
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
 	// ToReplica is set once it is known that no lookup server can give what is needed.
@@ -48,6 +48,14 @@ type Query struct {
 	Head          kt.HeadRequest
 	Consistency   kt.ConsistencyRequest
 	Top           kt.TopRequest
+}
+
+// Freshness says whether a query may be answered at the head for which it was checked.
+type Freshness struct {
+	Checked bool
+	Refusal error
+	// Least, unless it is zero, says that the head is outdated, and is the size of a later one that will do.
+	Least kt.Size
 }
 
 // Parse fills in q from a request that the grant allows. Another node's request has no grant.

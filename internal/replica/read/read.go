@@ -3,7 +3,6 @@
 package read
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -89,79 +88,19 @@ func New(logger *slog.Logger, config *kt.Configuration, follower *follow.Followe
 // Recent returns a recent view at whose head a query may be answered.
 func (r *Path) Recent(ctx context.Context, q *query.Query, latest *follow.View) (*follow.View, error) {
 	v := r.follower.Settled(latest, q.Least)
-	newer, err := r.outdated(ctx, q, v, v.Size())
-	return cmp.Or(newer, v), err
+	if r.check(ctx, v, v.Size(), q); q.Freshness.Least > 0 && q.Freshness.Refusal == nil {
+		return r.follower.Await(ctx, q.Freshness.Least, 0)
+	}
+	return v, q.Freshness.Refusal
 }
 
 // At answers a query at the head that the question names. The caller must end the query's turn.
 func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question *protocol.Question, out []byte) (api.Reply, error) {
-	if question.Current {
-		newer, err := r.outdated(ctx, q, v, question.At.Size)
-		if err != nil {
-			return api.Reply{}, err
-		}
-		if newer != nil {
-			return api.Reply{}, api.Errorf(api.Behind, "that label has just moved")
-		}
+	switch r.Check(ctx, v, question, q); {
+	case q.Freshness.Refusal != nil:
+		return api.Reply{}, q.Freshness.Refusal
+	case q.Freshness.Least > 0:
+		return api.Reply{}, api.Errorf(api.Behind, "that label has just moved")
 	}
 	return r.prove(ctx, q, v, question.At, false, out)
-}
-
-// Leased reports whether a lease shows that a query's label had not left the log when it was sent.
-func (r *Path) Leased(q *query.Query) bool {
-	return q.Seconded || r.follower.Leased(r.bits.Rank(q.Hash), q.SentAt())
-}
-
-// Second has other nodes confirm the leases that only this server's own clocks vouch for. It asks once for all the queries.
-// One that is seconded takes this server's time, so that a server to which it is passed on need not ask again.
-func (r *Path) Second(ctx context.Context, queries ...*query.Query) error {
-	var doubted []*query.Query
-	for _, q := range queries {
-		if q.AsksCurrent() && !r.Leased(q) && r.follower.SeemsLeased(r.bits.Rank(q.Hash)) {
-			doubted = append(doubted, q)
-		}
-	}
-	if len(doubted) == 0 {
-		return nil
-	}
-	fence, err := r.follower.Fence(ctx)
-	now := r.follower.TimeNonce()
-	for _, q := range doubted {
-		if err == nil && r.bits.Rank(q.Hash) >= fence {
-			q.Seconded, q.Nonce = true, now
-		}
-	}
-	return err
-}
-
-// outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
-// current a label that had left the log before the query arrived. If it had, outdated returns a
-// view that shows so. Without a lease, it needs other nodes to tell.
-func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (_ *follow.View, err error) {
-	defer r.contain(&err)
-	overdue := q.AsksCurrent() && size < r.follower.Due()
-	if !overdue && (!q.AsksCurrent() || r.Leased(q)) {
-		return nil, nil
-	}
-	if left, err := r.holdings.HasLeft(v, q.Hash, size); left || err != nil {
-		return nil, err
-	}
-	if overdue {
-		return nil, api.Errorf(api.Behind, "head %d is too far behind the log to be called current", size)
-	}
-	q.Remote = true
-	q.Turn.End()
-	if err = r.Second(ctx, q); err == nil && !q.Seconded {
-		v, err = r.freshFor(ctx, q, v)
-	}
-	if due := r.follower.Due(); err == nil && size < due { // it has only now heard how far behind it is
-		return r.follower.Await(ctx, max(due, v.Size()), follow.LagLimit)
-	}
-	if err != nil || q.Seconded || v.Size() == size {
-		return nil, err
-	}
-	if left, err := r.holdings.HasLeft(v, q.Hash, v.Size()); !left {
-		return nil, err
-	}
-	return v, nil
 }

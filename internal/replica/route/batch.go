@@ -16,7 +16,6 @@ import (
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/kt"
 )
 
 const (
@@ -29,8 +28,6 @@ const (
 	searchesPerTurn = 64
 	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
-	// standInLimit leaves a holder that has waited for the leader time to answer its caller's first attempt.
-	standInLimit = 250 * time.Millisecond
 	// queryCost and taskCost are the memory of a query before it is answered, and of a task's stack.
 	queryCost, taskCost = 1 << 10, 16 << 10
 )
@@ -48,8 +45,6 @@ type batch struct {
 	ticket  *admission.Ticket
 	// refusal is the first for lack of processors or memory. The queries that are left share it.
 	refusal atomic.Pointer[api.Error]
-	// leaderless is likewise the first for want of the leader.
-	leaderless atomic.Pointer[api.Error]
 	// lane is that of its slowest query.
 	lane cell.Lane
 }
@@ -131,7 +126,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 		b.pin.Request.Short = false
 	}
 	for _, q := range b.queries {
-		q.Lane, q.Short, q.Leaderless = b.lane, b.pin.Request.Short, &b.leaderless
+		q.Lane, q.Short = b.lane, b.pin.Request.Short
 	}
 	return valid, nil
 }
@@ -176,44 +171,8 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.pin.Current || b.pin.At.Size == 0 {
-		if err := b.second(ctx); err != nil {
-			return err
-		}
-	}
-	if b.pin.At.Size > 0 {
-		return nil
-	}
-	// At a head that was the latest after the batch arrived, no query needs a lease or a read
-	// index of its own. Failing that, each looks after itself.
-	b.pin.Current = true
-	if slices.ContainsFunc(valid, b.unleased) && !b.Follower.Leaderless() {
-		if v, err := b.Follower.Freshest(ctx); err == nil {
-			b.view, b.pin.Current = v, false
-		}
-	}
-	b.pin.At = kt.TreeHead{Size: b.view.Size(), Signature: b.view.Head.Signature}
-	return nil
-}
-
-// second has the batch's leases seconded. If all are, the holders of its parts need not ask again.
-func (b *batch) second(ctx context.Context) error {
-	err := b.Read.Second(ctx, b.queries...)
-	seconded := func(q *query.Query) bool { return q.Seconded }
-	if slices.ContainsFunc(b.queries, seconded) && !slices.ContainsFunc(b.queries, func(q *query.Query) bool { return q.AsksCurrent() && !q.Seconded }) {
-		b.pin.Request.Nonce = b.Follower.TimeNonce()
-	}
+	b.view, err = b.Read.Pin(ctx, b.view, &b.pin, b.queries...)
 	return err
-}
-
-// unleased reports whether a query is likely to need a read index.
-func (b *batch) unleased(i int) bool {
-	q := b.queries[i]
-	if !q.AsksCurrent() {
-		return false
-	}
-	rank := b.Follower.Place().Log.PartitionBits.Rank(q.Hash)
-	return rank >= b.view.Head.Marks.Swept && !b.Read.Leased(q)
 }
 
 func (b *batch) patience() cell.Patience {
@@ -259,24 +218,15 @@ func (b *batch) isOpen(i int) bool {
 }
 
 func (b *batch) answerHere(ctx context.Context, members []int) {
+	var held []*query.Query
+	for _, i := range members {
+		if q := b.queries[i]; q.AsksCurrent() && b.Holds(b.view, q) {
+			held = append(held, q)
+		}
+	}
+	b.Read.Check(ctx, b.view, &b.pin, held...)
 	b.proveAbsent(ctx, members)
 	b.answerRuns(ctx, members)
-	if b.leaderless.Load() != nil {
-		b.answerRuns(ctx, b.standIn(ctx, members))
-	}
-}
-
-// standIn returns the members that were refused for want of the leader, and can be answered without it.
-func (b *batch) standIn(ctx context.Context, members []int) []int {
-	var refused []*query.Query
-	members = slices.DeleteFunc(slices.Clone(members), func(i int) bool {
-		return b.results[i].Err == nil || !b.queries[i].AsksCurrent() || b.queries[i].Seconded || !b.Holds(b.view, b.queries[i])
-	})
-	for _, i := range members {
-		refused = append(refused, b.queries[i])
-	}
-	b.Read.StandIn(ctx, standInLimit, refused...)
-	return slices.DeleteFunc(members, func(i int) bool { return !b.queries[i].Seconded })
 }
 
 func (b *batch) answerRuns(ctx context.Context, members []int) {

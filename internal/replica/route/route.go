@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/role"
@@ -110,6 +111,7 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	if err := q.Parse(&question.Request, grant, &r.Placement); err != nil {
 		return api.Reply{}, err
 	}
+	q.Heard.Fence = question.Fence
 	if q.Unlisted {
 		return r.answerUnlisted(ctx, &q, question, out)
 	}
@@ -140,9 +142,8 @@ func (r *Router) writeThenSearch(ctx context.Context, q *query.Query, question *
 		search := api.Request{
 			Op: api.OpSearch, Body: kt.SearchRequest{Last: q.Update.Last, Label: q.Label}.Encode(),
 			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short, ThenSearch: true,
-			Nonce: r.Follower.TimeNonce(), // the update's own has no time, and a head that shows it needs none
 		}
-		if found, err := r.answer(ctx, &protocol.Question{Request: search}, nil, out); err == nil {
+		if found, err := r.answer(ctx, &protocol.Question{Request: search, Fence: lease.AfterUpdate}, nil, out); err == nil {
 			return found, nil
 		}
 	}
@@ -192,7 +193,7 @@ func (r *Router) answerFrom(ctx context.Context, v *follow.View, q *query.Query,
 	// A label at the fence needs the very latest head. The replicas have voted for that, however slow this server is.
 	late := q.Remote && q.AsksCurrent() && api.Is(err, api.Behind) && r.env.Self.Role == layout.Lookup
 	if (late || read.IsNotHeld(err)) && !question.Here {
-		_ = r.Read.Second(ctx, q) // a holder's patience is too short for that, if the leader is far away. Failing this, it tries.
+		_, _ = r.Read.Pin(ctx, v, question, q) // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
 		return r.forward(ctx, v, q, *question, out)
 	}
 	return reply, err

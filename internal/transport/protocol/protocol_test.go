@@ -33,7 +33,7 @@ var examples = []wire.Message{
 	&Labels{[][]byte{item.Label}, true},
 	&Flags{true, false},
 	&PastHead{kt.Hash{1}, 2},
-	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true},
+	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true, Fence{true, 3, 4}},
 	&Answer{[]byte{1}, true, true, true, []byte("seal")},
 	&Puts{Erase, []Item{item}, true},
 	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof"), Moment{2, 3}}}},
@@ -58,6 +58,8 @@ func addedSince(example wire.Message) []int {
 	switch example := example.(type) {
 	case *PutResults:
 		return []int{2, 2 + len(wire.Append(nil, new(Blob(example.Each[0].Proof))))}
+	case *Question:
+		return []int{len(wire.Append(nil, &example.Fence))}
 	case *Page, *Puts:
 		return []int{2 + len(kt.Opening{})}
 	}

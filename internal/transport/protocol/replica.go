@@ -55,6 +55,8 @@ type Question struct {
 	Current bool
 	// Here forbids passing the request on.
 	Here bool
+	// Fence spares the holder a question that the caller has asked since the request arrived.
+	Fence Fence
 }
 
 // Code implements wire.Message.
@@ -70,6 +72,9 @@ func (q *Question) Code(c *wire.Codec) {
 	c.Bytes(&q.At.Signature)
 	c.Bool(&q.Current)
 	c.Bool(&q.Here)
+	if !c.Reading() || c.Unread() > 0 {
+		q.Fence.Code(c)
+	}
 }
 
 // Answer is a reply on its way between nodes.

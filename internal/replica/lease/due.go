@@ -1,9 +1,7 @@
-package follow
+package lease
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -24,23 +22,15 @@ const (
 
 // dues are the sizes that the leader has named, in order. Only the first may be past its time for long.
 type dues struct {
-	adding sync.Mutex
-	list   atomic.Pointer[[]due]
+	list   []due
 	latest time.Duration // the uptime by which the next size to be named falls due
 	// owed is due whatever the uptime says, which stands still while a virtual machine is frozen.
-	owed atomic.Uint64
+	owed kt.Size
 }
 
 type due struct {
 	size kt.Size
 	at   time.Duration // an uptime
-}
-
-func (d *dues) all() []due {
-	if list := d.list.Load(); list != nil {
-		return *list
-	}
-	return nil
 }
 
 func grace(lease, period time.Duration) time.Duration {
@@ -52,18 +42,14 @@ func lateness(lease time.Duration) time.Duration { return max(lease/renewals, du
 
 // count takes the log's heads for a clock, at one a period. They come faster only before the seal, when every label is frozen.
 func (d *dues) count(size kt.Size, fence epoch.Rank, lease, period time.Duration) {
-	d.adding.Lock()
-	defer d.adding.Unlock()
 	if allowed := kt.Size((grace(lease, period)+lateness(lease))/period) + 1; size > allowed && fence < epoch.EndRank {
-		d.owed.Store(max(d.owed.Load(), uint64(size-allowed)))
+		d.owed = max(d.owed, size-allowed)
 	}
 }
 
 func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
 	d.count(promise.Size, promise.Fenced, promise.Duration, period)
-	d.adding.Lock()
-	defer d.adding.Unlock()
-	list, next := d.all(), due{promise.Size, now + grace(promise.Duration, period)}
+	list, next := d.list, due{promise.Size, now + grace(promise.Duration, period)}
 	// The log may have had this size ever since the last renewal, so being late with this one earns no time.
 	latest := d.latest
 	if d.latest = next.at + lateness(promise.Duration); latest > 0 {
@@ -78,17 +64,16 @@ func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
 	if n := len(list); n == 0 || next.size > list[n-1].size && next.at-list[n-1].at >= duesApart {
 		list = append(slices.Clip(list), next)
 	}
-	d.list.Store(&list)
+	d.list = list
 }
 
-// Due returns the size that the log is known to have had a lease ago. It may call no value current at a smaller one.
-func (f *Follower) Due() (size kt.Size) {
-	now := f.env.Host.Uptime()
-	for _, d := range f.dues.all() {
-		if d.at > now {
+// at returns the size that the log is known to have had a lease before some uptime. No value is current at a smaller one.
+func (d *dues) at(now time.Duration) (size kt.Size) {
+	for _, named := range d.list {
+		if named.at > now {
 			break
 		}
-		size = d.size
+		size = named.size
 	}
-	return max(size, kt.Size(f.dues.owed.Load()))
+	return max(size, d.owed)
 }

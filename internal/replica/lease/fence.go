@@ -1,4 +1,4 @@
-package follow
+package lease
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 )
 
 // A server may have been frozen for any time, with both its clocks, just before a request arrived. If the phone's
-// clock does not second its lease, only what it hears after that arrival can. The leader can tell it where the fence
+// clock does not confirm its lease, only what it hears after that arrival can. The leader can tell it where the fence
 // is, and so can most voting cells: a cell votes for a tombstone only once it holds a head whose fence is past it.
 
 const (
@@ -31,18 +31,17 @@ var (
 	errAnswered = errors.New("the fence is known")
 )
 
-// Fence returns a rank at or above which no label had a tombstone in any head when it was called. It needs no leader.
-// But only the leader knows for certain which cells vote, so the answer may second a lease, and never replace one.
-func (f *Follower) Fence(ctx context.Context) (epoch.Rank, error) {
-	fence, err := f.fences.ask(ctx, host.Forever)
+// Fence returns where the fence was at some instant during the call. It needs no leader.
+func (k *Keeper) Fence(ctx context.Context) (protocol.Fence, error) {
+	rank, err := k.fences.ask(ctx, host.Forever)
 	if err != nil {
-		return 0, errCannotTell(err)
+		return protocol.Fence{}, errCannotTell(err)
 	}
-	return fence, nil
+	return protocol.Fence{Known: true, Rank: rank, Due: k.Snapshot().due}, nil
 }
 
 // askFence takes the first answer of the leader's and the cells'.
-func (f *Follower) askFence() (epoch.Rank, error) {
+func (k *Keeper) askFence() (epoch.Rank, error) {
 	var known atomic.Uint64
 	take := func(fence epoch.Rank, err error) error {
 		if err != nil {
@@ -51,14 +50,14 @@ func (f *Follower) askFence() (epoch.Rank, error) {
 		known.Store(uint64(fence))
 		return errAnswered
 	}
-	err := host.All(context.Background(), f.env.Host, func(ctx context.Context) error {
-		promise, err := f.leases.renewals.ask(ctx, readIndexLimit)
+	err := host.All(context.Background(), k.env.Host, func(ctx context.Context) error {
+		promise, err := k.renewals.ask(ctx, AskLimit)
 		return take(promise.Fenced, err)
 	}, func(ctx context.Context) error {
-		if err := host.Sleep(ctx, f.env.Host, pollGap); err != nil {
+		if err := host.Sleep(ctx, k.env.Host, pollGap); err != nil {
 			return err
 		}
-		voters, err := f.polls.ask(ctx, host.Forever)
+		voters, err := k.polls.ask(ctx, host.Forever)
 		var furthest epoch.Rank
 		for _, state := range voters {
 			furthest = max(furthest, state.Marks.Fenced)
@@ -66,28 +65,27 @@ func (f *Follower) askFence() (epoch.Rank, error) {
 		return take(furthest, err)
 	})
 	answered := errors.Is(err, errAnswered)
-	if f.leases.unseconded.Store(!answered); !answered {
-		f.leases.hasten.Fire()
+	if k.update(func(s *state) { s.unconfirmed = !answered }); !answered {
 		return 0, errFewCells
 	}
 	return epoch.Rank(known.Load()), nil
 }
 
 // pollVoters returns the states of the first majority to answer, of one partition's holders.
-func (f *Follower) pollVoters() ([]*protocol.ReplicaState, error) {
-	place := f.Place()
+func (k *Keeper) pollVoters() ([]*protocol.ReplicaState, error) {
+	place := k.server.Place()
 	cells := place.Log.VotingCells()
 	var changed host.Signal
 	answers := make(chan *protocol.ReplicaState, len(cells))
 	for _, c := range cells {
-		f.env.Host.Go(func() {
-			answers <- f.stateOf(c.Holder(place.Self.Partitions.First).Name)
+		k.env.Host.Go(func() {
+			answers <- k.stateOf(c.Holder(place.Self.Partitions.First).Name)
 			changed.Fire()
 		})
 	}
 	var voters []*protocol.ReplicaState
 	heard, most := 0, len(cells)/2+1
-	_ = changed.Until(context.Background(), f.env.Host, pollLimit, func() bool { // voters says how the wait ended
+	_ = changed.Until(context.Background(), k.env.Host, pollLimit, func() bool { // voters says how the wait ended
 		for ; len(answers) > 0; heard++ {
 			if state := <-answers; state != nil && state.Voting { // until then, its disk may be old
 				voters = append(voters, state)
@@ -98,18 +96,20 @@ func (f *Follower) pollVoters() ([]*protocol.ReplicaState, error) {
 	if len(voters) < most {
 		return nil, errFewCells
 	}
-	for _, state := range voters {
-		f.dues.count(state.Cursor.Heads, state.Marks.Fenced, time.Duration(f.leases.duration.Load()), place.Log.Period)
-	}
+	k.update(func(s *state) {
+		for _, voter := range voters {
+			s.dues.count(voter.Cursor.Heads, voter.Marks.Fenced, s.duration, place.Log.Period)
+		}
+	})
 	return voters, nil
 }
 
 // stateOf returns nil if a replica does not answer.
-func (f *Follower) stateOf(name string) *protocol.ReplicaState {
-	if name == f.env.Self.Name {
-		return new(f.State())
+func (k *Keeper) stateOf(name string) *protocol.ReplicaState {
+	if name == k.env.Self.Name {
+		return new(k.server.State())
 	}
-	state, err := protocol.ReplicaStatus.Call(context.Background(), f.env.Net, name, &rpc.None{}, pollLimit)
+	state, err := protocol.ReplicaStatus.Call(context.Background(), k.env.Net, name, &rpc.None{}, pollLimit)
 	if err != nil {
 		return nil
 	}

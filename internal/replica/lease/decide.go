@@ -1,0 +1,148 @@
+// Package lease keeps promise P3: a lookup of a label that has moved never returns the old value as current.
+//
+// [Decide] is the whole rule, as a pure function of one [Snapshot]. A [Keeper] renews the leases from which
+// snapshots are taken, and asks other nodes the questions that Decide calls for.
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// Snapshot is what a server knows of its leases at one instant. It never changes.
+type Snapshot struct {
+	now    instant
+	leases []lease
+	due    kt.Size // the size that the log is known to have had one lease ago
+	link   link
+}
+
+// lease is the leader's promise that no rank at or above announced gets a tombstone for some time.
+type lease struct {
+	announced epoch.Rank
+	expires   instant
+	// ends is by the log's timestamps. A phone's time is held to it, since this machine's may have been fast when it asked.
+	ends time.Time
+}
+
+// link is how the requests for a lease have been going.
+type link uint8
+
+const (
+	linked     link = iota // the last request succeeded, or none has ended yet
+	leaderless             // the last request failed
+	halted                 // the log was found to have halted, and no lease has come since
+)
+
+// instant is a time by both of a machine's clocks. The uptime stands still while a virtual machine
+// is frozen, and the wall clock can be set back, so a lease lasts only while both say that it does.
+type instant struct {
+	uptime time.Duration
+	wall   time.Time
+}
+
+func readClocks(h host.Host) instant { return instant{h.Uptime(), h.Now()} }
+
+func (i instant) add(d time.Duration) instant { return instant{i.uptime + d, i.wall.Add(d)} }
+
+func (i instant) before(other instant) bool {
+	return i.uptime < other.uptime && i.wall.Before(other.wall)
+}
+
+// Lookup is a request for a label's current value.
+type Lookup struct {
+	Rank epoch.Rank
+	Sent time.Time // by the phone's clock in whole seconds, or zero if it gave none
+	Size kt.Size   // of the head at which the server means to answer
+	Left bool      // whether that head shows that the label lives in the next log
+	Heard
+}
+
+// Heard is what other nodes have said since a lookup arrived. It therefore depends on no clock.
+type Heard struct {
+	// Fence may come from most voting cells. Only the leader knows for certain which cells vote, so a
+	// fence can confirm a lease, and never replace one.
+	Fence protocol.Fence
+	Index Index
+}
+
+// Index is a read index. If the label had left when the lookup arrived, its rank is below Fenced, and the
+// head of size Size shows that it has left.
+type Index struct {
+	Known  bool
+	Size   kt.Size
+	Fenced epoch.Rank
+}
+
+// IndexAt returns the Index of a head that shows every label which had left.
+func IndexAt(size kt.Size) Index { return Index{Known: true, Size: size, Fenced: epoch.EndRank} }
+
+// AfterUpdate is the fence for the search that answers an update. An update carries no time, and a head that shows its outcome needs none.
+var AfterUpdate = protocol.Fence{Known: true}
+
+// Step is what a server must do next with a lookup.
+type Step uint8
+
+// The steps.
+const (
+	Answer    Step = iota // at the lookup's size
+	Refuse                // because the server is over a lease behind the log
+	AskFence              // and decide again
+	AskLeader             // for an Index, and decide again
+	Recheck               // the label at a head of the verdict's size or later, and answer at that head if the label has left
+	Advance               // to a head of the verdict's size or later, and answer at that head
+)
+
+// Verdict is a Step, with the size that Recheck and Advance need.
+type Verdict struct {
+	Step  Step
+	Least kt.Size
+}
+
+// Decide returns Answer only if answering cannot pass off as current a label that had left the log before the lookup arrived.
+func Decide(s Snapshot, l Lookup) Verdict {
+	due := max(s.due, l.Fence.Due)
+	var least kt.Size
+	switch {
+	case l.Left:
+		return Verdict{Step: Answer}
+	case l.Size < due && l.Heard == Heard{}:
+		return Verdict{Step: Refuse}
+	case !l.Sent.IsZero() && s.covers(l.Rank, l.Sent.Add(time.Second)):
+	case l.Fence.Known && l.Rank >= l.Fence.Rank && s.seemsToCover(l.Rank):
+	case l.Index.Known:
+		if l.Rank < l.Index.Fenced {
+			least = l.Index.Size
+		}
+	case !l.Fence.Known && s.seemsToCover(l.Rank):
+		return Verdict{Step: AskFence}
+	default:
+		return Verdict{Step: AskLeader}
+	}
+	switch {
+	case l.Size < due: // the server may only now have heard how far behind it is
+		return Verdict{Advance, max(due, least)}
+	case l.Size < least:
+		return Verdict{Recheck, least}
+	}
+	return Verdict{Step: Answer}
+}
+
+// covers reports whether a lease covers a rank by both of this machine's clocks, and by a phone's.
+func (s Snapshot) covers(rank epoch.Rank, phone time.Time) bool {
+	return slices.ContainsFunc(s.leases, func(held lease) bool {
+		return rank >= held.announced && s.now.before(held.expires) && phone.Before(held.expires.wall) && phone.Before(held.ends)
+	})
+}
+
+// seemsToCover goes by this machine's clocks alone, which may both have stood still.
+func (s Snapshot) seemsToCover(rank epoch.Rank) bool { return s.covers(rank, time.Time{}) }
+
+// allowsStandIns reports whether other nodes may give an Index in the leader's place. They may not once the
+// log has halted, since it may have signed a head that no cell holds.
+func (s Snapshot) allowsStandIns() bool { return s.link != halted && s.seemsToCover(epoch.EndRank) }

@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
+)
+
+const (
+	// leastNotice is how long a lookup waits for the leader, unless the leader is known to be far away.
+	leastNotice = 300 * time.Millisecond
+	// batchStandIn is the least time that the stand-ins have for several labels. It leaves a holder that
+	// has waited for the leader time to answer its caller's first attempt.
+	batchStandIn = 250 * time.Millisecond
+)
+
+// Label is a label that the server holds.
+type Label struct {
+	Bytes []byte
+	Hash  epoch.LabelHash
+}
+
+// Indexes returns an Index for each label, from the leader or, if that is lost or slow, from its stand-ins.
+// The stand-ins are asked while the leader still has time. The error is the refusal for those whose Index is not known.
+//
+// An election often outlasts a phone's patience with a lookup. So a server that has just lost its leader
+// refuses with api.ErrLeaderless while the phone still listens, and the phone then keeps asking.
+func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
+	indexes := make([]Index, len(labels))
+	limit := min(max(2*k.RoundTrip(), leastNotice), AskLimit)
+	headStart := limit * 2 / 3
+	if k.Leaderless() {
+		headStart = 0
+	}
+	renewal, err := k.renewals.send(ctx)
+	if err != nil {
+		return indexes, errCannotTell(err)
+	}
+	deadline := k.env.Host.Uptime() + limit
+	promise, err := renewal.await(ctx, headStart)
+	if err != nil {
+		until := deadline
+		if len(labels) > 1 {
+			until = max(until, k.env.Host.Uptime()+batchStandIn)
+		}
+		if k.askStandIns(ctx, labels, indexes, until); !slices.Contains(indexes, Index{}) {
+			return indexes, nil
+		}
+		promise, err = renewal.await(ctx, k.timeUntil(deadline))
+	}
+	if err == nil {
+		return slices.Repeat([]Index{{Known: true, Size: promise.Size, Fenced: promise.Fenced}}, len(labels)), nil
+	}
+	if lost := k.state.Load().lostAt; !api.Is(err, api.Halted) && (lost == 0 || k.env.Host.Uptime()-lost < api.ElectionLimit) {
+		return indexes, api.ErrLeaderless
+	}
+	return indexes, errCannotTell(err)
+}
+
+func (k *Keeper) timeUntil(uptime time.Duration) time.Duration {
+	return max(uptime-k.env.Host.Uptime(), 0)
+}

@@ -1,0 +1,197 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// AskLimit is the longest wait for the leader. It lets a client hear of a cut-off server's refusal within a second.
+	AskLimit = 700 * time.Millisecond
+	// renewals is how many times a lease is renewed in its own duration.
+	renewals = 6
+	// renewalGap is how long a renewal that is under way holds up the next.
+	renewalGap = 6 * time.Millisecond
+	// retryPause is the wait after a renewal that failed.
+	retryPause = 100 * time.Millisecond
+)
+
+// Server is what a Keeper needs of the replica or lookup server whose leases it keeps.
+type Server interface {
+	Place() *cell.Place
+	State() protocol.ReplicaState
+	// RequestLease asks the leader, perhaps through other cells. It has time limits of its own.
+	RequestLease() (*protocol.Promise, error)
+	// CatchUpWith returns the size of a head, and perhaps the epoch after it, that together have every
+	// epoch that some voters hold. The size is zero if the time runs out.
+	CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (kt.Size, *epoch.Epoch)
+}
+
+// Keeper holds one server's leases. It is safe for concurrent use.
+type Keeper struct {
+	env    *role.Env
+	server Server
+
+	changing sync.Mutex
+	state    atomic.Pointer[state]
+	changed  host.Signal
+
+	renewals   questions[protocol.Promise]
+	fences     questions[epoch.Rank]
+	polls      questions[[]*protocol.ReplicaState]
+	inquiries  *host.Rounds[inquiry, []bool]
+	successors rpc.Peers
+}
+
+// state is all that a Keeper remembers. It is replaced whole, so that readers take no lock.
+type state struct {
+	leases   []lease
+	dues     dues
+	link     link
+	size     kt.Size       // of the log, as the leader last gave it
+	duration time.Duration // of the latest lease
+	// unconfirmed says that the last question for the fence went unanswered, and that no lease has come since.
+	unconfirmed bool
+
+	roundTrip time.Duration // of the last renewal that succeeded
+	renewedAt time.Duration // the uptime at its end
+	lostAt    time.Duration // the uptime of the first failure since then, or zero
+}
+
+// NewKeeper returns a Keeper that holds no lease.
+func NewKeeper(env *role.Env, server Server) *Keeper {
+	k := &Keeper{env: env, server: server, successors: rpc.Peers{Host: env.Host}}
+	k.state.Store(new(state))
+	k.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, k.renew)
+	k.fences = newQuestions(env.Host, pacing{rest: fenceGap}, k.askFence)
+	k.polls = newQuestions(env.Host, pacing{rest: pollGap}, k.pollVoters)
+	k.inquiries = host.NewRounds(env.Host, k.askSuccessor)
+	return k
+}
+
+// update lets change edit a copy of the state. It must not write into the copy's slices.
+func (k *Keeper) update(change func(*state)) {
+	k.changing.Lock()
+	before := k.state.Load()
+	next := *before
+	change(&next)
+	k.state.Store(&next)
+	k.changing.Unlock()
+	if next.unconfirmed || next.duration < before.duration {
+		k.changed.Fire()
+	}
+}
+
+// Snapshot returns what the server knows at this instant.
+func (k *Keeper) Snapshot() Snapshot {
+	s, now := k.state.Load(), readClocks(k.env.Host)
+	return Snapshot{now: now, leases: s.leases, due: s.dues.at(now.uptime), link: s.link}
+}
+
+// Current reports whether a server whose head has the given size can answer most lookups by itself.
+func (k *Keeper) Current(size kt.Size) bool {
+	s := k.Snapshot()
+	return s.seemsToCover(epoch.EndRank) && size >= s.due && !k.state.Load().unconfirmed
+}
+
+// Leaderless reports whether the last request for a lease failed.
+func (k *Keeper) Leaderless() bool { return k.state.Load().link != linked }
+
+// LogSize returns the log's size, as the leader last gave it.
+func (k *Keeper) LogSize() kt.Size { return k.state.Load().size }
+
+// RoundTrip returns how long the last successful request for a lease took.
+func (k *Keeper) RoundTrip() time.Duration { return k.state.Load().roundTrip }
+
+// ReadIndex returns the log's state as of some instant during the call.
+func (k *Keeper) ReadIndex(ctx context.Context) (protocol.Promise, error) {
+	promise, err := k.renewals.ask(ctx, AskLimit)
+	if err != nil {
+		return promise, errCannotTell(err)
+	}
+	return promise, nil
+}
+
+// Relay implements protocol.Lease on a replica.
+func (k *Keeper) Relay(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
+	promise, err := k.renewals.ask(ctx, AskLimit)
+	if err != nil && !api.Is(err, api.Halted) {
+		err = errCannotTell(err)
+	}
+	return &promise, err
+}
+
+func errCannotTell(cause error) error {
+	return api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", cause)
+}
+
+// KeepRenewing renews the lease long before it ends, until the log is sealed.
+func (k *Keeper) KeepRenewing(ctx context.Context) error {
+	for !k.server.State().Sealed {
+		promise, _ := k.ReadIndex(ctx) // a failure has no duration, and is soon retried
+		// A lookup may bring a shorter lease meanwhile, and a late renewal of that would cost the time to catch up.
+		// Or it may find nobody to confirm this one, and no other lookup comes to a server that is not ready.
+		urgent := func() bool {
+			s := k.state.Load()
+			return promise.Duration > 0 && (s.duration < promise.Duration || s.unconfirmed)
+		}
+		if _ = k.changed.Until(ctx, k.env.Host, max(promise.Duration/renewals, retryPause), urgent); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// renew is one request for a lease, shared by all who asked since the last one was sent.
+func (k *Keeper) renew() (protocol.Promise, error) {
+	// The clocks are read first: the promise runs from some instant after this one, and after the head that is held now.
+	asked, held := readClocks(k.env.Host), k.server.State()
+	promise, err := k.server.RequestLease()
+	if err == nil && promise.Size < held.Cursor.Heads {
+		err = api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
+	}
+	now, period := k.env.Host.Uptime(), k.server.Place().Log.Period
+	if err != nil {
+		k.update(func(s *state) { s.fail(asked.uptime, now, err) })
+		return protocol.Promise{}, err
+	}
+	k.update(func(s *state) {
+		s.grant(promise, asked, held.Timestamp)
+		s.dues.add(promise, asked.uptime, period)
+		s.roundTrip, s.renewedAt, s.lostAt = now-asked.uptime, now, 0
+	})
+	return *promise, nil
+}
+
+// grant keeps the earlier leases that cover more ranks, until they end. During a move, those are most
+// of the ranks that the latest one leaves out. One that the fence has passed is over, whatever the clocks say.
+func (s *state) grant(promise *protocol.Promise, asked instant, head kt.Timestamp) {
+	latest := lease{promise.Announced, asked.add(promise.Duration), time.UnixMilli(int64(head)).Add(promise.Duration)}
+	s.leases = append(slices.DeleteFunc(slices.Clone(s.leases), func(old lease) bool {
+		return !asked.before(old.expires) || old.announced < promise.Fenced ||
+			old.announced >= latest.announced && old.expires.uptime <= latest.expires.uptime
+	}), latest)
+	s.link, s.unconfirmed, s.size, s.duration = linked, false, promise.Size, promise.Duration
+}
+
+// fail notes that a renewal which began at one uptime failed at another.
+func (s *state) fail(began, now time.Duration, err error) {
+	if s.link = max(s.link, leaderless); api.Is(err, api.Halted) {
+		s.link = halted
+	}
+	if s.lostAt == 0 && began >= s.renewedAt { // renewals overlap
+		s.lostAt = now
+	}
+}

@@ -1,0 +1,155 @@
+package read
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/lease"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// This file takes the steps that lease.Decide names. It decides nothing about promise P3 itself.
+
+// Pin prepares a question that is a batch, or that is about to be passed on. It asks for the fence if any
+// query needs that, and puts the answer in the question, so that no holder asks again. For a batch that
+// names no head it also chooses one. It returns v, or the later view that has the chosen head.
+func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Question, queries ...*query.Query) (_ *follow.View, err error) {
+	if question.At.Size > 0 && !question.Current {
+		return v, nil
+	}
+	// next is a query's step at a holder that is not behind, and does not find a tombstone.
+	next := func(q *query.Query) lease.Step {
+		if q.Heard.Fence = question.Fence; !q.AsksCurrent() {
+			return lease.Answer
+		}
+		return r.decide(q, math.MaxInt64, false).Step
+	}
+	if slices.ContainsFunc(queries, func(q *query.Query) bool { return next(q) == lease.AskFence }) {
+		if question.Fence, err = r.follower.Leases.Fence(ctx); err != nil {
+			return v, err
+		}
+		for _, q := range queries {
+			q.Heard.Fence = question.Fence
+		}
+	}
+	if question.At.Size > 0 || question.Request.Op != api.OpBatch {
+		return v, nil
+	}
+	// At a head that was the latest after the batch arrived, no query needs a lease or a read index of its own.
+	unleased := func(q *query.Query) bool { return next(q) != lease.Answer && r.bits.Rank(q.Hash) >= v.Head.Marks.Swept }
+	if question.Current = true; slices.ContainsFunc(queries, unleased) && !r.follower.Leases.Leaderless() {
+		if freshest, err := r.follower.Freshest(ctx); err == nil {
+			v, question.Current = freshest, false
+		}
+	}
+	question.At = v.Head.Signed().TreeHead
+	return v, nil
+}
+
+// Check finds out which of some queries, all held by this server, may be answered at a question's head.
+// They share their calls to other nodes. [Path.At] then gives each query's answer or refusal.
+func (r *Path) Check(ctx context.Context, v *follow.View, question *protocol.Question, queries ...*query.Query) {
+	if question.Current {
+		r.check(ctx, v, question.At.Size, queries...)
+	}
+}
+
+// check sets the Freshness of each query that has none, for a size that v has reached.
+func (r *Path) check(ctx context.Context, v *follow.View, size kt.Size, queries ...*query.Query) {
+	var open []*query.Query
+	for _, q := range queries {
+		if !q.Freshness.Checked && q.AsksCurrent() && !r.settleAlone(q, v, size) {
+			q.Remote = true
+			q.Turn.End()
+			open = append(open, q)
+		}
+		q.Freshness.Checked = true
+	}
+	for len(open) > 0 { // no step is taken twice for one query
+		open = r.step(ctx, v, size, open)
+	}
+}
+
+func (r *Path) decide(q *query.Query, size kt.Size, left bool) lease.Verdict {
+	return lease.Decide(r.follower.Leases.Snapshot(), lease.Lookup{Rank: r.bits.Rank(q.Hash), Sent: q.SentAt(), Size: size, Left: left, Heard: q.Heard})
+}
+
+// settleAlone reports whether a query is answered or refused with no wait. It reads the label only if it has to.
+func (r *Path) settleAlone(q *query.Query, v *follow.View, size kt.Size) bool {
+	if r.decide(q, size, false).Step == lease.Answer {
+		return true
+	}
+	left, err := r.hasLeft(v, q, size)
+	step := r.decide(q, size, left).Step
+	if err == nil && step == lease.Refuse {
+		err = api.Errorf(api.Behind, "head %d is too far behind the log to be called current", size)
+	}
+	if v.Head.Final {
+		q.Heard.Index = lease.IndexAt(v.Size())
+	}
+	q.Freshness.Refusal = err
+	return err != nil || step == lease.Answer
+}
+
+// step takes the next step for each query, and returns those that need another.
+func (r *Path) step(ctx context.Context, v *follow.View, size kt.Size, queries []*query.Query) []*query.Query {
+	var by [lease.Advance + 1][]*query.Query
+	var least kt.Size
+	for _, q := range queries {
+		verdict := r.decide(q, size, false)
+		by[verdict.Step], least = append(by[verdict.Step], q), max(least, verdict.Least)
+	}
+	// A server that has only now fallen a lease behind gets the same chance to catch up as one that has only now heard so.
+	unindexed := append(by[lease.AskLeader], by[lease.Refuse]...)
+	r.askFence(ctx, by[lease.AskFence])
+	r.askLeader(ctx, unindexed)
+	if least > 0 {
+		later, err := r.follower.Await(ctx, max(least, v.Size()), follow.LagLimit)
+		for i, q := range slices.Concat(by[lease.Recheck], by[lease.Advance]) {
+			outdated := err == nil
+			if q.Freshness.Refusal = err; outdated && i < len(by[lease.Recheck]) {
+				outdated, q.Freshness.Refusal = r.hasLeft(later, q, later.Size())
+			}
+			if outdated {
+				q.Freshness.Least = later.Size()
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(by[lease.AskFence], unindexed), func(q *query.Query) bool { return q.Freshness.Refusal != nil })
+}
+
+func (r *Path) askFence(ctx context.Context, queries []*query.Query) {
+	if len(queries) == 0 {
+		return
+	}
+	fence, err := r.follower.Leases.Fence(ctx)
+	for _, q := range queries {
+		q.Heard.Fence, q.Freshness.Refusal = fence, err
+	}
+}
+
+func (r *Path) askLeader(ctx context.Context, queries []*query.Query) {
+	if len(queries) == 0 {
+		return
+	}
+	labels := make([]lease.Label, len(queries))
+	for i, q := range queries {
+		labels[i] = lease.Label{Bytes: q.Label, Hash: q.Hash}
+	}
+	indexes, err := r.follower.Leases.Indexes(ctx, labels)
+	for i, q := range queries {
+		if q.Heard.Index = indexes[i]; !indexes[i].Known {
+			q.Freshness.Refusal = err
+		}
+	}
+}
+
+func (r *Path) hasLeft(v *follow.View, q *query.Query, size kt.Size) (_ bool, err error) {
+	defer r.contain(&err)
+	return r.holdings.HasLeft(v, q.Hash, size)
+}

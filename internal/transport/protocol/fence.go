@@ -1,0 +1,23 @@
+package protocol
+
+import (
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// Fence is what the leader, or most voting cells, said after a request arrived. The zero Fence says nothing.
+type Fence struct {
+	Known bool
+	// Rank is one at or above which no label had a tombstone in any head.
+	Rank epoch.Rank
+	// Due is the size that the log had one lease earlier. No value is current at a smaller size.
+	Due kt.Size
+}
+
+// Code implements wire.Message.
+func (f *Fence) Code(c *wire.Codec) {
+	c.Bool(&f.Known)
+	wire.Uint(c, &f.Rank)
+	wire.Uint(c, &f.Due)
+}
