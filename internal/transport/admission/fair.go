@@ -34,21 +34,20 @@ func (q *fairQueue) step(a *Account) time.Duration {
 	return time.Duration(rotation / min(max(a.rate/typical, 0.5), max(lines, 4)))
 }
 
-func (q *fairQueue) join(class, lane Class, account *Account) *waiter {
+func (q *fairQueue) join(w *waiter) {
 	q.Lock()
 	defer q.Unlock()
-	w, line := q.newWaiter(class, account), &account.lines[lane]
-	w.line, *line = line, append(*line, w)
-	if len(*line) > 1 {
-		return w
+	q.serial++
+	w.serial, w.line = q.serial, &w.account.lines[w.class.lane()]
+	if *w.line = append(*w.line, w); len(*w.line) > 1 {
+		return
 	}
-	q.logRates += logRate(account)
-	w.key = q.clock + q.step(account)
+	q.logRates += logRate(w.account)
+	w.key = q.clock + q.step(w.account)
 	if q.stackFrom > 0 && len(q.waiters) >= q.stackFrom {
 		w.key = -time.Duration(w.serial)
 	}
 	heap.Push(&q.waiters, w)
-	return w
 }
 
 // releaseUpTo lets waiters go on until they have spent the budget, at the same cost each.
@@ -56,9 +55,10 @@ func (q *fairQueue) releaseUpTo(budget, cost time.Duration) (spent time.Duration
 	q.Lock()
 	defer q.Unlock()
 	for ; spent < budget && len(q.waiters) > 0; spent += cost {
-		w := q.release()
+		w := q.pop()
 		q.clock = max(q.clock, w.key)
 		q.advance(w, w.key+q.step(w.account))
+		w.wake()
 	}
 	return spent
 }

@@ -36,6 +36,8 @@ type gate struct {
 // Each class of short work has a lane at the gate. Requests for bulk work share the last, since reading one is short work.
 const lanes = Sync + 1
 
+func (c Class) lane() Class { return min(c, Sync) }
+
 // awaited returns the cost of the work at the gate that somebody is waiting for.
 func (g *gate) awaited() int64 {
 	return g.backlog[Urgent].Load() + g.backlog[Lookup].Load() + g.backlog[Update].Load()
@@ -45,35 +47,80 @@ func (s *Scheduler) fullCredit() time.Duration { return creditPerCore * time.Dur
 
 // Admit returns once short work may start, or refuses it. Work with no account counts as a token of its own.
 func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) error {
-	left := time.Duration(s.gate.credit.Add(-int64(classes[min(class, Sync)].cost)))
-	if left < 0 {
-		return s.queueAtGate(ctx, class, account)
+	if s.spendCredit(class) {
+		return nil
 	}
-	if left < s.fullCredit()/2 {
-		s.startPacer()
+	w := &waiter{class: class, account: account, ready: make(chan struct{})}
+	defer s.leaveGate(w)
+	return s.await(ctx, s.joinGate(w).withdraw, w, classes[class].patience)
+}
+
+// Waker starts the work that has waited in a Place. Wake must not block.
+type Waker interface{ Wake() }
+
+// Place is a position in the gate's queue that needs no task. A parked task costs a stack and a timer, so a
+// server that parked one for each lookup would answer fewer just when it has most to do.
+type Place struct {
+	waiter
+	joined time.Duration // an uptime
+}
+
+// Queue is Admit for work that has no task yet. It reports whether the work may start now. If not, the work is
+// woken when its place comes up, perhaps before Queue returns. Either way the work must begin by calling Leave.
+func (s *Scheduler) Queue(p *Place, class Class, account *Account, work Waker) (now bool) {
+	if s.spendCredit(class) {
+		return true
+	}
+	*p = Place{waiter{class: class, account: account, waker: work}, s.host.Uptime()}
+	s.joinGate(&p.waiter)
+	return false
+}
+
+// Leave gives up a place, and refuses the work if it has waited so long that its caller has gone elsewhere.
+func (s *Scheduler) Leave(p *Place) error {
+	if p.waker == nil {
+		return nil
+	}
+	s.leaveGate(&p.waiter)
+	if class := &classes[p.class]; s.host.Uptime()-p.joined > class.patience {
+		return s.refuse(p.class, class.refusal)
 	}
 	return nil
 }
 
-func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Account) error {
-	if account == nil {
-		account = NewAccount(usualRate, 0)
+// spendCredit reports whether short work may start without queueing.
+func (s *Scheduler) spendCredit(class Class) bool {
+	left := time.Duration(s.gate.credit.Add(-int64(classes[class.lane()].cost)))
+	if left >= 0 && left < s.fullCredit()/2 {
+		s.startPacer()
 	}
-	lane := min(class, Sync)
-	cost, q := int64(classes[lane].cost), &s.gate.queues[lane]
-	s.gate.backlog[lane].Add(cost)
-	defer func() {
-		if s.gate.backlog[lane].Add(-cost); lane <= Update && s.gate.awaited() == 0 {
-			s.gate.cleared.Fire()
-		}
-	}()
-	if lane == Lookup {
-		account.backlog.Add(cost)
-		defer account.backlog.Add(-cost)
+	return left >= 0
+}
+
+func (s *Scheduler) joinGate(w *waiter) *fairQueue {
+	if w.account == nil {
+		w.account = NewAccount(usualRate, 0)
 	}
-	w := q.join(class, lane, account)
+	q := &s.gate.queues[w.class.lane()]
+	s.gate.count(w, 1)
+	q.join(w)
 	s.startPacer()
-	return s.await(ctx, q.withdraw, w, classes[class].patience)
+	return q
+}
+
+func (s *Scheduler) leaveGate(w *waiter) {
+	if s.gate.count(w, -1); w.class <= Update && s.gate.awaited() == 0 {
+		s.gate.cleared.Fire()
+	}
+}
+
+// count adds a waiter to the backlogs, or takes it off them.
+func (g *gate) count(w *waiter, sign int64) {
+	cost := sign * int64(classes[w.class.lane()].cost)
+	if w.class == Lookup {
+		w.account.backlog.Add(cost)
+	}
+	g.backlog[w.class.lane()].Add(cost)
 }
 
 func (s *Scheduler) startPacer() {

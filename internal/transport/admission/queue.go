@@ -14,12 +14,13 @@ type waiter struct {
 	key       time.Duration // the least goes first
 	serial    uint64        // breaks ties in order of arrival
 	index     int           // in the heap, or -1 once it has left
-	ready     chan struct{}
-	line      *[]*waiter // its account's, at the gate
-	overdrawn bool       // its account was, when it got its turn
+	ready     chan struct{} // for a task that is parked
+	waker     Waker         // for work that has no task
+	line      *[]*waiter    // its account's, at the gate
+	overdrawn bool          // its account was, when it got its turn
 }
 
-// queue is a priority queue of tasks. The caller of add or release holds the lock.
+// queue is a priority queue of tasks. The caller of add or pop holds the lock.
 type queue struct {
 	sync.Mutex
 	waiters waiters
@@ -27,22 +28,22 @@ type queue struct {
 }
 
 func (q *queue) add(class Class, account *Account, key time.Duration) *waiter {
-	w := q.newWaiter(class, account)
-	w.key = key
+	q.serial++
+	w := &waiter{class: class, account: account, key: key, serial: q.serial, ready: make(chan struct{})}
 	heap.Push(&q.waiters, w)
 	return w
 }
 
-func (q *queue) newWaiter(class Class, account *Account) *waiter {
-	q.serial++
-	return &waiter{class: class, account: account, serial: q.serial, ready: make(chan struct{})}
-}
+// pop takes the first waiter out. The caller must wake it.
+func (q *queue) pop() *waiter { return heap.Pop(&q.waiters).(*waiter) }
 
-// release lets the first waiter go on.
-func (q *queue) release() *waiter {
-	w := heap.Pop(&q.waiters).(*waiter)
-	close(w.ready)
-	return w
+// wake lets a waiter go on. One in a Place may be used again at once, so the queue must have finished with it.
+func (w *waiter) wake() {
+	if w.waker != nil {
+		w.waker.Wake()
+	} else {
+		close(w.ready)
+	}
 }
 
 // withdraw reports false if the waiter has been released after all.

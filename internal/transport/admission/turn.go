@@ -273,7 +273,8 @@ func (s *Scheduler) dispatch(now time.Duration) {
 		if q.sinceMonitor++; first.class == Monitor {
 			q.sinceMonitor = 0
 		}
-		q.count(q.release(), 1)
+		q.count(q.pop(), 1)
+		first.wake()
 	}
 }
 

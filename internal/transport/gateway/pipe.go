@@ -107,8 +107,10 @@ type piped struct {
 	began       time.Time
 	pass        *token.Pass
 	class       admission.Class
-	slow, terse bool    // terse accepts the compact encoding
-	flags       [1]byte // of its reply
+	call        rpc.Call
+	place       admission.Place // at the gate
+	slow, terse bool            // terse accepts the compact encoding
+	flags       [1]byte         // of its reply
 }
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
@@ -160,6 +162,15 @@ func (p *piped) reserve(account *admission.Account, bytes int) error {
 // Slow implements rpc.Work.
 func (p *piped) Slow() bool { return p.slow }
 
+// Ready implements rpc.Work. A request that must wait at the gate does so with no goroutine.
+func (p *piped) Ready(call rpc.Call) bool {
+	p.call = call
+	return p.scheduler.Queue(&p.place, p.class, p.ticket.Account(), p)
+}
+
+// Wake implements admission.Waker.
+func (p *piped) Wake() { p.call.Start(p) }
+
 // Do implements rpc.Work.
 func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	defer p.Close()
@@ -176,7 +187,7 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 }
 
 func (p *piped) ask(ctx context.Context) (api.Reply, error) {
-	if err := p.scheduler.Admit(ctx, p.class, p.ticket.Account()); err != nil {
+	if err := p.scheduler.Leave(&p.place); err != nil {
 		return api.Reply{}, err
 	}
 	reply, err := p.config.Backend(p.ticket.Context(ctx), &p.request, p.pass, p.out)

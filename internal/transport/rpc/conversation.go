@@ -112,9 +112,14 @@ func (c *conversation) dispatch(f frame, p *packet) error {
 		return nil
 	}
 	c.admitted = true
-	c.dispatcher.assign(job{call, work})
+	if work.Ready(call) {
+		call.Start(work)
+	}
 	return nil
 }
+
+// Start gives the call's work a goroutine.
+func (call Call) Start(work Work) { call.on.dispatcher.assign(job{call, work}) }
 
 func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 	switch {

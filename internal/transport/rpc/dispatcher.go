@@ -27,6 +27,8 @@ type Clerk func(request []byte) (Work, error)
 
 // Work is a call that has been admitted.
 type Work interface {
+	// Ready reports whether Do may start now. Otherwise the work calls Start later. It must not block.
+	Ready(call Call) bool
 	// Do ends the call with one Answer or one Refuse.
 	Do(ctx context.Context, call Call)
 	// Slow reports whether the call may take much longer than a round trip. No other answer waits for its own.

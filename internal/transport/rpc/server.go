@@ -83,6 +83,8 @@ type nodeCall struct {
 	request []byte
 }
 
+func (nodeCall) Ready(Call) bool { return true }
+
 func (nodeCall) Slow() bool { return false }
 
 func (c nodeCall) Do(ctx context.Context, call Call) {
