@@ -31,7 +31,7 @@ type Account struct {
 	requests    atomic.Int64
 	short, bulk atomic.Int64 // apart, so that an edge server's monitoring cannot set back its lookups
 
-	heldShort, heldBulk atomic.Int64 // bytes, likewise apart
+	held [pools]atomic.Int64 // bytes
 
 	backlog atomic.Int64     // the cost of its lookups that wait at the gate
 	lines   [lanes][]*waiter // all its work that waits there, guarded by each lane's queue
@@ -72,13 +72,6 @@ func (a *Account) meter(class Class) *atomic.Int64 {
 		return &a.bulk
 	}
 	return &a.short
-}
-
-func (a *Account) held(class Class) *atomic.Int64 {
-	if class.bulk() {
-		return &a.heldBulk
-	}
-	return &a.heldShort
 }
 
 // overdrawn returns the uptime until which the account is overdrawn, or zero if it is not.

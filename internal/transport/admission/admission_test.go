@@ -561,7 +561,7 @@ func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
 		fill(admission.Monitor, edgeToken), fill(admission.Sync, edgeToken),
 		fill(admission.Lookup, func() *admission.Account { return one }), fill(admission.Lookup, edgeToken),
 	}
-	if want := []int64{memory*3/8 - piece, memory*7/16 - piece, memory*11/16 - piece, memory*15/16 - piece}; !slices.Equal(held, want) {
+	if want := []int64{memory*3/8 - piece, memory*7/16 - piece, memory*43/64 - piece, memory*29/32 - piece}; !slices.Equal(held, want) {
 		t.Errorf("the memory filled to %v, not %v", held, want)
 	}
 	if err := s.Open(admission.Urgent, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
@@ -594,6 +594,76 @@ func TestAnEdgeServersMonitoringTakesNoneOfItsLookupsMemory(t *testing.T) {
 	edge := edgeToken()
 	if own, others := lookupsBeside(edge, edge), lookupsBeside(edgeToken(), edgeToken()); own != others || own < memory/piece/5 {
 		t.Errorf("%d lookups fit beside the token's own monitoring, and %d beside another's", own, others)
+	}
+}
+
+func TestNoKindOfRequestTakesAllOfAnothersMemory(t *testing.T) {
+	const memory, piece = 1 << 20, 1 << 10
+	least := map[admission.Class]int{admission.Lookup: memory / 4, admission.Update: memory / 34, admission.Monitor: memory / 34}
+	kinds := []admission.Class{admission.Lookup, admission.Update, admission.Monitor}
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		s := admission.New(host.OS{}, 1, memory)
+		for _, i := range order {
+			got := 0
+			for s.Open(kinds[i], nil).Hold(piece) == nil { // each has a token of its own
+				got += piece
+			}
+			if got < least[kinds[i]] {
+				t.Errorf("in the order %v, %v got %d bytes", order, kinds[i], got)
+			}
+		}
+	}
+}
+
+func TestPeersCallsAreScreenedOnlyWhileTheirOwnClassIsCrowded(t *testing.T) {
+	c := newCore(t)
+	waiting, most := 0, 0
+	call := func(class admission.Class) func() error {
+		return func() error {
+			if err := c.Screen(class); err != nil {
+				return err
+			}
+			waiting++
+			most = max(most, waiting)
+			defer func() { waiting-- }()
+			return c.Each(ctx, class, 1, func(int, *admission.Turn) error { c.compute(time.Millisecond); return nil })
+		}
+	}
+	var flood, owners outcome
+	c.run(t, c.offer(5000, 2*time.Second, &flood, call(admission.Monitor)), c.offer(50, 2*time.Second, &owners, call(admission.Peer)))
+	if most > 270 || flood.answered < 1900 || owners.refused > 0 || c.Screen(admission.Monitor) != nil {
+		t.Errorf("%d waited at once; the flood came to %+v, and the others to %+v", most, flood, owners)
+	}
+}
+
+type waker func()
+
+func (w waker) Wake() { w() }
+
+func TestWorkWithNoTaskIsWokenInItsTurnOrRefused(t *testing.T) {
+	c := newCore(t)
+	queued := func(account *admission.Account) func() error {
+		return func() error {
+			var place admission.Place
+			woken := make(chan struct{})
+			if !c.Queue(&place, admission.Lookup, account, waker(func() { close(woken) })) {
+				_ = c.Wait(ctx, woken, host.Forever)
+			}
+			if err := c.Leave(&place); err != nil {
+				return err
+			}
+			c.compute(lookupCost)
+			return nil
+		}
+	}
+	var flood, other outcome
+	edge := edgeToken()
+	c.run(t, c.offer(50_000, time.Second, &flood, queued(edge)), c.offer(100, time.Second, &other, queued(edgeToken())))
+	if flood.refused == 0 || flood.answered < 20_000 || flood.longest > 510*time.Millisecond || other.refused > 0 || other.longest > 5*time.Millisecond {
+		t.Errorf("the flood came to %+v, and another token to %+v", flood, other)
+	}
+	if err := c.Backlogged(edge); err != nil {
+		t.Errorf("with the flood over: %v", err)
 	}
 }
 

@@ -24,3 +24,15 @@ func (s *Scheduler) Backlogged(account *Account) error {
 func (s *Scheduler) tooLong(class Class, backlog int64) bool {
 	return time.Duration(backlog) >= classes[class].patience/2*time.Duration(s.cores)
 }
+
+// queuedPerCore bounds the peers' calls of one class that wait for a turn. It is a few tenths of a second of work.
+const queuedPerCore = 256
+
+// Screen refuses a peer's call for bulk work if enough of its class already wait for a turn. Such a call has no
+// Ticket, so memory does not bound them. Screen does not block, so a server can call it as it reads a request.
+func (s *Scheduler) Screen(class Class) error {
+	if s.turns.ticketless[class].Load() < queuedPerCore*int64(s.cores) {
+		return nil
+	}
+	return s.refuse(class, classes[class].refusal)
+}

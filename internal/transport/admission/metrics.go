@@ -15,7 +15,7 @@ type stats struct {
 }
 
 // Held returns the bytes that requests in progress hold.
-func (s *Scheduler) Held() int64 { return s.memory.held.Load() }
+func (s *Scheduler) Held() int64 { return s.memory.total() }
 
 // Register adds the scheduler's metrics to a registry.
 func (s *Scheduler) Register(registry prometheus.Registerer) {

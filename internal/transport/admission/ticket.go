@@ -9,21 +9,6 @@ import (
 // RequestCost is the memory of a request apart from its body: a stack, and room for the usual reply.
 const RequestCost = 16 << 10
 
-// memory is the bytes that requests in progress hold.
-type memory struct {
-	capacity int64
-	held     atomic.Int64
-	bulk     atomic.Int64 // the part of held that bulk work has
-}
-
-// bulkLimit leaves half of the memory to short work whatever bulk work wants, and some to syncs whatever monitoring does.
-func (m *memory) bulkLimit(class Class) int64 {
-	if class == Sync {
-		return m.capacity / 2
-	}
-	return m.capacity / 16 * 7
-}
-
 // Ticket is one request's claim on a server, from when it is read until its reply has been sent.
 // Its methods are safe for concurrent use. A nil Ticket holds nothing, and refuses nothing.
 type Ticket struct {
@@ -57,13 +42,10 @@ func TicketOf(ctx context.Context) *Ticket {
 	return t
 }
 
-// Hold adds to the memory of a request whose work has not begun, or refuses. An account may hold no more
-// than remains free, so one alone gets about half and there is always some for the next. Bulk work shares
-// a part of the memory by the same rule, and an account's does not count against its lookups.
+// Hold adds to the memory of a request whose work has not begun, or refuses.
 func (t *Ticket) Hold(bytes int) error { return t.reserve(bytes, false) }
 
-// Grow is Hold for a request that is under way. A sixteenth of the memory is kept for those. Otherwise
-// the requests that wait would take it all, and none could finish.
+// Grow is Hold for a request that is under way, which may take a little more.
 func (t *Ticket) Grow(bytes int) error { return t.reserve(bytes, true) }
 
 func (t *Ticket) reserve(bytes int, underWay bool) error {
@@ -71,14 +53,11 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 		return nil
 	}
 	m, n := &t.scheduler.memory, int64(bytes)
-	kept := m.capacity / 16
-	if underWay {
-		kept = 0
+	t.add(n)
+	if m.fits(t.class, t.account.held[t.class.pool()].Load(), underWay) {
+		return nil
 	}
-	all, bulk, own := t.add(n)
-	fits := all+own <= m.capacity-kept && (!t.class.bulk() || bulk+own <= m.bulkLimit(t.class)-kept)
-	alone := all == t.held.Load() // a request too large for the rule must not be refused for ever
-	if fits || alone && all <= max(m.capacity/2, n) {
+	if all := m.total(); all == t.held.Load() && all <= max(m.capacity/2, n) { // a request too large for the rule must not be refused for ever
 		return nil
 	}
 	t.add(-n)
@@ -106,13 +85,10 @@ func (t *Ticket) Held() int { return int(t.held.Load()) }
 // Close gives the request's memory back.
 func (t *Ticket) Close() { t.add(-t.held.Load()) }
 
-func (t *Ticket) add(n int64) (all, bulk, own int64) {
-	m := &t.scheduler.memory
+func (t *Ticket) add(n int64) {
 	t.held.Add(n)
-	if t.class.bulk() {
-		bulk = m.bulk.Add(n)
-	}
-	return m.held.Add(n), bulk, t.account.held(t.class).Add(n)
+	t.account.held[t.class.pool()].Add(n)
+	t.scheduler.memory.held[t.class.pool()].Add(n)
 }
 
 func (t *Ticket) begin() {

@@ -32,6 +32,8 @@ type turns struct {
 	applying           bool // likewise
 	sinceMonitor       int  // turns handed out since monitoring had one; likewise
 
+	ticketless [classCount]atomic.Int64 // the waiters that have no Ticket
+
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
 	lookupsUntil atomic.Int64 // an uptime
@@ -141,6 +143,10 @@ func (t *Turn) take() error {
 		patience := class.patience
 		if t.resumed || t.ticket.hasBegun() {
 			patience = resumePatience
+		}
+		if t.ticket == nil {
+			s.turns.ticketless[t.class].Add(1)
+			defer s.turns.ticketless[t.class].Add(-1)
 		}
 		began := t.since
 		err := s.await(t.ctx, s.turns.withdraw, w, patience)

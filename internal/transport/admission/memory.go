@@ -1,0 +1,71 @@
+package admission
+
+import "sync/atomic"
+
+// pool is a part of the memory for requests. Lookups, updates and bulk work each have one, so that
+// a backlog of one kind cannot get another refused, even within one token.
+type pool int
+
+const (
+	lookupPool pool = iota
+	updatePool
+	bulkPool
+	pools
+)
+
+func (c Class) pool() pool {
+	switch {
+	case c.bulk():
+		return bulkPool
+	case c == Update:
+		return updatePool
+	default:
+		return lookupPool
+	}
+}
+
+// The memory is divided in sixteenths. Each pool has half of one that the others cannot take, and one is kept for
+// requests that are under way. Otherwise those that wait would take it all, and none could finish.
+const sixteenths = 16
+
+// mostParts returns how many sixteenths a pool may hold when it takes a request of this class. Monitoring stops
+// short of syncs, with which it shares a pool. Updates wait for heads, so they fill theirs whenever the log stalls.
+func (c Class) mostParts() int64 {
+	switch {
+	case c == Sync:
+		return 8
+	case c.bulk():
+		return 7
+	case c == Update:
+		return 5
+	default:
+		return sixteenths
+	}
+}
+
+// memory is the bytes that requests in progress hold.
+type memory struct {
+	capacity int64
+	held     [pools]atomic.Int64
+}
+
+func (m *memory) total() int64 {
+	return m.held[lookupPool].Load() + m.held[updatePool].Load() + m.held[bulkPool].Load()
+}
+
+// fits reports whether what is now held may stay, for a class of which the asking account holds own bytes. Those
+// count twice, so an account may hold no more than remains free, and there is always some for the next.
+func (m *memory) fits(class Class, own int64, underWay bool) bool {
+	part := m.capacity / sixteenths
+	claimed := m.held[class.pool()].Load() + own
+	if !underWay {
+		claimed += part
+	}
+	all := claimed
+	for other := range pools {
+		if other != class.pool() {
+			all += max(m.held[other].Load(), part/2)
+		}
+	}
+	return claimed <= class.mostParts()*part && all <= m.capacity
+}
