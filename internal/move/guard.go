@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// crawlRoom is all that a move freezes while a server is strained. So it ends even if the cause is some other.
+// crawlRoom is all that a move freezes while a log is strained. So it ends even if the cause is some other.
 const crawlRoom = 1024
 
 // guard keeps the fence from freezing labels that the next log could not serve, that would fill a lookup server, or
@@ -21,7 +21,7 @@ type guard struct {
 	outlook  atomic.Pointer[outlook]
 	obstacle string // the last that was logged
 	health   health // of the next log
-	strained bool   // some server was, at the last look
+	strained bool   // a log was, at the last look
 }
 
 // outlook is the result of one look at both logs.
@@ -53,6 +53,7 @@ func (m *mover) keepGuard(ctx context.Context) error {
 // look counts the limit from the sweep, since the servers' memory may not yet show any label above it.
 func (m *mover) look(ctx context.Context, logs pair, state *protocol.Move) outlook {
 	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
+	m.scheduler.seen.Store(&survey)
 	room, obstacle := survey.Room(logs.from, logs.to)
 	first := m.guard.health.size == 0
 	var trouble string

@@ -63,9 +63,7 @@ func (s Survey) Outage(log *layout.Log) string { return s.outage(log, Server.Rea
 func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 	latest, voters := s.latest(log), log.VotingCells()
 	ready := func(server string) bool { return counts(s[server]) }
-	current := func(n *layout.Node) bool {
-		return ready(n.Name) && s[n.Name].State.Timestamp+kt.Timestamp((mostLag+log.Period).Milliseconds()) >= latest.Timestamp
-	}
+	current := func(n *layout.Node) bool { return ready(n.Name) && s[n.Name].lag(latest) <= mostLag+log.Period }
 	switch {
 	case Fewest(log, log.Cells, ready) == 0:
 		return "some of its labels have no ready replica"

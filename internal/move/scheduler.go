@@ -1,9 +1,11 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -21,6 +23,8 @@ type route struct{ from, to *layout.Cell }
 // scheduler shares the work out. Evaluating the VRF is most of it, and a slow cell gets less.
 type scheduler struct {
 	peers rpc.Peers
+	// seen is the guard's last survey. A replica that lags confirms each write late, and the whole pass would wait for it.
+	seen atomic.Pointer[Survey]
 
 	mu   sync.Mutex
 	busy map[string]int // precomputations under way, by the first replica that each needs
@@ -38,8 +42,12 @@ func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, pr
 	cells := poolOf(log, pool)
 	turn := draw() % len(cells)
 	cells = slices.Concat(cells[turn:], cells[:turn])
+	survey := *cmp.Or(c.seen.Load(), new(Survey))
+	latest := survey.latest(log)
 	sound := slices.DeleteFunc(slices.Clone(cells), func(cell *layout.Cell) bool {
-		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), func(name string) bool { return c.peers.Avoid(name, rpc.AnyWait) })
+		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), func(name string) bool {
+			return c.peers.Avoid(name, rpc.AnyWait) || survey[name].lags(latest)
+		})
 	})
 	if 2*len(sound) < len(cells) { // the trouble is the log's, such as a lost leader
 		sound = cells

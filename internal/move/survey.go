@@ -17,8 +17,6 @@ const (
 	surveyorsAtOnce = 256
 	// mostLag is how far a lookup server may be behind the voters and still count as answering.
 	mostLag = 10 * time.Second
-	// A server that lacks one head may be just about to get it. It lags if it lacks two, and more than leastLag of the log.
-	leastLag = time.Second
 
 	// A version is taken to cost a lookup server twice what its own have, with priorVersions of priorCost
 	// among them. Too high a guess only slows the last steps before it is full, since each is measured afresh.
@@ -77,32 +75,6 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 }
 
 func inLog(log *layout.Log, trouble string) string { return "log " + log.Name + ": " + trouble }
-
-// strain says which of a log's servers keeps lookups or updates waiting, or is empty. Each must apply every epoch
-// of a move, so only the fence can give it relief. One that is far behind has some other trouble, and is not asked much.
-func (s Survey) strain(log *layout.Log) string {
-	nodes := slices.DeleteFunc(surveyed(log), func(n *layout.Node) bool { return !s[n.Name].answers() })
-	if len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, func(n *layout.Node) bool { return s[n.Name].answers() }) {
-		return fmt.Sprintf("the lookup servers of the %s log have yet to load", log.Name) // from the disks that a move keeps busy
-	}
-	var latest protocol.ReplicaState
-	for _, n := range nodes {
-		if state := s[n.Name].State; state.Head.Size > latest.Head.Size {
-			latest = *state
-		}
-	}
-	for _, n := range nodes {
-		state := s[n.Name].State
-		switch lag := time.Duration(latest.Timestamp-min(state.Timestamp, latest.Timestamp)) * time.Millisecond; {
-		case lag > mostLag+log.Period:
-		case state.Strained:
-			return n.Name + " is short of processors for lookups or updates"
-		case state.Head.Size+1 < latest.Head.Size && lag > leastLag:
-			return n.Name + " cannot keep up with its log"
-		}
-	}
-	return ""
-}
 
 func surveyed(log *layout.Log) []*layout.Node {
 	return slices.Concat(layout.ReplicasOf(log.VotingCells()), log.Lookups)

@@ -56,21 +56,31 @@ func TestRoomForAMove(t *testing.T) {
 }
 
 func TestWhichServersSlowAMove(t *testing.T) {
-	lags := func(server string, heads kt.Size, by kt.Timestamp) func(Survey) {
-		return func(s Survey) { s[server].State.Head.Size -= heads; s[server].State.Timestamp -= by }
+	lags := func(heads kt.Size, by kt.Timestamp, servers ...string) func(Survey) {
+		return func(s Survey) {
+			for _, server := range servers {
+				s[server].State.Head.Size -= heads
+				s[server].State.Timestamp -= by
+			}
+		}
 	}
 	for name, c := range map[string]struct {
 		change func(Survey)
 		strain string
 	}{
-		"short of processors":       {func(s Survey) { s["old-2"].State.Strained = true }, "old-2 is short"},
-		"a head on its way":         {lags("old-b", 1, 1100), ""},
-		"a few short epochs":        {lags("old-b", 5, 500), ""},
-		"a voter that lags":         {lags("old-b", 2, 2000), "old-b cannot keep up"},
-		"a lookup server that lags": {lags("old-1", 9, 9000), "old-1 cannot keep up"},
-		"cut off":                   {lags("old-1", 12, 12000), ""},
-		"none has loaded":           {func(s Survey) { s["old-1"], s["old-2"].State.Phase = Server{}, protocol.Copying }, "yet to load"},
-		"down, and loading":         {func(s Survey) { s["old-a"] = Server{}; *s["old-1"].State = protocol.ReplicaState{Strained: true} }, ""},
+		"one lookup server short of processors": {func(s Survey) { s["old-2"].State.Strained = true }, ""},
+		"both":                                  {func(s Survey) { s["old-1"].State.Strained, s["old-2"].State.Strained = true, true }, "old-1 is short"},
+		"the only one that is up":               {func(s Survey) { s["old-1"], s["old-2"].State.Strained = Server{}, true }, "old-2 is short"},
+		"one that lags":                         {lags(9, 9000, "old-1"), ""},
+		"both lag":                              {lags(9, 9000, "old-1", "old-2"), "old-1 cannot keep up"},
+		"one cut off":                           {lags(12, 12000, "old-1"), ""},
+		"a head on its way":                     {lags(1, 1100, "old-b", "old-c"), ""},
+		"a few short epochs":                    {lags(5, 500, "old-b", "old-c"), ""},
+		"one voter that lags":                   {lags(2, 2000, "old-b"), ""},
+		"two voters that lag":                   {lags(2, 2000, "old-b", "old-c"), "old-b cannot keep up"},
+		"one down and one slow":                 {func(s Survey) { s["old-a"], s["old-c"].State.Strained = Server{}, true }, "old-c is short"},
+		"none has loaded":                       {func(s Survey) { s["old-1"], s["old-2"].State.Phase = Server{}, protocol.Copying }, "yet to load"},
+		"down, and loading":                     {func(s Survey) { s["old-a"] = Server{}; *s["old-1"].State = protocol.ReplicaState{Strained: true} }, ""},
 	} {
 		s := Survey{}
 		log := surveyedLog("old", s)
