@@ -99,8 +99,9 @@ func decode[T any](in []byte) (*T, error) {
 
 // Mux holds the calls that one node answers.
 type Mux struct {
-	Log    string // the log that the node belongs to
-	routes sync.Map
+	Log     string // the log that the node belongs to
+	routes  sync.Map
+	screens sync.Map
 }
 
 type route struct {
@@ -111,6 +112,9 @@ type route struct {
 
 // Serve answers one call from an authenticated caller. It takes ownership of request.
 func (mux *Mux) Serve(ctx context.Context, caller layout.Identity, method string, request []byte) ([]byte, error) {
+	if err := mux.screen(method, request); err != nil {
+		return nil, err
+	}
 	return mux.serve(ctx, caller, method, request, nil)
 }
 

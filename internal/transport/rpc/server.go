@@ -65,7 +65,7 @@ func (s *Server) clerk(caller layout.Identity, method string) Clerk {
 		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil || n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
-		return nodeCall{c, request}, nil
+		return nodeCall{c, request}, s.Mux.screen(method, request)
 	}
 }
 
