@@ -301,7 +301,7 @@ func (w *traceWorld) monitorPart(m traceMove) string {
 
 func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Context, *tracePhone) (client.Report, error)) string {
 	var report client.Report
-	c, since := &traceCall{what: what}, w.moment()
+	c, since, owner := &traceCall{what: what}, w.moment(), w.phones[m.phone].joined
 	c.judge = func(p *tracePhone, err error) string {
 		p.failure, p.seenNews = err, false
 		for _, answer := range report.Owned {
@@ -320,6 +320,9 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 		}
 		if err == nil {
 			w.judgeNotice(p)
+		}
+		if err == nil && owner && len(report.Owned) == 0 {
+			w.breaks("%s finished monitoring with no answer for its label", p.name)
 		}
 		if err == nil && !c.overlapped {
 			w.judgeOwned(p, report.Owned)

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 var (
@@ -40,7 +38,6 @@ func TestSeedsThatOnceHidALie(t *testing.T) {
 
 // In this seed a label gets a tombstone and no copy. The first log refuses its owner once, after a second move.
 func TestAMissingCopyIsNoticedThoughItsOwnerIsRefusedAfterTwoMoves(t *testing.T) {
-	knownbug.Expect(t, "accepted (absent) from log 2, and nobody noticed")
 	playSeed(t, 7181033, false)
 }
 

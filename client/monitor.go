@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -20,6 +21,7 @@ import (
 // Once for each new distinguished head, it also looks for a fork, by comparing that head with the one that
 // an anonymous request is shown. If it cannot, it still succeeds: see [LogReport.Uncompared].
 //
+// It succeeds only with a current answer in [Report.Owned] for every label that the device owned throughout the call.
 // Progress is saved after each round trip, so after any failure the next call goes on from there.
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged. A label that cannot be checked, as for want of a token, stops no other: see [LabelError].
@@ -36,7 +38,7 @@ func (c *Client) report(ctx context.Context, flagged monitor.Flagged) (Report, e
 	}
 	owned, err := guarded(ctx, c.d, pollAlways, func(ctx context.Context) ([]Answer, error) {
 		clear(flagged) // after a new notice, each is judged again
-		return (&monitoring{d: c.d, flagged: flagged, owned: map[int][]monitor.Sighting{}, aside: map[int][]error{}}).run(ctx)
+		return (&monitoring{d: c.d, flagged: flagged}).run(ctx)
 	})
 	var report Report
 	alarm := c.d.decide(func(s *state.State) error {
@@ -49,7 +51,8 @@ func (c *Client) report(ctx context.Context, flagged monitor.Flagged) (Report, e
 // monitoring is one call to Monitor.
 type monitoring struct {
 	d       *device
-	owned   map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
+	due     []string                   // the owned labels that need an answer and are not set aside; under the device's lock
+	owned   map[int][]monitor.Sighting // by log, the current values of the owned labels; under the same
 	aside   map[int][]error            // by log, why some labels could not be checked; under the same
 	excused map[int]error              // by log, a refusal that did not matter at the time; under the same
 	flagged monitor.Flagged            // under the same
@@ -81,13 +84,12 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 		}
 	}
 	if err == nil && read(d, func(s *state.State) bool { return monitor.MissedSeal(s) || monitor.LeftInDoubt(s, m.owned) }) {
-		clear(m.owned)
 		if err = m.checkChain(ctx); err == nil {
 			recovery = worse(m.checkOwnedCopies(ctx, own), recovery)
 		}
 	}
 	if err == nil {
-		err = m.closeLogs(ctx)
+		err = m.finish(ctx)
 	}
 	err = worse(recovery, err)
 	var owned []Answer
@@ -104,6 +106,35 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 		}
 	}
 	return owned, worse(worse(err, d.flush(context.WithoutCancel(ctx))), together(aside)) // last, since it says that the rest was checked
+}
+
+// finish closes the sealed logs, and fails unless each owned label has been answered where it lives. If a move has
+// overtaken the call, it checks the logs again, for as long as each check takes the device further along the chain.
+func (m *monitoring) finish(ctx context.Context) error {
+	for checked := -1; ; {
+		err := m.closeLogs(ctx)
+		if err == nil {
+			err = read(m.d, m.requireAnswers)
+		}
+		mark := read(m.d, monitor.MovesMark)
+		if !errors.Is(err, monitor.ErrCheckAgain) || mark == checked {
+			return err
+		}
+		checked = mark
+		if err := m.checkChain(ctx); err != nil {
+			return err
+		}
+		if err := m.compareFinalHeads(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *monitoring) requireAnswers(s *state.State) error {
+	if l := monitor.Unanswered(s, m.due, m.owned); l != nil {
+		return Log(l.Name).refused(time.Second, monitor.ErrCheckAgain)
+	}
+	return nil
 }
 
 // revive ignores failures, which may come from whatever has taken over a retired log's address. An alarm
@@ -136,7 +167,8 @@ func (m *monitoring) examineSeal(ctx context.Context, log int) {
 
 // checkChain checks every log. An excuse has to hold at the end too, since the logs may be checked side by side.
 func (m *monitoring) checkChain(ctx context.Context) error {
-	m.excused = map[int]error{}
+	m.due = read(m.d, monitor.Owned)
+	m.owned, m.aside, m.excused = map[int][]monitor.Sighting{}, map[int][]error{}, map[int]error{}
 	err := m.checkLogs(ctx, 0)
 	for log := range m.d.logs() {
 		if refusal := m.excused[log]; refusal != nil {
@@ -217,6 +249,7 @@ func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass
 				return false
 			}
 			m.aside[log] = append(m.aside[log], named(label, err))
+			m.due = slices.DeleteFunc(m.due, func(due string) bool { return due == string(label) })
 			return true
 		})
 		if !setAside {

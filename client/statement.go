@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/fetch"
@@ -23,7 +25,8 @@ var ErrNoReceipt = errors.New("no retirement receipt is recorded yet")
 // that closes a log, until it succeeds. Repeating it is harmless.
 //
 // The key is the one that the device is enrolled with. For a log in whose cohorts it is not,
-// the error has the code api.Forbidden.
+// the error has the code api.Forbidden. It is refused as api.Unfinished while Monitor has yet to follow an owned label
+// out of a sealed log.
 func (c *Client) Attest(ctx context.Context, key ed25519.PrivateKey) (counted int, err error) {
 	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (int, error) { return c.attest(ctx, key) })
 }
@@ -41,7 +44,16 @@ func (c *Client) attest(ctx context.Context, key ed25519.PrivateKey) (counted in
 			err = refusal
 		}
 	}
-	return counted, err
+	return counted, cmp.Or(read(c.d, requireFollowed), err)
+}
+
+var errUnfollowed = api.Errorf(api.Unfinished, "an owned label has yet to be followed out of it; call Monitor first")
+
+func requireFollowed(s *state.State) error {
+	if l := monitor.Lingering(s); l != nil {
+		return Log(l.Name).refused(time.Second, errUnfollowed)
+	}
+	return nil
 }
 
 // Standing returns how each recorded receipt counted a device. The receipts are read from the

@@ -12,8 +12,11 @@ import (
 
 // How a device finishes with a log: by closing it, or by leaving it to its archive. Either may leave a caveat.
 
+// ErrCheckAgain reports that a log was sealed, or that a label went on to another log, after monitoring had checked it.
+var ErrCheckAgain = api.Errorf(api.Unfinished, "it was sealed or used while it was being monitored")
+
 // Close marks a sealed log as closed, or says what is still to be done. stands says that its seal does, or that
-// the device has had to go on without a record of it.
+// the device has had to go on without a record of it. A log stays open until every owned label has been through it.
 func Close(s *state.State, l *state.Log, stands bool) *api.Error {
 	if !stands {
 		if l.Retired { // no log is retired before that record, so there is no receipt either
@@ -24,10 +27,10 @@ func Close(s *state.State, l *state.Log, stands bool) *api.Error {
 	reportLateCopies(s, l)
 	reportSkippedCopies(s, l)
 	switch {
-	case l.History != state.Open:
+	case l.History != state.Open, awaited(s, l):
 		return nil
 	case tracked(s, l) || watches(l):
-		return api.Errorf(api.Unfinished, "it was sealed or used while it was being monitored")
+		return ErrCheckAgain
 	case l.Stands() && !l.CopyUnchecked:
 		l.History = state.Closed
 	default:
@@ -41,6 +44,45 @@ func Close(s *state.State, l *state.Log, stands bool) *api.Error {
 // tracked reports whether the device has yet to finish with some owned label in a log.
 func tracked(s *state.State, l *state.Log) bool {
 	return s.AnyAccount(func(a *state.Account) bool { return a.Track(l.Index) != nil })
+}
+
+// awaited reports whether some owned label has yet to reach a log.
+func awaited(s *state.State, l *state.Log) bool {
+	return s.AnyAccount(func(a *state.Account) bool { return !a.Reserved() && a.Home().Log < l.Index })
+}
+
+// Owned returns the users' labels that the device owns, in order.
+func Owned(s *state.State) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Accounts)), func(label string) bool { return s.Accounts[label].Reserved() })
+}
+
+// Unanswered returns the log of the first of some labels that the device still owns, and whose value has not been
+// seen in the log where it now lives. seen is by log. It returns nil if there is no such label.
+func Unanswered(s *state.State, labels []string, seen map[int][]Sighting) *state.Log {
+	answered := map[string]bool{}
+	for log, sightings := range seen {
+		for _, current := range sightings {
+			if a := s.Accounts[string(current.Label)]; a != nil && a.LivesIn(log) {
+				answered[string(current.Label)] = true
+			}
+		}
+	}
+	for _, label := range labels {
+		if a := s.Accounts[label]; a != nil && !answered[label] {
+			return s.Logs[min(a.Home().Log, len(s.Logs)-1)]
+		}
+	}
+	return nil
+}
+
+// Lingering returns the first sealed log out of which the device has yet to follow some owned label, or nil.
+func Lingering(s *state.State) *state.Log {
+	for _, l := range s.Logs {
+		if l.Final != nil && s.AnyAccount(func(a *state.Account) bool { return a.LivesIn(l.Index) }) {
+			return l
+		}
+	}
+	return nil
 }
 
 func watches(l *state.Log) bool {

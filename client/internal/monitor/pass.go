@@ -177,10 +177,13 @@ func OwnersMark(s *state.State) (sum uint64) {
 	return sum
 }
 
-// MovesMark changes when the device learns of a log or a seal, or an owned label goes on to the next log.
+// MovesMark changes when the device learns of a log, a seal or its record, or an owned label goes on to the next log.
 func MovesMark(s *state.State) (sum int) {
 	for _, l := range s.Logs {
 		if sum++; l.Final != nil {
+			sum++
+		}
+		if l.Recorded != nil {
 			sum++
 		}
 	}

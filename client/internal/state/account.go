@@ -219,6 +219,18 @@ func (s *State) SetAccount(a *Account) {
 	}
 	put(&s.Accounts, string(a.Label), a)
 	s.touch(kindAccount, 0, string(a.Label))
+	reopenFor(s, a)
+}
+
+// reopenFor keeps the invariant that a log in which a user's label has a track is open, unless it is retired. Monitoring
+// skips any other. An update can race with closing, and releases up to 0.5.0 closed logs that a label had yet to reach.
+func reopenFor(s *State, a *Account) {
+	for _, l := range s.Logs {
+		if l.History != Open && !l.Retired && !a.Reserved() && a.Track(l.Index) != nil {
+			l.History = Open
+			s.TouchLog(l)
+		}
+	}
 }
 
 // Amend edits the state of an account's updates, and reports whether there is one. An edit that

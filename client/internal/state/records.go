@@ -191,6 +191,9 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 	}
 	s.judgeStoredAbsences()
 	keepOwnedTombstones(s)
+	for _, a := range s.Accounts {
+		reopenFor(s, a)
+	}
 	for _, l := range s.Logs {
 		if l.OwesComparison() {
 			l.Cache.Uncompared = ErrUncompared
