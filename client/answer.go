@@ -46,10 +46,10 @@ type Answer struct {
 	Erased bool
 	// Moved says that Version is a tombstone. Only LookupVersion returns one.
 	Moved bool
-	// Reverted says that a recovery may have taken the label back from what this device last saw. Lookup, Sync, Own, a conflict
-	// and Report.Owned set it until the label has a new value, or its [CaveatReverted] is acknowledged. If the directory itself
-	// says that the value had been replaced, they set it for any device, and only a new value clears it.
-	// A new value clears it only once the app has been given the flag: see [Client.Acknowledge].
+	// Reverted says that a recovery may have taken the label back from what this device last verified, and that this may be the
+	// revived value or an edit of it. Every call sets it until the label's [CaveatReverted] is acknowledged, except on that last
+	// value, and on a new one of this device's. If the directory itself says that the value had been replaced, it is set for
+	// any device, and only a new value clears it.
 	Reverted bool
 	// Unconfirmed says that the answer comes from after a seal that other phones may not have been shown, so the
 	// label's owner may still be watching an earlier log. See [CaveatSeal]. A [Pin] lifts it.

@@ -50,9 +50,7 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 		limited = fetch.WithShare(limited, c.d.options.Runtime, budget.Time)
 		clock.After(limited, c.d.options.Runtime, budget.Time, func() { stop(ErrPaused) })
 	}
-	flagged := monitor.Flagged{}
-	defer tellFlags(c.d, flagged)
-	report, err := c.report(limited, flagged)
+	report, err := c.Monitor(limited)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
 		err = ErrPaused
 	}

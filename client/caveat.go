@@ -36,6 +36,6 @@ const (
 	CaveatUnproven = Caveat(state.CaveatUnproven)
 	// CaveatRefilled says that nothing survives of a log, so that any label may have its value from the one before.
 	CaveatRefilled = Caveat(state.CaveatRefilled)
-	// CaveatReverted is about one label. The change holds the value that it has now, if any.
+	// CaveatReverted is about one label. Each value that is flagged as [Answer.Reverted] gets one, which holds that value.
 	CaveatReverted = Caveat(state.CaveatReverted)
 )

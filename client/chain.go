@@ -141,15 +141,15 @@ func (d *device) unconfirmed(ctx context.Context, log int) bool {
 // answer returns what the app is told of one version. With an error, Reverted is not known.
 func (d *device) answer(ctx context.Context, s monitor.Sighting) (answer Answer, err error) {
 	answer = answerOf(s)
-	answer.Reverted, err = readDoubt(ctx, d, s)
+	listed, err := readDoubt(ctx, d, s)
+	answer.Reverted = listed || read(d, func(st *state.State) bool { return monitor.Reverted(st, s) })
 	answer.Unconfirmed = d.unconfirmed(ctx, s.Log.Index)
 	return answer, err
 }
 
 // ownersAnswer returns what an owner is told of its label's latest version, which is what a lookup would say.
-func ownersAnswer(ctx context.Context, d *device, q *monitor.Query) (Answer, error) {
-	s := q.Sighting
-	q.Label, q.Owned = s.Label, true
+func ownersAnswer(ctx context.Context, d *device, s monitor.Sighting) (Answer, error) {
+	q := &monitor.Query{Label: s.Label, Owned: true, Sighting: s}
 	if judgeLosses(ctx, d, []*monitor.Query{q}); q.Err != nil {
 		return Answer{}, q.Err
 	}

@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -20,6 +19,7 @@ type traceLoss struct {
 	revived int        // the place of the value that the recovery brought back
 	ended   []*testLog // the logs that the recovery ended
 	outdone bool       // it has a call with no outcome for that value, from before it was given the lost one
+	repairs []string   // the values that it has sent since the recovery
 	blind   bool       // the base of its next Update is from before the recovery
 }
 
@@ -39,6 +39,9 @@ func (w *traceWorld) noteLosses(copied string) {
 // noteOffer is shown a write as it is sent. It follows the label's present value only if it names the next slot.
 func (w *traceWorld) noteOffer(p *tracePhone, write *traceWrite, d *directory, log int, request *api.Request) {
 	p.offered[write.value] = p.loss.given
+	if d == w.branches[0] {
+		p.loss.repairs = append(p.loss.repairs, write.value)
+	}
 	update, err := kt.ParseUpdateRequest(request.Body)
 	if home := homeOf(d); err != nil || log >= len(d.logs) || d.logs[log] != home || update.Next() != uint64(home.Count(update.Label)) {
 		return
@@ -65,9 +68,14 @@ func isFrom(logs []*testLog, answer client.Answer) bool {
 
 // judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
 func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
-	if w.noteGiven(p, answer, since) && p.loss.lost != nil && w.revivedFor(p) && !answer.Reverted {
-		w.breaks("%s was given a revived key with no flag, although it had verified a later one", p.name)
+	if w.noteGiven(p, answer, since) && p.loss.lost != nil && !answer.Reverted && (w.revivedFor(p) || !p.repaired(answer)) {
+		w.breaks("%s was given a revived key, or an edit of it, with no flag, although it had verified a later one", p.name)
 	}
+}
+
+// repaired reports whether an answer has a value that the phone itself has sent since its loss.
+func (p *tracePhone) repaired(answer client.Answer) bool {
+	return slices.Contains(p.loss.repairs, valueIn(answer))
 }
 
 // noteGiven reports whether an answer is from after the last recovery, and only then takes it.
@@ -152,12 +160,10 @@ func TestTracesOfAnOwnersLoss(t *testing.T) {
 
 // In this seed a label is erased in the middle of Own, and a recovery then loses both the erasure and the value that Own returned.
 func TestARevivedKeyIsFlaggedThoughTheLaterOneWasErasedDuringOwn(t *testing.T) {
-	knownbug.Expect(t, "was given a revived key with no flag")
 	playSeed(t, 7096438, true)
 }
 
 // In this seed a revived key moves before its owner has read the copy. The owner is given the flag, and saves the same bytes.
 func TestARevivedKeyStaysFlaggedThoughItsOwnerSavesItAgain(t *testing.T) {
-	knownbug.Expect(t, "was given a revived key with no flag")
 	playSeed(t, 6587579, true)
 }

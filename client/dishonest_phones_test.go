@@ -52,7 +52,7 @@ type tracePhone struct {
 	seenLate    bool              // that was after the backup
 	pastBackup  bool              // some answer has shown it a value that the backup lacks
 	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
-	flagged     string            // the value with which Own or a conflict has warned of that loss
+	revokedIn   int               // the era that began with that loss
 	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning
 	warned      map[int]bool      // the eras for which it has reported a caveat
 	failure     error             // of its latest Monitor

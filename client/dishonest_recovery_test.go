@@ -97,7 +97,7 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		clear(p.unverified)
 		last := w.current[p.loss.given] // which an answer since its lookup may have given it
 		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && last != valueAt(fresh) {
-			p.revoked, p.flagged = last, ""
+			p.revoked, p.revokedIn = last, w.era()+1
 		}
 		if w.backup != nil {
 			p.seenLate = false
@@ -121,17 +121,14 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 		}
 		return
 	}
-	if p.flagged != "" && p.flagged != valueIn(answer) { // only a new value ends the flag
-		p.revoked = ""
-	}
-	own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value) && w.last.era == w.era()
+	own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value) && w.last.era >= p.revokedIn
 	if p.revoked != "" && !answer.Reverted && own {
 		p.owedWarning = true // what it has saved since is not reverted, so the caveat has to tell it
 	} else if p.revoked != "" && !answer.Reverted {
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
 	}
 	// A reply that was on its way at the backup may have a value from before that one's, and then nothing is lost.
-	p.revoked, p.seenLate = "", w.backup != nil && (p.pastBackup || w.wasCurrent(valueIn(answer), w.backedUpAt))
+	p.seenLate = w.backup != nil && (p.pastBackup || w.wasCurrent(valueIn(answer), w.backedUpAt))
 }
 
 func (w *traceWorld) readNotice(m traceMove) string {

@@ -334,7 +334,7 @@ func (w *traceWorld) hear(p *tracePhone, answer client.Answer, since traceMoment
 		p.loss.blind = false
 	}
 	if answer.Reverted && p.revoked != "" && w.eraOf(p) == w.era() { // the caveat must follow too
-		p.flagged, p.owedWarning = valueIn(answer), true
+		p.owedWarning = true
 	}
 	p.joined, p.read = true, &answer
 	w.noteOwned(p, answer)

@@ -1,6 +1,6 @@
 package client_test
 
-// The flag of a revived key is used up only by a call that gives it to the app.
+// The flag of a revived key ends only when the app acknowledges its caveat.
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func loseAContactsRevocation(p *phone) *directory {
@@ -78,10 +77,10 @@ func TestAnOwnThatDiesAfterALostSignUpDoesNotUseUpTheFlag(t *testing.T) {
 	})
 }
 
-func TestAFlagThatTheAppHasBeenGivenIsNotGivenToTheNextValue(t *testing.T) {
+func TestAFlagLastsUntilItsCaveatIsAcknowledged(t *testing.T) {
 	sequels := map[string]func(*phone){
 		"in the same process": func(*phone) {},
-		"after Acknowledge": func(p *phone) {
+		"after an empty report": func(p *phone) {
 			check(p.t, p.Acknowledge(ctx, client.Report{}))
 			p.restart()
 		},
@@ -100,12 +99,91 @@ func TestAFlagThatTheAppHasBeenGivenIsNotGivenToTheNextValue(t *testing.T) {
 						p.recoverTo(lose(p))
 						check(t, call(ctx, p))
 						then(p)
+						p.d.set("alice", "an edit")
+						p.expectReverted("an edit", 0, true)
+						p.heed()
+						p.restart()
 						p.d.set("alice", "a repair")
 						p.expectReverted("a repair", 0, false)
 					})
 				})
 			}
 		}
+	}
+}
+
+// heed monitors, and acknowledges whatever is reported.
+func (p *phone) heed() {
+	p.t.Helper()
+	report, err := p.Monitor(ctx)
+	check(p.t, err)
+	check(p.t, p.Acknowledge(ctx, report))
+}
+
+func TestAnOldReportEndsNoLaterFlag(t *testing.T) {
+	for name, meanwhile := range map[string]func(p *phone){
+		"another flagged value": func(p *phone) {
+			p.d.set("alice", "an edit")
+			p.expect("alice", "an edit", 0)
+		},
+		"the same loss in a second recovery": func(p *phone) {
+			kept := p.d.fork()
+			p.d.set("alice", "a good key")
+			if p.expect("alice", "a good key", 0).Reverted {
+				p.t.Error("the value that the device had verified is flagged")
+			}
+			p.recoverTo(kept)
+			p.expect("alice", "a stolen key", 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.recoverTo(loseAContactsRevocation(p))
+				old, err := p.Monitor(ctx)
+				check(t, err)
+				meanwhile(p)
+				check(t, p.Acknowledge(ctx, old))
+				p.d.set("alice", "a later edit")
+				p.expectReverted("a later edit", 0, true)
+			})
+		})
+	}
+}
+
+func TestEveryCallFlagsARevivedKeyThoughItsOwnerSavesItAgain(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseARevocation(p))
+		copied, err := p.LookupVersion(ctx, 0, []byte("alice"), 0)
+		check(t, err)
+		p.d.declare()
+		p.d.move("alice")
+		saved, err := p.Replace(ctx, p.expect("alice", "a stolen key", 1), []byte("a stolen key"))
+		check(t, err)
+		for call, answer := range map[string]client.Answer{
+			"LookupVersion": copied, "Replace": saved, "Lookup": p.expect("alice", "a stolen key", 1), "Own": p.own("alice"),
+		} {
+			if !answer.Reverted {
+				t.Errorf("%s gives no flag", call)
+			}
+		}
+	})
+}
+
+// Release 0.5.0 stored these states after it had followed the notice, and again after it had given the flag.
+func TestAFlagOutlastsAnUpgrade(t *testing.T) {
+	for _, name := range []string{"contact-uncompared", "contact-flagged", "owner-uncompared", "owner-flagged"} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "a stolen key")
+				d.postNotice(*d.abandon(), offlineKey)
+				p := d.phoneFrom("state-6-"+name, withRecoveryKey)
+				p.expectReverted("a stolen key", 0, true)
+				p.heed()
+				p.expectReverted("a stolen key", 0, false)
+			})
+		})
 	}
 }
 
@@ -180,7 +258,6 @@ func TestAnOwnersRepairIsNotFlaggedOnceItHasMoved(t *testing.T) {
 }
 
 func TestAnOwnersRepairIsNotFlaggedOnceItsLogHasRetired(t *testing.T) {
-	knownbug.Expect(t, "its own value is flagged")
 	const edit, repair = "a stolen key, and another", "a better key"
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withRecoveryKey)

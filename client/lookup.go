@@ -30,15 +30,10 @@ func (c *Client) Record(ctx context.Context, topic chain.Topic, about kt.Hash) (
 }
 
 func (c *Client) lookUp(ctx context.Context, label []byte) (Answer, error) {
-	var query *monitor.Query
 	answer, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
-		query = &monitor.Query{Label: label}
-		results, err := resolve(ctx, c.d, fetch.Lookup, []*monitor.Query{query})
+		results, err := resolve(ctx, c.d, fetch.Lookup, []*monitor.Query{{Label: label}})
 		return results[0].Answer, err
 	})
-	if err == nil {
-		tellFlags(c.d, flagsOf(query))
-	}
 	answer.Label = label
 	return answer, err
 }
@@ -53,9 +48,8 @@ type Result struct {
 // The error is that of a result: the first misbehaviour if there is one, or else the first of any kind.
 // A failed save comes before a refusal.
 func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
-	var queries []*monitor.Query
 	results, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) ([]Result, error) {
-		queries = make([]*monitor.Query, len(labels))
+		queries := make([]*monitor.Query, len(labels))
 		for i, label := range labels {
 			err := checkLabel(label)
 			queries[i] = &monitor.Query{Label: label, Done: err != nil, Err: err}
@@ -65,7 +59,6 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 	for _, label := range labels[len(results):] { // the call did not begin
 		results = append(results, Result{Answer{Label: label}, err})
 	}
-	tellFlags(c.d, flagsOf(queries...))
 	return results, err
 }
 

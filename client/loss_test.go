@@ -368,7 +368,7 @@ func TestALookupAheadOfTheOwnershipLeavesALossToIt(t *testing.T) {
 				p.expect("alice", value, 2)
 				want := []client.Caveat{client.CaveatRecovered, client.CaveatLost, client.CaveatReverted, ""} // and the version itself
 				if value != "lost" {
-					want = append(want, client.CaveatReverted) // which the lookup has flagged
+					want = slices.Insert(want, 2, client.CaveatReverted) // which the lookup has flagged
 				}
 				p.cautioned(want...)
 			})

@@ -26,19 +26,11 @@ import (
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged. A label that cannot be checked, as for want of a token, stops no other: see [LabelError].
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
-	flagged := monitor.Flagged{}
-	defer tellFlags(c.d, flagged)
-	return c.report(ctx, flagged)
-}
-
-// report is Monitor but for its last step.
-func (c *Client) report(ctx context.Context, flagged monitor.Flagged) (Report, error) {
 	if deadline, limited := ctx.Deadline(); limited {
 		ctx = fetch.WithShare(ctx, c.d.options.Runtime, time.Until(deadline))
 	}
 	owned, err := guarded(ctx, c.d, pollAlways, func(ctx context.Context) ([]Answer, error) {
-		clear(flagged) // after a new notice, each is judged again
-		return (&monitoring{d: c.d, flagged: flagged}).run(ctx)
+		return (&monitoring{d: c.d}).run(ctx)
 	})
 	var report Report
 	alarm := c.d.decide(func(s *state.State) error {
@@ -55,7 +47,6 @@ type monitoring struct {
 	owned   map[int][]monitor.Sighting // by log, the current values of the owned labels; under the same
 	aside   map[int][]error            // by log, why some labels could not be checked; under the same
 	excused map[int]error              // by log, a refusal that did not matter at the time; under the same
-	flagged monitor.Flagged            // under the same
 }
 
 func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
@@ -63,13 +54,12 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
 	var err, recovery, finals error // the second keeps no later log from being closed
-	own, contacts := doubted(d)
 	meter, before := meterOf(ctx), read(d, monitor.MovesMark)
 	// A hurried call has no time after the logs, so it takes the next steps beside them, from what earlier calls have stored.
 	meter.each(ctx, d, func() { err = m.checkChain(ctx) }, func() {
 		if meter.hurries() || err == nil {
 			meter.each(ctx, d,
-				func() { recovery = m.checkRecovery(ctx, contacts) },
+				func() { recovery = m.checkRecovery(ctx) },
 				func() { finals = m.compareFinalHeads(ctx) })
 		}
 	}, func() {
@@ -78,15 +68,12 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 		}
 	})
 	if err == nil {
-		recovery = worse(m.checkOwnedCopies(ctx, own), recovery)
 		if err = finals; meter.hurries() && read(d, monitor.MovesMark) != before {
 			err = m.compareFinalHeads(ctx)
 		}
 	}
-	if err == nil && read(d, func(s *state.State) bool { return monitor.MissedSeal(s) || monitor.LeftInDoubt(s, m.owned) }) {
-		if err = m.checkChain(ctx); err == nil {
-			recovery = worse(m.checkOwnedCopies(ctx, own), recovery)
-		}
+	if err == nil && read(d, monitor.MissedSeal) {
+		err = m.checkChain(ctx)
 	}
 	if err == nil {
 		err = m.finish(ctx)
@@ -97,9 +84,10 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	for log := range d.logs() {
 		aside = append(aside, m.aside[log]...)
 		for _, current := range m.owned[log] {
-			q := &monitor.Query{Sighting: current}
-			answer, failure := ownersAnswer(ctx, d, q)
-			m.noteFlags(q)
+			answer, failure := ownersAnswer(ctx, d, current)
+			if answer.Reverted { // an owner hears of a value on the directory's list until it saves again
+				d.edit(func(s *state.State) { monitor.TellReverted(s, current) })
+			}
 			if err = worse(err, failure); failure == nil {
 				owned = append(owned, answer)
 			}

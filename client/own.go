@@ -18,21 +18,19 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	var latest monitor.Query
 	answer, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		current, err := c.d.catchUp(fetch.During(ctx, fetch.Batch), label)
 		if err != nil {
 			return Answer{}, err
 		}
-		latest = monitor.Query{Sighting: current}
-		answer, err := ownersAnswer(ctx, c.d, &latest)
+		answer, err := ownersAnswer(ctx, c.d, current)
 		if err = worse(err, c.d.flush(context.WithoutCancel(ctx))); err != nil {
 			return Answer{}, err
 		}
 		return answer, c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
 	})
 	if err == nil {
-		c.d.tell(answer, &latest, (*update.State).Tell)
+		c.d.tell(answer, (*update.State).Tell)
 	}
 	return answer, err
 }
@@ -49,22 +47,11 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 
 // tell notes that the app is being given an answer, which becomes the base of the next update. It is a call's last step,
 // and a later call saves it, so that storage never says that the app knows what it may have died before learning.
-func (d *device) tell(answer Answer, judged *monitor.Query, note func(*update.State, update.Place)) {
+func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
 		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
-		flagsOf(judged).EndDoubts(s)
 		d.told = true
 	})
-}
-
-// tellFlags is tell for a call that moves no base.
-func tellFlags(d *device, flagged monitor.Flagged) {
-	if len(flagged) > 0 {
-		d.edit(func(s *state.State) {
-			flagged.EndDoubts(s)
-			d.told = true
-		})
-	}
 }
 
 // placed returns an answer's version, which may be from before the logs were renumbered. One that the

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -138,17 +139,6 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	}
 }
 
-// flagsOf returns the flags that the answers to some queries carry.
-func flagsOf(queries ...*monitor.Query) monitor.Flagged {
-	flagged := monitor.Flagged{}
-	for _, q := range queries {
-		if q.Err == nil {
-			flagged.Add(q)
-		}
-	}
-	return flagged
-}
-
 func fetchDoubts(ctx context.Context, d *device, queries []*monitor.Query) (err error) {
 	for log := range d.logs() {
 		if slices.ContainsFunc(queries, func(q *monitor.Query) bool { return q.Err == nil && q.Sighting.Log.Index == log }) {
@@ -169,69 +159,56 @@ func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, er
 	return queries[0].Reverted, queries[0].Err
 }
 
-// Monitor's part after a notice follows: the user hears of a loss without asking for the label.
-
-// doubted returns the labels that have yet to be compared with their copies, in order.
-func doubted(d *device) (owned, contacts []string) {
-	d.edit(func(s *state.State) {
-		for label := range s.Recovery.Former {
-			if s.Accounts[label] != nil {
-				owned = append(owned, label)
-			} else {
-				contacts = append(contacts, label)
-			}
-		}
-	})
-	slices.Sort(owned)
-	slices.Sort(contacts)
-	return owned, contacts
-}
-
-// checkOwnedCopies takes what monitoring has shown of the owned labels, and looks up those that are then still in doubt.
-func (m *monitoring) checkOwnedCopies(ctx context.Context, labels []string) (err error) {
-	d := m.d
-	var values []monitor.Sighting
-	d.edit(func(s *state.State) {
-		for log := range s.Logs {
-			monitor.JudgeOwned(s, m.owned[log], m.flagged)
-			values = append(values, m.owned[log]...)
-		}
-	})
-	for _, current := range values { // its owner hears of it until it saves again, as its contacts do
-		listed, failure := readDoubt(ctx, d, current)
-		if err = worse(err, failure); listed {
-			d.edit(func(s *state.State) { monitor.TellReverted(s, current) })
+// trustSent exempts from the flag a value that the device is about to send in place of the latest. It first compares
+// that one, since a device's first update of a label may be its only sight of the loss.
+func trustSent(ctx context.Context, d *device, latest monitor.Sighting, stored []byte) error {
+	if read(d, func(s *state.State) bool { return s.Recovery.Marks[string(latest.Label)].Uncompared() }) {
+		if _, err := ownersAnswer(ctx, d, latest); err != nil {
+			return err
 		}
 	}
-	return worse(err, m.compareLabels(ctx, labels))
+	d.edit(func(s *state.State) { s.TrustSent(latest.Label, sha256.Sum256(stored)) })
+	return nil
 }
 
-// checkRecovery does the rest, which needs nothing that monitoring shows.
-func (m *monitoring) checkRecovery(ctx context.Context, contacts []string) error {
+// Monitor's part after a notice follows: the user hears of a contact's loss without asking for the label.
+
+// uncomparedContacts returns, in no order, those that have yet to be compared with their copies.
+func uncomparedContacts(s *state.State) (labels []string) {
+	for label, mark := range s.Recovery.Marks {
+		if mark.Uncompared() && s.Accounts[label] == nil {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
+// checkRecovery compares the notice with its record, and the contacts with their copies. It needs nothing that monitoring shows.
+func (m *monitoring) checkRecovery(ctx context.Context) error {
 	d := m.d
 	var notice, copies error
 	meterOf(ctx).each(ctx, d, func() {
 		if read(d, func(s *state.State) bool { return s.Recovery.First && !s.Recovery.Compared }) {
 			notice = compareNotice(ctx, d)
 		}
-	}, func() { copies = m.compareLabels(ctx, contacts) })
+	}, func() { copies = m.compareContacts(ctx) })
 	return worse(notice, copies)
 }
 
 // comparePage bounds how many labels are judged under one hold of the lock that lookups need.
 const comparePage = 10_000
 
-// compareLabels looks up those that are in doubt. One that the token no longer covers stays so, until a lookup is allowed to show it.
-func (m *monitoring) compareLabels(ctx context.Context, labels []string) (err error) {
+// compareContacts looks up those that are uncompared. One that the token no longer covers stays so, until a lookup is allowed to show it.
+func (m *monitoring) compareContacts(ctx context.Context) (err error) {
 	d := m.d
+	labels := read(d, uncomparedContacts)
+	slices.Sort(labels)
 	ctx = fetch.During(ctx, fetch.Batch)
 	for page := range slices.Chunk(labels, comparePage) {
 		var queries []*monitor.Query
 		d.edit(func(s *state.State) {
 			for _, label := range page {
-				// Each earlier call may have been a process of its own. A hurried one would never get past what they have judged.
-				judged := m.flagged[label] != 0 || meterOf(ctx).hurries() && s.Reverted.InAny(s.Logs, []byte(label))
-				if _, doubted := s.Recovery.Former[label]; doubted && !judged {
+				if s.Recovery.Marks[label].Uncompared() {
 					queries = append(queries, &monitor.Query{Label: []byte(label)})
 				}
 			}
@@ -243,7 +220,6 @@ func (m *monitoring) compareLabels(ctx context.Context, labels []string) (err er
 			}
 		})
 		results, _ := resultsOf(ctx, d, queries) // each has its own error
-		m.noteFlags(queries...)
 		for _, result := range results {
 			if !api.Is(result.Err, api.Forbidden) {
 				err = worse(err, result.Err)
@@ -254,15 +230,6 @@ func (m *monitoring) compareLabels(ctx context.Context, labels []string) (err er
 		}
 	}
 	return err
-}
-
-// noteFlags takes even those of queries that failed later, since the report has their caveats.
-func (m *monitoring) noteFlags(queries ...*monitor.Query) {
-	m.d.edit(func(*state.State) {
-		for _, q := range queries {
-			m.flagged.Add(q)
-		}
-	})
 }
 
 func compareNotice(ctx context.Context, d *device) error {

@@ -535,6 +535,10 @@ func TestAnOwnerIsWarnedOfAnEditOfARevivedKey(t *testing.T) {
 					if p.own("alice").Reverted != want {
 						t.Errorf("Reverted is not %v", want)
 					}
+					if kept.set("alice", "a further edit"); !p.own("alice").Reverted {
+						t.Error("the flag has ended unacknowledged")
+					}
+					p.heed()
 					kept.set("alice", "a later one")
 					if p.own("alice").Reverted { // or two devices that each repair the account would never finish
 						t.Error("a later value is flagged too")
@@ -640,7 +644,7 @@ func TestACallThatIsAbortedDoesNotMakeARecoveryLookLossy(t *testing.T) {
 	})
 }
 
-func TestTheCaveatOfOneRecoveryFlagsNoGoodValueAfterTheNext(t *testing.T) {
+func TestAnAcknowledgedLossFlagsNoGoodValueAfterTheNextRecovery(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withRecoveryKey)
 		p.update("alice", "revoked")
@@ -649,6 +653,7 @@ func TestTheCaveatOfOneRecoveryFlagsNoGoodValueAfterTheNext(t *testing.T) {
 		p.recoverTo(kept)
 		p.own("alice")
 		p.update("alice", "better")
+		p.heed()
 		p.recoverTo(kept)
 		kept.logs[2].put("alice", user("better, and another"))
 		if p.own("alice").Reverted {

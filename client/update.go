@@ -43,10 +43,9 @@ type writer struct {
 	stored   []byte
 	nonce    string
 
-	winner    monitor.Query // of a conflict
-	forgotten int           // how many logs the device had forgotten when the call last started
-	sending   *delivery     // keeps one allowance of time over the offers to a log
-	redirect  *api.Error    // the log's refusal of the last offer, if it said that the label lives in another
+	forgotten int        // how many logs the device had forgotten when the call last started
+	sending   *delivery  // keeps one allowance of time over the offers to a log
+	redirect  *api.Error // the log's refusal of the last offer, if it said that the label lives in another
 }
 
 var (
@@ -81,11 +80,11 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		return answer, err
 	})
 	if conflict, ok := errors.AsType[*ConflictError](err); ok {
-		w.d.tell(conflict.Winner, &w.winner, w.Call.Return)
+		w.d.tell(conflict.Winner, w.Call.Return)
 		return Answer{}, err
 	}
 	if err == nil {
-		w.d.tell(answer, new(monitor.Query), w.Call.Return)
+		w.d.tell(answer, w.Call.Return)
 		return answer, nil
 	}
 	switch a := w.d.account(w.Label); {
@@ -187,13 +186,8 @@ func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, e
 	if !rests {
 		return step, nil
 	}
-	var (
-		flagged Answer
-		err     error
-	)
-	if step.Action == update.Send {
-		flagged, err = ownersAnswer(ctx, w.d, &monitor.Query{Sighting: w.Answers[copied]})
-	} else { // a saved value differs from the last one verified even if nothing was lost, so only the list can flag it
+	flagged, err := ownersAnswer(ctx, w.d, w.Answers[copied])
+	if err == nil && step.Action == update.Saved { // a saved value differs from the last one verified even if nothing was lost
 		flagged.Reverted, err = readDoubt(ctx, w.d, w.Answers[copied])
 	}
 	if err != nil {
@@ -240,8 +234,8 @@ func (w *writer) send(ctx context.Context, slot update.Place, again bool) error 
 			return err
 		}
 	}
-	if w.previous != nil {
-		w.d.edit(func(s *state.State) { monitor.Supersede(s, w.Label, w.previous.Value) })
+	if err := trustSent(ctx, w.d, w.Answers[update.Place{Log: slot.Log, Versions: slot.Versions - 1}], w.stored); err != nil {
+		return err
 	}
 	r, err := w.d.plan(slot.Log, w.Offer(slot, w.stored, w.nonce), false)
 	if err != nil || r.Empty() {
@@ -269,10 +263,8 @@ func (w *writer) unshown() *api.Error {
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answer, err error) {
 	if found := w.Answers[outcome.At]; outcome.Action == update.Saved {
 		answer, err = w.d.answer(ctx, found)
-		answer.Reverted = answer.Reverted || read(w.d, func(s *state.State) bool { return s.Reverted.Has(w.Label, w.value) })
 	} else {
-		w.winner = monitor.Query{Sighting: found}
-		answer, err = ownersAnswer(ctx, w.d, &w.winner)
+		answer, err = ownersAnswer(ctx, w.d, found)
 	}
 	if err = worse(err, w.d.flush(context.WithoutCancel(ctx))); err != nil {
 		return Answer{}, err

@@ -54,7 +54,7 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 			return errors.Join(err, unseen)
 		}
 	}
-	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // or a contact's next keys would get this run's warning
+	return err
 }
 
 func (m *messenger) describeContact(r client.Result) string {

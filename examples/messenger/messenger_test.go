@@ -213,15 +213,15 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.expect("carol/phone", "contacts alice", 0, `none is shown`)
 	d.unheard("dave/phone", "contacts alice")
 
-	d.expect("erin/tablet", "publish", 1, `^$`)
+	d.expect("erin/tablet", "publish", 1, `^(WARNING: .*\n)+$`)
 
 	// The owner drops the revived key, even once it has acknowledged the warning.
 	d.expect("alice/phone", "check", 0, `WARNING: a recovery has left your account`)
 	d.expect("alice/phone", "publish", 0, `^WARNING: a recovery .*\n.* one of \[\w+\]`)
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
 
-	// A contact that has yet to be shown the warning cannot tell that repair from an edit of the revived key.
-	d.expect("carol/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
+	// A contact that has yet to acknowledge the warning cannot tell that repair from an edit of the revived key.
+	d.expect("carol/phone", "contacts alice", 0, `none is shown`)
 	d.expect("dave/phone", "contacts alice", 0, `none is shown`)
 }
 

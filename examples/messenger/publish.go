@@ -35,6 +35,9 @@ func (m *messenger) editFile() string { return filepath.Join(m.home, "unfinished
 // two devices that join at once both end up listed. After a failure or a crash, run it again.
 func (m *messenger) publish(ctx context.Context) error {
 	current, err := m.directory.Own(ctx, []byte(m.account))
+	if err == nil && current.Reverted { // until the warning is acknowledged, the other devices' repairs would be flagged too
+		err = m.check(ctx)
+	}
 	if err == nil {
 		current, err = m.resume(ctx, current)
 	}

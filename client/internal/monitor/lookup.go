@@ -24,8 +24,7 @@ type Query struct {
 	Sighting Sighting
 	Reverted bool // see JudgeLosses
 
-	copyAsked    bool   // see CompareCopies
-	flaggedUnder uint64 // see Flagged
+	copyAsked bool // see CompareCopies
 }
 
 // Fail ends a query.

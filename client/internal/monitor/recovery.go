@@ -106,8 +106,8 @@ func JudgeHeads(s *state.State, verdicts map[kt.Hash]error) {
 	}
 	// The heads of earlier notices count too, since the device may not have looked since.
 	if s.Recovery.Heads = kept; len(kept) == 0 && !s.Recovery.Notice.Diverged {
-		for label := range s.Recovery.Former {
-			s.DropFormer(label)
+		for label := range s.Recovery.Marks {
+			s.Compared(label)
 		}
 	}
 }

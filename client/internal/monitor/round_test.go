@@ -270,7 +270,7 @@ func TestJudgingALossCostsTheSameHoweverManyAreWaiting(t *testing.T) {
 	d, began := newDevice(t, newLog()), time.Now()
 	const labels = 200_000
 	sighting := func(i int) monitor.Sighting {
-		return monitor.Sighting{Found: new(kt.Found), Label: fmt.Append(nil, "user ", i), Opened: chain.Value{Bytes: []byte("revived")}}
+		return monitor.Sighting{Found: new(kt.Found), Log: d.Logs[0].Name, Label: fmt.Append(nil, "user ", i), Opened: chain.Value{Bytes: []byte("revived")}}
 	}
 	for i := range 2 * labels {
 		if monitor.TellReverted(&d.State, sighting(i%labels)); time.Since(began) > time.Minute {

@@ -173,6 +173,15 @@ func (r *Recovery) Code(c *wire.Codec) {
 	}
 }
 
+// Code implements wire.Message.
+func (m *Mark) Code(c *wire.Codec) {
+	c.Fixed(m.Last[:])
+	if !ends(c) {
+		wire.Slice(c, &m.Trusted, func(digest *kt.Hash, c *wire.Codec) { c.Fixed(digest[:]) })
+		c.Bool(&m.Met)
+	}
+}
+
 func (l *LeftHead) code(c *wire.Codec) {
 	c.Fixed(l.End.Log[:])
 	wire.Uint(c, &l.End.Size)

@@ -128,6 +128,9 @@ func DigestOf(c update.Content) kt.Hash {
 func (s *State) LastVerified(a *Account, logs int) kt.Hash {
 	latest := a.Writes.Latest
 	owned := DigestOf(latest.Content)
+	if latest.Kind == update.Unknown { // it was erased before the ownership read it, but a search may have shown it to the app
+		owned = unkept
+	}
 	for i, l := range slices.Backward(s.Logs[:min(logs+1, len(s.Logs))]) {
 		known := l.Contacts[string(a.Label)]
 		looked, unread := known.verified(), latest.Versions == 0 && a.Writes.Unseen.Set

@@ -24,7 +24,7 @@ const (
 	kindContact   = "2" // then the log's index and the label
 	kindAccount   = "3" // then the label
 	kindNotice    = "4" // then the serial
-	kindFormer    = "5" // then the label
+	kindMark      = "5" // then the label
 	kindAddresses = "a"
 
 	serialLabel   = "n" // the last notice's serial, so that an old report never acknowledges a new notice
@@ -36,6 +36,7 @@ const (
 // has the next save rewrite the whole state.
 var formats = []string{
 	"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n", "keyferry client 6\n",
+	"keyferry client 7\n",
 }
 
 // legacyFormats is how many of them have other records for accounts.
@@ -119,8 +120,8 @@ func (s *State) Keys() []string {
 	if s.Recovery.Notice != nil {
 		keys = append(keys, kindFormat+recoveryLabel)
 	}
-	for label := range s.Recovery.Former {
-		keys = append(keys, kindFormer+label)
+	for label := range s.Recovery.Marks {
+		keys = append(keys, kindMark+label)
 	}
 	slices.Sort(keys)
 	return keys
@@ -147,9 +148,9 @@ func (s *State) Encode(key string) []byte {
 		if i, ok := slices.BinarySearchFunc(s.Notices, n, func(x Notice, n uint64) int { return cmp.Compare(x.Serial, n) }); ok {
 			return wire.Append(nil, &s.Notices[i])
 		}
-	case kind == kindFormer:
-		if value, ok := s.Recovery.Former[label]; ok {
-			return value[:]
+	case kind == kindMark:
+		if m, ok := s.Recovery.Marks[label]; ok {
+			return wire.Append(nil, &m)
 		}
 	case kind == kindAddresses:
 		return s.Addresses
@@ -225,9 +226,11 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 	case kind == kindNotice && label == "":
 		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), max(s.lastNotice, n)
 		return wire.Parse(value, &s.Notices[len(s.Notices)-1]) == nil
-	case kind == kindFormer && len(value) == len(kt.Hash{}):
-		put(&s.Recovery.Former, label, kt.Hash(value))
-		return s.Recovery.Notice != nil
+	case kind == kindMark:
+		var m Mark
+		err := wire.Parse(value, &m)
+		put(&s.Recovery.Marks, label, m)
+		return err == nil && s.Recovery.Notice != nil
 	case key == kindAddresses:
 		s.Addresses = value
 		return true

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -19,9 +18,7 @@ type Recovery struct {
 	// Compared says that the notice has been compared with its successor's record of it.
 	Compared bool
 	Heads    []LeftHead
-	// Former has the last value that the device verified of each label, until the recovered one proves
-	// to be the same, or the app has been given the flag.
-	Former map[string]kt.Hash
+	Marks    map[string]Mark // by label
 }
 
 // LeftHead is the device's last head of a log that a notice ended, unless it is known to lead to that end.
@@ -74,82 +71,6 @@ func (r *Recovery) LeaveHeads(notice *chain.Notice, left []*Log) (had bool) {
 	return had
 }
 
-// Reverted has, by label, the values whose CaveatReverted is waiting to be acknowledged. Each lookup
-// after a recovery asks it, and an edge server may have millions.
-type Reverted struct{ values map[string][]revived }
-
-type revived struct {
-	log   kt.Hash
-	value []byte
-}
-
-func revertedIn(notices []Notice) (r Reverted) {
-	for _, n := range notices {
-		r.add(n)
-	}
-	return r
-}
-
-func (r *Reverted) add(n Notice) {
-	if n.Caveat == CaveatReverted {
-		put(&r.values, string(n.Label), append(r.values[string(n.Label)], revived{n.Log.ID, n.Value}))
-	}
-}
-
-// In reports whether a label has such a value in a log.
-func (r *Reverted) In(log kt.Hash, label []byte) bool {
-	return slices.ContainsFunc(r.values[string(label)], func(told revived) bool { return told.log == log })
-}
-
-// Has reports whether a label's value is among them.
-func (r *Reverted) Has(label, value []byte) bool {
-	return slices.ContainsFunc(r.values[string(label)], func(told revived) bool { return bytes.Equal(told.value, value) })
-}
-
-// InAny is In for any of some logs.
-func (r *Reverted) InAny(logs []*Log, label []byte) bool {
-	return slices.ContainsFunc(logs, func(l *Log) bool { return r.In(l.ID, label) })
-}
-
-// SetFormer begins the duty to compare a label's recovered value with this one.
-func (s *State) SetFormer(label string, value kt.Hash) {
-	put(&s.Recovery.Former, label, value)
-	s.touch(kindFormer, 0, label)
-}
-
-// Doubt is SetFormer for a digest that may be zero, and a label whose comparison an earlier notice may have left undone.
-func (s *State) Doubt(label string, value kt.Hash) {
-	if earlier, doubted := s.Recovery.Former[label]; value != (kt.Hash{}) && doubted && earlier != value {
-		s.SetFormer(label, unkept)
-	} else if value != (kt.Hash{}) {
-		s.SetFormer(label, value)
-	}
-}
-
-// DropFormer ends that duty.
-func (s *State) DropFormer(label string) {
-	delete(s.Recovery.Former, label)
-	s.touch(kindFormer, 0, label)
-}
-
-// TellOwner turns what an owner first finds in place of its last value into a loss, if there may have been one.
-// The operator has admitted to that, so it is no alarm.
-func (s *State) TellOwner(a *Account, n Notice) {
-	former, doubted := s.Recovery.Former[string(n.Label)]
-	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && s.unreadBefore(a, n.Log.Index) {
-		// A lookup may have shown the device that value already. It is then another device's change, and no loss.
-		lost := n.Lie != "" || n.Erased || former != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode())
-		// Another device may have written since, so the doubt lasts until the app is given the latest value, as a contact's does.
-		if !lost || a.Writes.WroteLatest() {
-			s.DropFormer(string(n.Label))
-		}
-		if lost {
-			n.Lie, n.Caveat = "", CaveatReverted
-		}
-	}
-	s.Notify(n)
-}
-
 // unreadBefore reports whether every log before this one retired before the owner had read anything in it.
 // What one has shown since it came back does not count, since the account had left it with the value from before.
 func (s *State) unreadBefore(a *Account, log int) bool {
@@ -172,10 +93,10 @@ func (s *State) judgeStoredAbsences() {
 			}
 			restored := lossy && a.Last.Kind == update.Value && s.unreadBefore(a, l.Index)
 			if restored {
-				s.SetFormer(label, a.Last.Digest)
+				s.Mark(label, a.Last.Digest, true)
 			}
 			if s.SetAccount(a); restored {
-				s.DropFormer(label)
+				s.Compared(label)
 			}
 		}
 	}

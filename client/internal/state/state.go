@@ -43,7 +43,7 @@ func (s *State) Clone() State {
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
 	clone.Reverted = revertedIn(s.Notices)
-	clone.Recovery.Heads, clone.Recovery.Former = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Former)
+	clone.Recovery.Heads, clone.Recovery.Marks = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Marks)
 	for _, log := range s.Logs {
 		copied := *log
 		copied.Contacts, copied.Cache.recent = maps.Clone(log.Contacts), nil
@@ -132,7 +132,7 @@ func (s *State) Notify(n Notice) {
 	s.touch(kindFormat, 0, serialLabel)
 }
 
-// Acknowledge drops the notices up to a serial.
+// Acknowledge drops the notices up to a serial, and ends the marks that waited only for those.
 func (s *State) Acknowledge(through uint64) {
 	if len(s.Notices) == 0 || s.Notices[0].Serial > through {
 		return
@@ -143,7 +143,13 @@ func (s *State) Acknowledge(through uint64) {
 		}
 		return n.Serial <= through
 	})
+	told := s.Reverted
 	s.Reverted = revertedIn(s.Notices)
+	for label := range told.values {
+		if m, marked := s.Recovery.Marks[label]; marked {
+			setMark(s, label, m)
+		}
+	}
 }
 
 // SetAddresses takes the latest list of addresses.

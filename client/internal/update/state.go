@@ -98,38 +98,6 @@ func (s *State) Idle() bool {
 // Lose notes another device's version that the updates never met, in the logs that a recovery has ended before this one.
 func (s *State) Lose(log int) { s.Foreign = later(s.Foreign, Place{Log: log}) }
 
-// Outlast takes the last value that the device verified before a recovery. If a lookup has shown it one that it had
-// sent, a copy of any other is out of date, and so no longer counts as its own.
-func (s *State) Outlast(last kt.Hash) {
-	if slices.Contains(s.Sent, last) && last != s.Latest.Digest {
-		s.overtakeAllBut(Content{Value, last})
-		s.Sent, s.Landed = []kt.Hash{last}, Version{}
-	}
-}
-
-// SentAfter reports whether a copy is a value that was sent for a slot which is gone, and the digest is not that of
-// another value with no outcome. Such a copy differs from the last value verified even if nothing was lost.
-func (s *State) SentAfter(last kt.Hash, copied Content) bool {
-	landed := s.Landed.Content == copied && slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.Version == s.Landed })
-	return (landed || s.Unseen.Set && slices.Contains(s.Sent, copied.Digest)) && s.indexOf(Content{Value, last}) < 0
-}
-
-// WroteLatest reports whether the latest version is this device's, and not the first in its log, or is a copy of such a one.
-func (s *State) WroteLatest() bool {
-	if s.Latest.Versions > 1 {
-		return s.Foreign != s.Latest.Place
-	}
-	own := later(s.Base, s.Landed.Place)
-	return own.Log >= 0 && own.Versions > 1 && own.After(s.Foreign) && !slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.After(own) })
-}
-
-// Wrote reports whether a version has the value that this device has put on top of another, in the logs that it
-// still follows. It may have moved since, or its reply been lost.
-func (s *State) Wrote(v Version) bool {
-	sent := s.Latest.Versions > 0 && v.After(s.Latest.Place) && slices.Contains(s.Sent, v.Digest)
-	return sent || s.WroteLatest() && v.Same(s.Latest.Content)
-}
-
 // overwritten reports whether another device has written since a version.
 func (s *State) overwritten(since Version) bool {
 	return s.Foreign.After(since.Place) || slices.ContainsFunc(s.Seams, func(seam Seam) bool {

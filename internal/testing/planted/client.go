@@ -115,7 +115,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/state/contact.go", "s.carryValues(l, later[open])", ""},
 	}}, unwarned},
 	{Bug{"later-version-excuses-loss", []Edit{
-		{"client/internal/monitor/loss.go", "== former:", "== former, current.Version > 0:"},
+		{"client/internal/monitor/loss.go", "\tmark, suspect :=", "if current.Version > 0 {\ns.Compared(label)\n}\nmark, suspect :="},
 	}}, unwarned},
 	{Bug{"late-recovered-copy", []Edit{
 		{"client/internal/monitor/draft.go", "if d.recoveredBy > 0 &&", "if false &&"},
@@ -142,13 +142,13 @@ var ClientBugs = []ClientBug{
 	{Bug{"update-ignores-its-own-loss", []Edit{
 		{"client/internal/update/state.go", "s.Foreign = later(s.Foreign, Place{Log: log})", ""},
 	}}, Fault{"wrote on top of a revived key unwarned", true}},
-	{Bug{"failed-lookup-ends-the-doubt", []Edit{
+	{Bug{"failed-lookup-ends-the-mark", []Edit{
 		{"client/internal/monitor/doubts.go", " && (alarm || !q.Reverted)", ""},
-		{"client/internal/monitor/loss.go", "q.flaggedUnder = s.Recovery.Number()", "s.DropFormer(label)"},
-	}}, Fault{"lost a key that it had verified to a recovery, and was not warned", true}},
-	{Bug{"doubt-ends-before-the-return", []Edit{
-		{"client/lookup.go", "		return results[0].Answer, err\n", "		tellFlags(c.d, flagsOf(query))\n		return results[0].Answer, worse(err, c.d.flush(ctx))\n"},
-	}}, Fault{"lost a key that it had verified to a recovery, and was not warned", true}},
+		{"client/internal/state/mark.go", " || len(s.Reverted.values[label]) > 0", ""},
+	}}, unwarned},
+	{Bug{"restart-ends-the-mark", []Edit{
+		{"client/internal/state/records.go", "s.Recovery.Marks[label]; ok {", "s.Recovery.Marks[label]; ok && m.Uncompared() {"},
+	}}, unwarned},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},
 	}}, Fault{"replaced another value than it had read", true}},
