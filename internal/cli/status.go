@@ -141,6 +141,9 @@ func writeLog(out io.Writer, l *status.Log) {
 	if l.Halted != "" {
 		fmt.Fprintf(out, "  HALTED: %s\n", l.Halted)
 	}
+	for _, name := range l.Doubled {
+		fmt.Fprintf(out, "  DOUBLED: two processes have run as %s, and only the later counts. Turn the earlier one's machine off.\n", strings.Map(harmless, name))
+	}
 	if l.Waiting != "" {
 		fmt.Fprintf(out, "  WAITING: %s\n", l.Waiting)
 	}

@@ -87,6 +87,9 @@ func Run(ctx context.Context, bundle string, o Options) error {
 	if err := Claim(n.Data, folder.Layout(), n.self); err != nil {
 		return err
 	}
+	if err := refuseSuperseded(n.Data); err != nil {
+		return err
+	}
 	if err := deploy.Flush(n.Data); err != nil { // a new log's first files were copied here, not written
 		return err
 	}
@@ -171,7 +174,7 @@ func (n *node) runRole(ctx context.Context) error {
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
 	}
-	return err
+	return markIfSuperseded(n.Data, err)
 }
 
 func (n *node) ready() bool { return !n.stopping.Load() && n.service.ready() }

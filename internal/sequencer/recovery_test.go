@@ -28,14 +28,24 @@ func TestPowerIsLostEverywhere(t *testing.T) {
 	})
 }
 
-func TestFourOfFiveStartWithoutTheLast(t *testing.T) {
+// Two of the four could be clones, whose originals make a majority with the silent one.
+func TestFourOfFiveStartOnceTheLastIsReplacedByAnEmptyOne(t *testing.T) {
 	c := newCluster(t, 1, 5)
-	c.leader().PowerCut()
+	last := c.leader()
+	last.PowerCut()
 	for _, m := range c.sequencers {
 		if m.Up() {
 			restart(m)
 		}
 	}
+	c.Sleep(10 * time.Second)
+	for _, m := range c.sequencers {
+		if m != last && !c.status(m).Recovering {
+			t.Errorf("%s started on the word of peers that had not", m.Name)
+		}
+	}
+	last.Disk.Wipe()
+	last.Restart()
 	c.save(c.newWrite(nil))
 }
 

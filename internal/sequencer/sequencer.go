@@ -82,6 +82,7 @@ func (s *sequencer) handle() {
 		return s.status(), nil
 	})
 	protocol.Vote.HandleFrom(s.env.Mux, s.admitVote)
+	protocol.JoinVoter.HandleFrom(s.env.Mux, s.joinVoter)
 	whileLeading(s, protocol.Submit, (*leader).submit)
 	whileLeading(s, protocol.Report, (*leader).report)
 	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
@@ -132,7 +133,7 @@ func (s *sequencer) inSuccession() bool {
 func (s *sequencer) status() *protocol.SequencerState {
 	raft, now := s.node.Status(), s.machine.view()
 	status := &protocol.SequencerState{
-		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering,
+		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering, Doubled: s.node.Roster().Doubled(),
 		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(), OutlastsRest: true,
 	}
 	if now.Head != nil {

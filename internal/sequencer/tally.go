@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -91,8 +92,24 @@ func (s *sequencer) admitVote(ctx context.Context, caller layout.Identity, b *pr
 	if !slices.ContainsFunc(cell.Replicas, func(n *layout.Node) bool { return n.Identity == caller && n.Partitions.Covers(b.Range) }) {
 		return nil, api.Errorf(api.Forbidden, "%s does not hold those partitions for cell %q in this sequencer's layout", caller.Name, b.Cell)
 	}
+	if roster := s.node.Roster(); !b.Incarnation.Legacy() {
+		roster.Learn(incarnation.Table{caller.Name: b.Incarnation})
+		if err := roster.Admit(caller.Name, b.Incarnation); err != nil {
+			return nil, err
+		}
+	}
 	s.contacts.note(caller, s.env.Host.Uptime())
 	return asLeader(ctx, s, (*leader).vote, b)
+}
+
+// joinVoter implements protocol.JoinVoter. It needs no clearance, since after a cold start that waits for the voters.
+func (s *sequencer) joinVoter(ctx context.Context, caller layout.Identity, id *incarnation.ID) (*incarnation.ID, error) {
+	l, roster := s.leading.Load(), s.node.Roster()
+	if l == nil {
+		return nil, s.node.NotLeader()
+	}
+	roster.Learn(incarnation.Table{caller.Name: *id})
+	return new(roster.Stamp().Known[caller.Name]), l.reign.Barrier(ctx)
 }
 
 func (l *leader) vote(ctx context.Context, b *protocol.Ballot) (*rpc.None, error) {

@@ -26,12 +26,13 @@ type Machine struct {
 	// OnExit, if it is set, is told what the program returned. It is not called for a kill.
 	OnExit func(error)
 
-	world   *World
-	program Program
-	process *process
-	booted  time.Duration // how long before the world began
-	paused  bool
-	dark    bool // without power, so it does not even refuse calls
+	world    *World
+	program  Program
+	process  *process
+	original *Machine      // that it is a clone of, or nil
+	booted   time.Duration // how long before the world began
+	paused   bool
+	dark     bool // without power, so it does not even refuse calls
 }
 
 // Add returns a new machine with an empty disk.
@@ -77,7 +78,7 @@ const cores = 2
 
 func (m *Machine) boot() *process {
 	w := m.world
-	p := &process{machine: m, mount: m.Disk.mount}
+	p := &process{machine: m, mount: m.Disk.mount, connected: map[string]*process{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.env = &role.Env{
 		Self: m.Identity, Host: p, Disk: p.mount, Net: p, Mux: &rpc.Mux{Log: m.Log},

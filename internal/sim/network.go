@@ -22,6 +22,8 @@ type Network struct {
 	Straggle float64
 	// Duplicate is the chance that a request is served a second time, up to two seconds later.
 	Duplicate float64
+	// StaleNames is the chance that a new connection goes to the original of a machine that has been cloned.
+	StaleNames float64
 	// Intercept, if it is set, sees each message as it is sent, and loses it by reporting false.
 	// It may inject any fault, but must not wait.
 	Intercept func(Message) bool
@@ -103,7 +105,7 @@ func (p *process) Call(ctx context.Context, node, method string, request []byte,
 	if p.dead {
 		panic(killed{})
 	}
-	callee := w.machines[node]
+	callee := p.resolve(node)
 	if callee == nil {
 		return nil, api.Errorf(api.Unavailable, "there is no node %s", node)
 	}

@@ -34,6 +34,8 @@ type killed struct{}
 
 // process is one run of a machine's program, from start to death. It is that run's host.Host.
 type process struct {
+	connected map[string]*process // by name, the last that it called
+
 	machine *Machine
 	env     *role.Env
 	mount   *mount

@@ -45,6 +45,7 @@ type Log struct {
 	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
 	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
 	Full      bool           `json:"full,omitempty"`    // it refuses values, but can be moved
+	Doubled   []string       `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
 	Census    epoch.Census   `json:"census"`
 	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
 
@@ -246,6 +247,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 		if s.Halted != "" {
 			l.Halted = s.Halted
 		}
+		l.Doubled = slices.Compact(slices.Sorted(slices.Values(append(l.Doubled, s.Doubled...))))
 		if s.Leader == name && (leader == nil || s.Term > leader.Sequencer.Term) {
 			leader = nodes[name]
 		}

@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -50,6 +51,9 @@ type Follower struct {
 	outage  atomic.Bool // neither this server nor the cells above it can get a lease
 	showing atomic.Bool // a phone's head is on its way to the leader
 
+	roster   *incarnation.Roster
+	admitted atomic.Bool // the replica may earn its vote. See tryJoin.
+
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
 	incoming atomic.Pointer[epoch.Epoch] // the last to reach the open store, which may not hold it yet
@@ -69,7 +73,7 @@ type Follower struct {
 
 // New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
-	f := &Follower{Locator: locator, env: env, options: options}
+	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env)}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.Leases = lease.NewKeeper(env, f)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
@@ -115,7 +119,7 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	tasks := []func(context.Context) error{f.keepLiving, f.report}
+	tasks := []func(context.Context) error{f.keepLiving, f.report, f.keepJoined}
 	if f.Audits.Enabled() {
 		tasks = append(tasks, f.Audits.run)
 	}

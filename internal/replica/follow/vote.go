@@ -22,6 +22,9 @@ func (l *life) vote(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := l.until(ctx, host.Forever, l.admitted.Load); err != nil {
+		return err
+	}
 	if err := l.earnVote(ctx); err != nil {
 		return err
 	}
@@ -33,6 +36,9 @@ func (l *life) vote(ctx context.Context) error {
 		}
 		ballot := *pending
 		ballot.Cell = l.Place().Own().Name
+		if own := l.roster.Stamp(); own.Joined {
+			ballot.Incarnation = own.ID
+		}
 		if _, err := ToLeader(ctx, l.Follower, protocol.Vote, &ballot, callLimit); err != nil {
 			l.env.Logger.Debug("vote not delivered", "error", err)
 		}

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -70,8 +69,7 @@ type group struct {
 	committed []string
 }
 
-// newGroup has some nodes answer as release 0.4.0 does.
-func newGroup(t *testing.T, earlier ...string) *group {
+func newGroup(t *testing.T) *group {
 	g, log := &group{World: sim.New(t, 1), hung: map[string]*bool{}}, &layout.Log{Name: "log"}
 	g.Layout = &layout.Cluster{Logs: []*layout.Log{log}}
 	for _, name := range []string{"a", "b", "c"} {
@@ -86,9 +84,6 @@ func newGroup(t *testing.T, earlier ...string) *group {
 			n, err := Open(env, echo{})
 			if err != nil {
 				return err
-			}
-			if slices.Contains(earlier, name) {
-				forgetTrials(n)
 			}
 			return n.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) {
 				for host.Sleep(ctx, env.Host, tick) == nil {
@@ -158,7 +153,7 @@ func TestANodeStartsWithItsVoteSpent(t *testing.T) {
 			return true
 		}
 		wire.Parse(m.Body, &e)
-		proto.Unmarshal(e.messages, &all)
+		proto.Unmarshal(e.guarded, &all)
 		for _, vote := range all.GetResponses() {
 			if vote.GetType() == pb.MsgVoteResp {
 				granted[vote.GetTerm()] = !vote.GetReject()
@@ -196,7 +191,7 @@ func TestAHeartbeatFromBeforeARestoreIsIgnored(t *testing.T) {
 func FuzzCalls(f *testing.F) {
 	heartbeat, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{Type: pb.MsgHeartbeat.Enum()}}})
 	f.Add(wire.Append(nil, &envelope{unixMilli: 1, messages: heartbeat}))
-	f.Add(wire.Append(nil, &position{2, wal.ID{Term: 2, Index: 9}}))
+	f.Add(wire.Append(nil, &position{term: 2, last: wal.ID{Term: 2, Index: 9}}))
 	f.Add(wire.Append(nil, &wal.Log{Entries: []wal.Entry{{ID: wal.ID{Index: 1}, Data: []byte{1, 2}}}}))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		SplitEntry(in)
@@ -218,7 +213,7 @@ func TestNoPreVoteIsGrantedBeyondTheReachOfALeap(t *testing.T) {
 			return true
 		}
 		wire.Parse(m.Body, &e)
-		proto.Unmarshal(e.messages, &all)
+		proto.Unmarshal(e.guarded, &all)
 		for _, vote := range all.GetResponses() {
 			if vote.GetType() == pb.MsgPreVoteResp && !vote.GetReject() {
 				granted[vote.GetTerm()] = true

@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 )
 
 // A follower stands for election after 0.6 s of silence at the soonest. See standIfDue.
@@ -52,6 +53,7 @@ type Node[Result any] struct {
 	size    int
 	peers   []*peer
 	wal     *wal.Writer
+	roster  *incarnation.Roster
 
 	writes  queue[write]
 	commits queue[commit]
@@ -93,11 +95,15 @@ func Open[Result any](env *role.Env, machine Machine[Result]) (*Node[Result], er
 	if err := n.load(); err != nil {
 		return nil, err
 	}
+	var err error
+	if n.roster, err = incarnation.Open(env, wal.RosterFile); err != nil {
+		return nil, err
+	}
 	control.HandleFrom(env.Mux, n.receive)
 	replicate.HandleFrom(env.Mux, n.receive)
 	HandOver.Handle(env.Mux, n.handOver)
 	ballast.Handle(env.Mux, n.takeBallast)
-	survey.Handle(env.Mux, n.answerSurvey)
+	survey.HandleFrom(env.Mux, n.answerSurvey)
 	fetch.Handle(env.Mux, n.answerFetch)
 	return n, nil
 }
@@ -127,7 +133,7 @@ func (n *Node[Result]) Run(ctx context.Context, lead func(context.Context, *Reig
 	if err := n.recover(ctx); err != nil {
 		return err
 	}
-	tasks := []func(context.Context) error{n.keepTime, n.keepWriting, n.keepApplying, func(ctx context.Context) error {
+	tasks := []func(context.Context) error{n.keepTime, n.keepWriting, n.keepApplying, n.watchRoster, func(ctx context.Context) error {
 		return n.keepLeading(ctx, lead)
 	}}
 	for _, p := range n.peers {
@@ -135,6 +141,14 @@ func (n *Node[Result]) Run(ctx context.Context, lead func(context.Context, *Reig
 	}
 	return host.All(ctx, n.env.Host, tasks...)
 }
+
+func (n *Node[Result]) watchRoster(ctx context.Context) error {
+	return n.roster.Watch(ctx, func() bool { return true })
+}
+
+// Roster returns the node's record of which processes count. A leader's holds
+// all that any earlier leader knew when it began a Barrier that succeeded.
+func (n *Node[Result]) Roster() *incarnation.Roster { return n.roster }
 
 // start hands the recovered log to Raft. The caller holds mu.
 func (n *Node[Result]) start(log *wal.Log) (err error) {

@@ -1,14 +1,17 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/retry"
 )
 
@@ -18,6 +21,9 @@ import (
 // That covers what was decided. It does not cover a peer that stayed silent, and that may still
 // be counting a vote or an acknowledgement which this node has forgotten. So unless every peer
 // answers, the others are first made to leave all such terms behind.
+//
+// Nor can a node tell that its predecessor has stopped. So each peer refuses that process before it answers,
+// and passes the refusal on with every message. See package incarnation.
 
 const (
 	// termLeap outruns any term in which a silent peer can be counting votes, since a pre-vote is granted for at most half as far.
@@ -28,7 +34,11 @@ const (
 	leapPause = 2 * time.Second
 )
 
-var errTooFew = errors.New("too few sequencers with a log have answered")
+var (
+	errTooFew    = errors.New("too few sequencers with a log have answered")
+	errNeedsAll  = errors.New("sequencers that start together need an answer from every other; start one that is gone for good with an empty data folder")
+	errUnsettled = errors.New("the sequencers have yet to agree on which of their processes count")
+)
 
 // standing is a peer's answer to a survey.
 type standing struct {
@@ -39,7 +49,7 @@ type standing struct {
 func (n *Node[Result]) recover(ctx context.Context) error {
 	const attemptsPerWarning = 50
 	consult := func(leap bool) (verdict, error) {
-		return retry.Do(ctx, n.env.Host, retry.Policy{Pause: retryPause}, func(attempt int) (verdict, error) {
+		return retry.Do(ctx, n.env.Host, retry.Policy{Pause: retryPause, If: func(error) bool { return n.roster.Err() == nil }}, func(attempt int) (verdict, error) {
 			v, err := n.consultPeers(ctx, leap)
 			if err != nil && (attempt+1)%attemptsPerWarning == 0 {
 				n.env.Logger.Warn("still recovering", "cause", err)
@@ -55,7 +65,7 @@ func (n *Node[Result]) recover(ctx context.Context) error {
 		}
 	}
 	if err != nil {
-		return err
+		return cmp.Or(n.roster.Err(), err)
 	}
 	return n.adopt(v.log, v.term)
 }
@@ -75,6 +85,7 @@ func (n *Node[Result]) consultPeers(ctx context.Context, leap bool) (v verdict, 
 			return v, err
 		}
 	}
+	n.roster.Claim()
 	standings, err := n.surveyPeers(ctx, n.peers, 0)
 	v.binding = leap || len(standings) == len(n.peers)
 	if err == nil && leap && len(standings) < len(n.peers) {
@@ -103,22 +114,57 @@ func (n *Node[Result]) highestTerm(standings []standing) uint64 {
 	return term
 }
 
-// surveyPeers needs three answers in a group of five, and two in a group of three.
-// A peer that knows it has lost its log does not answer.
+// surveyPeers returns the answers of the peers, if they are enough. A superseded process counts as silent.
 func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uint64) ([]standing, error) {
-	standings := make([]standing, len(peers))
-	cause := host.Each(n.env.Host, len(peers), len(peers), func(i int) error {
-		answer, err := survey.Call(ctx, n.env.Net, peers[i].name, &question{floor}, callLimit)
+	standings, q := make([]standing, len(peers)), &question{floor, n.roster.Stamp()}
+	silence := host.Each(n.env.Host, len(peers), len(peers), func(i int) error {
+		answer, err := survey.Call(ctx, n.env.Net, peers[i].name, q, callLimit)
 		if err == nil {
 			standings[i] = standing{peers[i], *answer}
+			n.roster.Learn(answer.stamp.Known)
 		}
 		return err
 	})
-	standings = slices.DeleteFunc(standings, func(s standing) bool { return s.peer == nil })
-	if needed := min(n.size-1, n.size-n.size/2); len(standings) < needed {
-		return nil, fmt.Errorf("%w (%d of the %d needed): %w", errTooFew, len(standings), needed, cause)
+	known := n.ofSequencers(n.roster.Stamp().Known)
+	if known.Supersedes(n.env.Self.Name, q.stamp.ID) {
+		return nil, errUnsettled
 	}
-	return standings, nil
+	standings = slices.DeleteFunc(standings, func(s standing) bool {
+		if s.peer == nil {
+			return true
+		}
+		refusal := n.roster.Admit(s.name, s.stamp.ID)
+		silence = cmp.Or(silence, refusal)
+		return refusal != nil
+	})
+	if err := checkSurvey(n.size, known, standings); err != nil {
+		return nil, errors.Join(err, silence)
+	}
+	return standings, n.roster.Sync(ctx)
+}
+
+// checkSurvey decides whether a member of a group may start from some answers, given the incarnations that it knows.
+// It needs three logs in a group of five, and two in a group of three.
+func checkSurvey(size int, known incarnation.Table, standings []standing) error {
+	var stamps []incarnation.Stamp
+	logs, settled := 0, true
+	for _, s := range standings {
+		if stamps = append(stamps, s.stamp); s.hasLog() {
+			logs++
+		}
+		// A peer that had not heard of some start may since have taken entries from the process before that one.
+		names := slices.Collect(maps.Keys(known))
+		settled = settled && (s.stamp.ID.Legacy() || maps.Equal(s.stamp.Known.Only(names...), known))
+	}
+	switch needed := min(size-1, size-size/2); {
+	case logs < needed:
+		return fmt.Errorf("%w (%d of the %d needed)", errTooFew, logs, needed)
+	case !incarnation.Enough(size, stamps):
+		return errNeedsAll
+	case !settled:
+		return errUnsettled
+	}
+	return nil
 }
 
 // fetchLog returns the node's own log if it is as good as the peer's was, and otherwise the peer's.
@@ -158,7 +204,10 @@ func (n *Node[Result]) adopt(log *wal.Log, term uint64) (err error) {
 		return err
 	}
 	n.found = nil
-	n.drive(func() { err = n.start(log) })
+	n.drive(func() {
+		err = n.start(log)
+		n.roster.Join()
+	})
 	n.env.Logger.Info("recovered", "term", term, "index", log.Last().Index)
 	return err
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -98,7 +97,7 @@ func (n *Node[Result]) abstainsFrom(m *pb.Message) bool {
 
 // couldCommit reports whether this node can get a trial's bytes in time to a majority that leaves the leader out.
 func (n *Node[Result]) couldCommit(ctx context.Context, trial *envelope, leader string) bool {
-	load, limit := &envelope{messages: make([]byte, min(trial.trial, inflightBytes))}, cmp.Or(time.Duration(trial.within)*time.Millisecond, trialLimit)
+	load, limit := &envelope{messages: make([]byte, min(trial.trial, inflightBytes))}, time.Duration(trial.within)*time.Millisecond
 	if _, err := n.takeBallast(ctx, load); err != nil {
 		return false
 	}
@@ -107,7 +106,7 @@ func (n *Node[Result]) couldCommit(ctx context.Context, trial *envelope, leader 
 			return false
 		}
 		_, err := ballast.Call(ctx, n.env.Net, p.name, load, limit)
-		return err == nil || ballast.Unknown(err) // release 0.4.0 says so once it has read it all
+		return err == nil
 	})
 	return 2*(1+takers) > n.size
 }

@@ -1,15 +1,19 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -24,22 +28,44 @@ var (
 
 const pageBytes = 8 << 20
 
-// question asks a peer to raise its term to floor, if it is lower, before it answers.
-type question struct{ floor uint64 }
+// question asks a peer to store the stamp's table, and to raise its term to floor, before it answers.
+type question struct {
+	floor uint64
+	stamp incarnation.Stamp
+}
 
-func (q *question) Code(c *wire.Codec) { wire.Uint(c, &q.floor) }
+func (q *question) Code(c *wire.Codec) {
+	wire.Uint(c, &q.floor)
+	q.stamp.Code(c)
+}
 
+// position is where a peer's log ends. It has only a stamp if the peer has no log.
 type position struct {
 	term uint64
 	last wal.ID
+	// The log has all that the peer will ever take from a sequencer that its stamp supersedes.
+	stamp incarnation.Stamp
 }
 
 func (p *position) Code(c *wire.Codec) {
 	wire.Uint(c, &p.term)
 	p.last.Code(c)
+	p.stamp.Code(c)
 }
 
-func (n *Node[Result]) answerSurvey(ctx context.Context, q *question) (*position, error) {
+func (p *position) hasLog() bool { return p.last != wal.ID{} }
+
+func (n *Node[Result]) answerSurvey(ctx context.Context, caller layout.Identity, q *question) (*position, error) {
+	if n.roster.Learn(q.stamp.Known); q.stamp.ID.Legacy() {
+		n.roster.LearnRollback(caller.Name)
+	}
+	stamp := n.roster.Stamp()
+	if err := cmp.Or(n.roster.Sync(ctx), n.roster.Err()); err != nil {
+		return nil, err
+	}
+	if !n.hasLog() && !q.stamp.ID.Legacy() {
+		return &position{stamp: stamp}, nil
+	}
 	running, err := n.raiseTerm(q.floor)
 	if running {
 		// A leader sends entries before they are on its own disk, and the caller may have had them.
@@ -48,11 +74,23 @@ func (n *Node[Result]) answerSurvey(ctx context.Context, q *question) (*position
 	if err != nil {
 		return nil, err
 	}
+	// A replica may have joined through this node until the term was raised.
+	latest := maps.Clone(n.roster.Stamp().Known)
+	for name := range n.ofSequencers(latest) {
+		latest[name] = stamp.Known[name]
+	}
+	stamp.Known = latest
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	index, _ := n.storage.LastIndex() // never fails in memory
 	term, err := n.storage.Term(index)
-	return &position{n.saved.Load(), wal.ID{Term: term, Index: index}}, err
+	return &position{n.saved.Load(), wal.ID{Term: term, Index: index}, stamp}, err
+}
+
+func (n *Node[Result]) hasLog() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.storage != nil
 }
 
 func (n *Node[Result]) raiseTerm(floor uint64) (running bool, err error) {

@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -12,6 +14,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -39,6 +42,7 @@ type peer struct {
 	id      uint64
 	name    string
 	entries queue[*pb.Message]
+	told    atomic.Uint64 // a version of this node's roster that the peer has received whole
 
 	// Its wall clock read clock when this node's uptime was heard. The node's mutex guards both.
 	clock time.Time
@@ -52,29 +56,31 @@ type envelope struct {
 	// trial, unless it is zero, asks in place of any message whether the receiver could commit so many bytes without
 	// the sender. It goes the way of the heartbeats, since a bad link may let no new connection be made.
 	trial uint32
-	// within is how many milliseconds it has for that, or zero for trialLimit.
+	// within is how many milliseconds it has for that.
 	within uint32
+	// stamp has the sequencers' incarnations, so that whoever counts these messages refuses every process that
+	// the sender refuses. It has the replicas' too, unless the receiver has had those already.
+	stamp incarnation.Stamp
+	// guarded takes the place of messages once the receiver is known to check stamps. A superseded process of
+	// release 0.5.0, at the end of an old connection, then sees nothing that is meant for its successor.
+	guarded []byte
 }
 
 func (e *envelope) Code(c *wire.Codec) {
 	wire.Uint(c, &e.unixMilli)
 	c.Bytes(&e.messages)
+	wire.Uint(c, &e.trial)
+	wire.Uint(c, &e.within)
 	if !c.Reading() || c.Unread() > 0 {
-		wire.Uint(c, &e.trial)
-	}
-	if !c.Reading() || c.Unread() > 0 {
-		wire.Uint(c, &e.within)
+		e.stamp.Code(c)
+		c.Bytes(&e.guarded)
 	}
 }
 
 // receipt answers an envelope.
 type receipt struct{ fit bool } // the outcome of its trial
 
-func (r *receipt) Code(c *wire.Codec) {
-	if !c.Reading() || c.Unread() > 0 {
-		c.Bool(&r.fit)
-	}
-}
+func (r *receipt) Code(c *wire.Codec) { c.Bool(&r.fit) }
 
 func carriesEntries(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap }
 
@@ -140,14 +146,33 @@ func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, 
 	if err != nil {
 		return err
 	}
-	e := &envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0), messages: encoded}
+	version := n.roster.Version()
+	e := &envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0), stamp: n.roster.Stamp()}
+	if p.told.Load() == version {
+		e.stamp.Known = n.ofSequencers(e.stamp.Known)
+	}
+	if e.stamp.Known[p.name].Legacy() {
+		e.messages = encoded
+	} else {
+		e.guarded = encoded
+	}
 	_, err = method.Call(ctx, n.env.Net, p.name, e, callLimit+time.Duration(len(encoded))*timePerByte)
+	if err == nil {
+		p.told.Store(version)
+	}
 	return err
+}
+
+func (n *Node[Result]) ofSequencers(t incarnation.Table) incarnation.Table {
+	return t.Only(layout.Names(n.env.Log().Sequencers)...)
 }
 
 func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *envelope) (_ *receipt, err error) {
 	if e.trial > 0 {
 		return &receipt{fit: n.couldCommit(ctx, e, caller.Name)}, nil
+	}
+	if len(e.guarded) > 0 {
+		e.messages = e.guarded
 	}
 	var all pb.Message
 	stray := func(m *pb.Message) bool { return m.GetTo() != n.id || n.peer(m.GetFrom()) == nil }
@@ -157,6 +182,11 @@ func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *e
 	n.drive(func() {
 		if n.raft == nil || n.stopped {
 			err = api.Errorf(api.Unavailable, "%s is recovering or stopping", n.env.Self.Name)
+			return
+		}
+		// This is under the node's mutex, so a survey's answer covers all that the caller's predecessor got in.
+		n.roster.Learn(e.stamp.Known)
+		if err = cmp.Or(n.roster.Err(), n.roster.Admit(caller.Name, e.stamp.ID)); err != nil {
 			return
 		}
 		for _, m := range all.GetResponses() {

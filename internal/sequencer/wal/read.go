@@ -22,6 +22,10 @@ var (
 
 const segmentPrefix = "entries-"
 
+// RosterFile names the file in which a sequencer records which processes count. Release 0.5.0 would not keep it
+// up to date, so it has a name that makes that release remove it as a stray segment. Wipe removes it too.
+const RosterFile = segmentPrefix + "incarnations"
+
 func (g generation) prefix() string { return fmt.Sprintf("%s%08x-", segmentPrefix, uint32(g)) }
 
 func (g generation) segmentName(number uint64) string {
@@ -47,7 +51,7 @@ func (m *manifest) needs(name string) bool {
 
 // spurns reports whether a file is a segment that the log does not need.
 func (m *manifest) spurns(name string) bool {
-	return strings.HasPrefix(name, segmentPrefix) && !m.needs(name)
+	return strings.HasPrefix(name, segmentPrefix) && !strings.HasPrefix(name, RosterFile) && !m.needs(name)
 }
 
 type storedTerm uint64

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -39,7 +40,7 @@ var examples = []wire.Message{
 	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof"), Moment{2, 3}}}},
 	&Writes{write},
 	&Verdicts{1, []Verdict{Fenced}},
-	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
+	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}, incarnation.ID{Number: 1, Nonce: 3}},
 	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range(), nil},
 	&PullRequest{Share: &epoch.Share{Partitions: []epoch.Partition{1, 3}, Labels: []epoch.LabelHash{{7}}}},
 	&Promise{1, 2, 3, 4},
@@ -58,6 +59,8 @@ func addedSince(example wire.Message) []int {
 	switch example := example.(type) {
 	case *PutResults:
 		return []int{2, 2 + len(wire.Append(nil, new(Blob(example.Each[0].Proof))))}
+	case *Ballot:
+		return []int{len(wire.Append(nil, &example.Incarnation))}
 	case *Question:
 		return []int{len(wire.Append(nil, &example.Fence))}
 	case *Page, *Puts:

@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -25,6 +26,9 @@ var (
 	Submit = rpc.Method[Writes, Verdicts]{Name: "submit", Callers: replicas}
 	// Vote reports partitions' states. A replica repeats it until it has the head.
 	Vote = rpc.Method[Ballot, rpc.None]{Name: "vote", Callers: replicas}
+	// JoinVoter has the leader refuse the votes of the caller's earlier processes, and confirm its office.
+	// It returns the greatest ID that the leader has of the caller.
+	JoinVoter = rpc.Method[incarnation.ID, incarnation.ID]{Name: "join-voter", Callers: replicas}
 	// Report shows a signed head. The log halts if the sequencers lack it.
 	Report = rpc.Method[kt.SignedRoot, rpc.None]{Name: "report", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Witness}}
 	// Vouch gives the operator's word that the log has no head past a size, which must be that of its
@@ -104,6 +108,8 @@ type Ballot struct {
 	Chain  kt.Hash
 	Range  epoch.Range
 	States []epoch.State
+	// Incarnation is zero from release 0.5.0, and from a replica that has yet to meet a leader of a later one.
+	Incarnation incarnation.ID
 }
 
 // Code implements wire.Message.
@@ -113,6 +119,9 @@ func (b *Ballot) Code(c *wire.Codec) {
 	b.Range.Code(c)
 	wire.Slice(c, &b.States, (*epoch.State).Code)
 	c.Require(len(b.States) == b.Range.Len())
+	if !c.Reading() || c.Unread() > 0 {
+		b.Incarnation.Code(c)
+	}
 }
 
 // PullRequest asks for the feed of some partitions.
@@ -222,6 +231,8 @@ type SequencerState struct {
 	Unwitnessed bool   `json:"unwitnessed,omitempty"`
 	// OutlastsRest says that, as leader, it would wait out an idle lease before moving a fence that has rested.
 	OutlastsRest bool `json:"outlasts_rest,omitempty"`
+	// Doubled names the nodes that have lately run as two processes at once.
+	Doubled []string `json:"doubled,omitempty"`
 	// MoversTrouble is one mover's Swept.Trouble, while all that are alive have some.
 	MoversTrouble string `json:"movers_trouble,omitempty"`
 }

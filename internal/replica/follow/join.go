@@ -1,0 +1,71 @@
+package follow
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/incarnation"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// A replica that starts cannot tell whether an earlier process still votes under its name. A head that rested on
+// such a vote would be missing from this disk. So before it earns its vote, it has the sequencers refuse that process.
+
+// keepJoined has the sequencers take this process for the replica, and returns when they take another.
+func (f *Follower) keepJoined(ctx context.Context) error {
+	votes := func() bool { return f.Place().Votes() && !f.State().Sealed }
+	for !f.roster.Stamp().Joined {
+		wait := time.Second // nothing signals a change of layout, or of the sequencers' release
+		switch {
+		case !votes():
+		case f.tryJoin(ctx):
+			f.admitted.Store(true)
+			f.changed.Fire()
+		default:
+			wait = pause
+		}
+		if err := host.Sleep(ctx, f.env.Host, wait); err != nil {
+			return err
+		}
+	}
+	return f.roster.Watch(ctx, votes)
+}
+
+// tryJoin makes one attempt to join, and reports whether the replica may go on to earn its vote.
+//
+// Most sequencers store the ID, and then the leader confirms its office by heartbeats that carry the ID. So every later
+// leader is elected by a sequencer that has it. While a sequencer of release 0.5.0 may be the leader, the replica
+// votes without having joined, as it did under that release.
+func (f *Follower) tryJoin(ctx context.Context) bool {
+	f.roster.Claim()
+	id := f.roster.Stamp().ID
+	if !f.roster.Announce(ctx) {
+		return false
+	}
+	confirmed, legacy := f.confirmJoin(ctx, f.Place().Log.Sequencers, id)
+	if confirmed {
+		f.roster.Join()
+	}
+	return confirmed || legacy
+}
+
+// confirmJoin asks every sequencer at once, since one of release 0.5.0 does not name the leader in its refusal.
+func (f *Follower) confirmJoin(ctx context.Context, sequencers []*layout.Node, id incarnation.ID) (confirmed, legacy bool) {
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	outcomes := make([]error, len(sequencers))
+	_ = host.Each(f.env.Host, len(sequencers), len(sequencers), func(i int) error { // outcomes has the errors
+		latest, err := protocol.JoinVoter.Call(ctx, f.env.Net, sequencers[i].Name, &id, callLimit)
+		if outcomes[i] = err; err == nil {
+			f.roster.Learn(incarnation.Table{f.env.Self.Name: *latest})
+			finish()
+		}
+		return err
+	})
+	for _, err := range outcomes {
+		confirmed, legacy = confirmed || err == nil, legacy || protocol.JoinVoter.Unknown(err)
+	}
+	return confirmed && !f.roster.Stamp().Known.Supersedes(f.env.Self.Name, id), legacy
+}

@@ -1,0 +1,159 @@
+package incarnation
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/role"
+)
+
+// ErrSuperseded ends a process whose node has been started again elsewhere.
+var ErrSuperseded = errors.New("another process has since started as this node, so this one no longer counts")
+
+// maxWriters bounds the calls that wait for a Roster's disk.
+const maxWriters = 4096
+
+// Roster is a process's own ID, and the Table of what it knows.
+type Roster struct {
+	env     *role.Env
+	file    durable.File // has no name if the table is kept only in memory
+	writer  *host.Slots  // one, for whoever writes the file
+	changed host.Signal
+
+	mu     sync.Mutex
+	own    ID
+	joined bool
+	known  Table
+	// version counts the changes to known, and the file holds the first saved of them.
+	version, saved uint64
+	failure        error // of the disk
+	doubles        map[string]double
+}
+
+// New returns a Roster in memory, for a process that no other relies on to refuse a predecessor.
+func New(env *role.Env) *Roster {
+	return &Roster{env: env, writer: host.NewSlots(env.Host, 1, maxWriters), doubles: map[string]double{}}
+}
+
+// Open returns a Roster that is kept in the named file, and starts answering the nodes that announce themselves.
+// A lost or damaged file counts as empty, since a process that joins learns the table from its peers.
+func Open(env *role.Env, name string) (*Roster, error) {
+	r := New(env)
+	r.file = durable.File{Name: name, Magic: "keyferry incarnations 1\n"}
+	err := r.file.Load(env.Disk, &r.known)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+		return nil, err
+	}
+	r.Claim()
+	announce.HandleFrom(env.Mux, r.answer)
+	return r, nil
+}
+
+// Claim gives a process that has not joined an ID above every other that is known of its node.
+func (r *Roster) Claim() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	latest := r.known[r.env.Self.Name]
+	if r.joined || latest == r.own && !latest.Legacy() {
+		return
+	}
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	// Safety does not rest on the clock. The clock outruns an earlier start that only a silent peer heard of.
+	now := uint64(max(r.env.Host.Now().UnixMilli(), 0))
+	r.own = ID{max(latest.Number+1, now), binary.BigEndian.Uint64(nonce[:]) | 1}
+	r.learn(Table{r.env.Self.Name: r.own})
+}
+
+// Join fixes the process's ID, which enough other nodes now hold. Any greater one supersedes the process.
+func (r *Roster) Join() {
+	defer r.changed.Fire()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.joined = true
+}
+
+// Stamp returns what the process adds to a message.
+func (r *Roster) Stamp() Stamp {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return Stamp{r.own, r.joined, r.known}
+}
+
+// Version returns a number that rises with each change to the table.
+func (r *Roster) Version() uint64 {
+	_, version, _ := r.progress()
+	return version
+}
+
+// Learn adds to the table in memory.
+func (r *Roster) Learn(t Table) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.learn(t)
+}
+
+func (r *Roster) learn(t Table) {
+	if merged, changed := r.known.merge(t); changed {
+		r.known, r.version = merged, r.version+1
+		r.changed.Fire()
+	}
+}
+
+// LearnRollback notes that a node has started with release 0.5.0, so that messages with no ID are taken from it again.
+func (r *Roster) LearnRollback(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if latest := r.known[name]; !latest.Legacy() {
+		r.learn(Table{name: {Number: latest.Number + 1}})
+	}
+}
+
+// Sync returns once all that the Roster knew at the call is on disk.
+func (r *Roster) Sync(ctx context.Context) error {
+	_, needed, saved := r.progress()
+	if saved >= needed || r.file.Name == "" {
+		return nil
+	}
+	if err := r.writer.Take(ctx, host.Forever); err != nil {
+		return err
+	}
+	defer r.writer.Release()
+	known, version, saved := r.progress()
+	if saved >= needed {
+		return nil
+	}
+	err := r.file.Save(r.env.Disk, &known)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.failure = fmt.Errorf("recording which processes count: %w", err)
+		r.changed.Fire()
+		return r.failure
+	}
+	r.saved = version
+	return nil
+}
+
+func (r *Roster) progress() (known Table, version, saved uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.known, r.version, r.saved
+}
+
+// Err returns why the process must stop, which is ErrSuperseded or a failure of its disk, or else nil.
+func (r *Roster) Err() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.joined && r.known.Supersedes(r.env.Self.Name, r.own) {
+		return ErrSuperseded
+	}
+	return r.failure
+}
