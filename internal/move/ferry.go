@@ -120,16 +120,13 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 	return chain.Tombstone{Successor: config.Hash(), CopiedBy: inclusion.Head.Size}, nil
 }
 
-// checkKeys checks that each copy is where a phone will look for it. A replica of 0.4.0 sends no proof of that.
+// checkKeys checks that each copy is where a phone will look for it.
 func checkKeys(config *kt.Configuration, items []protocol.Item, copies []protocol.PutResult) error {
 	vrf, err := kt.NewVRFVerifier(config)
 	if err != nil {
 		return err
 	}
 	for i, copied := range copies {
-		if len(copied.Proof) == 0 {
-			continue
-		}
 		if key, err := vrf.Verify(items[i].Label, 0, copied.Proof); err != nil || key != copied.Leaf.Key {
 			return errors.New("a copy is not under its label's key")
 		}
