@@ -54,6 +54,8 @@ type Answer struct {
 	// Unconfirmed says that the answer comes from after a seal that other phones may not have been shown, so the
 	// label's owner may still be watching an earlier log. See [CaveatSeal]. A [Pin] lifts it.
 	Unconfirmed bool
+	// Outcome names the call of Update or Replace that ended with this answer, for [Client.Acknowledge]. It is zero in any other answer.
+	Outcome kt.Hash
 }
 
 // version returns what a device keeps of an answer.

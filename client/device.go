@@ -70,7 +70,6 @@ type device struct {
 
 	mu    sync.Mutex // never held across a request, a save or the checking of a proof
 	state state.State
-	told  bool // tell has changed the state since the last save
 }
 
 // The gates. Those of logs and labels are followed by the index or the label.
@@ -158,7 +157,7 @@ func (d *device) flush(ctx context.Context) error {
 	var keys []string
 	changes := read(d, func(s *state.State) []Record {
 		s.SetAddresses(d.network.Addresses())
-		keys, d.told = s.TakeUnsaved(), false
+		keys = s.TakeUnsaved()
 		return encode(s, keys)
 	})
 	if len(changes) == 0 {

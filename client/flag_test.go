@@ -154,7 +154,9 @@ func TestAnOldReportEndsNoLaterFlag(t *testing.T) {
 func TestEveryCallFlagsARevivedKeyThoughItsOwnerSavesItAgain(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withRecoveryKey)
-		p.recoverTo(loseARevocation(p))
+		kept := loseARevocation(p)
+		check(t, p.Acknowledge(ctx, client.Report{})) // or saving that key again would be a repeat
+		p.recoverTo(kept)
 		copied, err := p.LookupVersion(ctx, 0, []byte("alice"), 0)
 		check(t, err)
 		p.d.declare()

@@ -151,12 +151,6 @@ func guarded[T any](ctx context.Context, d *device, within freshness, call func(
 		}
 		return result, d.addEvidence(ctx, err)
 	}
-	defer func() {
-		// A call that fails may have saved nothing, but it too has to store what the app was told before it.
-		if err != nil && read(d, func(*state.State) bool { return d.told }) {
-			_ = d.flush(context.WithoutCancel(ctx)) // the call's own error matters more
-		}
-	}()
 	if !d.trust.Recoverable {
 		return body(ctx)
 	}

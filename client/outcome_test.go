@@ -420,24 +420,3 @@ func TestAnUpdateConflictsWithACopyThatIsListedAsReplaced(t *testing.T) {
 		})
 	}
 }
-
-func TestACallThatFailsStillStoresWhatTheAppWasToldBefore(t *testing.T) {
-	for name, call := range map[string]func(*phone) error{
-		"Update": func(p *phone) error { return p.try("mine") },
-		"Lookup": func(p *phone) error { return second(p.Lookup(ctx, []byte("bob"))) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			run(t, func(t *testing.T, d *directory) {
-				p := d.phone()
-				p.update("alice", "first")
-				d.set("alice", "theirs")
-				expectConflict(t, p.try("mine"), "theirs")
-				d.logs[0].down = true
-				expectRefusal(t, call(p))
-				d.logs[0].down = false
-				p.restart()
-				p.update("alice", "mine")
-			})
-		})
-	}
-}

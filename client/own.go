@@ -12,8 +12,8 @@ import (
 
 // Own returns a label's current value as its owner, and learns what other devices have written.
 // From the first call on, Monitor watches the label, and reports each version that this device
-// did not write. The answer becomes the base of the next Update, which the device stores with its next
-// call: see [Client.Acknowledge].
+// did not write. The answer becomes the base of the next Update. It outlasts a restart
+// once it has been given to [Client.Acknowledge].
 func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
@@ -45,12 +45,10 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	return c.d.flush(ctx)
 }
 
-// tell notes that the app is being given an answer, which becomes the base of the next update. It is a call's last step,
-// and a later call saves it, so that storage never says that the app knows what it may have died before learning.
+// tell notes that the app is being given an answer, which becomes the base of the next update. It is a call's last step.
 func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
 		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
-		d.told = true
 	})
 }
 

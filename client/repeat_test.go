@@ -276,12 +276,12 @@ func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 			return second(p.Replace(ctx, winner, []byte("mine")))
 		},
 		"Own": func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); return p.try("mine") },
-		"any later call": func(p *phone, _ client.Answer) error {
-			p.expect("alice", "theirs", 0)
+		"Acknowledge": func(p *phone, winner client.Answer) error {
+			check(p.t, p.Acknowledge(ctx, winner))
 			p.restart()
 			return p.try("merged")
 		},
-		"Acknowledge": func(p *phone, _ client.Answer) error {
+		"Acknowledge with the zero report": func(p *phone, _ client.Answer) error {
 			check(p.t, p.Acknowledge(ctx, client.Report{}))
 			p.restart()
 			return p.try("mine")

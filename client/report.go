@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"context"
 
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
@@ -16,7 +15,7 @@ type Report struct {
 	// Changes holds, oldest first, every change that has not been acknowledged.
 	Changes []Change
 
-	through uint64 // the serial of the last change
+	through kt.Optional[uint64] // the serial of the last change, or zero; it is set in every report that Monitor returns
 }
 
 // Closed reports whether the device has closed the history of the log with this index.
@@ -102,19 +101,10 @@ func logReports(s *state.State) (logs []LogReport) {
 }
 
 func reportOf(s *state.State, owned []Answer) Report {
-	report := Report{Logs: logReports(s), Owned: owned}
+	report := Report{Logs: logReports(s), Owned: owned, through: kt.Some[uint64](0)}
 	for _, n := range s.Notices {
 		change := Change{Log(n.Log), bytes.Clone(n.Label), n.Version, bytes.Clone(n.Value), n.Erased, Lie(n.Lie), Caveat(n.Caveat), bytes.Clone(n.Evidence)}
-		report.Changes, report.through = append(report.Changes, change), n.Serial
+		report.Changes, report.through.Value = append(report.Changes, change), n.Serial
 	}
 	return report
-}
-
-// Acknowledge says that the user has been told of a report's changes, so they are not reported
-// again. It also lifts their alarms, which until then stop updates. With any report, even an empty one,
-// it stores that the app has been given the result of each call that has returned: an update's outcome,
-// its base, and each [Answer.Reverted].
-func (c *Client) Acknowledge(ctx context.Context, report Report) error {
-	c.d.edit(func(s *state.State) { s.Acknowledge(report.through) })
-	return c.d.flush(ctx)
 }

@@ -21,8 +21,9 @@ import (
 // It returns a [*ConflictError] if another device has written since the last version that Own or an update
 // returned. After [ErrOutcomeUnknown] or a crash, call it again with the same value. Whatever the app has
 // called in between, the value is then saved once, or the call conflicts because a later version has been
-// written. Only after that outcome is the same value a new update. A program that exits straight after
-// an update should call [Client.Acknowledge], or the device takes it to have died before it had the outcome.
+// written. Only after that outcome is the same value a new update. Once the app has recorded the
+// outcome, it should pass the answer or the conflict's Winner to [Client.Acknowledge]. Otherwise, after a restart,
+// the device takes the app to have died before it had the outcome.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: label}, d: c.d, value: value}).write(ctx)
 }
@@ -269,6 +270,7 @@ func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answ
 	if err = worse(err, w.d.flush(context.WithoutCancel(ctx))); err != nil {
 		return Answer{}, err
 	}
+	answer.Outcome = update.ContentOf(w.stored).Digest
 	if outcome.Action == update.Conflict {
 		a := w.d.account(w.Label)
 		return Answer{}, &ConflictError{Winner: answer, MaybeSaved: a == nil || w.Call.MaybeSaved(&a.Writes)}

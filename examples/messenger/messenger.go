@@ -26,6 +26,8 @@ type messenger struct {
 	private   ed25519.PrivateKey
 	key       deviceKey // its public half
 	out       io.Writer
+
+	outcomes []client.Answer // of the edits in this run, until they are acknowledged
 }
 
 type deviceKey [ed25519.PublicKeySize]byte

@@ -57,7 +57,12 @@ func (m *messenger) publish(ctx context.Context) error {
 	if unkept := os.RemoveAll(m.editFile()); unkept != nil {
 		return errors.Join(err, unkept)
 	}
-	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // so that the next run is no repeat of this one
+	// Only now that no edit is stored can the client forget how they ended. The next run is then no repeat of this one.
+	for _, outcome := range m.outcomes {
+		err = errors.Join(err, m.directory.Acknowledge(ctx, outcome))
+	}
+	m.outcomes = nil
+	return err
 }
 
 // settles reports whether an error is an edit's outcome, so that there is nothing to repeat.
@@ -124,13 +129,18 @@ func (m *messenger) add(ctx context.Context, current client.Answer) (_ client.An
 
 func (m *messenger) replace(ctx context.Context, e edit) (_ client.Answer, saved bool, _ error) {
 	answer, err := m.directory.Replace(ctx, e.Previous, e.Value)
-	switch conflict, lost := errors.AsType[*client.ConflictError](err); {
-	case lost && conflict.MaybeSaved && !m.soundIn(conflict.Winner):
-		return conflict.Winner, false, errRemoved
-	case lost:
-		return conflict.Winner, false, nil
-	case err != nil:
+	conflict, lost := errors.AsType[*client.ConflictError](err)
+	if lost {
+		answer = conflict.Winner
+	} else if err != nil {
 		return answer, false, err
+	}
+	m.outcomes = append(m.outcomes, answer)
+	switch {
+	case lost && conflict.MaybeSaved && !m.soundIn(answer):
+		return answer, false, errRemoved
+	case lost:
+		return answer, false, nil
 	}
 	return answer, true, os.RemoveAll(m.distrustFile(e.Previous.Label, e.Previous.Value))
 }

@@ -43,9 +43,11 @@ since running it once more would undo that version.`,
 		if err != nil && !has[*client.ConflictError](err) {
 			return err
 		}
-		if conflict, ok := errors.AsType[*client.ConflictError](err); ok && conflict.MaybeSaved {
-			err = errors.New(conflict.Error()) // a script that tries again while it is refused must stop here
+		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+			if answer = conflict.Winner; conflict.MaybeSaved {
+				err = errors.New(conflict.Error()) // a script that tries again while it is refused must stop here
+			}
 		}
-		return errors.Join(err, h.Acknowledge(context.WithoutCancel(ctx), client.Report{})) // so that the next command is no repeat of this one
+		return errors.Join(err, h.Acknowledge(context.WithoutCancel(ctx), answer)) // so that the next command is no repeat of this one
 	})
 }

@@ -102,11 +102,8 @@ func openState(path string) (*client.File, error) {
 	return file, nil
 }
 
-// Close stores that the app has had the result of each call, and releases the state. A call that then needs to save it fails.
-func (c *Client) Close() error {
-	facade.Finish(c.client)
-	return c.state.Close()
-}
+// Close releases the state. A call that then needs to save it fails.
+func (c *Client) Close() error { return c.state.Close() }
 
 // Lookup returns the current value, or proves that there is none.
 func (c *Client) Lookup(call *Call, label []byte) (*Answer, error) {
@@ -181,6 +178,15 @@ func (c *Client) Acknowledge(report *Report) error {
 		return api.Errorf(api.Invalid, "Acknowledge needs a report from this client")
 	}
 	return c.client.Acknowledge(context.Background(), report.report)
+}
+
+// AcknowledgeAnswer says that the app has recorded the answer of Own, Update or Replace, or a conflict's winner, and
+// will not repeat that call. It is Acknowledge for an answer, since gomobile has no overloading.
+func (c *Client) AcknowledgeAnswer(answer *Answer) error {
+	if answer == nil {
+		return api.Errorf(api.Invalid, "AcknowledgeAnswer needs an answer")
+	}
+	return c.client.Acknowledge(context.Background(), answer.answer)
 }
 
 // Testify returns this device's view, for another to Compare. It holds no label.

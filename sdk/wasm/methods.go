@@ -49,15 +49,23 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 		return reportObject(report, err), nil
 	},
 	"acknowledge": func(ctx context.Context, c *device, args js.Value) (any, error) {
-		id, report := args.Get("report").Int(), client.Report{}
-		if i := c.find(id); i >= 0 {
-			report = c.reports[i].Report
+		id := args.Get("report").Int()
+		i := c.find(id)
+		if i < 0 { // it has no change that is still to be acknowledged
+			return nil, nil
 		}
-		if err := c.Acknowledge(ctx, report); err != nil {
+		if err := c.Acknowledge(ctx, c.reports[i].Report); err != nil {
 			return nil, err
 		}
 		c.reports = c.reports[c.find(id)+1:] // those that ended earlier hold nothing more
 		return nil, nil
+	},
+	"acknowledgeAnswer": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		answer, err := answerOf(args.Get("answer"))
+		if err != nil {
+			return nil, err
+		}
+		return nil, c.Acknowledge(ctx, answer)
 	},
 	"logs": func(_ context.Context, c *device, _ js.Value) (any, error) {
 		return convert(c.Logs(), logObject), nil

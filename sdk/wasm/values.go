@@ -55,6 +55,7 @@ func answerObject(a client.Answer) any {
 	return object{
 		"head": headObject(a.Head), "label": array(a.Label), "found": a.Found, "version": uint64(a.Version),
 		"value": array(a.Value), "erased": a.Erased, "moved": a.Moved, "reverted": a.Reverted, "unconfirmed": a.Unconfirmed,
+		"outcome": hex.EncodeToString(a.Outcome[:]),
 	}
 }
 
@@ -63,7 +64,8 @@ func answerOf(v js.Value) (client.Answer, error) {
 	h := v.Get("head")
 	at, err := facade.Pin(h.Get("logId").String(), int64(h.Get("size").Float()), h.Get("root").String())
 	version, errVersion := facade.Version(int64(v.Get("version").Float()))
-	if err != nil || errVersion != nil {
+	outcome, errOutcome := hex.DecodeString(v.Get("outcome").String())
+	if err != nil || errVersion != nil || errOutcome != nil || len(outcome) != len(kt.Hash{}) {
 		return client.Answer{}, api.Errorf(api.Invalid, "that is not an answer from the client")
 	}
 	head := client.Head{Log: client.Log{Index: h.Get("log").Int(), ID: at.Log}, Timestamp: kt.Timestamp(h.Get("timestampMs").Float()), Sealed: h.Get("sealed").Truthy()}
@@ -71,7 +73,7 @@ func answerOf(v js.Value) (client.Answer, error) {
 	return client.Answer{
 		Head: head, Label: bytesOf(v.Get("label")), Version: version, Value: bytesOf(v.Get("value")),
 		Found: v.Get("found").Truthy(), Erased: v.Get("erased").Truthy(), Moved: v.Get("moved").Truthy(), Reverted: v.Get("reverted").Truthy(),
-		Unconfirmed: v.Get("unconfirmed").Truthy(),
+		Unconfirmed: v.Get("unconfirmed").Truthy(), Outcome: kt.Hash(outcome),
 	}, nil
 }
 

@@ -120,6 +120,9 @@ func (a *Account) Code(c *wire.Codec) {
 		wire.Uint(c, &t.NextCopyAt)
 		t.Held.code(c)
 	}
+	if !ends(c) {
+		a.Writes.CodeFormat7(c)
+	}
 }
 
 func (a *Account) codeOwnership(c *wire.Codec, codeTrack func(*Track, *wire.Codec)) {

@@ -6,75 +6,162 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Attempt is a value that may have reached a log, and for which the app may not have been given an outcome. Until
-// it has, a call with that value is a repeat, and writes over nothing that the first call would not have.
+// Attempt is a value that may have reached a log, and whose outcome the app has not acknowledged. Unless this process
+// has returned that outcome, a call with the value is a repeat, and writes over nothing that the first call would not have.
 type Attempt struct {
 	Digest kt.Hash
+	// Slot is the last place for which the value was offered.
+	Slot Place
+	// Replaced is the place of the answer that the first call was given. It is nowhere if that call was an Update.
+	Replaced Place
 	// Missed says that its slot was seen to hold something else.
 	Missed bool
 	// Overtaken says that the label has had a later version since, or may have had one in a log that is gone.
 	Overtaken bool
+	Stage     Stage
 }
 
-func (s *State) attempt(value Content) (a kt.Optional[Attempt]) {
-	if i := s.indexOf(value); i >= 0 {
-		a = kt.Some(s.Attempts[i])
+// Stage says how far the outcome of an attempt has got towards the app.
+type Stage uint8
+
+// The stages.
+const (
+	// Pending says that no call has returned an outcome.
+	Pending Stage = iota
+	// Returned says that a call in this process has returned one. It is stored as ReturnedEarlier.
+	Returned
+	// ReturnedEarlier says that a call in an earlier process did, which may have died before the app had recorded the outcome.
+	ReturnedEarlier
+)
+
+// Attempts are in the order in which they were last offered. Copies of a State share them, so they are never changed in place.
+type Attempts []Attempt
+
+// of returns a value's attempt.
+func (as Attempts) of(value Content) (a kt.Optional[Attempt]) {
+	if i := slices.IndexFunc(as, func(a Attempt) bool { return a.Digest == value.Digest }); i >= 0 {
+		a = kt.Some(as[i])
 	}
 	return a
 }
 
-func (s *State) indexOf(value Content) int {
-	return slices.IndexFunc(s.Attempts, func(a Attempt) bool { return a.Digest == value.Digest })
+// repeatedBy returns the attempt that a call with the value would repeat.
+func (as Attempts) repeatedBy(value Content) kt.Optional[Attempt] {
+	if a := as.of(value); a.Value.Stage != Returned {
+		return a
+	}
+	return kt.Optional[Attempt]{}
 }
 
-// note makes an attempt the latest.
-func (s *State) note(latest Attempt) {
-	others := slices.DeleteFunc(slices.Clone(s.Attempts), func(a Attempt) bool { return a.Digest == latest.Digest })
-	s.Attempts = append(others[max(len(others)+1-mostSent, 0):], latest)
+// edited returns a copy in which edit has been given each attempt, with its index.
+func (as Attempts) edited(edit func(int, *Attempt)) Attempts {
+	as = slices.Clone(as)
+	for i := range as {
+		edit(i, &as[i])
+	}
+	return as
+}
+
+// unreturned returns Landed, unless this process has given the app its outcome.
+func (s *State) unreturned() Version {
+	if s.Attempts.of(s.Landed.Content).Value.Stage == Returned {
+		return Version{}
+	}
+	return s.Landed
+}
+
+// with returns a copy that ends in an attempt. Pending attempts have a bound of their own, so an app that
+// never acknowledges an outcome cannot crowd them out.
+func (as Attempts) with(latest Attempt) Attempts {
+	kept, pending, returned := Attempts{latest}, 1, 0
+	for _, a := range slices.Backward(as) {
+		count := &returned
+		if a.Stage == Pending {
+			count = &pending
+		}
+		if a.Digest != latest.Digest && *count < mostSent {
+			kept, *count = append(kept, a), *count+1
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// Acknowledge takes the app's word that it has recorded an answer at some place, which was the outcome of a call with
+// some value unless the digest is zero. Only this lets a base or an outcome outlast the process that returned it.
+func (s *State) Acknowledge(at Place, digest kt.Hash) {
+	if digest != (kt.Hash{}) || !at.After(s.told) {
+		s.Base = later(s.Base, at)
+	}
+	value := Content{Value, digest}
+	if a := s.Attempts.of(value); a.Set && !a.Value.Slot.After(at) { // or a later call has offered the value again
+		s.release(value)
+	}
+}
+
+// AcknowledgeAll is Acknowledge for every answer that this process has returned.
+func (s *State) AcknowledgeAll() {
+	s.Base = s.base()
+	for _, a := range s.Attempts {
+		if a.Stage == Returned {
+			s.release(Content{Value, a.Digest})
+		}
+	}
 }
 
 // release ends a value's attempt, so that it is a new update again.
 func (s *State) release(value Content) {
-	if i := s.indexOf(value); i >= 0 {
-		s.Attempts = slices.Delete(slices.Clone(s.Attempts), i, i+1)
-		if s.Landed.Digest == value.Digest {
-			s.Landed = Version{}
-		}
+	s.Attempts = slices.DeleteFunc(slices.Clone(s.Attempts), func(a Attempt) bool { return a.Digest == value.Digest })
+	s.dropLanded(value)
+}
+
+// dropLanded forgets that a value has landed. Updates go on following that version.
+func (s *State) dropLanded(value Content) {
+	if s.Landed.Content == value {
+		s.Base, s.Landed = later(s.Base, s.Landed.Place), Version{}
 	}
 }
 
 // overtake marks the first n attempts.
-func (s *State) overtake(n int) {
-	s.Attempts = slices.Clone(s.Attempts)
-	for i := range n {
-		s.Attempts[i].Overtaken = true
-	}
+func (as Attempts) overtake(n int) Attempts {
+	return as.edited(func(i int, a *Attempt) { a.Overtaken = a.Overtaken || i < n })
 }
 
-func (s *State) overtakeAllBut(value Content) {
-	s.Attempts = slices.Clone(s.Attempts)
-	for i, a := range s.Attempts {
-		s.Attempts[i].Overtaken = a.Overtaken || a.Digest != value.Digest
-	}
+func (as Attempts) overtakeAllBut(value Content) Attempts {
+	return as.edited(func(_ int, a *Attempt) { a.Overtaken = a.Overtaken || a.Digest != value.Digest })
 }
 
 // fill ends the intent, for a slot that is seen to hold some content.
 func (s *State) fill(with Content) {
-	s.Attempts = slices.Clone(s.Attempts)
-	for i, a := range s.Attempts {
+	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
 		if slices.Contains(s.Sent, a.Digest) && with.differs(Content{Value, a.Digest}) && !s.Unseen.Set {
-			s.Attempts[i].Missed = true
+			a.Missed = true
 		}
-	}
+	})
 	s.Sent = nil
 }
 
 // InferAttempts fills in the attempts of a state from a release that kept none.
 func (s *State) InferAttempts() {
 	if s.Landed.Kind == Value {
-		s.note(Attempt{Digest: s.Landed.Digest, Overtaken: s.Latest.Content != s.Landed.Content || s.overwritten(s.Landed)})
+		s.Attempts = s.Attempts.with(Attempt{Digest: s.Landed.Digest, Overtaken: s.Latest.Content != s.Landed.Content || s.overwritten(s.Landed)})
 	}
 	for _, digest := range s.Sent {
-		s.note(Attempt{Digest: digest})
+		s.Attempts = s.Attempts.with(Attempt{Digest: digest})
+	}
+	inferPlaces(s)
+}
+
+// inferPlaces is for attempts from a release that stored no places. It takes each to have replaced the version before its slot.
+func inferPlaces(s *State) {
+	for i := range s.Attempts {
+		switch a := &s.Attempts[i]; {
+		case slices.Contains(s.Sent, a.Digest):
+			a.Slot, a.Replaced = s.Latest.Next(), s.Latest.Place
+		case s.Landed.Digest == a.Digest:
+			a.Slot, a.Replaced = s.Landed.Place, Place{s.Landed.Log, s.Landed.Versions - 1}
+		default:
+			a.Slot, a.Replaced = nowhere, nowhere
+		}
 	}
 }

@@ -54,7 +54,7 @@ type Call struct {
 // Update begins a call that follows the last version that the app was given. It must be made as the app calls,
 // since what another call tells the app while this one waits for its turn came too late for it.
 func (s *State) Update(value Content) Call {
-	return Call{value: value, base: Version{Place: s.Base}, began: s.attempt(value)}
+	return Call{value: value, base: Version{Place: s.base()}, began: s.Attempts.repeatedBy(value)}
 }
 
 // Replace makes the call follow a version of the app's choice.
@@ -116,9 +116,11 @@ func (c *Call) Next(s *State) Step {
 }
 
 // landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed. So it does a Replace
-// whose base is before that slot, which can only be a repeat. Update cannot tell one from a revert, which must not pass for saved.
+// that has the same answer as the first call. Any other call may be meant to put the value back, and must not pass for saved.
 func (c *Call) landing(s *State) (_ Step, ok bool) {
-	if repeat := c.replaces && s.Landed.After(c.base.Place); !c.slot.Set && !repeat || s.Landed.Content != c.value || s.Landed.Log < 0 {
+	first := s.Attempts.repeatedBy(c.value)
+	repeat := c.replaces && first.Set && first.Value.Replaced == c.base.Place
+	if !c.slot.Set && !repeat || s.Landed.Content != c.value || s.Landed.Log < 0 {
 		return Step{}, false
 	}
 	sight, seen := c.sight(s.Landed.Place)
@@ -214,7 +216,7 @@ func (c *Call) lookBack(s *State) (_ Step, ok bool) {
 
 // repeats reports whether an earlier call saved the value, which is still the latest.
 func (c *Call) repeats(s *State) bool {
-	if s.Landed.Kind != Value || s.Landed.Content != c.value || s.Latest.Content != c.value || s.overwritten(s.Landed) {
+	if s.unreturned().Content != c.value || s.Latest.Content != c.value || s.overwritten(s.Landed) {
 		return false
 	}
 	return !c.replaces || !s.overwritten(c.base)
@@ -258,13 +260,13 @@ func (c *Call) HeedLoss(s *State, step Step, replaced bool) {
 	}
 	if s.Lose(0); s.Landed.Versions == 1 {
 		s.Landed = Version{}
-		s.overtake(len(s.Attempts))
+		s.Attempts = s.Attempts.overtake(len(s.Attempts))
 	}
 }
 
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.
 func (c *Call) barred(s *State) bool {
-	a := s.attempt(c.value)
+	a := s.Attempts.repeatedBy(c.value)
 	disowned := c.slot.Set && !a.Set // since the call's own offer, and owned again
 	return disowned || a.Value.Overtaken || c.began.Value.Overtaken
 }
@@ -272,15 +274,22 @@ func (c *Call) barred(s *State) bool {
 // Offer adds the value to the intent, which must be stored before the value is sent.
 func (c *Call) Offer(s *State) {
 	slot, sent := kt.Some(s.Latest.Next()), slices.Contains(s.Sent, c.value.Digest)
-	c.fresh = s.indexOf(c.value) < 0 || c.fresh && c.slot == slot
-	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
-	if s.Landed.Content == c.value {
-		s.Landed = Version{}
+	earlier, replaced := s.Attempts.repeatedBy(c.value), nowhere
+	if earlier.Set {
+		replaced = earlier.Value.Replaced
+	} else if c.replaces {
+		replaced = c.base.Place
 	}
+	if !c.replaces { // so that a repeat in another process follows the same base
+		s.Base = later(s.Base, c.base.Place)
+	}
+	c.fresh = !earlier.Set || c.fresh && c.slot == slot
+	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
+	s.dropLanded(c.value)
 	if !sent {
 		s.Sent = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest)
 	}
-	s.note(Attempt{Digest: c.value.Digest})
+	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Replaced: replaced})
 }
 
 // Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
@@ -297,20 +306,23 @@ func (c *Call) Withdraw(s *State) {
 
 // MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
 func (c *Call) MaybeSaved(s *State) bool {
-	a := s.attempt(c.value)
+	a := s.Attempts.repeatedBy(c.value)
 	if !a.Set { // a call beside this one has ended it
 		a = c.began
 	}
 	return a.Set && !a.Value.Missed
 }
 
-// Return ends the attempt and moves the base, as the app is given an outcome at some place. The process may die
-// first, so that must not be stored before the call has returned.
+// Return notes that the app is being given an outcome at some place. For the rest of the process, that place is the
+// base and the value is a new update. A later process knows so only after [State.Acknowledge].
 func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
-	if !slices.Contains(s.Sent, c.value.Digest) { // or this call's conflict has not said how an earlier one ends
-		s.release(c.value)
-	}
+	// While the value may yet land, this call's conflict has not said how an earlier one ends.
+	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
+		if a.Digest == c.value.Digest && !slices.Contains(s.Sent, a.Digest) {
+			a.Stage = Returned
+		}
+	})
 }
 
 // InDoubt reports whether a call that ends with no outcome may have its value saved.

@@ -31,21 +31,39 @@ func (s *State) Code(c *wire.Codec) {
 	})
 	wire.Slice(c, &s.Forgotten, codeHash)
 	c.Require(s.Latest.Log >= 0)
+	if c.Reading() {
+		s.told = nowhere
+	}
 	if c.Reading() && c.Unread() == 0 { // from release 0.4.0
 		s.InferAttempts()
 		return
 	}
-	wire.Slice(c, &s.Attempts, func(a *Attempt, c *wire.Codec) {
-		sent, ending := true, uint8(0) // of the first builds of 0.5.0, which also stored each call's outcome
+	wire.Slice(c, (*[]Attempt)(&s.Attempts), func(a *Attempt, c *wire.Codec) {
+		sent := true // the first builds of 0.5.0 also stored calls that had sent nothing
+		returned := min(a.Stage, Returned)
 		codeHash(&a.Digest, c)
 		c.Bool(&sent)
 		c.Bool(&a.Missed)
 		c.Bool(&a.Overtaken)
-		wire.Uint(c, &ending)
+		wire.Uint(c, &returned)
+		if c.Reading() && returned != Pending {
+			a.Stage = ReturnedEarlier
+		}
 		if !sent {
 			a.Missed = true
 		}
 	})
+	if c.Reading() {
+		inferPlaces(s)
+	}
+}
+
+// CodeFormat7 codes the fields that format 7 added. They come at the end of the account's record.
+func (s *State) CodeFormat7(c *wire.Codec) {
+	for i := range s.Attempts {
+		s.Attempts[i].Slot.code(c)
+		s.Attempts[i].Replaced.code(c)
+	}
 }
 
 func (v *Version) code(c *wire.Codec) {

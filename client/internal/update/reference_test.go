@@ -30,9 +30,10 @@ type memory struct {
 
 // untold is a value that may have arrived, and whose outcome the app has not been given, if it is sent.
 type untold struct {
-	sent   bool
-	latest bool  // the other value has not been offered since
-	after  Place // the version before its last slot
+	sent     bool
+	latest   bool               // the other value has not been offered since
+	after    Place              // the version before its last slot
+	previous kt.Optional[shown] // of the first call
 }
 
 type callMemory struct {
@@ -62,7 +63,10 @@ func (d *device) observe(wasUnseen bool) {
 func (d *device) offering(o offer, mayArrive bool) {
 	if u := &d.untold[o.value-'x']; mayArrive || u.sent {
 		d.untold['y'-o.value].latest = false
-		*u = untold{sent: true, latest: true, after: Place{o.slot.Log, o.slot.Versions - 1}}
+		if !u.sent {
+			u.previous = d.previous
+		}
+		*u = untold{sent: true, previous: u.previous, latest: true, after: Place{o.slot.Log, o.slot.Versions - 1}}
 	}
 	if d.last = (kt.Optional[Place]{}); mayArrive {
 		d.last = kt.Some(o.slot)
@@ -157,11 +161,11 @@ func (d *device) repeats(history []version) bool {
 	return false
 }
 
-// replays returns the device's last version, if a call that the app has no outcome of saved this Replace's value there, after its base.
+// replays returns the device's last version, if a call that the app has no outcome of saved this Replace's value there, given the same answer.
 func (d *device) replays(history []version) (Place, bool) {
 	for _, v := range slices.Backward(history) {
 		if u := d.untold[d.value-'x']; v.author == ThisDevice {
-			return v.at, d.previous.Set && v.value == d.value && u.sent && v.at.After(u.after) && v.at.After(d.previous.Value.at)
+			return v.at, d.previous.Set && v.value == d.value && u.sent && v.at.After(u.after) && u.previous == d.previous
 		}
 	}
 	return Place{}, false

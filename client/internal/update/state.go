@@ -25,11 +25,15 @@ type State struct {
 	Sent []kt.Hash
 	// Landed is the last of those to turn up in its slot, until its attempt ends.
 	Landed Version
-	// Attempts outlast their slots. They are in the order in which they were last offered.
-	Attempts []Attempt
+	// Attempts outlast their slots.
+	Attempts Attempts
 
-	// Base is the last version that Own or an update gave the app. Update follows it, or Landed if that is later.
+	// Base is the last version from Own or an update that the app has acknowledged, or has built an update on.
+	// Update follows the latest of Base, told and Landed.
 	Base Place
+	// told is the last version that Own or an update has returned in this process. It is never stored, since the
+	// process may die before the app has taken that version in.
+	told Place
 	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams. With no
 	// versions, it stands for one that was lost before that log began.
 	Foreign Place
@@ -62,7 +66,7 @@ type Duty struct {
 
 // New returns the state of a device that has yet to see the label, and will first ask the given log.
 func New(log int) State {
-	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, Foreign: nowhere}
+	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, told: nowhere, Foreign: nowhere}
 }
 
 // Skip returns the state of a new device whose first sight is of a sealed log, in which it has nothing to rely on.
@@ -74,7 +78,7 @@ func (s *State) Skip(last Sight) State {
 
 // Equal reports whether two states are the same.
 func (s *State) Equal(other *State) bool {
-	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base &&
+	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base && s.told == other.told &&
 		s.Foreign == other.Foreign && s.Unseen == other.Unseen && slices.Equal(s.Seams, other.Seams) && s.Joined == other.Joined &&
 		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Attempts, other.Attempts) &&
 		slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
@@ -88,7 +92,10 @@ func (s *State) Join(at Place) {
 }
 
 // Tell notes that the app has been given a version as the current one.
-func (s *State) Tell(at Place) { s.Base = later(s.Base, at) }
+func (s *State) Tell(at Place) { s.told = later(s.told, at) }
+
+// base returns the last version that the app is known to have been given.
+func (s *State) base() Place { return later(s.Base, s.told) }
 
 // Idle reports whether the state holds nothing but a first sight.
 func (s *State) Idle() bool {
@@ -131,11 +138,11 @@ func (s *State) advance(v Version) (by Author) {
 	}
 	switch {
 	case by == ThisDevice && s.Unseen.Set: // the slot may have held any other, and this one been put back over it
-		s.overtakeAllBut(v.Content)
+		s.Attempts = s.Attempts.overtakeAllBut(v.Content)
 	case by == ThisDevice: // a value that arrives late overtakes none that was offered after it
-		s.overtake(max(s.indexOf(v.Content), 0))
+		s.Attempts = s.Attempts.overtake(slices.IndexFunc(s.Attempts, func(a Attempt) bool { return a.Digest == v.Digest }))
 	case by == Another, s.Unseen.Set: // what looks like a copy may have been put back over the value
-		s.overtake(len(s.Attempts))
+		s.Attempts = s.Attempts.overtake(len(s.Attempts))
 	}
 	if s.Unseen.Set && v.Versions <= 1 {
 		s.Seams = append(slices.Clip(s.Seams), Seam{v, s.Unseen.Value})
@@ -178,9 +185,13 @@ func (s *State) Forget(logs []kt.Hash) {
 	}
 	s.Forgotten, s.Seams = slices.Concat(s.Forgotten, logs), slices.Clone(s.Seams)
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log < len(logs) })
-	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
+	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.told, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
 	for i := range s.Seams {
 		places = append(places, &s.Seams[i].Place, &s.Seams[i].Since)
+	}
+	s.Attempts = slices.Clone(s.Attempts)
+	for i := range s.Attempts {
+		places = append(places, &s.Attempts[i].Slot, &s.Attempts[i].Replaced)
 	}
 	for i := range s.Duties {
 		places = append(places, &s.Duties[i].Place)

@@ -336,6 +336,7 @@ func (w *world) step(i int, m mishap) {
 			return
 		}
 		call.Return(&d.state, step.At)
+		d.state.Acknowledge(step.At, call.value.Digest)
 		d.returned(at)
 		w.end(i, step.Action == Conflict)
 	case Audit, Contradicted:
@@ -377,8 +378,17 @@ func (w *world) restart(i int, savedNothing bool) {
 	d := &w.devices[i]
 	w.end(i, savedNothing)
 	var stored State
-	require(wire.Parse(wire.Append(nil, &d.state), &stored) == nil && stored.Equal(&d.state), "a restart changes the state")
+	d.state.told = nowhere
+	require(wire.Parse(wire.Append(nil, record{&d.state}), record{&stored}) == nil && stored.Equal(&d.state), "a restart changes the state")
 	d.state = stored
+}
+
+// record is a state as an account stores it.
+type record struct{ *State }
+
+func (r record) Code(c *wire.Codec) {
+	r.State.Code(c)
+	r.CodeFormat7(c)
 }
 
 func (w *world) end(i int, savedNothing bool) {
@@ -447,6 +457,7 @@ func (w *world) monitor(d *device) {
 	d.state.Join(d.own(tip))
 	d.observe(unseen)
 	d.state.Tell(d.own(tip))
+	d.state.AcknowledgeAll()
 	d.told = later(d.told, tip)
 	w.left.monitors--
 }
@@ -481,7 +492,7 @@ func (w *world) key(out []byte) []byte {
 	}
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
-		out = wire.Append(append(out, 0xff), &d.state)
+		out = wire.Append(append(out, 0xff), record{&d.state})
 		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken)))
 		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
@@ -491,6 +502,7 @@ func (w *world) key(out []byte) []byte {
 		}
 		for _, u := range d.untold {
 			place(u.after, bits(u.sent, u.latest))
+			place(u.previous.Value.at, bits(u.previous.Set))
 		}
 		offers(d.sent)
 		offers(d.offers)

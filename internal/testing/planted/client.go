@@ -153,8 +153,7 @@ var ClientBugs = []ClientBug{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},
 	}}, Fault{"replaced another value than it had read", true}},
 	{Bug{"earlier-value-counts", []Edit{
-		{"client/internal/update/call.go", "kt.Optional[Sight]{}\n\tif s.Landed.Content == c.value {", "kt.Optional[Sight]{}\n\tif false {"},
-		{"client/internal/update/attempt.go", "if s.Landed.Digest == value.Digest {", "if false {"},
+		{"client/internal/update/attempt.go", "if s.Landed.Content == value {", "if false {"},
 	}}, Fault{"is saved where it is not", true}},
 	{Bug{"claim-counts", []Edit{
 		{"client/internal/monitor/write.go", "q.w.filledAt = sizeOf{r.Log.ID, kt.UnverifiedSize(reply.Body)}", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]

@@ -139,11 +139,6 @@ func History(h client.History) string {
 	return h.String()
 }
 
-// Finish stores that the app has had the result of each call that has returned, as it closes the client.
-func Finish(c *client.Client) {
-	_ = c.Acknowledge(context.Background(), client.Report{}) // if that fails it is as after a crash, which costs a conflict or a warning at most
-}
-
 // SyncError is the error of a whole Sync, for a wrapper that gives either the results or an error.
 // A cancelled call fails, unless it has a Reverted answer: the client counts that flag as given.
 func SyncError(ctx context.Context, results []client.Result) error {

@@ -93,6 +93,7 @@ async function save(phone, value, attempt) {
     const saved = await attempt;
     localStorage.removeItem(distrust(saved.label, saved.value));
     say(`Saved and verified: ${describeAnswer(saved)}`);
+    await phone.acknowledge(saved);
   } catch (error) {
     if (!(error instanceof keyferry.ConflictError)) throw error;
     const theirs = describeAnswer(error.winner);
@@ -101,6 +102,7 @@ async function save(phone, value, attempt) {
       [theirs],
       ["Keep theirs", "Replace it with mine"],
     );
+    await phone.acknowledge(error.winner);
     if (choice === "Keep theirs") say(`Not saved: ${theirs}`);
     else await save(phone, value, phone.replace(error.winner, value));
   }

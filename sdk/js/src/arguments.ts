@@ -22,10 +22,15 @@ export function list<T>(name: string, value: Iterable<T>): T[] {
   throw new TypeError(`keyferry: ${name} must be an array`);
 }
 
-export function answer({ head, label, version, value, ...flags }: Answer): Answer {
+export function answer({ head, label, version, value, outcome, ...flags }: Answer): Answer {
   for (const name of ["log", "size", "timestampMs"] as const) count(name, head[name]);
   for (const name of Object.keys(flags) as (keyof typeof flags)[]) flags[name] = Boolean(flags[name]);
   const checked = { label: bytes("label", label), version: count("version", version), value: bytes("value", value) };
   const { logId, root, sealed } = head;
-  return { ...flags, ...checked, head: { ...head, logId: String(logId), root: String(root), sealed: Boolean(sealed) } };
+  return {
+    ...flags,
+    ...checked,
+    outcome: String(outcome ?? "0".repeat(64)), // an app may have stored the answer under release 0.5.0
+    head: { ...head, logId: String(logId), root: String(root), sealed: Boolean(sealed) },
+  };
 }

@@ -115,10 +115,15 @@ export class Client {
     return report;
   }
 
-  /** Says that the user has been told of a report's changes. It also lifts their alarms. */
-  async acknowledge(report: Report): Promise<void> {
-    if (!this.#reports.has(report)) throw new TypeError("keyferry: acknowledge needs a report from this client");
-    await this.#call("acknowledge", { report: this.#reports.get(report) });
+  /**
+   * Given a report, says that the user has been told of its changes, and lifts their alarms. Given the answer of `own`,
+   * `update` or `replace`, or a conflict's winner, says that the app has recorded it and will not repeat that call.
+   */
+  async acknowledge(result: Report | Answer): Promise<void> {
+    const report = this.#reports.get(result as Report);
+    if (report !== undefined) await this.#call("acknowledge", { report });
+    else if ((result as Answer)?.head) await this.#call("acknowledgeAnswer", { answer: answer(result as Answer) });
+    else throw new TypeError("keyferry: acknowledge needs an answer, or a report from this client");
   }
 
   /** Returns where the device stands with each log. It makes no request. */
@@ -141,7 +146,7 @@ export class Client {
     return this.#call("attest", { seed: bytes("seed", seed) }, options);
   }
 
-  /** Cancels the calls under way, waits for them, stores that the app has had their results, and closes the storage. */
+  /** Cancels the calls under way, waits for them, and closes the storage. */
   close(): Promise<void> {
     this.#closing ??= this.#close();
     return this.#closing;

@@ -32,6 +32,8 @@ export interface Answer {
   reverted: boolean;
   /** It comes from after a seal that other phones may not have been shown. */
   unconfirmed: boolean;
+  /** Names the call of `update` or `replace` that ended with this answer, for `acknowledge`. */
+  outcome: string;
 }
 
 /** Where a device stands with one log. */

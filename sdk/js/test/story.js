@@ -46,10 +46,19 @@ const chapters = {
     await (await open({ storage })).update(label, "first");
     await (await open()).update(label, "theirs");
     await failure(keyferry.ConflictError, (await open({ storage })).update(label, "mine")); // and the page dies
+    const busy = await open({ storage });
+    await failure(keyferry.ConflictError, busy.update(label, "another"));
+    await busy.acknowledge(await busy.monitor()); // neither this nor close says that the app has had the conflict
+    await busy.close();
     const tidy = await open({ storage });
-    await failure(keyferry.ConflictError, tidy.update(label, "another"));
-    await tidy.close();
+    const { winner } = await failure(keyferry.ConflictError, tidy.update(label, "another"));
+    await tidy.acknowledge(winner);
     expect((await (await open({ storage })).update(label, "merged")).version, 2);
+    const repeating = await open({ storage });
+    const saved = await repeating.update(label, "merged");
+    expect(saved.version, 2);
+    await repeating.acknowledge(saved);
+    expect((await (await open({ storage })).update(label, "merged")).version, 3);
   },
 
   async overlaps({ user, open, tokens }) {

@@ -46,7 +46,7 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
             val kept = previous.value?.takeUnless { suspect(previous) } ?: ByteArray(0) // a recovery may have revived a revoked key
             if (key.toList() in kept.toList().chunked(key.size)) return
             try {
-                client.replace(null, previous, kept + key)
+                client.acknowledgeAnswer(client.replace(null, previous, kept + key))
                 return trust(user, previous.value) // the key alone may be that very value
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)

@@ -54,7 +54,7 @@ final class Directory {
             let kept = suspect(previous) ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
             if kept.range(of: key) != nil { return }
             do {
-                _ = try client.replace(nil, previous: previous, value: kept + key)
+                try client.acknowledgeAnswer(client.replace(nil, previous: previous, value: kept + key))
                 return trust(previous.value, of: user) // the key alone may be that very value
             } catch {
                 guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict, !failure.maybeSaved, tries < 10,

@@ -59,7 +59,7 @@ private fun beforeTheft(phone: Directory, tablet: Directory) {
 }
 
 private fun revocation(phone: Directory, tablet: Directory) {
-    phone.client.replace(null, phone.client.own(null, user), "p".toByteArray())
+    phone.client.acknowledgeAnswer(phone.client.replace(null, phone.client.own(null, user), "p".toByteArray()))
     expect(String(tablet.keyOf("kotlin")!!), "p")
 }
 

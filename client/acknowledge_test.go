@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"keyferry.example/keyferry/client"
+)
+
+// otherCalls are what another part of an app may do between a call's return and the app's own record of its outcome.
+var otherCalls = map[string]func(p *phone){
+	"Monitor, with its report acknowledged": func(p *phone) {
+		report, err := p.Monitor(ctx)
+		check(p.t, errors.Join(err, p.Acknowledge(ctx, report)))
+	},
+	"a lookup":                             func(p *phone) { p.d.sleep(1); p.expect("bob", "", 0) },
+	"another label's update, acknowledged": func(p *phone) { check(p.t, p.Acknowledge(ctx, p.update("bob", "key"))) },
+}
+
+func TestNoOtherCallEndsARepeat(t *testing.T) {
+	for name, other := range otherCalls {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				before := p.update("alice", "first")
+				check(t, second(p.Replace(ctx, before, []byte("mine"))))
+				other(p)
+				check(t, p.Acknowledge(ctx, p.own("alice"))) // the same version, but not the update's outcome
+				d.set("alice", "revoked")
+
+				p.restart()
+				if saved, err := p.Replace(ctx, before, []byte("mine")); err != nil || saved.Version != 1 {
+					t.Errorf("Replace got version %d, and %v", saved.Version, err)
+				}
+				other(p)
+				p.restart()
+				p.own("alice")
+				if err := p.try("mine"); !maybeSaved(err) {
+					t.Errorf("Update got %v", err)
+				}
+				d.expectWritten("alice", "first", "mine", "revoked")
+			})
+		})
+	}
+}
+
+func TestNoOtherCallStoresThatTheAppHadAConflict(t *testing.T) {
+	for name, other := range otherCalls {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				d.set("alice", "theirs")
+				expectConflict(t, p.try("mine"), "theirs")
+				other(p)
+				p.restart()
+				expectConflict(t, p.try("mine"), "theirs")
+			})
+		})
+	}
+}
+
+func TestAnAcknowledgedValueIsANewUpdateAfterARestart(t *testing.T) {
+	for _, restartsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("acknowledged by a later process: ", restartsFirst), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				saved := p.update("alice", "mine")
+				if restartsFirst {
+					p.restart()
+				}
+				check(t, p.Acknowledge(ctx, saved))
+				p.restart()
+				p.update("alice", "another")
+				p.update("alice", "mine")
+				d.expectWritten("alice", "mine", "another", "mine")
+			})
+		})
+	}
+}
+
+func TestALateAcknowledgementEndsNoLaterCallWithThatValue(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		first := p.update("alice", "mine")
+		p.update("alice", "another")
+		p.lose("mine", true)
+		d.set("alice", "revoked")
+		p.own("alice")
+		check(t, p.Acknowledge(ctx, first))
+		expectConflict(t, p.try("mine"), "revoked")
+	})
+}
+
+func TestARepeatInAnotherProcessKeepsItsBase(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		d.set("alice", "theirs")
+		p.own("alice")
+		p.lose("mine", false)
+		p.restart()
+		p.update("alice", "mine")
+	})
+}
+
+func TestUnacknowledgedOutcomesDoNotCrowdOutAnUnknownOne(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.lose("mine", true)
+		for i := range 40 {
+			if p.update("alice", fmt.Sprint("key ", i)); i == 20 {
+				p.restart()
+			}
+		}
+		expectConflict(t, p.try("mine"), "key 39")
+	})
+}
+
+// The call would otherwise report success while the thief's key is current.
+func TestAReplaceOfAnotherAnswerThanTheFirstCallsConflicts(t *testing.T) {
+	for name, first := range map[string]func(*phone, client.Answer){
+		"Update":  func(p *phone, _ client.Answer) { _ = p.try("phone") },
+		"Replace": func(p *phone, latest client.Answer) { _, _ = p.Replace(ctx, latest, []byte("phone")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				older := p.update("alice", "phone, tablet")
+				d.set("alice", "phone, tablet, laptop")
+				latest := p.own("alice")
+				p.loseReplies(-1, true)
+				first(p, latest)
+				p.network = nil
+				d.set("alice", "phone, thief")
+				err := second(p.Replace(ctx, older, []byte("phone")))
+				if expectConflict(t, err, "phone, thief"); !maybeSaved(err) {
+					t.Error("the conflict does not say that the first call saved the value")
+				}
+			})
+		})
+	}
+}
