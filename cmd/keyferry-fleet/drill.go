@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"runtime"
@@ -26,6 +27,7 @@ func (a *app) drillCommands() *cobra.Command {
 		a.drillCommand(drill.Failover, "Lose leaders, replicas, lookup servers and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
 		a.waveCommand(),
 		a.ownersCommand(),
+		a.overloadDrillCommand(),
 		a.faultsCommand(),
 		a.recoveryCommand(),
 	)
@@ -36,6 +38,9 @@ type defaults struct {
 	calm    time.Duration
 	updates float64 // a second, at the least
 	seals   bool    // so --audited gives the old log a closing auditor
+	// mix, if set, is the load at any scale, and adjust has the last word on what the command line left unsaid.
+	mix    *load.Mix
+	adjust func(*drillFlags)
 }
 
 // drillFlags is a drill's command line.
@@ -95,8 +100,7 @@ func (f *drillFlags) complete() error {
 	if err := population.CheckScale(f.Scale); err != nil {
 		return err
 	}
-	f.People = population.New(f.Seed, f.Scale)
-	fill(f, "heads", &f.Heads, kt.Size(math.Ceil(f.Scale*float64(past.FullHeads))))
+	f.populate()
 	if err := f.readSpec(); err != nil {
 		return err
 	}
@@ -109,7 +113,8 @@ func (f *drillFlags) complete() error {
 	if f.setting.WarmUp < 0 {
 		return errors.New("--warm cannot be negative")
 	}
-	mix := load.Usual(f.Scale)
+	mix := cmp.Or(f.mix, new(load.Usual(f.Scale)))
+	f.Mix.Connections = mix.Connections
 	fill(f, "lookups", &f.Mix.Lookups, mix.Lookups)
 	fill(f, "updates", &f.Mix.Updates, max(f.updates, mix.Updates))
 	fill(f, "syncs", &f.Mix.Syncs, mix.Syncs)
@@ -117,7 +122,16 @@ func (f *drillFlags) complete() error {
 	fill(f, "move-rate", &f.setting.Pace.Rate, f.moveRate())
 	fill(f, "memory", &f.setting.Shape.LookupMemory, lookupMemory(f.Scale))
 	fill(f, "history-share", &f.setting.HistoryShare, min(1, wholeHistoryScale/f.Scale))
+	if f.adjust != nil {
+		f.adjust(f)
+	}
 	return f.readModel()
+}
+
+// populate makes the accounts and the past of the scale.
+func (f *drillFlags) populate() {
+	f.People = population.New(f.Seed, f.Scale)
+	fill(f, "heads", &f.Heads, kt.Size(math.Ceil(f.Scale*float64(past.FullHeads))))
 }
 
 func (f *drillFlags) readModel() error {

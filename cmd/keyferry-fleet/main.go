@@ -120,6 +120,9 @@ func (a *app) conclude(report *measure.Report, err error) error {
 	if err != nil {
 		report.Error = err.Error()
 	}
+	if report.Overload != nil && report.StrikesFailed > 0 {
+		err = errors.Join(err, fmt.Errorf("%d of %d strikes failed", report.StrikesFailed, len(report.Strikes)))
+	}
 	if report.Violations > 0 {
 		err = errors.Join(errViolated, err)
 	}

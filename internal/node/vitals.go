@@ -73,6 +73,8 @@ func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 		t.Updates = uint64(metric.GetCounter().GetValue())
 	case route.Questions:
 		t.Questions = uint64(metric.GetCounter().GetValue())
+	case "keyferry_voter_read_calls_total":
+		t.VoterReads += uint64(metric.GetCounter().GetValue())
 	case route.Searches:
 		count := uint64(metric.GetCounter().GetValue())
 		t.Searches += count

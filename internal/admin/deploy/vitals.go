@@ -50,6 +50,8 @@ type Traffic struct {
 	// Both include those that another server passed on to it, and leave out those that it passed on.
 	Updates   uint64 `json:"updates,omitempty"`
 	Questions uint64 `json:"monitor_questions,omitempty"`
+	// VoterReads counts the calls that a lookup server made to replicas for phones' reads.
+	VoterReads uint64 `json:"voter_reads,omitempty"`
 	// Waits counts searches by how long they took: Waits[i] took at most WaitBounds[i] and more than
 	// the bound before it. The last count is of those that took longer still.
 	Waits      []uint64        `json:"waits,omitempty"`

@@ -47,6 +47,8 @@ type Group struct {
 	// Each goes on to a head of its own.
 	PerHead uint
 	Seed    uint64
+	// Missed, if set, is the least and the most past versions that each device's account has gained since.
+	Missed [2]int
 }
 
 // Source is a running log in whose past devices are made.
@@ -106,7 +108,7 @@ func (s *Source) Make(ctx context.Context, g Group) ([]Device, error) {
 	evenings, failed := errgroup.WithContext(ctx)
 	evenings.SetLimit(headsPerCore * runtime.GOMAXPROCS(0))
 	for first := 0; first < g.Count && failed.Err() == nil; first += perHead {
-		e := &evening{Source: s, contacts: g.Contacts, latest: latest, seed: random.Uint64()}
+		e := &evening{Source: s, contacts: g.Contacts, missed: g.Missed, latest: latest, seed: random.Uint64()}
 		size := earliest + kt.Size(random.Uint64N(uint64(latest-earliest)+1))
 		evenings.Go(func() error { return e.spend(failed, size, devices[first:min(first+perHead, g.Count)]) })
 	}
@@ -131,6 +133,7 @@ func (s *Source) span(ctx context.Context, g Group) (earliest, latest kt.Size, e
 type evening struct {
 	*Source
 	contacts uint
+	missed   [2]int
 	latest   kt.Size // that a device may go on to
 	seed     uint64
 
@@ -209,7 +212,14 @@ func (e *evening) holder(a population.Account) *layout.Node {
 	return e.Archive.Holder(e.people.Label(a))
 }
 
-func (e *evening) mayOwn(a population.Account) bool { return e.Owns(a) && e.known(a) > 0 }
+func (e *evening) mayOwn(a population.Account) bool {
+	if !e.Owns(a) {
+		return false
+	}
+	known := e.known(a)
+	missed := e.people.Versions(a) - known
+	return known > 0 && (e.missed == [2]int{} || e.missed[0] <= missed && missed <= e.missed[1])
+}
 
 // draw returns one of the accounts that fit.
 func (e *evening) draw(random *rand.Rand, fits func(population.Account) bool) (population.Account, error) {

@@ -39,15 +39,13 @@ func (d *Drill) openPast(ctx context.Context) (err error) {
 	return d.source.Open(ctx)
 }
 
-// makeDevices prepares this shard's part of so many, which last monitored between two times ago.
-func (d *Drill) makeDevices(ctx context.Context, what string, all int, shortest, longest time.Duration) ([]dormant.Device, error) {
-	count, began := (all+d.Shard.Count-1-d.Shard.Index)/d.Shard.Count, time.Now()
+// MakeDevices prepares this shard's part of a group. The drill supplies the group's Contacts, PerHead and Seed.
+func (d *Drill) MakeDevices(ctx context.Context, what string, g dormant.Group) ([]dormant.Device, error) {
+	count, began := (g.Count+d.Shard.Count-1-d.Shard.Index)/d.Shard.Count, time.Now()
 	d.source.Done.Store(0)
 	defer d.every(ctx, progressPeriod*time.Second, func() { d.Say("%d of %d %s prepared", d.source.Done.Load(), count, what) })()
-	devices, err := d.source.Make(ctx, dormant.Group{
-		Count: count, Shortest: shortest, Longest: longest, Contacts: d.Contacts, PerHead: d.PerHead,
-		Seed: d.Seed<<20 ^ uint64(d.Shard.Index),
-	})
+	g.Count, g.Contacts, g.PerHead, g.Seed = count, d.Contacts, d.PerHead, d.Seed<<20^uint64(d.Shard.Index)
+	devices, err := d.source.Make(ctx, g)
 	if err == nil {
 		d.Say("%d %s prepared in %.1f s", count, what, time.Since(began).Seconds())
 	}
@@ -57,7 +55,7 @@ func (d *Drill) makeDevices(ctx context.Context, what string, all int, shortest,
 func (d *Drill) prepareDaily(ctx context.Context) (err error) {
 	if d.Mix.Monitors > 0 {
 		all := max(int(math.Ceil(d.Mix.Monitors*d.Turn.Seconds())), d.Shard.Count)
-		d.daily.Devices, err = d.makeDevices(ctx, "daily devices", all, load.LongestAbsence, load.LongestAbsence+time.Hour)
+		d.daily.Devices, err = d.MakeDevices(ctx, "daily devices", dormant.Group{Count: all, Shortest: load.LongestAbsence, Longest: load.LongestAbsence + time.Hour})
 	}
 	return err
 }

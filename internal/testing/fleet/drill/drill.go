@@ -58,10 +58,11 @@ type Drill struct {
 	Config
 	// Past is the old log's entries from before it served.
 	Past past.Timeline
+	// Traffic is the base load.
+	Traffic *load.Load
 
-	source  *dormant.Source
-	daily   load.Daily
-	traffic *load.Load
+	source *dormant.Source
+	daily  load.Daily
 }
 
 // Run runs a scenario, and then checks the labels. It may return both a report and an error.
@@ -82,7 +83,7 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		return err
 	}
 	d.daily.Judge = &dormant.Judge{People: d.People, Ledger: d.Phones.Ledger, Retires: scenario.Retires}
-	d.traffic, d.backlog = traffic, d.daily.Waiting
+	d.Traffic, d.backlog = traffic, d.daily.Waiting
 	stop := func() {}
 	defer func() { stop() }()
 	// What these two start lasts for the whole run, so they keep its context.
@@ -131,7 +132,7 @@ func (d *Drill) prepareDevices(ctx context.Context, scenario *Scenario) error {
 		err = scenario.Prepare(ctx, d)
 	}
 	if err == nil && d.Mirror != "" {
-		err = d.checkPopulation(ctx, d.traffic.Readers.Template.Clone())
+		err = d.checkPopulation(ctx, d.Traffic.Readers.Template.Clone())
 	}
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func (s *Session) Begin(ctx context.Context) (err error) {
 		}
 	}
 	if s.Model != nil {
-		if err := s.Model.Limit(s.Site.Cluster); err != nil {
+		if err := s.Model.Limit(&s.Shares, s.Site.Cluster); err != nil {
 			return err
 		}
 	}

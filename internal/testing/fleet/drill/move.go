@@ -26,8 +26,12 @@ func (s *Session) Move(ctx context.Context) error {
 
 // StartMove starts the move, or carries on one that has begun, if this shard leads.
 func (s *Session) StartMove(ctx context.Context) error {
-	s.moveBegan = time.Now()
-	pace := move.Pace{Rate: cmp.Or(s.Pace.Rate, move.DefaultRate), Percent: 100}
+	return s.MoveAt(ctx, move.Pace{Rate: cmp.Or(s.Pace.Rate, move.DefaultRate), Percent: 100})
+}
+
+// MoveAt is StartMove at another pace.
+func (s *Session) MoveAt(ctx context.Context, pace move.Pace) error {
+	s.moveBegan = cmp.Or(s.moveBegan, time.Now())
 	return s.operate(ctx, "starting the move", func(log string) error {
 		if err := s.Site.Operator.Start(ctx, log, pace); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -23,8 +24,8 @@ func Owners(c *Crowd) *Scenario {
 	return &Scenario{
 		Name: "owners",
 		Prepare: func(ctx context.Context, d *Drill) error {
-			devices, err := d.makeDevices(ctx, "owners", int(c.Rate*c.Length.Seconds()), 2*week, 8*week)
-			bringBack = d.traffic.Owners(devices, c.Rate)
+			devices, err := d.MakeDevices(ctx, "owners", dormant.Group{Count: int(c.Rate * c.Length.Seconds()), Shortest: 2 * week, Longest: 8 * week})
+			bringBack = d.Traffic.Owners(devices, c.Rate)
 			return err
 		},
 		Play: func(ctx context.Context, d *Drill) error {

@@ -58,6 +58,8 @@ type Session struct {
 	Watch  site.Watch
 	Record *measure.Recorder
 	Phones *phone.Observer
+	// Shares can limit the nodes of a cluster that the run has started.
+	Shares site.Shares
 
 	faults    site.Injector
 	own       bool         // the run started the cluster
@@ -145,8 +147,8 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 		s.Say("starting a cluster in %s", s.Dir)
 		if s.Model != nil {
 			s.Shape.Cluster = s.Model.Cluster(s.HurryMove)
-			s.later(s.Model.Close)
 		}
+		s.later(s.Shares.Close)
 		cluster, err = site.Launch(ctx, s.Dir, s.Shape, plan, s.Progress)
 	} else {
 		cluster, err = site.Open(s.Dir)
@@ -171,6 +173,9 @@ func (s *Session) Say(format string, args ...any) { fmt.Fprintf(s.Progress, form
 
 // Leads reports whether this is the shard that acts as the operator.
 func (s *Session) Leads() bool { return s.Shard.Index == 0 }
+
+// OwnsCluster reports whether the run has started its cluster, and will stop it.
+func (s *Session) OwnsCluster() bool { return s.own }
 
 // every calls a task once in each period, until it is stopped.
 func (s *Session) every(ctx context.Context, period time.Duration, task func()) (stop func()) {

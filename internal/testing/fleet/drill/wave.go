@@ -64,7 +64,8 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 	if !d.source.HasPast() {
 		return errors.New("sleepers need a log with 18 months of heads: let the drill start its own cluster, or build one with `machine build`")
 	}
-	w.devices, err = d.makeDevices(ctx, "sleepers", cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers))), shortestSleep, longestSleep)
+	count := cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers)))
+	w.devices, err = d.MakeDevices(ctx, "sleepers", dormant.Group{Count: count, Shortest: shortestSleep, Longest: longestSleep})
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,18 @@ type Config struct {
 // Load is one shard's traffic.
 type Load struct {
 	Config
+	*common
+	surge      uint64 // its number among the surges, or zero for the base load
+	only       []byte // a surge's Label
+	paused     atomic.Bool
+	focus      atomic.Pointer[func(label []byte) bool]
+	unfinished unfinished
+}
+
+// common is the state that a load shares with its surges.
+type common struct {
 	phones  atomic.Uint64 // counts those that have looked up or synced
+	surges  atomic.Uint64
 	popular population.Zipf
 	writers
 	lastSaved atomic.Uint64 // an account
@@ -40,7 +51,7 @@ type Load struct {
 
 // New prepares the phones.
 func New(c Config) *Load {
-	l := &Load{Config: c, popular: population.NewZipf(c.People.Accounts, c.Skew)}
+	l := &Load{Config: c, common: &common{popular: population.NewZipf(c.People.Accounts, c.Skew)}}
 	l.prepareWriters()
 	c.Observer.Ledger.Prior = l.prior
 	return l
@@ -51,14 +62,29 @@ func (l *Load) share(rate float64) float64 { return rate / float64(l.Count) }
 // lookupBacklog is how long lookups may take on average before any goes unsent. A phone gives up sooner.
 const lookupBacklog = 3 * time.Second
 
+// LookupsInFlight is the most lookups that the shard keeps waiting. Any more are never sent.
+func (l *Load) LookupsInFlight() int { return 2048 + int(lookupBacklog.Seconds()*l.share(l.Lookups)) }
+
 // Run schedules operations from warmUp before the recorder's start until stop ends, then waits for those in
 // flight. Only ctx interrupts them.
 func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 	var streams sync.WaitGroup
-	start := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) {
-		s := stream{
-			rate: l.share(rate), inFlight: inFlight,
-			draw: func(r *rand.Rand) job { return draw(ctx, r) },
+	for _, s := range l.streams(ctx) {
+		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, l.random(s)) })
+	}
+	streams.Wait()
+}
+
+func (l *Load) random(s stream) *rand.Rand {
+	return rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|s.id))
+}
+
+// streams returns one stream for each rate of the mix.
+func (l *Load) streams(ctx context.Context) []stream {
+	of := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) stream {
+		return stream{
+			id: uint64(kind), rate: l.share(rate), inFlight: inFlight, skip: l.paused.Load,
+			draw: func(r *rand.Rand) job { return l.unfinished.track(draw(ctx, r)) },
 			drop: func(scheduled time.Time) {
 				l.Observer.Drop(kind, scheduled)
 				if kind == measure.Update {
@@ -66,14 +92,15 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 				}
 			},
 		}
-		random := rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|uint64(kind)))
-		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, random) })
 	}
-	start(measure.Lookup, l.Lookups, 2048+int(lookupBacklog.Seconds()*l.share(l.Lookups)), l.lookup)
-	start(measure.Sync, l.Syncs, 32, l.sync)
-	start(measure.Update, l.Updates, 32_768, l.update)
-	start(measure.Monitor, l.Monitors-l.updatersFirst(), 32_768, l.monitor)
-	streams.Wait()
+	updates, connections := of(measure.Update, l.Updates, 32_768, l.update), of(measure.Lookup, l.Connections, 4096, l.connect)
+	updates.drawing, connections.id = &l.drawing, 0xff
+	return []stream{
+		of(measure.Lookup, l.Lookups, l.LookupsInFlight(), l.lookup),
+		of(measure.Sync, l.Syncs, 32, l.sync),
+		of(measure.Monitor, l.Monitors-l.updatersFirst(), 32_768, l.monitor),
+		updates, connections,
+	}
 }
 
 // reader describes a phone that is about to look something up.
@@ -106,15 +133,22 @@ func (l *Load) phone(r reader, now time.Time) phone.Phone {
 }
 
 func (l *Load) lookup(ctx context.Context, r *rand.Rand) job {
-	reader, account := l.drawReader(r), l.wanted(r)
+	reader, account := l.drawReader(r), l.inFocus(r, l.wanted)
 	if u := r.Float64(); u < absentShare {
-		account = stranger(r)
+		account = l.inFocus(r, stranger)
 	} else if u < absentShare+freshShare {
 		account = population.Account(l.lastSaved.Load())
 	}
-	return func(scheduled time.Time) {
-		l.Observer.Lookup(ctx, l.phone(reader, scheduled), l.People.Label(account), scheduled)
+	label := l.only
+	if label == nil {
+		label = l.People.Label(account)
 	}
+	return func(scheduled time.Time) { l.Observer.Lookup(ctx, l.phone(reader, scheduled), label, scheduled) }
+}
+
+// connect is a lookup by a phone that has no connection yet.
+func (l *Load) connect(ctx context.Context, r *rand.Rand) job {
+	return l.lookup(phone.Unconnected(ctx), r)
 }
 
 // sharedEach is how many of the most popular accounts, for each shard, all shards look up.
@@ -134,13 +168,17 @@ func (l *Load) wanted(r *rand.Rand) population.Account {
 func (l *Load) sync(ctx context.Context, r *rand.Rand) job {
 	reader, labels := l.drawReader(r), make([][]byte, syncLabels)
 	for i := range labels {
-		account := stranger(r)
+		account := l.inFocus(r, stranger)
 		if r.Float64() >= syncAbsentShare {
-			account = population.Account(r.Uint64N(uint64(l.People.Accounts)))
+			account = l.inFocus(r, l.anyone)
 		}
 		labels[i] = l.People.Label(account)
 	}
 	return func(scheduled time.Time) { l.Observer.Sync(ctx, l.phone(reader, scheduled), labels, scheduled) }
+}
+
+func (l *Load) anyone(r *rand.Rand) population.Account {
+	return population.Account(r.Uint64N(uint64(l.People.Accounts)))
 }
 
 // strangers is the first of the accounts that nobody ever signs up for.

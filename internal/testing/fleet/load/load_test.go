@@ -77,7 +77,7 @@ func TestShardsTogetherLookUpAsOneGeneratorWould(t *testing.T) {
 	people := population.Population{Accounts: accounts}
 	var apart, mingled [accounts / 500]float64
 	for index := range shards {
-		l := &Load{Config: Config{Mix: Mix{Skew: 0.9}, Shard: Shard{index, shards}, People: people}, popular: population.NewZipf(accounts, 0.9)}
+		l := &Load{Config: Config{Mix: Mix{Skew: 0.9}, Shard: Shard{index, shards}, People: people}, common: &common{popular: population.NewZipf(accounts, 0.9)}}
 		l.prepareWriters()
 		random := rand.New(rand.NewPCG(uint64(index), 3))
 		for range draws {

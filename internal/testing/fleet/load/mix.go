@@ -12,6 +12,8 @@ import (
 // Mix is the traffic of all generators together.
 type Mix struct {
 	Lookups, Updates, Syncs, Monitors float64 // a second
+	// Connections is further lookups a second, each by a phone that opens its own connections.
+	Connections float64
 	// Skew is the exponent of the Zipf law by which lookups and updates choose accounts.
 	Skew float64
 	// Aim sends the updates to the labels that the move is passing, or will pass first.
@@ -40,7 +42,7 @@ const (
 // Check refuses a mix that cannot be generated.
 func (m Mix) Check() error {
 	const most = 1e8
-	for _, rate := range []float64{m.Lookups, m.Updates, m.Syncs, m.Monitors} {
+	for _, rate := range []float64{m.Lookups, m.Updates, m.Syncs, m.Monitors, m.Connections} {
 		if !(0 <= rate && rate <= most) {
 			return fmt.Errorf("a rate must be between 0 and %.0f a second", most)
 		}

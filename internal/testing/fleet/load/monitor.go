@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
 )
 
 // Daily is the devices that monitor. They take turns, and each turn starts from the day-old state again.
@@ -28,26 +29,30 @@ type turn struct {
 	number int64
 }
 
-func (d *Daily) next() turn {
-	n := d.turns.Add(1)
-	return turn{&d.Devices[n%int64(len(d.Devices))], n}
+func (l *Load) nextTurn() (t turn) {
+	l.inFocus(nil, func(*rand.Rand) population.Account {
+		n := l.Daily.turns.Add(1)
+		t = turn{&l.Daily.Devices[n%int64(len(l.Daily.Devices))], n}
+		return t.Account
+	})
+	return t
 }
 
 // updatersFirst is how many devices a second save an update and then monitor. They are part of both rates.
 func (m Mix) updatersFirst() float64 { return min(updatedShare*m.Monitors, m.Updates) }
 
 func (l *Load) wake(t turn) phone.Phone {
-	return l.restore(fmt.Sprintf("d%d.%d", l.Index, t.number), t.State)
+	return l.restore(fmt.Sprintf("d%d.%d.%d", l.Index, l.surge, t.number), t.State)
 }
 
 func (l *Load) monitor(ctx context.Context, _ *rand.Rand) job {
-	t := l.Daily.next()
+	t := l.nextTurn()
 	return func(scheduled time.Time) { l.catchUp(ctx, t, l.wake(t), scheduled) }
 }
 
 // updateThenMonitor returns nil if the next device's account is busy.
 func (l *Load) updateThenMonitor(ctx context.Context) job {
-	t := l.Daily.next()
+	t := l.nextTurn()
 	if _, busy := l.busy.Load(t.Account); busy {
 		return nil
 	}

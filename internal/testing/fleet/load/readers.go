@@ -60,6 +60,21 @@ func (r *Readers) Add(online time.Time, state []byte) (err error) {
 	return nil
 }
 
+// With returns readers that hold the same states so far, and have other options.
+func (r *Readers) With(options client.Options) (*Readers, error) {
+	template, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	others := &Readers{Template: template, Tombstones: phone.NewTombstones(options)}
+	for _, s := range *r.states.Load() {
+		if err := others.Add(s.online, s.client.Export()); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
+}
+
 // at returns the last state from no later than t, or else the first.
 func (r *Readers) at(t time.Time) *readerState {
 	states := *r.states.Load()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,12 @@ type job func(scheduled time.Time)
 
 // stream is operations that arrive at random, at a steady average rate, however slow the answers.
 type stream struct {
+	id   uint64  // keeps its random numbers apart from other streams'
 	rate float64 // a second
+	// skip, if set, reports that the operation which is due is not to be made.
+	skip func() bool
+	// drawing, if set, is held from each draw until its operation has been started or dropped.
+	drawing *sync.Mutex
 	// draw chooses the next operation.
 	draw func(*rand.Rand) job
 	// drop accounts for an operation that found too many others in flight.
@@ -27,15 +33,26 @@ type stream struct {
 
 // run schedules operations until stop ends, then waits for those in flight.
 func (s stream) run(stop context.Context, start time.Time, warmUp time.Duration, random *rand.Rand) {
+	s.send(Arrivals(stop, s.rate, start, warmUp, random), random)()
+}
+
+// send starts an operation at each arrival, and returns a function that waits for those in flight.
+func (s stream) send(arrivals iter.Seq[time.Time], random *rand.Rand) (wait func()) {
 	var running errgroup.Group
 	running.SetLimit(s.inFlight)
-	for scheduled := range Arrivals(stop, s.rate, start, warmUp, random) {
+	drawing := cmp.Or(s.drawing, new(sync.Mutex))
+	for scheduled := range arrivals {
+		if s.skip != nil && s.skip() {
+			continue
+		}
+		drawing.Lock()
 		do := s.draw(random)
 		if !running.TryGo(func() error { do(scheduled); return nil }) {
 			s.drop(scheduled)
 		}
+		drawing.Unlock()
 	}
-	_ = running.Wait() // a job records its own failure
+	return func() { _ = running.Wait() } // a job records its own failure
 }
 
 // Arrivals yields random times at an average rate a second, each once it has come, until stop ends.

@@ -16,8 +16,9 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/population"
 )
 
-// writers is the state of the updates. But for busy and kept, only their stream touches it while it runs.
+// writers is the state of the updates. But for busy and kept, only a stream that holds drawing touches it.
 type writers struct {
+	drawing sync.Mutex
 	// own is how many of the shard's accounts there were at the start, and next the number of the
 	// next one to sign up.
 	own, next population.Account
@@ -120,14 +121,16 @@ func (l *Load) claim(account population.Account) population.Account {
 func (l *Load) idle(r *rand.Rand) population.Account {
 	if l.own > 0 && r.Float64() >= signUpShare {
 		for range 16 {
-			account := l.existing(r)
+			account := l.inFocus(r, l.existing)
 			if _, busy := l.busy.Load(account); !busy {
 				return account
 			}
 		}
 	}
-	l.next++
-	return l.nth(l.next - 1)
+	return l.inFocus(r, func(*rand.Rand) population.Account {
+		l.next++
+		return l.nth(l.next - 1)
+	})
 }
 
 // aimAhead is how many seconds' updates the labels beyond the fence can take, one each.

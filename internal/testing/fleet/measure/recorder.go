@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"sync"
@@ -15,8 +16,11 @@ type Recorder struct {
 	// Start is the run's time zero. It is set before the first operation is scheduled.
 	Start time.Time
 
-	mu  sync.Mutex
-	run Run
+	main *Recorder // set by Aside
+
+	mu     sync.Mutex
+	run    Run
+	onMiss func(Sample)
 	// told is the troubles that have been described.
 	told struct {
 		examples int
@@ -28,6 +32,12 @@ type Recorder struct {
 func NewRecorder(setup Setup, shard int) *Recorder {
 	return &Recorder{Start: time.Now(), run: Run{Setup: setup, Merged: []int{shard}}}
 }
+
+// Aside returns a recorder for operations that are measured apart. Its violations are still this run's.
+func (r *Recorder) Aside() *Recorder { return &Recorder{Start: r.Start, main: r} }
+
+// OnMiss has f called with each missed operation from now on, while the recorder is held.
+func (r *Recorder) OnMiss(f func(Sample)) { r.Note(func(*Run) { r.onMiss = f }) }
 
 // Sample is one finished operation.
 type Sample struct {
@@ -85,6 +95,9 @@ func (r *Recorder) Add(s *Sample) {
 	}
 	if s.Missed != "" && second != &r.run.WarmUp {
 		r.explain(s.Kind.String() + ": " + s.Missed)
+		if r.onMiss != nil {
+			r.onMiss(*s)
+		}
 	}
 }
 
@@ -120,7 +133,7 @@ func (r *Recorder) at(t time.Time) *Second {
 
 // Violate records a broken promise.
 func (r *Recorder) Violate(format string, args ...any) {
-	r.Note(func(run *Run) {
+	cmp.Or(r.main, r).Note(func(run *Run) {
 		run.Violations++
 		run.describe(fmt.Sprintf("at %.1f s: ", time.Since(r.Start).Seconds()) + fmt.Sprintf(format, args...))
 	})
@@ -148,6 +161,13 @@ func (r *Recorder) Describe(first, end int) string {
 	var total *Second
 	r.Note(func(run *Run) { total = sum(run.Seconds, func(i int) bool { return first <= i && i < end }) })
 	return fmt.Sprintf("%4d s: %s", end, total.describe(time.Duration(end-first)*time.Second))
+}
+
+// Between summarises the finished operations that were scheduled from the first second up to the end.
+func (r *Recorder) Between(first, end int) *Summary {
+	var total *Second
+	r.Note(func(run *Run) { total = sum(run.Seconds, func(i int) bool { return first <= i && i < end }) })
+	return total.summary(time.Duration(end-first) * time.Second)
 }
 
 // Troubles returns the violations, and the commonest causes of misses, since it was last called.

@@ -30,6 +30,7 @@ type Report struct {
 	LocalShare   float64 `json:"local_share"`
 	DiskBytes    int64   `json:"disk_bytes"`
 	// The replicas and the lookup servers count these themselves.
+	VoterReads      uint64 `json:"voter_reads"`
 	VoterUpdates    uint64 `json:"voter_updates"`
 	VoterQuestions  uint64 `json:"voter_monitor_questions"`
 	LookupQuestions uint64 `json:"lookup_server_monitor_questions"`
@@ -41,6 +42,8 @@ type Report struct {
 	SleeperCPU   float64 `json:"sleeper_cpu_ms,omitempty"`
 	SleeperBytes float64 `json:"sleeper_bytes_mean,omitempty"`
 	WriteGap     float64 `json:"write_gap_s,omitempty"`
+
+	*Overload
 
 	Wave   *WaveReport `json:"wave,omitempty"`
 	WarmUp *Summary    `json:"warm_up,omitempty"`
@@ -132,6 +135,7 @@ func (r *Run) Report() *Report {
 		BeforeMove: r.period(func(i int) bool { return time.Duration(i+1)*time.Second <= r.Moving.From }),
 	}
 	r.reportServers(report)
+	report.Overload = overload(r.Strikes)
 	if report.InWave != nil {
 		r.reportWaveCost(report)
 	}

@@ -52,6 +52,9 @@ type Run struct {
 	Checked    uint64            `json:"checked"`          // labels, in the final check
 	Wave       Wave              `json:"wave,omitzero"`
 
+	// Strikes are those of an overload drill, which has one shard.
+	Strikes []Strike `json:"-"`
+
 	CheckTook time.Duration `json:"check_took"`
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`

@@ -22,7 +22,9 @@ type Node struct {
 	// Updates counts the writes that it took, and Questions the proofs that it made for owners and contacts who monitor.
 	Updates   uint64 `json:"updates,omitempty"`
 	Questions uint64 `json:"monitor_questions,omitempty"`
-	Down      bool   `json:"down,omitempty"` // at the end
+	// VoterReads counts the calls that a lookup server made to replicas for phones' reads.
+	VoterReads uint64 `json:"voter_reads,omitempty"`
+	Down       bool   `json:"down,omitempty"` // at the end
 }
 
 // CPUByKind adds up the nodes' processor time by their log and role.
@@ -56,9 +58,26 @@ func (r *Run) reportServers(report *Report) {
 			report.LookupQuestions += node.Questions
 		}
 	}
+	report.VoterReads = voterReads(r.Nodes)
 	report.Nodes, report.Machines = r.Nodes, each(machines, r.Length.Seconds())
 	report.ServerCPU, report.ServerCores = ratio(used.CPU, 1), ratio(used.CPU, r.Length.Seconds())
 	report.MachineCores, report.LocalShare = ratio(total(machines), r.Length.Seconds()), share(used.Local, used.Searches)
+}
+
+// voterReads counts the calls that replicas got for phones' reads. In a log with no lookup server, that is every read.
+func voterReads(nodes map[string]Node) (calls uint64) {
+	shielded := map[string]bool{}
+	for _, node := range nodes {
+		shielded[node.Log] = shielded[node.Log] || node.Role == "lookup"
+	}
+	for _, node := range nodes {
+		if node.Role == "lookup" {
+			calls += node.VoterReads
+		} else if !shielded[node.Log] {
+			calls += node.Searches + node.Questions
+		}
+	}
+	return calls
 }
 
 // share returns part/whole to four decimals, or zero if the whole is.

@@ -18,6 +18,7 @@ func (r *Report) String() string {
 	r.printTraffic(line)
 	r.printCosts(line)
 	r.printEvents(line)
+	r.printStrikes(line)
 	return b.String()
 }
 
@@ -54,7 +55,7 @@ func (r *Report) printTraffic(line printLine) {
 func (r *Report) printCosts(line printLine) {
 	line("servers", "%.2f cores for %.1f s (their machines: %.2f), %d MB on disk", r.ServerCores, r.Seconds, r.MachineCores, r.DiskBytes/1e6)
 	line("", "%s", describeByKind(CPUByKind(r.Nodes), r.Seconds))
-	line("", "voters took %d updates and %d monitoring questions; lookup servers took %d such questions", r.VoterUpdates, r.VoterQuestions, r.LookupQuestions)
+	line("", "voters took %d calls for reads, %d updates and %d monitoring questions; lookup servers took %d such questions", r.VoterReads, r.VoterUpdates, r.VoterQuestions, r.LookupQuestions)
 	for _, machine := range slices.Sorted(maps.Keys(r.Machines)) {
 		if len(r.Machines) > 1 {
 			line("", "%s: %.2f cores; %s", machine, r.Machines[machine], r.describeNodes(machine))

@@ -27,12 +27,14 @@ func (o *Observer) Drop(kind measure.Kind, scheduled time.Time) {
 type call struct {
 	measure.Sample
 	*Observer
-	phone Phone
-	meter Meter
+	phone       Phone
+	meter       Meter
+	unconnected bool
 }
 
 func (o *Observer) begin(ctx context.Context, p Phone, kind measure.Kind, scheduled time.Time) (context.Context, *call) {
 	c := &call{Sample: measure.Sample{Kind: kind, Scheduled: scheduled, Sent: time.Now(), Timeout: missCosts[kind]}, Observer: o, phone: p}
+	c.unconnected = isUnconnected(ctx)
 	return c.meter.On(ctx), c
 }
 
@@ -40,6 +42,9 @@ func (c *call) end(err error) {
 	c.Ended, c.Bytes = time.Now(), c.meter.Bytes.Load()
 	if err != nil {
 		c.Missed = cause(err)
+	}
+	if err != nil && c.unconnected {
+		c.Missed = "on a new connection: " + c.Missed
 	}
 }
 

@@ -29,7 +29,15 @@ type Account uint64
 type Population struct {
 	Seed     uint64
 	Accounts Account
+	// Veterans is how many of the last accounts have VeteranVersions, spread over the whole past.
+	// A small directory may otherwise have no account with thousands.
+	Veterans Account
 }
+
+// VeteranVersions is how many past versions each of a population's Veterans has.
+const VeteranVersions = 3000
+
+func (p Population) isVeteran(a Account) bool { return a < p.Accounts && p.Accounts-a <= p.Veterans }
 
 // New returns the population at a fraction of full size. It has at least one account.
 func New(seed uint64, scale float64) Population {
@@ -61,6 +69,9 @@ func AccountOf(label []byte) Account {
 // Versions returns how many versions an account has in the past. The count follows a Lomax
 // distribution with mean 5: about one account in 10,000 has over a thousand.
 func (p Population) Versions(a Account) int {
+	if p.isVeteran(a) {
+		return VeteranVersions
+	}
 	const shape, scale = 1.5, 2.26
 	extra := scale * (math.Pow(unit(p.draw(a, aboutVersions, 0)), -1/shape) - 1)
 	return 1 + int(min(extra, MaxVersions-1))
@@ -72,6 +83,9 @@ func (p Population) Second(a Account, v kt.Version) uint64 {
 	const leastGap = 600 // on average, between one account's versions
 	versions := uint64(p.Versions(a))
 	birth := p.draw(a, aboutBirth, 0) % (PastSeconds - versions*leastGap)
+	if p.isVeteran(a) {
+		birth = 0
+	}
 	slot := (PastSeconds - birth) / versions
 	return birth + uint64(v)*slot + p.draw(a, aboutTime, uint64(v))%slot
 }

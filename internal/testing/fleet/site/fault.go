@@ -96,7 +96,7 @@ func (in *Injector) Apply(ctx context.Context, f Fault) (*Hit, error) {
 		return hit, fmt.Errorf("%v: the cluster has only one log", f)
 	}
 	log := in.Cluster.Layout().Logs[index]
-	leading := in.leader(ctx, log, choice == leader)
+	leading := leaderOf(ctx, in.Cluster, log, choice == leader)
 	hit.Nodes = in.hold(candidates(log, choice, leading), choice == all)
 	var err error
 	for _, node := range hit.Nodes {
@@ -108,10 +108,15 @@ func (in *Injector) Apply(ctx context.Context, f Fault) (*Hit, error) {
 	return hit, err
 }
 
-// leader returns the name of the log's leader, if it has one. If one is needed, it outlasts an election.
-func (in *Injector) leader(ctx context.Context, log *layout.Log, needed bool) string {
+// AwaitLeader returns the name of a log's leader, or none if an election has not given it one in time.
+func (s *Site) AwaitLeader(ctx context.Context, log *layout.Log) string {
+	return leaderOf(ctx, s.Cluster, log, true)
+}
+
+// leaderOf returns the name of the log's leader, if it has one. If one is needed, it outlasts an election.
+func leaderOf(ctx context.Context, cluster *local.Cluster, log *layout.Log, needed bool) string {
 	for deadline := time.Now().Add(5 * time.Second); ; {
-		name, _ := in.Cluster.Leader(ctx, log.Name)
+		name, _ := cluster.Leader(ctx, log.Name)
 		if name != "" || !needed || time.Now().After(deadline) || host.Sleep(ctx, host.OS{}, 100*time.Millisecond) != nil {
 			return name
 		}

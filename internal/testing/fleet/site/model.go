@@ -3,14 +3,10 @@ package site
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
@@ -25,8 +21,7 @@ type Model struct {
 	spec         *deploy.Spec
 	lookupMemory map[string]deploy.Bytes // by node
 	// pools has the machines, or runs of machines, whose nodes share their cores.
-	pools   map[[2]int]*pool
-	folders []string // of the control groups
+	pools map[[2]int]*pool
 }
 
 type pool struct {
@@ -105,48 +100,17 @@ func (m *Model) RestartLookups(ctx context.Context, cluster *local.Cluster) erro
 	return cluster.WaitReady(ctx, names...)
 }
 
-const (
-	// controlGroups is the processor controller of Linux's first version of them, which needs root.
-	controlGroups = "/sys/fs/cgroup/cpu"
-	// quotaPeriod is short, since a node that has used its share waits for the next.
-	quotaPeriod = 20 * time.Millisecond
-	// quotaWeight is that of eight processes, so that a node gets its share on a busy machine too.
-	quotaWeight = 8 * 1024
-)
-
-// Limit holds the running nodes to their processor time. Call Close once they have stopped.
-func (m *Model) Limit(cluster *local.Cluster) error {
+// Limit holds the running nodes to their processor time.
+func (m *Model) Limit(shares *Shares, cluster *local.Cluster) error {
 	for machines, p := range m.pools {
-		folder := filepath.Join(controlGroups, fmt.Sprintf("keyferry-%d-%d", os.Getpid(), machines[0]))
-		if err := os.Mkdir(folder, 0o700); err != nil {
-			return fmt.Errorf("a model needs a control group for each machine: %w", err)
-		}
-		m.folders = append(m.folders, folder)
-		set := func(name string, value int) error {
-			return os.WriteFile(filepath.Join(folder, name), []byte(strconv.Itoa(value)), 0o600)
-		}
-		period := int(quotaPeriod.Microseconds())
-		err := errors.Join(set("cpu.shares", quotaWeight), set("cpu.cfs_period_us", period), set("cpu.cfs_quota_us", int(p.cores*float64(period))))
+		group := strconv.Itoa(machines[0])
+		err := shares.Hold(group, p.cores)
 		for _, name := range p.nodes {
-			err = errors.Join(err, set("cgroup.procs", cluster.PID(name)))
+			err = errors.Join(err, shares.Join(group, cluster.PID(name)))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// Close removes the control groups.
-func (m *Model) Close() (err error) {
-	for _, folder := range m.folders {
-		// A node gives up its data folder, and so counts as stopped, a moment before its process has gone.
-		failure := os.Remove(folder)
-		for tries := 0; failure != nil && tries < 100; tries++ {
-			time.Sleep(100 * time.Millisecond)
-			failure = os.Remove(folder)
-		}
-		err = errors.Join(err, failure)
-	}
-	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
@@ -109,7 +110,8 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	if access.MemoEntries > 0 {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)
 	}
-	metered := phone.Metered{Transport: s.Edge, Logs: map[string]int{}}
+	dialing := phone.Dialing{Transport: s.Edge, Options: api.HTTPOptions{Roots: cluster.Credentials().Roots(), Plain: !access.Compact}}
+	metered := phone.Metered{Transport: dialing, Logs: map[string]int{}}
 	if access.Unpiped {
 		metered.Transport = s.Edge.HTTP
 	}

@@ -74,6 +74,7 @@ func addUse(node *measure.Node, before, now *deploy.Usage) {
 	node.Local += now.Traffic.SearchesLocal - before.Traffic.SearchesLocal
 	node.Updates += now.Traffic.Updates - before.Traffic.Updates
 	node.Questions += now.Traffic.Questions - before.Traffic.Questions
+	node.VoterReads += now.Traffic.VoterReads - before.Traffic.VoterReads
 	node.RSS, node.PeakRSS = now.RSS, max(node.PeakRSS, now.PeakRSS)
 }
 

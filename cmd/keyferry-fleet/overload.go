@@ -1,0 +1,54 @@
+package main
+
+import (
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/testing/fleet/overload"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+)
+
+func (a *app) overloadDrillCommand() *cobra.Command {
+	o := new(overload.Options)
+	mix := overload.Mix()
+	cmd := a.drillCommand(overload.Scenario(o), "Strike a busy cluster with backlogs, floods and slow nodes: before a move, in it and after the seal",
+		defaults{calm: 3 * time.Second, mix: &mix, adjust: func(f *drillFlags) { fitOverload(f, o) }})
+	flags := cmd.Flags()
+	flags.StringSliceVar(&o.Phases, "phases", overload.Phases(), "the `names` of the phases in which to strike")
+	flags.StringSliceVar(&o.Triggers, "triggers", overload.Triggers(), "the `names` of each phase's strikes; join two with + to strike with both at once")
+	flags.UintVar(&o.Pairs, "pairs", 3, "further strikes in each phase, of two triggers that the seed draws (none with --triggers)")
+	flags.StringVar(&o.Log, "log", "", "the `name` of the log whose nodes are struck (default: old before the move, new after the seal, and by the seed between)")
+	flags.DurationVar(&o.Length, "length", 15*time.Second, "how long a trigger lasts")
+	flags.DurationVar(&o.Patience, "patience", time.Minute, "how long to wait for the cluster to recover, before its shares are lifted to help it")
+	flags.Float64Var(&o.Squeeze, "squeeze", overload.UsualSqueeze, "a lookup server gets what it uses when it runs freely, divided by this")
+	for name, value := range map[string]string{"cores": "1", "monitor-turn": "30s"} {
+		flags.Lookup(name).DefValue = value
+		cobra.CheckErr(flags.Set(name, value))
+	}
+	flags.Lookup("scale").Usage = "the accounts, as a fraction of 40 million; unless it is given, it grows until the move outlasts its strikes"
+	for name, what := range map[string]string{"lookups": "2,000", "updates": "100", "syncs": "0.2", "monitors": "42"} {
+		flags.Lookup(name).Usage = name + " a second in the base load (default " + what + ", and less on under 6 cores)"
+	}
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("triggers") && !flags.Changed("pairs") {
+			o.Pairs = 0
+		}
+		return o.Check()
+	}
+	return cmd
+}
+
+// fitOverload sizes the cluster for the strikes.
+func fitOverload(f *drillFlags, o *overload.Options) {
+	const moveLease = 6 * time.Second // a deployment's. At rest it has longer ones, which a move would have to wait out.
+	seconds := o.MoveLength(f.Seed).Seconds()
+	fill(f, "scale", &f.Scale, max(f.Scale, overload.MoveRate()*seconds/float64(population.New(f.Seed, 1).Accounts)))
+	f.populate()
+	f.People.Veterans = overload.Veterans
+	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(min(overload.MoveRate(), float64(f.People.Accounts)/seconds))))
+	fill(f, "memory", &f.setting.Shape.Memory, overload.Memory(f.Scale))
+	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
+	f.setting.Shape.LookupMemory, f.setting.Shape.MoveLease = 0, moveLease
+}

@@ -1,0 +1,174 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/fleet/load"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
+)
+
+const (
+	poll = 250 * time.Millisecond
+	// gauging is how long the nodes run freely before a strike, to show what the base load takes of them.
+	gauging = 3 * time.Second
+)
+
+// strike is one under way.
+type strike struct {
+	*trial
+	planned
+	target *layout.Log
+	// strangers are the phones of another edge, with another token.
+	strangers *load.Readers
+	aside     *measure.Recorder // of the surges
+	surges    sync.WaitGroup
+	outage    outage
+
+	mu      sync.Mutex
+	victims []string
+
+	// The shares are held from calm on, and the calm lasts until disturbed. The triggers last from began until ended.
+	calm, disturbed, began, ended time.Time
+}
+
+// strike makes one, and records it. It leaves the cluster carrying the base load, so that the next starts afresh.
+func (t *trial) strike(ctx context.Context, p planned) error {
+	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: 1})
+	if err != nil {
+		return err
+	}
+	defer edge.Close()
+	s := &strike{trial: t, planned: p, target: t.Site.Layout().Logs[p.log], aside: t.Record.Aside()}
+	options := edge.LookupOptions()
+	options.Memo, options.Moved = t.Site.Options().Memo, t.Site.Options().Moved
+	if s.strangers, err = t.Traffic.Readers.With(options); err != nil {
+		return err
+	}
+	row, err := s.run(ctx)
+	if err != nil {
+		return err
+	}
+	t.Say("%4.0f s: %v", t.Elapsed().Seconds(), row)
+	t.Record.Note(func(run *measure.Run) { run.Strikes = append(run.Strikes, *row) })
+	if row.Recovered && row.Drained < t.Patience.Seconds() && len(t.nodes.dead()) == 0 {
+		return nil
+	}
+	if err := errors.Join(t.nodes.lift(), t.nodes.start(ctx, t.nodes.dead())); err != nil {
+		return err
+	}
+	return t.awaitCalm(ctx)
+}
+
+func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
+	surging, giveUp := context.WithCancel(ctx)
+	defer s.surges.Wait()
+	defer giveUp()
+	before, census := s.nodes.evidence(ctx), s.Watch.State().Census
+	if err := s.disturb(surging); err != nil {
+		return nil, err
+	}
+	row := &measure.Strike{Phase: s.phase, Trigger: s.name, Log: s.target.Name, Victims: s.victims}
+	if err := s.awaitRecovery(ctx, row); err != nil {
+		return nil, err
+	}
+	watched := time.Now()
+	giveUp()
+	s.surges.Wait()
+	s.describe(row, watched)
+	s.nodes.evidence(ctx).since(before, row)
+	now := s.Watch.State().Census
+	row.Moved = (now.Labels - now.Live) - (census.Labels - census.Live)
+	row.Failures = slices.Concat(failures(row), s.nodes.casualties(s.calm))
+	if s.phase == inMove && census.Live == 0 {
+		row.Failures = append(row.Failures, "the move had already ended")
+	}
+	return row, nil
+}
+
+// disturb sets the shares, lets the load run calmly under them, and pulls the triggers. It returns once they have all ended.
+func (s *strike) disturb(ctx context.Context) error {
+	lifted := time.Now()
+	if err := errors.Join(s.nodes.lift(), s.Sleep(ctx, gauging)); err != nil {
+		return err
+	}
+	s.calm = time.Now()
+	if err := errors.Join(s.nodes.hold(lifted, s.Squeeze), s.Sleep(ctx, s.Calm)); err != nil {
+		return err
+	}
+	s.disturbed = time.Now()
+	s.Say("%4.0f s: %s, %s log: %s", s.Elapsed().Seconds(), s.phase, s.target.Name, s.name)
+	if s.pauses() {
+		resume := s.Traffic.Pause()
+		err := s.Sleep(ctx, pauseLength)
+		if resume(); err != nil {
+			return err
+		}
+	}
+	var pulls []func(context.Context) error
+	for _, t := range triggers {
+		if slices.Contains(s.triggers(), t.name) {
+			pulls = append(pulls, func(context.Context) error { return t.pull(s, ctx) }) // a surge outlives its trigger
+		}
+	}
+	s.began = time.Now()
+	err := host.All(ctx, host.OS{}, pulls...)
+	s.ended = time.Now()
+	return err
+}
+
+// awaitRecovery watches until the surges have drained and the base load meets its targets, or patience runs out.
+func (s *strike) awaitRecovery(ctx context.Context, row *measure.Strike) error {
+	drained := make(chan time.Time, 1)
+	go func() { s.surges.Wait(); drained <- time.Now() }()
+	var v verdict
+	for quiet := math.MaxInt; time.Since(s.ended) < s.Patience; { // quiet is the first second with no surge
+		if err := s.Sleep(ctx, poll); err != nil {
+			return err
+		}
+		if len(drained) > 0 {
+			quiet = s.second(<-drained) + 1
+		} else if quiet == math.MaxInt {
+			row.Drained = tenths(time.Since(s.ended))
+		}
+		settled := s.second(s.Traffic.Settled())
+		if v = judge(s.second(s.ended)+1, settled, s.Record.Between, targets); v.recovered && settled-window >= quiet {
+			break
+		}
+	}
+	row.Recovered, row.LastUnmet, row.Recovery = v.recovered, v.unmet, tenths(time.Since(s.ended))
+	if v.recovered {
+		row.Recovery = tenths(s.Record.Start.Add(time.Duration(v.since) * time.Second).Sub(s.ended))
+	}
+	return nil
+}
+
+// describe fills in what the load met, and how busy the nodes were.
+func (s *strike) describe(row *measure.Strike, watched time.Time) {
+	between := func(r *measure.Recorder, from, to time.Time) *measure.Summary {
+		return r.Between(s.second(from), s.second(to))
+	}
+	after := s.ended.Add(time.Second)
+	row.At, row.Length = tenths(s.began.Sub(s.Record.Start)), tenths(s.ended.Sub(s.began))
+	row.Before, row.During, row.After = between(s.Record, s.calm, s.disturbed), between(s.Record, s.began, after), between(s.Record, after, watched)
+	row.Surge, row.Causes = between(s.aside, s.began, after), map[string]uint64{}
+	s.aside.Note(func(run *measure.Run) { row.SurgeCauses = run.Misses })
+	for _, miss := range s.takeMisses() {
+		kind := miss.Kind.String()
+		if s.outage.isBystander(&miss) {
+			kind = "bystander"
+			row.BystandersMissed++
+		}
+		row.Causes[kind+": "+miss.Missed]++
+	}
+	row.Shares = s.nodes.busy([2]time.Time{s.calm, s.disturbed}, [2]time.Time{s.began, s.ended}, [2]time.Time{s.ended, watched})
+}
+
+func tenths(d time.Duration) float64 { return math.Ceil(10*d.Seconds()) / 10 }
