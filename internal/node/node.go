@@ -94,6 +94,9 @@ func Run(ctx context.Context, bundle string, o Options) error {
 		return err
 	}
 	n.noteTrouble(folder.KeepIn(n.Data))
+	if folder.Credentials().Untimely() {
+		n.Logger.Warn("this machine's clock is outside the life of the node's certificate: set the clock, or rotate the certificates")
+	}
 	n.limitRuntime()
 	if err := n.assemble(); err != nil {
 		return err

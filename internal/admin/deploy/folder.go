@@ -92,8 +92,8 @@ func (f *Folder) takeUp() (changed bool, _ error) {
 	if err == nil {
 		err = next.mayFollow(now)
 	}
-	if err == nil && next.credentials.Postdated() && !now.credentials.Postdated() { // the fault may be the operator's clock
-		err = fmt.Errorf("%s is not yet valid by this machine's clock", identityFile)
+	if err == nil && next.credentials.Untimely() && !now.credentials.Untimely() { // the fault may be the operator's clock
+		err = fmt.Errorf("%s has expired or is not yet valid by this machine's clock", identityFile)
 	}
 	if err == nil && !next.credentials.Identity.Role.IsPerson() {
 		// A node that has acted on a revision must not wake from a crash with the keys of the one before, or with none.

@@ -116,7 +116,7 @@ func (a *Authority) Issue(id layout.Identity, publicHosts ...string) ([]byte, er
 func (a *Authority) Issued(pair []byte, id layout.Identity, publicHosts ...string) bool {
 	held, err := ParseCredentials(pair, a.Certificate())
 	uncovered := func(host string) bool { return held.Certificate.Leaf.VerifyHostname(host) != nil }
-	return err == nil && !held.Postdated() && held.Identity == id && !slices.ContainsFunc(publicHosts, uncovered)
+	return err == nil && !held.Untimely() && held.Identity == id && !slices.ContainsFunc(publicHosts, uncovered)
 }
 
 // serverName is the name under which one node verifies another, whatever its address.

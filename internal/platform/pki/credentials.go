@@ -19,7 +19,7 @@ type Credentials struct {
 }
 
 // ParseCredentials reads what Authority.Issue and Authority.Certificate returned.
-// It refuses a certificate that its peers would refuse, unless that is a sequencer's and Postdated.
+// It refuses a certificate that its peers would refuse, unless that is a sequencer's and is only Untimely.
 func ParseCredentials(pair, authorities []byte) (*Credentials, error) {
 	certificate, err := tls.X509KeyPair(pair, pair)
 	if err != nil {
@@ -38,18 +38,38 @@ func ParseCredentials(pair, authorities []byte) (*Credentials, error) {
 }
 
 // now is the time by which certificates are checked. A sequencer's peers cannot start without it, and its clock
-// may have been reset by the same power cut. So it takes the time to be no earlier than its own certificate.
+// may have been set wrong by the same power cut. So it takes the time to be within its own certificate's life.
 // A server may not, since it also checks phones' tokens by its clock.
 func (c *Credentials) now() time.Time {
 	now, issued := time.Now(), c.Certificate.Leaf.NotBefore.Add(backdating)
-	if c.Identity.Role == layout.Sequencer && now.Before(issued) {
+	switch {
+	case c.Identity.Role != layout.Sequencer:
+	case now.Before(issued):
 		return issued
+	case c.expired(): // the middle of that life is also in those of peers that were added somewhat earlier or later
+		return issued.Add(c.Certificate.Leaf.NotAfter.Sub(issued) / 2)
 	}
 	return now
 }
 
-// Postdated reports whether this machine's clock is before the life of the certificate.
-func (c *Credentials) Postdated() bool { return time.Now().Before(c.Certificate.Leaf.NotBefore) }
+// checkPeer lets a holder whose certificate seems to have expired meet only the sequencers of its log.
+// Its clock may be right, and then no other expired certificate must regain its rights.
+func (c *Credentials) checkPeer(state tls.ConnectionState) error {
+	if !c.expired() {
+		return nil
+	}
+	if peer, err := Identify(state.PeerCertificates[0]); err != nil || peer.Role != layout.Sequencer || peer.Log != c.Identity.Log {
+		return fmt.Errorf("the certificate of %s has expired, by this machine's clock", c.Identity.Name)
+	}
+	return nil
+}
+
+func (c *Credentials) expired() bool { return time.Now().After(c.Certificate.Leaf.NotAfter) }
+
+// Untimely reports whether this machine's clock is outside the life of the certificate.
+func (c *Credentials) Untimely() bool {
+	return time.Now().Before(c.Certificate.Leaf.NotBefore) || c.expired()
+}
 
 // Dialling returns the configuration for a connection to the named node, and no other.
 func (c *Credentials) Dialling(node string) *tls.Config {
@@ -69,6 +89,7 @@ func (c *Credentials) mutual() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Time:                        c.now,
+		VerifyConnection:            c.checkPeer,
 		Certificates:                []tls.Certificate{c.Certificate},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

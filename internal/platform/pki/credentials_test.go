@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -21,12 +20,16 @@ func must[T any](v T, err error) T {
 
 // handshake returns the two sides' errors.
 func handshake(from, to *pki.Credentials) (dialling, accepting error) {
+	return shake(from.Dialling(to.Identity.Name), to.Accepting())
+}
+
+func shake(from, to *tls.Config) (dialling, accepting error) {
 	near, far := net.Pipe()
 	near.SetDeadline(time.Now().Add(time.Second))
 	far.SetDeadline(time.Now().Add(time.Second))
 	accepted := make(chan error)
-	go func() { accepted <- tls.Server(far, to.Accepting()).Handshake() }()
-	return tls.Client(near, from.Dialling(to.Identity.Name)).Handshake(), <-accepted
+	go func() { accepted <- tls.Server(far, to).Handshake() }()
+	return tls.Client(near, from).Handshake(), <-accepted
 }
 
 // A bubble's clock starts in the year 2000, as one with a flat battery does.
@@ -55,7 +58,7 @@ func TestASequencerWhoseClockWasResetStillMeetsItsPeers(t *testing.T) {
 		if _, err := pki.ParseCredentials(others, authority.Certificate()); err == nil {
 			t.Error("a server may start, though it would take expired tokens")
 		}
-		if authority.Issued(current, sequencer) || !own.Postdated() {
+		if authority.Issued(current, sequencer) || !own.Untimely() {
 			t.Error("a certificate from the future passes for a good one")
 		}
 	})
@@ -63,13 +66,34 @@ func TestASequencerWhoseClockWasResetStillMeetsItsPeers(t *testing.T) {
 
 // To the node, that is just as if its certificate had expired.
 func TestASequencerWhoseClockIsYearsAheadStillStarts(t *testing.T) {
-	knownbug.Expect(t, "has expired")
 	authority, later := must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1})))), time.Now().AddDate(3, 0, 0)
-	pair := must(authority.Issue(layout.Identity{Name: "seq-1", Role: layout.Sequencer, Log: "old"}))
+	self := layout.Identity{Name: "seq-1", Role: layout.Sequencer, Log: "old"}
+	pair, fellow := must(authority.Issue(self)), must(authority.Issue(layout.Identity{Name: "seq-2", Role: layout.Sequencer, Log: "old"}))
+	var strangers []*pki.Credentials
+	for _, id := range []layout.Identity{
+		{Name: "operator", Role: layout.Operator}, {Name: "a-1", Role: layout.Replica, Log: "old"}, {Name: "seq-3", Role: layout.Sequencer, Log: "new"},
+	} {
+		strangers = append(strangers, must(pki.ParseCredentials(must(authority.Issue(id)), authority.Certificate())))
+	}
+	server := must(authority.Issue(strangers[1].Identity))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(later))
-		if _, err := pki.ParseCredentials(pair, authority.Certificate()); err != nil {
-			t.Error(err)
+		own, err := pki.ParseCredentials(pair, authority.Certificate())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if dialling, accepting := handshake(must(pki.ParseCredentials(fellow, authority.Certificate())), own); dialling != nil || accepting != nil {
+			t.Errorf("a handshake gave %v and %v", dialling, accepting)
+		}
+		for _, stranger := range strangers {
+			config := own.Dialling(self.Name)
+			config.Certificates = []tls.Certificate{stranger.Certificate}
+			if _, accepting := shake(config, own.Accepting()); accepting == nil {
+				t.Errorf("it took the expired certificate of %s", stranger.Identity.Name)
+			}
+		}
+		if _, err := pki.ParseCredentials(server, authority.Certificate()); err == nil || authority.Issued(pair, self) {
+			t.Error("an expired certificate passes for a good one")
 		}
 	})
 }
