@@ -35,6 +35,28 @@ func TestALeaderThatLacksOneCellOfTwoHandsOver(t *testing.T) {
 	c.awaitHeads(3)
 }
 
+// Each voter runs for a moment about once a second, so it answers some calls and misses others.
+func TestSlowVotersCauseNoChangeOfLeader(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		leader := c.leader()
+		term := c.status(leader).Term
+		for _, v := range c.voters {
+			c.Operator.Host.Go(func() {
+				for {
+					v.Pause()
+					c.Sleep(c.Between(500*time.Millisecond, 1500*time.Millisecond))
+					v.Resume()
+					c.Sleep(c.Between(0, time.Millisecond))
+				}
+			})
+		}
+		if c.Sleep(90 * time.Second); c.status(leader).Term != term {
+			t.Errorf("%d terms have passed", c.status(leader).Term-term)
+		}
+	})
+}
+
 // A replica that has restarted beside a dead cell needs a lease before it can vote.
 func TestARestartedLeaderGrantsLeasesWhileAHeadIsAwaited(t *testing.T) {
 	c := newCluster(t, 1, 3)

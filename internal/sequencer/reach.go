@@ -20,8 +20,11 @@ import (
 const (
 	// contactMemory covers a replica's round of five sequencers, of which three are silent.
 	contactMemory = 2500 * time.Millisecond
-	// stuckAfter is longer, so that what a follower heard while it led does not count.
-	stuckAfter, reachPause = 3 * time.Second, 500 * time.Millisecond
+	// A leader that has waited stuckAfter compares itself with its followers after each reachPause.
+	stuckAfter, reachPause = 1500 * time.Millisecond, 500 * time.Millisecond
+	// A follower takes over once it has done better in reachRounds in a row. A slow replica answers one call and
+	// misses the next, so one round shows nothing. By the last, what a follower heard while it led no longer counts.
+	reachRounds = 4
 )
 
 // reachCall asks a sequencer whether it is in touch with enough cells to lead.
@@ -92,8 +95,9 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 		size   kt.Size
 	}
 	var (
-		last  wait
-		since time.Duration
+		last   wait
+		since  time.Duration
+		rounds contest
 	)
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
 		s.inheritTime(ctx)
@@ -106,10 +110,12 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 		case !waits:
 			last = wait{}
 		case this != last:
-			last, since = this, uptime
+			last, since, rounds = this, uptime, contest{}
 		case uptime-since >= stuckAfter:
-			if heard, enough := s.inTouch(ctx, nil); !enough {
-				s.yieldToFitter(ctx, heard)
+			rounds = s.compareReach(ctx, rounds)
+			if fit := rounds.winners(); len(fit) > 0 && s.node.MayHandOver() {
+				s.env.Logger.Warn("handing over, since the cells are in touch with other sequencers and not with this one", "peers", fit)
+				_ = s.node.HandOverTo(ctx, fit) // the next round tries again
 			}
 		}
 	}
@@ -135,17 +141,39 @@ func (s *sequencer) yieldIfClockIsWrong(ctx context.Context, now *view) {
 	}
 }
 
-func (s *sequencer) yieldToFitter(ctx context.Context, heard []string) {
-	fit := slices.DeleteFunc(layout.Names(s.env.Log().Sequencers), func(name string) bool { return name == s.env.Self.Name })
-	_ = host.Each(s.env.Host, len(fit), len(fit), func(i int) error { // a silent one is not fit
-		answer, err := reachCall.Call(ctx, s.env.Net, fit[i], &rivalry{heard}, 2*askLimit)
-		if err != nil || !answer.InTouch {
-			fit[i] = ""
+// contest is the outcome of the rounds in which a waiting leader has compared its reach with its followers'.
+type contest struct {
+	heard []string       // the replicas that the leader was in touch with in the last round
+	wins  map[string]int // by follower, the rounds in a row in which it was in touch with the cells and the leader was not
+}
+
+func (c contest) winners() (names []string) {
+	for name, wins := range c.wins {
+		if wins >= reachRounds {
+			names = append(names, name)
 		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// compareReach plays one more round. All the sequencers ask the replicas at once, so that a slow replica fails them alike.
+func (s *sequencer) compareReach(ctx context.Context, before contest) contest {
+	after, names := contest{wins: map[string]int{}}, layout.Names(s.env.Log().Sequencers)
+	self, inTouch := slices.Index(names, s.env.Self.Name), make([]bool, len(names))
+	_ = host.Each(s.env.Host, len(names), len(names), func(i int) error { // a silent one is not in touch
+		if i == self {
+			after.heard, inTouch[i] = s.inTouch(ctx, nil)
+			return nil
+		}
+		answer, err := reachCall.Call(ctx, s.env.Net, names[i], &rivalry{before.heard}, 2*askLimit)
+		inTouch[i] = err == nil && answer.InTouch
 		return err
 	})
-	if fit = slices.DeleteFunc(fit, func(name string) bool { return name == "" }); len(fit) > 0 {
-		s.env.Logger.Warn("handing over, since the cells are in touch with other sequencers and not with this one", "peers", fit)
-		_ = s.node.HandOverTo(ctx, fit) // the next round tries again
+	for i, name := range names {
+		if self >= 0 && inTouch[i] && !inTouch[self] {
+			after.wins[name] = before.wins[name] + 1
+		}
 	}
+	return after
 }

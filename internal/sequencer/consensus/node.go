@@ -73,6 +73,8 @@ type Node[Result any] struct {
 	recovered wal.ID
 	stopped   bool
 	silence   silence
+	vacancy   vacancy
+	tenure    tenure
 	reign     *Reign[Result] // nil unless Raft says that this node leads
 	// abstaining is for how many more ticks the node lets its lead lapse, and wins no election. See yieldIfStuck.
 	abstaining int
@@ -178,9 +180,10 @@ func (n *Node[Result]) keepTime(ctx context.Context) error {
 			return err
 		}
 		n.drive(func() {
-			n.raft.Tick()
+			n.tickRaft()
 			n.standIfDue()
-			n.yieldIfStalled()
+			n.tenure.tick(n.raft.BasicStatus().Lead)
+			n.yieldIfDiskIsSlow()
 			n.yieldIfStuck()
 		})
 	}

@@ -23,7 +23,8 @@ type Reign[Result any] struct {
 	cancel  context.CancelFunc
 	bundle  bundle
 
-	lag lag
+	lag     lag
+	diskLag diskLag
 }
 
 // waiter is a proposal or a read that Raft has yet to answer.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -104,21 +103,6 @@ func (n *Node[Result]) flush(ctx context.Context) error {
 	done := make(chan struct{})
 	n.writes.push(write{done: done})
 	return n.env.Host.Wait(ctx, done, host.Forever)
-}
-
-// stallLimit is how long a leader's disk may take over one write.
-const stallLimit = 1500 * time.Millisecond
-
-// yieldIfStalled hands the lead to the best follower. A leader whose disk hangs applies nothing,
-// yet its heartbeats would keep it in office. The caller holds mu.
-func (n *Node[Result]) yieldIfStalled() {
-	if n.reign == nil || len(n.peers) == 0 || !n.hasWrittenFor(stallLimit) {
-		return
-	}
-	progress := n.raft.Status().Progress
-	if heir := n.bestFollower(n.peers); progress[heir.id].Match > progress[n.id].Match {
-		n.raft.TransferLeader(heir.id)
-	}
 }
 
 // Trim drops the log up to an applied entry, given the machine's state just after that entry.

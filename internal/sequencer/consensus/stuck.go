@@ -2,7 +2,7 @@ package consensus
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -58,16 +58,21 @@ func (n *Node[Result]) yieldIfStuck() {
 	}
 	quick := r.lag.quick
 	n.env.Host.Go(func() {
-		fit := n.countPeers(func(p *peer) bool {
-			answer, err := control.Call(context.Background(), n.env.Net, p.name, trial, trialLimit+callLimit)
-			return err == nil && answer.fit
-		})
+		fit := n.fitFollowers(trial)
 		n.drive(func() {
-			if fit > 0 && n.reign == r && r.lag.quick == quick {
+			if len(fit) > 0 && n.reign == r && r.lag.quick == quick {
 				n.env.Logger.Warn("standing down, since its entries are slow to reach the other sequencers, and theirs reach each other")
 				n.abstaining = abstainTicks
 			}
 		})
+	})
+}
+
+// fitFollowers returns the followers that pass a trial.
+func (n *Node[Result]) fitFollowers(trial *envelope) []*peer {
+	return n.peersThat(func(p *peer) bool {
+		answer, err := control.Call(context.Background(), n.env.Net, p.name, trial, trialLimit+callLimit)
+		return err == nil && answer.fit
 	})
 }
 
@@ -101,22 +106,27 @@ func (n *Node[Result]) couldCommit(ctx context.Context, trial *envelope, leader 
 	if _, err := n.takeBallast(ctx, load); err != nil {
 		return false
 	}
-	takers := n.countPeers(func(p *peer) bool {
+	takers := n.peersThat(func(p *peer) bool {
 		if p.name == leader {
 			return false
 		}
 		_, err := ballast.Call(ctx, n.env.Net, p.name, load, limit)
 		return err == nil
 	})
-	return 2*(1+takers) > n.size
+	return 2*(1+len(takers)) > n.size
 }
 
 func (n *Node[Result]) takeBallast(context.Context, *envelope) (*rpc.None, error) {
-	last := n.wroteSlowly.Load()
-	if n.Status().Recovering || n.hasWrittenFor(slowWrite) || last != nil && n.env.Host.Uptime()-*last < stuckTicks*tick {
+	if n.Status().Recovering || n.diskIsSlow() {
 		return nil, api.Errorf(api.Unavailable, "%s is recovering, or its disk is slow", n.env.Self.Name)
 	}
 	return &rpc.None{}, nil
+}
+
+// diskIsSlow reports whether the present write, or a recent one, has been slow.
+func (n *Node[Result]) diskIsSlow() bool {
+	last := n.wroteSlowly.Load()
+	return n.hasWrittenFor(slowWrite) || last != nil && n.env.Host.Uptime()-*last < stuckTicks*tick
 }
 
 // hasWrittenFor reports whether the disk has been at one write for so long.
@@ -125,14 +135,14 @@ func (n *Node[Result]) hasWrittenFor(d time.Duration) bool {
 	return since != nil && n.env.Host.Uptime()-*since >= d
 }
 
-// countPeers returns for how many of them a call succeeds.
-func (n *Node[Result]) countPeers(call func(*peer) bool) int {
-	var count atomic.Int64
-	_ = host.Each(n.env.Host, len(n.peers), len(n.peers), func(i int) error { // count has the result
+// peersThat makes a call for every peer at once, and returns the peers for which it succeeds.
+func (n *Node[Result]) peersThat(call func(*peer) bool) []*peer {
+	passed := make([]*peer, len(n.peers))
+	_ = host.Each(n.env.Host, len(n.peers), len(n.peers), func(i int) error { // passed has the result
 		if call(n.peers[i]) {
-			count.Add(1)
+			passed[i] = n.peers[i]
 		}
 		return nil
 	})
-	return int(count.Load())
+	return slices.DeleteFunc(passed, func(p *peer) bool { return p == nil })
 }

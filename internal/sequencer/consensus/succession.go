@@ -25,6 +25,30 @@ func (n *Node[Result]) standIfDue() {
 	}
 }
 
+// maxBackoff is the most times that an election's timeout is doubled, which makes it 5 to 10 s.
+const maxBackoff = 3
+
+// vacancy counts the elections since a node last knew a leader.
+type vacancy struct {
+	term             uint64 // at the last tick
+	elections, ticks int
+}
+
+// tickRaft advances Raft's timer, half as fast for each election in a row that has failed. A vote waits for the syncs
+// that save its term, so with a fixed timeout slow disks would elect nobody. The caller holds mu.
+func (n *Node[Result]) tickRaft() {
+	v, status := &n.vacancy, n.raft.BasicStatus()
+	if status.Lead != raft.None || v.term == 0 {
+		v.elections = 0
+	} else if status.GetTerm() != v.term {
+		v.elections++
+	}
+	v.term, v.ticks = status.GetTerm(), v.ticks+1
+	if failed := max(v.elections-1, 0); v.ticks%(1<<min(failed, maxBackoff)) == 0 {
+		n.raft.Tick()
+	}
+}
+
 // Electing reports whether the node has just lost its leader, and should soon know the next.
 func (n *Node[Result]) Electing() bool {
 	n.mu.Lock()

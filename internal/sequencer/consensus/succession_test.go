@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // loseLeaderWhileSyncsTake cuts the leader off, and gives the others a minute to elect the next on slow disks.
@@ -31,8 +30,11 @@ func TestALeaderIsElectedThoughSyncsTake300ms(t *testing.T) {
 	loseLeaderWhileSyncsTake(t, 300*time.Millisecond)
 }
 
-// A vote waits for the two syncs that save its term, and by then the candidate has started over.
+// A vote waits for the two syncs that save its term, which is longer than a first election lasts.
 func TestALeaderIsElectedThoughSyncsTake700ms(t *testing.T) {
-	knownbug.Expect(t, "nobody was elected while the disks were slow")
 	loseLeaderWhileSyncsTake(t, 700*time.Millisecond)
+}
+
+func TestALeaderIsElectedThoughSyncsTakeTwoSeconds(t *testing.T) {
+	loseLeaderWhileSyncsTake(t, 2*time.Second)
 }
