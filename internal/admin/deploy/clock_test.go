@@ -21,7 +21,7 @@ func TestARunningSequencerRefusesACertificateFromTheFuture(t *testing.T) {
 		}
 	})
 	_, err := f.Reload()
-	if wantError(t, err, "not yet valid"); f.Credentials().Postdated() {
+	if wantError(t, err, "not yet valid"); f.Credentials().Untimely() {
 		t.Error("it took the certificate")
 	}
 }
