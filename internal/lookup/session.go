@@ -93,28 +93,9 @@ func (s *session) Close() {
 	s.query, s.excerpt = nil, protocol.Excerpt{}
 }
 
-// firstShown returns the first version whose value a query's answer may show.
-func firstShown(q *query.Query) (v kt.Version, shows bool) {
-	after := func(known kt.Optional[kt.Version]) kt.Version {
-		if known.Set {
-			return known.Value + 1
-		}
-		return 0
-	}
-	switch q.Op {
-	case api.OpUpdate, api.OpOwnerRecap:
-		return after(q.Update.Greatest), true
-	case api.OpOwnerClose:
-		return after(q.OwnerClose.Greatest), true
-	case api.OpSearch:
-		return q.Search.Version.Value, q.Search.Version.Set
-	}
-	return 0, false
-}
-
 // knowsKey reports whether a query's sender has a version's search key if it needs it, so that no answer has its VRF proof.
 func knowsKey(q *query.Query, v kt.Version) bool {
-	if first, shows := firstShown(q); shows {
+	if first, shows := q.FirstShown(); shows {
 		return q.Op != api.OpSearch && v < first
 	}
 	return q.Op == api.OpContactMonitor || q.Op == api.OpOwnerMonitor
@@ -123,16 +104,21 @@ func knowsKey(q *query.Query, v kt.Version) bool {
 // fetchValues asks a replica for those that the answer may show, unless that is only the record's own.
 func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 	q := s.query
-	first, shows := firstShown(q)
-	if !shows || uint64(first)+1 >= uint64(s.present.Count()) {
+	if !q.ShowsEarlier(uint64(s.present.Count())) {
 		return nil
 	}
+	first, _ := q.FirstShown()
 	request := kt.OwnerCloseRequest{Last: v.Size(), Label: q.Label, Start: q.OwnerClose.Start}
 	if q.Op != api.OpOwnerClose { // the answer shows one entry's versions
 		added := s.history.Position(first)
 		request.Last, request.Start = added.Size(), kt.Some(max(added, 1)-1)
 	}
 	q.Turn.End()
+	if v.Head.Final {
+		if err := s.holdings.router.Follower.Leases.AwaitSealedLease(ctx, q.TokenKey); err != nil {
+			return err
+		}
+	}
 	q.ToReplica = true
 	body := protocol.ExcerptRequest{Closing: request.Encode(), Monitoring: q.Lane == cell.Background}
 	return s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {

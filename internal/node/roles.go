@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/auditor"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/replica"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -44,6 +45,7 @@ type service struct {
 func always() bool { return true }
 
 func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	env.TokenKeys = folder.NewTokenKeys()
 	switch env.Self.Role {
 	case layout.Sequencer:
 		return sequencerService(folder, env)
@@ -66,7 +68,6 @@ func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
 
 func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	signer := kt.NewSigningKey(env.Log().Config().Suite, folder.Keys().Signing)
-	folder.ServeTrust(env.Mux)
 	return &service{
 		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
 		handOver: func(ctx context.Context) error {
@@ -121,7 +122,7 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: folder.UnlessOutdated(r.Run), ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router()), loading: r.Router().Follower.Loading}, nil
+	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(folder, r.Router()), loading: r.Router().Follower.Loading}, nil
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
@@ -134,16 +135,16 @@ func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		return nil, err
 	}
 	return &service{
-		run: folder.UnlessOutdated(s.Run), ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
-		ops: api.Ops, backend: backendOf(s.Router()), loading: s.Router().Follower.Loading,
+		run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
+		ops: api.Ops, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
 	}, nil
 }
 
-func backendOf(router *route.Router) gateway.Backend {
+func backendOf(folder *deploy.Folder, router *route.Router) gateway.Backend {
 	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		var grant query.Grant
 		if pass != nil {
-			grant = query.Grant{Label: pass.Label, Owner: pass.Owner, Lookups: pass.Lookups}
+			grant = query.Grant{Label: pass.Label, Owner: pass.Owner, Lookups: pass.Lookups, Key: tokenkey.Use{Revision: folder.Revision(), Key: pass.Signer}}
 		}
 		return router.Answer(ctx, request, grant, out)
 	}

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
@@ -27,6 +29,8 @@ const resubmit = 100 * time.Millisecond
 type change struct {
 	label []byte
 	hash  epoch.LabelHash
+	// tokenKey authorised a user's update. It is zero for the operator's writes.
+	tokenKey tokenkey.Use
 	// rule returns what to write, or nil to wait for the next head, until it calls settle.
 	rule func(*standing) *write.Draft
 
@@ -92,7 +96,7 @@ func (w *writer) drive(ctx context.Context, changes []*change, size kt.Size) (*f
 		}
 		size, err = w.submit(ctx, v, pending)
 		if err != nil {
-			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || host.Sleep(ctx, w.env.Host, resubmit) != nil {
+			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || errors.Is(err, tokenkey.ErrDropped) || host.Sleep(ctx, w.env.Host, resubmit) != nil {
 				return nil, err
 			}
 		}

@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -13,20 +11,13 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// erasurePoll is how soon a sealed log's replica learns of an erasure that the operator could not tell it of.
-const erasurePoll = 5 * time.Second
-
-// watchErasures keeps up with the log's erasures once it is sealed.
-func (r *Replica) watchErasures(ctx context.Context) error {
-	for {
-		v, err := r.follower.Await(ctx, 0, 0)
-		if err == nil && v.Head.Final {
-			_ = r.holdings.erasures.Sync(ctx, v.Disk()) // the next round tries again, and requests are told why
-		}
-		if err := host.Sleep(ctx, r.env.Host, erasurePoll); err != nil {
-			return err
-		}
+// readErasures brings a sealed log's store up to date with the erasures that later logs record.
+func (r *Replica) readErasures(ctx context.Context) error {
+	v, err := r.follower.Await(ctx, 0, 0)
+	if err != nil {
+		return err
 	}
+	return r.holdings.erasures.Renew(ctx, v.Disk())
 }
 
 // awaitErasures holds back a query that could show an erased value of a sealed log. Every user's

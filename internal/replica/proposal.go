@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
@@ -13,6 +14,7 @@ import (
 type proposal struct {
 	write.Draft
 	hash     epoch.LabelHash
+	tokenKey tokenkey.Use
 	keys     []kt.SearchKey // of the draft's versions, where the label's record has them
 	checked  kt.Size        // the last size at which the label was seen to need it
 	prepared *epoch.Write   // nil until the VRF has been evaluated

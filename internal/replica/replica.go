@@ -86,7 +86,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	r.cell = cell.New(r.env, locator, r.ownPartitions, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
-		Configuration: config, Confirmed: r.cell.Remember,
+		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures,
 		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs, Workers: (o.Workers + 1) / 2},
 	})
 	if r.follower.Audits.Enabled() {
@@ -128,7 +128,7 @@ func (r *Replica) Router() *route.Router { return r.router }
 
 // Run follows the log until ctx ends or the disk fails.
 func (r *Replica) Run(ctx context.Context) error {
-	err := host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor, r.watchErasures)
+	err := host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor)
 	if ctx.Err() != nil {
 		return nil
 	}

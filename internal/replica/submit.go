@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -26,8 +28,11 @@ const submitsPerEpoch = 12
 func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
 	var due []*proposal
 	for _, c := range changes {
+		if w.env.TokenKeys.Drops(c.tokenKey) {
+			return 0, tokenkey.ErrDropped
+		}
 		if c.due {
-			c.proposal.checked = v.Size()
+			c.proposal.checked, c.proposal.tokenKey = v.Size(), c.tokenKey
 			due = append(due, c.proposal)
 		}
 	}
@@ -48,8 +53,17 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) 
 func (w *writer) submitRound(due []*proposal) (kt.Size, error) {
 	chunks := slices.Collect(slices.Chunk(due, labelsPerTurn))
 	_ = host.Each(w.env.Host, len(chunks), w.env.Scheduler.Cores(), func(i int) error { w.prepare(chunks[i], nil); return nil })
+	var keys []tokenkey.Use
+	for _, p := range due {
+		if p.tokenKey.Key != "" && !slices.Contains(keys, p.tokenKey) {
+			keys = append(keys, p.tokenKey)
+		}
+	}
 	return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-		verdicts, err := w.follower.Submit(context.Background(), chunk, updateSubmitLimit)
+		verdicts, err := w.follower.Submit(context.Background(), &protocol.Submission{Writes: *chunk, TokenKeys: keys}, updateSubmitLimit)
+		if api.Is(err, api.Unauthenticated) { // a new lease says which key was dropped, so that the other updates pass in the next round
+			_, _ = w.follower.ReadIndex(context.Background())
+		}
 		// While a log is padded for its seal, one rest can outlast all the epochs for which a check holds.
 		if err == nil && slices.Contains(verdicts.Each, protocol.Stale) {
 			w.hurriedUntil.Store(int64(w.env.Host.Uptime() + protocol.WriteLimit))

@@ -44,7 +44,7 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 	}
 	q.Turn.End()
 	u := &update{next: q.Update.Next(), values: w.open(q)}
-	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, rule: u.rule}
+	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, tokenKey: q.TokenKey, rule: u.rule}
 	v, err := w.drive(ctx, []*change{c}, q.Least)
 	switch {
 	case errors.Is(err, errFull):

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -23,6 +24,7 @@ type Env struct {
 	Layout    layout.Source
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer // may be nil
+	TokenKeys *tokenkey.Latest      // may be nil
 }
 
 // Log returns the present layout of the node's own log.

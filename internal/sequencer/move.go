@@ -67,9 +67,12 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	if now.Inherits() { // a phone may hold that head, and tombstones in it
 		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}
+	if !l.knowsTokenKeys() {
+		return nil, errTokenKeysUnheard
+	}
 	// A longer lease in the layout counts once it is committed, and so known to every later leader.
 	promise := &protocol.Promise{
-		Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced,
+		Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced, TokenKeys: l.env.TokenKeys.Get(),
 		Announced: now.Last().Marks.Announced, Duration: min(l.env.Log().IdleLease, now.Leases.Idle),
 	}
 	if l.allOutlastRest.Load() && l.machine.pacer.settled(&now.Snapshot) {

@@ -43,6 +43,7 @@ type sequencer struct {
 
 	booted         atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
 	allOutlastRest atomic.Bool               // see watchReleases
+	tokenKeyPolls  tokenKeyPolls
 }
 
 // Run is one sequencer of the node's log, until ctx ends or the disk fails.
@@ -55,7 +56,7 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchReleases, s.watchReach); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReleases, s.watchReach); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -83,7 +84,8 @@ func (s *sequencer) handle() {
 	})
 	protocol.Vote.HandleFrom(s.env.Mux, s.admitVote)
 	protocol.JoinVoter.HandleFrom(s.env.Mux, s.joinVoter)
-	whileLeading(s, protocol.Submit, (*leader).submit)
+	whileLeading(s, protocol.SubmitUpdates, (*leader).submitUpdates)
+	protocol.TokenKeys.Handle(s.env.Mux, s.serveTokenKeys)
 	whileLeading(s, protocol.Report, (*leader).report)
 	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
 	whileLeading(s, protocol.Vouch, (*leader).vouch)

@@ -44,7 +44,7 @@ those files, at a start as well, and no move can be started from that folder.
 
 A node whose whole disk goes back has nothing to compare with, and runs on the old revision until it is given the new. `status` names it as behind. Its peers refuse it if its authority has been dropped. A dropped token key would have
 worked again, so a replica or lookup server asks its log's sequencers at each start which keys they trust, and exits if most have dropped one of its own (`TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey`). It takes no files from them,
-so a stolen sequencer gains nothing. If they are silent it starts after half a second and goes on asking five times a second, which is sooner than they can elect a leader and save anything. A server that can never reach a sequencer is not covered.
+so a stolen sequencer gains nothing. If they are silent it starts after half a second and goes on asking five times a second, which is sooner than they can elect a leader and save anything. A server that can never reach a sequencer was not covered, so [leases have replaced that check](../leases-carry-token-keys.md).
 
 The tester of the runbook, a model, ran three `init`s that each re-cut a cell, and copied only the last, against the manual. Running nodes refused the leap with no way on, and a rolling restart took it and stopped updates until the ninth node. Nothing was lost. It was seen once.
 A start must take a leap, since the node may only have been away. `init` could refuse while a node is behind, but would then also refuse to correct a change that nobody has been given, or to undo the leap. So the refusal now names the way back

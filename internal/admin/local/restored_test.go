@@ -5,9 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/model/tokenkey"
+	"keyferry.example/keyferry/kt"
 )
 
 func TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey(t *testing.T) {
@@ -16,23 +20,31 @@ func TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey(t *testing.T) {
 	bundle, backup := deploy.Bundle(r.Dir, name), filepath.Join(t.TempDir(), "backup")
 	r.must(r.Stop(t.Context(), name))
 	r.must(os.CopyFS(backup, os.DirFS(bundle)))
-	restore := func() error {
-		r.must(r.Stop(t.Context(), name))
-		r.must(os.RemoveAll(bundle))
-		r.must(os.CopyFS(bundle, os.DirFS(backup)))
-		if err := r.Start(t.Context(), name); err != nil {
-			return err
-		}
-		return r.WaitReady(t.Context(), name)
-	}
+	leaked := r.Minter().Owner([]byte("bea"), time.Hour)
 	for _, step := range []deploy.Step{deploy.Add, deploy.Switch} {
 		r.must(deploy.RotateTokenKey(r.Dir, step))
 		r.settle()
 	}
-	r.must(restore()) // it is only behind
+	transport := r.ClientOptions().Transport
+	// restoreAndSend returns the restored server's refusal of an update.
+	restoreAndSend := func(token string) error {
+		r.must(r.Stop(t.Context(), name))
+		r.must(os.RemoveAll(bundle))
+		r.must(os.CopyFS(bundle, os.DirFS(backup)))
+		r.must(r.Start(t.Context(), name))
+		r.must(r.WaitReady(t.Context(), name))
+		update := kt.UpdateRequest{Label: []byte("bea"), Values: [][]byte{[]byte("\x00keys")}}
+		var refusal error
+		r.eventually("the update is saved, or refused for its key", func() bool {
+			_, refusal = transport.RoundTrip(t.Context(), r.Layout().Node(name).URL(), &api.Request{Op: api.OpUpdate, Body: update.Encode(), Token: token})
+			return refusal == nil || strings.Contains(refusal.Error(), tokenkey.ErrDropped.Message)
+		})
+		return refusal
+	}
+	r.must(restoreAndSend(leaked)) // the server is only behind
 	r.must(deploy.RotateTokenKey(r.Dir, deploy.Drop))
 	r.settle()
-	if err := restore(); err == nil || !strings.Contains(err.Error(), "has since dropped") {
-		t.Errorf("with a dropped key, it started with %v", err)
+	if restoreAndSend(leaked) == nil {
+		t.Error("it took an update under a dropped key")
 	}
 }

@@ -56,6 +56,8 @@ type Reader struct {
 	turn   *host.Slots // guards what follows
 	target Target
 	next   map[string]int // by log: the first record that target has not been given
+	// readRunningHeir says that the last sync read all the records of a log that has a recovery's notice, and no seal.
+	readRunningHeir bool
 }
 
 // NewReader returns a Reader that has read nothing.
@@ -83,6 +85,18 @@ func (r *Reader) Await(ctx context.Context, target Target, aside func()) error {
 // one carries on from where it stopped.
 func (r *Reader) Sync(ctx context.Context, target Target) error {
 	return r.inTurn(ctx, func() error { return r.sync(ctx, target) })
+}
+
+// Renew is Sync for a lease. Once the target has been synced, a log that has died does not hold it up: it is
+// enough to have read the running log, if that took over by a recovery, which carries the dead log's records on.
+func (r *Reader) Renew(ctx context.Context, target Target) error {
+	return r.inTurn(ctx, func() error {
+		err := r.sync(ctx, target)
+		if err != nil && r.synced(target) && r.readRunningHeir {
+			return nil
+		}
+		return err
+	})
 }
 
 func (r *Reader) synced(target Target) bool {
@@ -126,16 +140,21 @@ func (r *Reader) readChain(ctx context.Context) (last string, _ error) {
 		if err := r.checkCarried(ctx, gone, later); err != nil {
 			return last, err
 		}
-		// The seal comes first: a log that lacks it now has handed no earlier record to its successor.
-		seal, err := r.read(ctx, later, chain.TopicSealed.Label(later.ID()))
-		if err == nil {
-			err = r.readNew(ctx, later)
-		}
-		if gone = nil; err != nil || seal == nil {
+		sealed, err := r.readLog(ctx, later)
+		if gone = nil; err != nil || !sealed {
 			return last, err
 		}
 	}
 	return last, errors.New("its config/ ends with a sealed log, so it is out of date")
+}
+
+// readLog reads a log's new records. The seal comes first: a log that lacks it now has handed no earlier record to its successor.
+func (r *Reader) readLog(ctx context.Context, later *layout.Log) (sealed bool, _ error) {
+	seal, err := r.read(ctx, later, chain.TopicSealed.Label(later.ID()))
+	if err == nil {
+		err = r.readNew(ctx, later)
+	}
+	return seal != nil, err
 }
 
 // readHeirs reads the logs after one that have recorded a recovery's notice, since a dead log stays in the cluster file for a while.
@@ -148,9 +167,11 @@ func (r *Reader) readHeirs(ctx context.Context, after string) error {
 		return nil
 	})
 	var errs []error
+	r.readRunningHeir = false
 	for i, later := range logs {
 		if recovered[i] {
-			errs = append(errs, r.readNew(ctx, later))
+			sealed, err := r.readLog(ctx, later)
+			errs, r.readRunningHeir = append(errs, err), err == nil && !sealed
 		}
 	}
 	return errors.Join(errs...)

@@ -35,6 +35,8 @@ type Options struct {
 	// Confirmed is shown each head that the store agrees with, before any reader sees it.
 	// It may be nil.
 	Confirmed func(*epoch.Head)
+	// ReadErasures is for lease.Keeper.KeepSealed. It is nil if the store has no values but the latest.
+	ReadErasures func(context.Context) error
 }
 
 // Follower is the only writer of a replica's store.
@@ -90,10 +92,11 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Pull.Handle(mux, f.relayFeed)
 	protocol.Lease.Handle(mux, f.Leases.Relay)
+	protocol.SealedLease.Handle(mux, f.Leases.Relay)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Retract.Handle(mux, f.serveRetract)
-	protocol.Submit.Handle(mux, f.relaySubmit)
+	protocol.SubmitUpdates.Handle(mux, f.relaySubmit)
 	if f.Audits.Enabled() {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -42,7 +43,16 @@ func (f *Follower) RequestLease() (*protocol.Promise, error) {
 			return promise, nil
 		}
 	}
-	return ToLeader(ctx, f, protocol.Lease, &rpc.None{}, callLimit)
+	promise, err := ToLeader(ctx, f, protocol.Lease, &rpc.None{}, callLimit)
+	// A leader of 0.5.0 gives its token keys only when asked. Once will do, since it is a start that brings old files back.
+	if err == nil && promise.TokenKeys.Revision == 0 && f.env.TokenKeys != nil && f.Leases.LogSize() == 0 {
+		keys, err := ToLeader(ctx, f, protocol.TokenKeys, &rpc.None{}, callLimit)
+		if err != nil {
+			return nil, err
+		}
+		promise.TokenKeys = *keys
+	}
+	return promise, err
 }
 
 // CatchUpWith implements lease.Server. The pending epoch may have a head that has not come this far.
@@ -61,4 +71,12 @@ func (f *Follower) CatchUpWith(ctx context.Context, voters []*protocol.ReplicaSt
 		return 0, nil
 	}
 	return v.Size(), pending
+}
+
+// keepSealedLease takes over from the log's own leases once that is sealed.
+func (l *life) keepSealedLease(ctx context.Context) error {
+	if err := l.until(ctx, host.Forever, func() bool { return l.State().Sealed }); err != nil {
+		return err
+	}
+	return l.Leases.KeepSealed(ctx, l.options.ReadErasures)
 }

@@ -142,5 +142,5 @@ func (l *life) catchUp(ctx context.Context) error {
 		}
 	})
 	l.env.Logger.Info("caught up", "size", l.State().Head.Size)
-	return host.All(ctx, l.env.Host, l.Leases.KeepRenewing, l.watchOutage)
+	return host.All(ctx, l.env.Host, l.Leases.KeepRenewing, l.keepSealedLease, l.watchOutage)
 }

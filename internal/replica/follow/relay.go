@@ -95,15 +95,15 @@ func (f *Follower) patience() time.Duration {
 }
 
 // Submit hands a few writes to the leader, through the cells above if there are many such cells.
-func (f *Follower) Submit(ctx context.Context, writes *protocol.Writes, limit time.Duration) (*protocol.Verdicts, error) {
+func (f *Follower) Submit(ctx context.Context, updates *protocol.Submission, limit time.Duration) (*protocol.Verdicts, error) {
 	if tier, _ := f.above(); tier >= directTiers {
-		return toRelay(ctx, f, protocol.Submit, writes)
+		return toRelay(ctx, f, protocol.SubmitUpdates, updates)
 	}
-	return ToLeader(ctx, f, protocol.Submit, writes, limit)
+	return ToLeader(ctx, f, protocol.SubmitUpdates, updates, limit)
 }
 
-func (f *Follower) relaySubmit(ctx context.Context, writes *protocol.Writes) (*protocol.Verdicts, error) {
-	return f.Submit(ctx, writes, callLimit)
+func (f *Follower) relaySubmit(ctx context.Context, updates *protocol.Submission) (*protocol.Verdicts, error) {
+	return f.Submit(ctx, updates, callLimit)
 }
 
 // toRelay has a cell above make a call on the leader. If that cell is silent, it tries one more.

@@ -68,6 +68,9 @@ type state struct {
 	roundTrip time.Duration // of the last renewal that succeeded
 	renewedAt time.Duration // the uptime at its end
 	lostAt    time.Duration // the uptime of the first failure since then, or zero
+
+	sealedUntil   instant // the end of the lease from the running log, once this one is sealed
+	sealedFailure error   // of the last attempt to renew that
 }
 
 // NewKeeper returns a Keeper that holds no lease.
@@ -167,6 +170,8 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 		k.update(func(s *state) { s.fail(asked.uptime, now, err) })
 		return protocol.Promise{}, err
 	}
+	k.env.TokenKeys.Learn(promise.TokenKeys) // before the lease lets anything be served
+	promise.TokenKeys = k.env.TokenKeys.Get()
 	k.update(func(s *state) {
 		s.grant(promise, asked, held.Timestamp)
 		s.dues.add(promise, asked.uptime, period)

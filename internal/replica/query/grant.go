@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
@@ -17,6 +18,7 @@ type Grant struct {
 	Label   []byte
 	Owner   bool // of Label
 	Lookups token.Labels
+	Key     tokenkey.Use
 }
 
 // authorise checks a client's grant. Everyone watches over the reserved

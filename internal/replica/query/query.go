@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -26,6 +27,8 @@ type Query struct {
 	Heard lease.Heard
 	// Freshness is the outcome of the read path's check of promise P3.
 	Freshness Freshness
+	// TokenKey is the key of the token that authorised it, at whichever server the phone called.
+	TokenKey tokenkey.Use
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
 	// ToReplica is set once it is known that no lookup server can give what is needed.

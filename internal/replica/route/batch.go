@@ -126,7 +126,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 		b.pin.Request.Short = false
 	}
 	for _, q := range b.queries {
-		q.Lane, q.Short = b.lane, b.pin.Request.Short
+		q.Lane, q.Short, q.TokenKey = b.lane, b.pin.Request.Short, b.pin.TokenKey
 	}
 	return valid, nil
 }

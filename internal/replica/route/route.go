@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -77,7 +78,7 @@ func New(env *role.Env, o Options) *Router {
 
 // Answer answers a client's request, appending the reply's body to out. It keeps neither.
 func (r *Router) Answer(ctx context.Context, request *api.Request, grant query.Grant, out []byte) (api.Reply, error) {
-	return r.answer(ctx, &protocol.Question{Request: *request}, &grant, out)
+	return r.answer(ctx, &protocol.Question{Request: *request, TokenKey: grant.Key}, &grant, out)
 }
 
 // ServeAsk implements protocol.Ask. It keeps a certificate from standing in for every token: only a
@@ -101,6 +102,9 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 }
 
 func (r *Router) answer(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
+	if r.env.TokenKeys.Drops(question.TokenKey) {
+		return api.Reply{}, tokenkey.ErrDropped
+	}
 	switch question.Request.Op {
 	case api.OpBatch:
 		return r.answerBatch(ctx, question, grant, out)
@@ -111,7 +115,7 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	if err := q.Parse(&question.Request, grant, &r.Placement); err != nil {
 		return api.Reply{}, err
 	}
-	q.Heard.Fence = question.Fence
+	q.Heard.Fence, q.TokenKey = question.Fence, question.TokenKey
 	if q.Unlisted {
 		return r.answerUnlisted(ctx, &q, question, out)
 	}

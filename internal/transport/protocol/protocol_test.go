@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/kt"
@@ -34,7 +35,7 @@ var examples = []wire.Message{
 	&Labels{[][]byte{item.Label}, true},
 	&Flags{true, false},
 	&PastHead{kt.Hash{1}, 2},
-	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true, Fence{true, 3, 4}},
+	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true, Fence{true, 3, 4}, tokenkey.Use{Revision: 5, Key: "k"}},
 	&Answer{[]byte{1}, true, true, true, []byte("seal")},
 	&Puts{Erase, []Item{item}, true},
 	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof"), Moment{2, 3}}}},
@@ -43,7 +44,8 @@ var examples = []wire.Message{
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}, incarnation.ID{Number: 1, Nonce: 3}},
 	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range(), nil},
 	&PullRequest{Share: &epoch.Share{Partitions: []epoch.Partition{1, 3}, Labels: []epoch.LabelHash{{7}}}},
-	&Promise{1, 2, 3, 4},
+	&Promise{1, 2, 3, 4, tokenkey.Set{Revision: 5, Keys: []tokenkey.ID{"k"}, Provider: "p"}},
+	&Submission{TokenKeys: []tokenkey.Use{{Revision: 5, Key: "k"}}},
 	&epoch.Feed{
 		Epochs: []epoch.Epoch{{Header: header, Range: epoch.Partition(1).Range(), Slices: []epoch.Slice{{Writes: Writes{write}, Leaves: write.Leaves}}}},
 		Heads:  []epoch.Head{{Header: header, States: []epoch.State{state}, Root: kt.Hash{1}, Signature: []byte{2}}},
@@ -62,7 +64,11 @@ func addedSince(example wire.Message) []int {
 	case *Ballot:
 		return []int{len(wire.Append(nil, &example.Incarnation))}
 	case *Question:
-		return []int{len(wire.Append(nil, &example.Fence))}
+		return []int{len(wire.Append(wire.Append(nil, &example.Fence), &example.TokenKey))}
+	case *Promise:
+		return []int{len(wire.Append(nil, &example.TokenKeys))}
+	case *Submission:
+		return []int{1 + len(wire.Append(nil, &example.TokenKeys[0]))}
 	case *Page, *Puts:
 		return []int{2 + len(kt.Opening{})}
 	}

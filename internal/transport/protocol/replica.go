@@ -4,6 +4,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -57,6 +58,8 @@ type Question struct {
 	Here bool
 	// Fence spares the holder a question that the caller has asked since the request arrived.
 	Fence Fence
+	// TokenKey lets a holder refuse a token whose key has been dropped, which the caller may not know.
+	TokenKey tokenkey.Use
 }
 
 // Code implements wire.Message.
@@ -74,6 +77,7 @@ func (q *Question) Code(c *wire.Codec) {
 	c.Bool(&q.Here)
 	if !c.Reading() || c.Unread() > 0 {
 		q.Fence.Code(c)
+		q.TokenKey.Code(c)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -162,6 +163,8 @@ type Promise struct {
 	// there is such a rank, for Duration from when the call was made.
 	Announced epoch.Rank
 	Duration  time.Duration
+	// TokenKeys are the latest that the leader knows of. One of 0.5.0 sends none.
+	TokenKeys tokenkey.Set
 }
 
 // Code implements wire.Message.
@@ -170,6 +173,9 @@ func (p *Promise) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Fenced)
 	wire.Uint(c, &p.Announced)
 	wire.Uint(c, &p.Duration)
+	if !c.Reading() || c.Unread() > 0 {
+		p.TokenKeys.Code(c)
+	}
 }
 
 // Plan is what the operator wants of a move.

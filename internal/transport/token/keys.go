@@ -17,6 +17,8 @@ import (
 
 	"filippo.io/edwards25519"
 	"github.com/golang-jwt/jwt/v5"
+
+	"keyferry.example/keyferry/internal/model/tokenkey"
 )
 
 const minRSABits, maxRSABits = 2048, 4096
@@ -74,10 +76,11 @@ func (k *Key) UnmarshalJSON(text []byte) error {
 
 // verifyingKey is a key of a set, and what it may verify.
 type verifyingKey struct {
-	id         string
-	public     crypto.PublicKey
-	algorithms []string
-	unusable   error // why it has none
+	id          string
+	public      crypto.PublicKey
+	algorithms  []string
+	unusable    error // why it has none
+	fingerprint tokenkey.ID
 }
 
 func (k Key) parse() (public crypto.PublicKey, algorithms []string, err error) {
@@ -143,7 +146,7 @@ func (s KeySet) parse() (keyring, error) {
 			err = fmt.Errorf("token key %q: %w", k.ID, err)
 			unusable = append(unusable, err)
 		}
-		ring = append(ring, verifyingKey{k.ID, public, algorithms, err})
+		ring = append(ring, verifyingKey{k.ID, public, algorithms, err, k.fingerprint()})
 	}
 	if len(unusable) == len(ring) {
 		return nil, errors.Join(unusable...)
@@ -151,23 +154,32 @@ func (s KeySet) parse() (keyring, error) {
 	return ring, nil
 }
 
-// candidates returns the keys that may have signed a token. A kid narrows them down, if both have one.
+// candidates is the jwt.Keyfunc of a keyring.
 func (ring keyring) candidates(t *jwt.Token) (any, error) {
+	matching, err := ring.matching(t)
+	var set jwt.VerificationKeySet
+	for _, k := range matching {
+		set.Keys = append(set.Keys, k.public)
+	}
+	return set, err
+}
+
+// matching returns the keys that may have signed a token. A kid narrows them down, if both have one.
+func (ring keyring) matching(t *jwt.Token) (found keyring, _ error) {
 	if _, critical := t.Header["crit"]; critical {
 		return nil, errors.New(`its "crit" header demands an extension, and none is supported`)
 	}
 	id, _ := t.Header["kid"].(string)
-	var found jwt.VerificationKeySet
 	why := errNoKey
 	for _, k := range ring {
 		switch {
 		case id == k.id && k.unusable != nil:
 			why = k.unusable
 		case (id == k.id || id == "" || k.id == "") && slices.Contains(k.algorithms, t.Method.Alg()):
-			found.Keys = append(found.Keys, k.public)
+			found = append(found, k)
 		}
 	}
-	if len(found.Keys) == 0 {
+	if len(found) == 0 {
 		return nil, why
 	}
 	return found, nil

@@ -226,6 +226,7 @@ func (s *Source) rebuild() error {
 	}
 	v.passes = newPasses(s.options.Memory)
 	if p != nil {
+		v.named = s.policy.KeysAt(0)
 		v.renew = func() (*Verifier, error) { return s.renew(p) }
 		if p.wasStale = p.stale(); p.wasStale {
 			v.writers = v.keys[:len(s.policy.Keys.Keys)]

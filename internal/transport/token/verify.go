@@ -11,6 +11,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
@@ -28,6 +29,7 @@ type Pass struct {
 	Owner   bool
 	Label   []byte // if Owner
 	Lookups Labels
+	Signer  tokenkey.ID
 	// Unwritable, if set, is why this server takes no update with the token.
 	Unwritable error
 	// signature is the one with which the token was first verified.
@@ -65,6 +67,8 @@ type Verifier struct {
 	keys   keyring
 	// writers are the first of the keys, whose tokens may update.
 	writers keyring
+	// named are the keys and the provider that the cluster's files name.
+	named *tokenkey.Set
 	// renew, if set, returns a verifier with later keys, if there are any.
 	renew  func() (*Verifier, error)
 	passes *passes
@@ -73,7 +77,7 @@ type Verifier struct {
 // NewVerifier fails if the policy has keys, but none that it can use.
 func NewVerifier(policy Policy) (*Verifier, error) {
 	keys, err := policy.Keys.parse()
-	return &Verifier{policy: policy, keys: keys, writers: keys, passes: newPasses(MostMemory)}, err
+	return &Verifier{policy: policy, keys: keys, writers: keys, named: policy.KeysAt(0), passes: newPasses(MostMemory)}, err
 }
 
 // Recall returns what Verify would if that needs no cryptography, and otherwise nil.
@@ -125,30 +129,30 @@ func split(token []byte) (signed, signature []byte) {
 	return token[:dot], token[dot:]
 }
 
-func (v *Verifier) authenticate(token string, keys keyring, now time.Time) (*claims, error) {
+func (v *Verifier) authenticate(token string, keys keyring, now time.Time) (*claims, *jwt.Token, error) {
 	var c claims
-	_, err := jwt.ParseWithClaims(token, &c, keys.candidates, jwt.WithStrictDecoding(),
+	parsed, err := jwt.ParseWithClaims(token, &c, keys.candidates, jwt.WithStrictDecoding(),
 		jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
-	return &c, err
+	return &c, parsed, err
 }
 
 func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	if strings.ContainsAny(token, "\r\n") { // which Go's base64 skips, even when strict
 		return nil, api.Errorf(api.Unauthenticated, "the token has a line break in it")
 	}
-	c, err := v.authenticate(token, v.keys, now)
+	c, parsed, err := v.authenticate(token, v.keys, now)
 	if err != nil {
 		return nil, err
 	}
-	pass := &Pass{Owner: c.grants(scopeOwner), Lookups: c.Lookups, expires: c.ExpiresAt.Add(leeway)}
+	pass := &Pass{Owner: c.grants(scopeOwner), Lookups: c.Lookups, Signer: v.signerOf(parsed), expires: c.ExpiresAt.Add(leeway)}
 	switch {
 	case pass.Owner && c.Label == nil:
 		return nil, api.Errorf(api.Forbidden, "a token with the scope %s needs a label claim", scopeOwner)
 	case pass.Owner:
 		pass.Label = *c.Label
 		if len(v.writers) < len(v.keys) {
-			if _, err := v.authenticate(token, v.writers, now); err != nil {
+			if _, _, err := v.authenticate(token, v.writers, now); err != nil {
 				pass.Unwritable = errKeysStale
 			}
 		}

@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/tokenkey"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+var (
+	// TokenKeys returns the latest token keys that a sequencer knows of. One of 0.5.0 refuses other sequencers.
+	TokenKeys = rpc.Method[rpc.None, tokenkey.Set]{Name: "token-keys", Callers: []layout.Role{layout.Sequencer, layout.Replica, layout.Lookup}}
+	// SealedLease is Lease for the servers of an earlier log that is sealed. Replicas answer it.
+	SealedLease = rpc.Method[rpc.None, Promise]{Name: "sealed-lease", Callers: followers, Foreign: true}
+	// SubmitUpdates is Submit with its optional last field. If one of those keys has been dropped, the
+	// leader admits none of the writes, and refuses with api.Unauthenticated.
+	SubmitUpdates = rpc.Method[Submission, Verdicts]{Name: Submit.Name, Callers: Submit.Callers}
+)
+
+// Submission is some writes, with the keys of the tokens that authorised them.
+type Submission struct {
+	Writes    Writes
+	TokenKeys []tokenkey.Use
+}
+
+// Code implements wire.Message.
+func (u *Submission) Code(c *wire.Codec) {
+	u.Writes.Code(c)
+	if !c.Reading() || c.Unread() > 0 {
+		wire.Slice(c, &u.TokenKeys, (*tokenkey.Use).Code)
+	}
+}
