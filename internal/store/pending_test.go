@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // stalled is a log whose epoch 30 is empty, and the other epoch 30 that restored sequencers would end.
@@ -93,4 +94,19 @@ func TestARepairTakesAnEpochThatNoJournalHasFromTheSequencers(t *testing.T) {
 	keepsItsVote(t, m.awaiting(t, lower, voted), disk.Snapshot(), upper, m.config(0), voted, voted, true)
 	// Here the sequencers agree with this replica, but the log went on from another epoch.
 	keepsItsVote(t, m.awaiting(t, lower, other), disk.Snapshot(), upper, m.config(0), other, other, false)
+}
+
+// The sequencers have trimmed the epoch too. In the second case the holder's journal starts later still.
+func TestARepairChoosesALaterHeadIfNobodyHasTheEpochThatItVotedOn(t *testing.T) {
+	for _, later := range []kt.Size{31, 32} {
+		m, voted, _ := stalled()
+		m.commit()
+		lower, upper := halves(m.config(0))
+		theirs := diskOf(m.filesAt(t, upper, 30))
+		s := open(t, theirs, upper)
+		must(t, errors.Join(mergeAt(s, 0), m.feed(s, later), s.rotate(), tend(s), m.next(s), s.Sync()))
+		w, disk := sim.New(t, 1), diskOf(m.awaiting(t, lower, voted))
+		must(t, settle(t, w, disk, m.config(0), sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "peer", theirs.Snapshot(), upper, false)})))
+		m.recovers(t, disk, m.config(0), epoch.Cursor{Epochs: later, Heads: later})
+	}
 }

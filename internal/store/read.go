@@ -94,5 +94,6 @@ func (s *Store) ReadFeed(after epoch.Cursor, r epoch.Range) (epoch.Feed, error) 
 	if errors.Is(err, ErrTrimmed) {
 		return feed, err
 	}
+	s.readers.note(after.Heads, s.host.Uptime())
 	return feed, s.fail(err)
 }

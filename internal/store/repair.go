@@ -47,6 +47,7 @@ type repair struct {
 
 	sources []source // the folder itself comes last
 	owed    kt.Size  // epochs that it must reach, for a replica that hands it partitions
+	floor   kt.Size  // of the head, once the epoch after an earlier head has been found in no journal
 	head    *epoch.Head
 	log     *logfile.Builder // the next file of the log tree
 	sizes   []kt.Size        // of each partition's files, or zero if they are damaged
@@ -86,7 +87,15 @@ func (r *repair) run(ctx context.Context, target epoch.Range) error {
 	}
 	err := r.gather(ctx)
 	if err == nil {
-		return r.finish(ctx)
+		unfinished := r.finish(ctx)
+		if !errors.Is(unfinished, errNoFeed) || !slices.ContainsFunc(r.sources, func(s source) bool { return s.heads() > r.head.Size() }) {
+			return unfinished
+		}
+		// No journal has all of the epoch after the head. But a later head settles that epoch, so a store at that head needs no vote on it.
+		r.floor = r.head.Size() + 1
+		if err = r.gather(ctx); err == nil {
+			return r.finish(ctx)
+		}
 	}
 	if err = errors.Join(err, r.abandonGains(ctx), r.dropLog()); isDiskError(err) || !r.journalIsInTheWay() {
 		return err
@@ -106,7 +115,7 @@ func (r *repair) gather(ctx context.Context) error {
 	}
 	r.sizes, r.tried = make([]kt.Size, r.config.Range.Len()), make([][]string, r.config.Range.Len())
 	replicas := slices.DeleteFunc(layout.Names(r.Replicas), func(name string) bool { return slices.Contains(r.failing, name) })
-	for first := true; ; first = false {
+	for first := r.floor == 0; ; first = false {
 		missing, err := r.checkAll()
 		if err != nil {
 			return err
@@ -173,7 +182,7 @@ func (r *repair) checkAll() (damaged []epoch.Partition, err error) {
 // chooseHead takes the latest head up to which the sources hold every partition, or the first
 // beyond that which covers all that the folder has.
 func (r *repair) chooseHead() error {
-	least := max(max(r.owed, 2)-1, r.Cursor().Heads, slices.Max(r.sizes), reach(r.sources, r.config.Range))
+	least := max(max(r.owed, 2)-1, r.floor, r.Cursor().Heads, slices.Max(r.sizes), reach(r.sources, r.config.Range))
 	if r.head != nil { // the log tree has come that far
 		if least = max(least, r.head.Size()); least > r.head.Size() {
 			r.head = nil

@@ -205,7 +205,7 @@ func (r *repair) feedOf(ctx context.Context, s source, after kt.Size, part epoch
 func (r *repair) feedBefore(ctx context.Context, next *epoch.Epoch) (*epoch.Feed, error) {
 	feed, err := r.sequencersFeed(ctx, r.head.Size(), next.Range)
 	if err == nil && feed.Epochs[0].Chain() != next.Previous {
-		return nil, errNoFeed
+		return nil, errors.New("the replicas went on from another epoch than the sequencers have")
 	}
 	return feed, err
 }

@@ -115,7 +115,15 @@ func reach(sources []source, r epoch.Range) kt.Size {
 	return slices.Min(sizes)
 }
 
-// Reach returns the greatest size up to which some replicas together hold a range.
-func (d Donors) Reach(ctx context.Context, replicas []*layout.Node, r epoch.Range) kt.Size {
-	return reach(d.survey(ctx, layout.Names(replicas)), r)
+// Ahead returns the replicas that have a head past some size, each with the partitions that it really holds, and
+// the size up to which they together hold a range. It returns none unless that size is greater.
+func (d Donors) Ahead(ctx context.Context, replicas []*layout.Node, r epoch.Range, size kt.Size) (ahead []*layout.Node, reached kt.Size) {
+	sources := d.survey(ctx, layout.Names(replicas))
+	reached = reach(sources, r)
+	for _, s := range sources {
+		if min(s.heads(), reached) > size {
+			ahead = append(ahead, &layout.Node{Identity: layout.Identity{Name: s.name}, Partitions: s.held})
+		}
+	}
+	return ahead, reached
 }

@@ -80,6 +80,7 @@ type Store struct {
 	failed  host.Signal
 	// keepUntil is the uptime until which the journal is kept whole for a peer that is cloning.
 	keepUntil atomic.Int64
+	readers   readers
 	loans     loans
 
 	merging *host.Slots // taken before writing, never after

@@ -68,7 +68,7 @@ func (s *Store) trim(ctx context.Context) error {
 		if stale == 0 {
 			return nil
 		}
-		if kept, err := s.keepsForCopies(stale); kept || err != nil {
+		if kept, err := s.keepsForPeers(end, stale); kept || err != nil {
 			return err
 		}
 		needsIt := func(c *content) bool { return c.unmerged < kt.Position(end) }
@@ -89,10 +89,10 @@ func (s *Store) trim(ctx context.Context) error {
 	}
 }
 
-// keepsForCopies reports whether a peer that is copying may hold back so many bytes of journal. Beyond the
-// size of the store, copying again is cheaper. And a peer that never finishes must not fill this disk.
-func (s *Store) keepsForCopies(stale int64) (bool, error) {
-	if s.host.Uptime() >= time.Duration(s.keepUntil.Load()) {
+// keepsForPeers reports whether a peer that is copying, or is reading before some size, may hold back so many bytes of
+// journal. Beyond the size of the store, copying is cheaper. And a peer that never finishes must not fill this disk.
+func (s *Store) keepsForPeers(end kt.Size, stale int64) (bool, error) {
+	if now := s.host.Uptime(); now >= time.Duration(s.keepUntil.Load()) && !s.readers.need(end, now) {
 		return false, nil
 	}
 	free, err := s.disk.Free()

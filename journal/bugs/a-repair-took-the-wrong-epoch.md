@@ -12,7 +12,7 @@ if there is none. Every holder of one piece had just restarted its journal at th
 **The argument.** The sequencers' epoch is taken only if its chain is the one that the replicas' next epoch continues, so restored sequencers cannot put another in its place. The earlier checks follow too.
 Our first fix lacked that comparison, and we argued that it trusted nothing new. A reviewer, a model, showed by reading that it did, and proposed this one.
 
-**What is left.** If the sequencers have trimmed it too, or the replicas' feed starts later still, the replica waits. We have not seen that. Choosing the later head would be the general cure.
+**What is left.** If the sequencers have trimmed it too, or the replicas' feed starts later still, the replica waited. It now [chooses the later head](../no-repair-for-being-slow.md).
 
 **Test.** `TestARepairTakesAnEpochThatNoJournalHasFromTheSequencers` builds that state, with honest sequencers and with restored ones. It fails if either the call or the comparison is taken out. At first it only ran the seed.
 

@@ -19,7 +19,7 @@ func (l *life) absorb(feed *epoch.Feed) error {
 	for more := true; more && err == nil; {
 		more, err = l.step(feed)
 	}
-	if l.store.Cursor() != before && (err == nil || errors.Is(err, errBadFeed) || errors.Is(err, store.ErrForked)) {
+	if l.store.Cursor() != before && (err == nil || isSourcesFault(err)) {
 		return cmp.Or(l.commit(), err) // a failure of the disk must not pass for the source's
 	}
 	return err

@@ -18,10 +18,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-var (
-	errLeftBehind = errors.New("no source still has the epochs that come next")
-	errRecut      = errors.New("the layout gives this replica other partitions")
-)
+var errRecut = errors.New("the layout gives this replica other partitions")
 
 // A source that is silent for pullLimit is given up. One that is heard has longestPull, so that a large
 // epoch gets through a slow network.
@@ -87,10 +84,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	lags := p.env.Host.Uptime()-began > pullLimit+p.Place().Log.Period ||
 		err == nil && p.from.sequencer != nil && known > before.Heads && len(feed.Heads) == 0
 	if err == nil {
-		p.screen(p.from, feed)
-		if err = p.absorb(feed); errors.Is(err, store.ErrForked) {
-			p.broken = true
-		} else if err != nil && !errors.Is(err, errBadFeed) {
+		if err = p.take(p.from, feed); err != nil && !isSourcesFault(err) {
 			return err
 		}
 	}
@@ -99,10 +93,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		patience *= 2 // it outlasts an election, and one that is cut off says so
 	}
 	if p.store.Cursor() != before {
-		p.progressed, p.fruitless, p.trimmed, p.outrun, p.broken, err = now, 0, false, false, false, nil
-		if p.State().Phase == protocol.Forked {
-			return errRejoined
-		}
+		err = nil
 	}
 	if err == nil && !lags && now-p.progressed < patience {
 		return nil
@@ -111,6 +102,25 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		p.trimmed, p.outrun = p.trimmed || p.from.cell != nil, true
 	}
 	return p.giveUp(ctx)
+}
+
+// take applies a source's feed, and notes any progress.
+func (p *puller) take(from source, feed *epoch.Feed) error {
+	before := p.store.Cursor()
+	p.screen(from, feed)
+	err := p.absorb(feed)
+	if p.broken = p.broken || errors.Is(err, store.ErrForked); p.store.Cursor() == before || err != nil && !isSourcesFault(err) {
+		return err
+	}
+	p.progressed, p.fruitless, p.trimmed, p.outrun, p.broken = p.env.Host.Uptime(), 0, false, false, false
+	if p.State().Phase == protocol.Forked {
+		return errRejoined
+	}
+	return err
+}
+
+func isSourcesFault(err error) bool {
+	return errors.Is(err, errBadFeed) || errors.Is(err, store.ErrForked)
 }
 
 // findPatch reports whether there is a patchwork that is not simply one of the cells, which have all just been tried.
@@ -203,25 +213,6 @@ func (p *puller) endRound(ctx context.Context) error {
 	return host.Sleep(ctx, p.env.Host, pause)
 }
 
-// checkLeftBehind fails if only a copy can take the store further. No cell need say so: each may lack
-// a replica, or the data may all be with replicas that are no source.
-func (p *puller) checkLeftBehind(ctx context.Context) error {
-	now, place := p.env.Host.Uptime(), p.Place()
-	stalled := p.files != nil && now-p.progressed > stalledPeriods*place.Log.Period
-	stranded := stalled && (p.outrun || len(place.Log.Sequencers) == 0 || p.store.Cursor().Heads == 0)
-	if !p.trimmed && !stranded || now < p.nextLook {
-		return nil
-	}
-	extended, forked := p.audit(ctx)
-	// A proof takes a replica that serves, which after a cold start may be waiting for this one.
-	// So a replica does without, and its copy makes the same check before it changes anything.
-	if p.broken = p.broken || forked; p.files == nil && extended || p.files != nil && !forked && p.isOvertaken(ctx) {
-		return errLeftBehind
-	}
-	p.nextLook = p.env.Host.Uptime() + time.Second
-	return nil
-}
-
 // stalledPeriods is how long a replica awaits a head before it also asks the peers in its cell.
 const stalledPeriods = 5
 
@@ -237,7 +228,7 @@ func (p *puller) borrowHead(ctx context.Context) error {
 	peer := peers[(slices.Index(peers, place.Self)+p.peer)%len(peers)]
 	request := protocol.PullRequest{After: after, Range: peer.Partitions.First.Range()}
 	if feed, err := protocol.Pull.Call(ctx, p.env.Net, peer.Name, &request, pullLimit); err == nil {
-		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !errors.Is(err, errBadFeed) && !errors.Is(err, store.ErrForked) {
+		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !isSourcesFault(err) {
 			return err
 		}
 	}

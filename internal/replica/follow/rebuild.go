@@ -122,15 +122,6 @@ func (f *Follower) donors() (replicas []*layout.Node) {
 	return replicas
 }
 
-// isOvertaken reports whether other replicas hold all of this one's partitions at a later head.
-func (l *life) isOvertaken(ctx context.Context) bool {
-	overtaken := store.Donors{Host: l.env.Host, Net: l.env.Net}.Reach(ctx, l.donors(), l.held) > l.store.Cursor().Heads
-	if !overtaken {
-		l.sample++
-	}
-	return overtaken
-}
-
 func (f *Follower) load(ctx context.Context) error {
 	from, err := f.bestHolders(ctx, f.Place().Self.Partitions, f.sample)
 	if err != nil {
