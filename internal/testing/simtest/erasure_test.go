@@ -252,6 +252,8 @@ func TestErasureNamesTheReplicasThatItCouldNotReach(t *testing.T) {
 
 func TestASealedLogWithholdsItsPastUntilItHasReadTheErasures(t *testing.T) {
 	c, labels := sealedWithSecrets(t, 4, usual, 2)
+	c.changeOld(func(l *layout.Log) { l.IdleLease = 2 * time.Minute }) // the default, which outlasts the failed erasure
+	c.Sleep(10 * time.Second)
 	c.mustErase(labels[0])
 	next, old := c.machines(c.Layout.Log("new").Replicas()), c.Machine("old-c-1")
 	for _, m := range next {

@@ -578,6 +578,8 @@ func TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile(t *t
 			l.recoverAndThenBring()
 			next := l.addLog()
 			l.migrate("third", move.Pace{})
+			l.Layout.Log("third").IdleLease = 100 * time.Second // which covers the first check below, and not the last
+			l.Sleep(10 * time.Second)
 			l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "alice") })
 			last := l.kill(next)
 			job := wanting(l.job(l.addLog(), last), l.id)

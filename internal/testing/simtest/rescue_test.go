@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -145,8 +146,12 @@ type backup struct {
 
 func (r *rescue) backUp(log string) backup {
 	r.Sleep(2 * time.Second) // for the replica to have synced its last update's head
-	head := status(r.cluster, protocol.ReplicaStatus, r.replica(log).Name).Head
-	return backup{log, snapshots(r.machines(r.nodesOf(log))), recovery.Head{Size: head.Size, Root: head.Root}}
+	askHead := func() kt.SignedRoot { return status(r.cluster, protocol.ReplicaStatus, r.replica(log).Name).Head }
+	for { // until no head arrives between the question and the snapshot
+		if head, disks := askHead(), snapshots(r.machines(r.nodesOf(log))); askHead().Size == head.Size {
+			return backup{log, disks, recovery.Head{Size: head.Size, Root: head.Root}}
+		}
+	}
 }
 
 // kill stops a log, and returns what its disks hold.
