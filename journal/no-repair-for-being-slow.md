@@ -26,6 +26,7 @@ One case remains in which slowness contributes: one donor has really trimmed the
 
 Three minutes of journal are too few once a move no longer waits for a slow cell. So a donor notes where its journal is read, and keeps it from there for two minutes more. The bound is the one that copies
 already had: the size of the store or 512 MiB, whichever is larger, and half the free disk. Past that a copy is cheaper. A replica that is silent for over three minutes may still need a repair.
+At first every read counted. A test that polls one place until it is trimmed then never ended, and a stuck peer would have pinned the journal likewise. Only the first read of a place counts now.
 
 ## A repair that waited for a trimmed epoch
 

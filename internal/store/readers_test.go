@@ -13,6 +13,7 @@ import (
 func TestAJournalIsKeptWhileASlowPeerReadsIt(t *testing.T) {
 	for name, end := range map[string]func(s *Store, disk *sim.Disk, read func(kt.Size)){
 		"until it has passed":     func(_ *Store, _ *sim.Disk, read func(kt.Size)) { read(30); read(31); read(32) },
+		"until it is stuck":       func(_ *Store, _ *sim.Disk, read func(kt.Size)) { read(19) },
 		"until it stops":          func(s *Store, _ *sim.Disk, _ func(kt.Size)) { must(t, tend(s)) },
 		"until the disk is short": func(s *Store, disk *sim.Disk, read func(kt.Size)) { disk.Fill(int(s.journal.DiskBytes())); read(20) },
 	} {
