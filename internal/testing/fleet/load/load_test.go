@@ -57,7 +57,7 @@ func TestEveryAccountIsAuditedByItsOwnerAlone(t *testing.T) {
 	for _, count := range []int{1, 3, 10, 16} {
 		seen := map[population.Account]bool{}
 		for index := range count {
-			l := &Load{Config: Config{Shard: Shard{index, count}, People: people}}
+			l := &Load{Config: Config{Shard: Shard{index, count}, People: people}, common: new(common)}
 			l.prepareWriters()
 			for label := range l.Labels(1) {
 				if a := population.AccountOf(label); seen[a] || !l.Owns(a) || a >= people.Accounts {
@@ -98,7 +98,7 @@ func TestShardsTogetherLookUpAsOneGeneratorWould(t *testing.T) {
 
 func TestAimedUpdatesStayNearTheFence(t *testing.T) {
 	var marks epoch.Marks
-	l := &Load{Config: Config{
+	l := &Load{common: new(common), Config: Config{
 		Mix: Mix{Updates: 10, Aim: true}, Shard: Shard{0, 1}, People: population.Population{Accounts: 1000},
 		Rank: func(label []byte) epoch.Rank { return epoch.Rank(999 - population.AccountOf(label)) }, Marks: func() epoch.Marks { return marks },
 	}}
@@ -127,7 +127,7 @@ func TestAnswersAreJudgedFromTheSeed(t *testing.T) {
 	for people.Versions(mine) < 3 {
 		mine += 2
 	}
-	l := &Load{Config: Config{Shard: Shard{0, 2}, People: people, Observer: &phone.Observer{Record: record}}}
+	l := &Load{common: new(common), Config: Config{Shard: Shard{0, 2}, People: people, Observer: &phone.Observer{Record: record}}}
 	last, live := population.Serial(people.Versions(mine)-1), population.SerialAt(record.Start.Add(time.Second))
 	found := func(a population.Account, log int, v kt.Version, value []byte) *client.Answer {
 		return &client.Answer{Head: client.Head{Log: client.Log{Index: log}}, Label: people.Label(a), Found: true, Version: v, Value: value}
@@ -163,7 +163,7 @@ func TestNoDeviceDisplacesABusyAccounts(t *testing.T) {
 }
 
 func TestALaggingGeneratorNeverQueuesTwoUpdatesOnOneLabel(t *testing.T) {
-	l := &Load{Config: Config{Mix: Mix{Skew: 0.9}, Shard: Shard{0, 1}, People: population.Population{Accounts: 50}}}
+	l := &Load{common: new(common), Config: Config{Mix: Mix{Skew: 0.9}, Shard: Shard{0, 1}, People: population.Population{Accounts: 50}}}
 	l.prepareWriters()
 	random, queued := rand.New(rand.NewPCG(3, 3)), map[population.Account]bool{}
 	for range 500 {
