@@ -10,9 +10,11 @@ import (
 	"crypto/x509"
 	"net/http"
 	"net/http/httptrace"
+	"runtime"
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -89,8 +91,7 @@ func (t *HTTPTransport) connections(url string, renew bool) *http.Transport {
 
 // newPool without sessions returns a transport that keeps nothing from one request to the next.
 func (t *HTTPTransport) newPool(sessions tls.ClientSessionCache) *http.Transport {
-	// Setting a dialler here would stop net/http from using a browser's fetch.
-	return &http.Transport{
+	pool := &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: t.options.Roots, MinVersion: tls.VersionTLS13, ClientSessionCache: sessions},
 		TLSHandshakeTimeout: t.options.SlowTimeout,
 		DisableKeepAlives:   sessions == nil,
@@ -99,6 +100,10 @@ func (t *HTTPTransport) newPool(sessions tls.ClientSessionCache) *http.Transport
 		ReadBufferSize:      16 << 10,
 		DisableCompression:  true,
 	}
+	if runtime.GOOS != "js" { // where a dialler would stop net/http from using the browser's fetch
+		pool.DialContext = dial.Context
+	}
+	return pool
 }
 
 // Close closes the connections that are idle. The transport can still be used.

@@ -134,7 +134,7 @@ func TestLinksNoServerCodeAndBuildsForPhones(t *testing.T) {
 		}
 		for name := range strings.FieldsSeq(string(out)) {
 			_, inner, internal := strings.Cut(name, "keyferry/internal/")
-			if internal && !strings.HasPrefix(inner, "platform/wire") && inner != "transport/peer" {
+			if internal && !strings.HasPrefix(inner, "platform/wire") && !strings.HasPrefix(inner, "transport/peer") {
 				t.Errorf("%s links %s", target, name)
 			}
 		}

@@ -24,6 +24,8 @@ import (
 const (
 	// mostConnections is how many a busy replica gets. One reads about 10,000 new tokens a second.
 	mostConnections = 4
+	// lifetime is how soon a server that is added behind a balancer gets its share.
+	lifetime = 50 * time.Second
 	// slowTimeout bounds an update, or monitoring.
 	slowTimeout = 20 * time.Second
 	hello       = string(api.OpSearch)
@@ -73,7 +75,7 @@ func New(o Options) *Transport {
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
 	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 8*time.Millisecond), api.MaxReply
-	t.pipes.Connections = mostConnections
+	t.pipes.Connections, t.pipes.Lifetime = mostConnections, lifetime
 	return t
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 )
 
 // Cut is a break between a node and all other nodes and operators. As with lost packets under TCP,
@@ -73,7 +74,7 @@ func (w *wiring) takeUp(path string) {
 }
 
 func (w *wiring) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := dial.Context(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -223,3 +223,7 @@ func (all *connections) sample(n int) []*connection {
 	}
 	return some
 }
+
+// dueForRenewal reports whether a connection should end with its nth request. A balancer that forwards connections
+// can then lead a busy caller to a server that has since been added. A phone makes too few requests to pay for this.
+func dueForRenewal(n uint64, age time.Duration) bool { return n%64 == 0 && age > 40*time.Second }

@@ -100,6 +100,9 @@ func (g *Gateway) handle(c *fasthttp.RequestCtx) {
 	if !bytes.HasPrefix(target, []byte("/")) { // a proxy may send the whole URL
 		target = c.URI().RequestURI()
 	}
+	if dueForRenewal(c.ConnRequestNum(), c.Time().Sub(c.ConnTime())) {
+		c.SetConnectionClose()
+	}
 	switch r := g.routes[string(target)]; {
 	case r == nil:
 		g.refuse(c, "", errPath)

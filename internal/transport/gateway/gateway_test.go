@@ -358,3 +358,9 @@ func TestAnUnwritablePassOnlyReads(t *testing.T) {
 		t.Errorf("an update gave %v, and %d requests reached the backend", err, r.calls.Load())
 	}
 }
+
+func TestOnlyAnOldAndBusyConnectionIsRenewed(t *testing.T) {
+	if !dueForRenewal(640, time.Minute) || dueForRenewal(640, time.Second) || dueForRenewal(20, time.Hour) {
+		t.Error("the wrong connections are renewed")
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
 )
 
@@ -39,6 +40,9 @@ type Client struct {
 	// that has room, so a further one is used only while those before it are busy or stalled.
 	// It may be set likewise.
 	Connections int
+	// Lifetime, if it is set likewise, is the longest that a busy connection is kept. A balancer
+	// that forwards connections can then lead the next one to a server that has since been added.
+	Lifetime time.Duration
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
 
@@ -73,7 +77,7 @@ func NewClient(credentials func() *pki.Credentials, address func(node string) st
 // Reaching returns a client that consults reach each time it dials.
 func Reaching(reach Reach) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{Dial: new(net.Dialer).DialContext, MaxAnswer: MaxFrame, reach: reach, ctx: ctx, cancel: cancel}
+	return &Client{Dial: dial.Context, MaxAnswer: MaxFrame, reach: reach, ctx: ctx, cancel: cancel}
 }
 
 // Close ends every connection, and so every call.

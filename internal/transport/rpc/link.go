@@ -74,6 +74,9 @@ func (l *link) keep(dialled func()) {
 		dialled()
 		if err == nil {
 			stop := context.AfterFunc(l.client.ctx, func() { s.close(net.ErrClosed) })
+			if l.client.Lifetime > 0 {
+				go l.client.replaceInTime(l, s)
+			}
 			err = s.run()
 			stop()
 			l.set(nil, err)
