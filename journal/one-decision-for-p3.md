@@ -30,8 +30,10 @@ prove to be the latest. The differences are these.
 
 - A holder used to compare the first server's clock with its own lease. It now uses that server's fence, which was heard after the request reached the directory, so one use of a clock has gone.
 - If the stand-ins' head shows a tombstone, the lookup is answered with that head. It used to wait for the leader. A tombstone is always a right answer.
-- A confirmed lease that ends during the wait is no longer used. The server asks the leader.
 - A batch asks the stand-ins while the leader still has time, as a single lookup does, and not afterwards.
+
+Our first version judged the lease again after the fence came, and we called that harmless. In a move some lease ends every half second, so with no leader it refused a phone that sends no time where it answered
+another. `TestWithNoLeaderInAMoveAnOldClientIsRefusedOnlyWhatANewOneIs` showed that. A lookup now remembers that a lease covered it when it asked, as it did before.
 
 In a roll, a server of 0.5.0 passes over the new field and asks for the fence itself, which costs a round trip for phones that send no time. Its rewritten nonce is read as a phone's time, as it was.
 

@@ -68,7 +68,9 @@ type Heard struct {
 	// Fence may come from most voting cells. Only the leader knows for certain which cells vote, so a
 	// fence can confirm a lease, and never replace one.
 	Fence protocol.Fence
-	Index Index
+	// Covered says that a lease covered the label when this server asked for the fence. It may have ended during the wait.
+	Covered bool
+	Index   Index
 }
 
 // Index is a read index. If the label had left when the lookup arrived, its rank is below Fenced, and the
@@ -114,7 +116,7 @@ func Decide(s Snapshot, l Lookup) Verdict {
 	case l.Size < due && l.Heard == Heard{}:
 		return Verdict{Step: Refuse}
 	case !l.Sent.IsZero() && s.covers(l.Rank, l.Sent.Add(time.Second)):
-	case l.Fence.Known && l.Rank >= l.Fence.Rank && s.seemsToCover(l.Rank):
+	case l.Fence.Known && l.Rank >= l.Fence.Rank && (l.Covered || s.seemsToCover(l.Rank)):
 	case l.Index.Known:
 		if l.Rank < l.Index.Fenced {
 			least = l.Index.Size

@@ -53,6 +53,7 @@ func TestDecide(t *testing.T) {
 		"a fence at the rank":               {running, Lookup{Rank: 100, Heard: fence(100)}, Verdict{Step: Answer}},
 		"a fence past the rank":             {running, Lookup{Rank: 100, Heard: fence(101)}, Verdict{Step: AskLeader}},
 		"a fence after the lease has ended": {over, Lookup{Rank: 100, Heard: fence(80)}, Verdict{Step: AskLeader}},
+		"a lease that ended in the wait":    {over, Lookup{Rank: 100, Heard: Heard{Fence: fence(80).Fence, Covered: true}}, Verdict{Step: Answer}},
 		"a fence for an announced rank":     {running, Lookup{Rank: 99, Heard: fence(80)}, Verdict{Step: AskLeader}},
 		"an index short of the rank":        {over, Lookup{Rank: 90, Heard: index(52, 90)}, Verdict{Step: Answer}},
 		"a frozen rank at the latest head":  {over, Lookup{Rank: 89, Heard: index(50, 90)}, Verdict{Step: Answer}},

@@ -29,12 +29,21 @@ func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Quest
 		}
 		return r.decide(q, math.MaxInt64, false).Step
 	}
-	if slices.ContainsFunc(queries, func(q *query.Query) bool { return next(q) == lease.AskFence }) {
+	var doubted []*query.Query
+	for _, q := range queries {
+		if next(q) == lease.AskFence {
+			doubted = append(doubted, q)
+		}
+	}
+	if len(doubted) > 0 {
 		if question.Fence, err = r.follower.Leases.Fence(ctx); err != nil {
 			return v, err
 		}
 		for _, q := range queries {
 			q.Heard.Fence = question.Fence
+		}
+		for _, q := range doubted {
+			q.Heard.Covered = true
 		}
 	}
 	if question.At.Size > 0 || question.Request.Op != api.OpBatch {
@@ -129,7 +138,7 @@ func (r *Path) askFence(ctx context.Context, queries []*query.Query) {
 	}
 	fence, err := r.follower.Leases.Fence(ctx)
 	for _, q := range queries {
-		q.Heard.Fence, q.Freshness.Refusal = fence, err
+		q.Heard.Fence, q.Heard.Covered, q.Freshness.Refusal = fence, true, err
 	}
 }
 
