@@ -75,15 +75,10 @@ test-upgrade: $(FROM)
 
 MODEL  ?= deploy/fleet/244.toml
 FACTOR ?= 32
-SOURCE ?= .
 
-# The scale model, with the servers of any checkout. Their reserves of memory are constants, so those are divided in
-# a copy of the source. It needs root and 45 GB of disk. See cmd/keyferry-fleet/README.md.
+# The scale model. It needs root and 45 GB of disk. See cmd/keyferry-fleet/README.md.
 model: build
-	rm -rf bin/model && mkdir bin/model && tar -c -C $(SOURCE) --exclude=./bin --exclude=./.git . | tar -x -C bin/model
-	sed -i -E 's|[0-9]+ ?<< ?20|(&)/$(FACTOR)|g' bin/model/internal/node/*.go bin/model/internal/lookup/lookup.go
-	go -C bin/model build -o ../keyferry-model ./cmd/keyferry && rm -r bin/model
-	bin/keyferry-fleet drill wave --model $(MODEL) --program bin/keyferry-model --scale $$(awk 'BEGIN { print 1/$(FACTOR) }') \
+	bin/keyferry-fleet drill wave --model $(MODEL) --scale $$(awk 'BEGIN { print 1/$(FACTOR) }') \
 		--hurry-move --calm 40s --warm 10s --in-flight $$((16384/$(FACTOR))) --patience 4m --stall-limit 5m --check-share 0.02 $(DRILLFLAGS)
 
 SEEDS ?= 0-9999

@@ -21,7 +21,7 @@ func (a *app) overloadDrillCommand() *cobra.Command {
 	flags.UintVar(&o.Pairs, "pairs", 3, "further strikes in each phase, of two triggers that the seed draws (none with --triggers)")
 	flags.StringVar(&o.Log, "log", "", "the `name` of the log whose nodes are struck (default: old before the move, new after the seal, and by the seed between)")
 	flags.DurationVar(&o.Length, "length", 15*time.Second, "how long a trigger lasts")
-	flags.DurationVar(&o.Patience, "patience", time.Minute, "how long to wait for the cluster to recover, before its shares are lifted to help it")
+	flags.DurationVar(&o.Patience, "patience", 75*time.Second, "how long to wait for the cluster to recover, before its shares are lifted to help it")
 	flags.Float64Var(&o.Squeeze, "squeeze", overload.UsualSqueeze, "a lookup server gets what it uses when it runs freely, divided by this")
 	for name, value := range map[string]string{"cores": "1", "monitor-turn": "30s"} {
 		flags.Lookup(name).DefValue = value
@@ -50,5 +50,6 @@ func fitOverload(f *drillFlags, o *overload.Options) {
 	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(min(overload.MoveRate(), float64(f.People.Accounts)/seconds))))
 	fill(f, "memory", &f.setting.Shape.Memory, overload.Memory(f.Scale))
 	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
-	f.setting.Shape.LookupMemory, f.setting.Shape.MoveLease = 0, moveLease
+	shape := &f.setting.Shape
+	shape.LookupMemory, shape.Reserves, shape.MoveLease = 0, overload.Reserves, moveLease
 }

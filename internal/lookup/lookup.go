@@ -25,15 +25,19 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The part of the budget that goes to popular labels, and at most how many bytes that is. A quarter of it
+// The part of the budget that goes to popular labels. A quarter of it
 // is for their proofs at one head, and the rest for their trails.
-const cacheShare, mostCacheBytes = 32, 256 << 20
+const cacheShare = 32
+
+// MostCacheBytes is the usual limit on the memory for popular labels.
+const MostCacheBytes = 256 << 20
 
 // Options are a lookup server's secrets and resources.
 type Options struct {
 	VRFSeed   [32]byte
 	Placement epoch.PlacementKey
 	Budget    int64      // bytes of memory for the store and the cache
+	MostCache int64      // MostCacheBytes unless set
 	Workers   int        // cores
 	Reach     past.Reach // past.UsualReach unless set
 }
@@ -61,7 +65,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	workers, cacheBytes := max(o.Workers, 1), min(o.Budget/cacheShare, mostCacheBytes)
+	workers, cacheBytes := max(o.Workers, 1), min(o.Budget/cacheShare, cmp.Or(o.MostCache, MostCacheBytes))
 	budget := new(atomic.Int64)
 	budget.Store(o.Budget)
 	held := newHoldings(locator, key, &o.Placement)

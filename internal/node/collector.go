@@ -7,10 +7,6 @@ import (
 	"sync/atomic"
 )
 
-// collectorsRoom is the garbage that a node can always make between two collections. A lookup
-// server's data holds no pointers, so one collection a second costs it little.
-func collectorsRoom(memory int64) int64 { return min(memory/8, 768<<20) }
-
 // keepCollectorsRoom holds the runtime to a limit, except that the heap's room beyond what is alive is always between least and most.
 //
 // Under a fixed limit, a heap that comes close to it is collected without a pause, and the process does little else.

@@ -66,7 +66,8 @@ func TestTheHeapsLimitStaysWithinTheNodesMemory(t *testing.T) {
 		return
 	}
 	const memory = 256 << 20
-	keepCollectorsRoom(heapLimit(memory), collectorsRoom(memory), memory, heapCeiling(memory))
+	plan := memoryPlan{Memory: memory}
+	keepCollectorsRoom(plan.heapLimit(), plan.collectorsRoom(), memory, plan.heapCeiling())
 	alive := make([]byte, memory/10*9)
 	for range 20 {
 		runtime.GC()
@@ -80,9 +81,23 @@ func TestTheHeapsLimitStaysWithinTheNodesMemory(t *testing.T) {
 
 func TestAFullLookupServerHasRoomUnderItsCeiling(t *testing.T) {
 	for memory := int64(64 << 20); memory <= 1<<40; memory *= 2 {
-		alive := lookupBudget(memory) + lookupGatewayMemory(memory) + tokensMemory(memory)
-		if room := heapCeiling(memory)/100*97 - alive; room < collectorsRoom(memory)/4 {
+		plan := memoryPlan{Memory: memory}
+		alive := plan.lookupBudget() + plan.lookupGateway() + plan.tokens()
+		if room := plan.heapCeiling()/100*97 - alive; room < plan.collectorsRoom()/4 {
 			t.Errorf("%d MiB leave the collector %d MiB", memory>>20, room>>20)
+		}
+	}
+}
+
+func TestAModelServerDividesItsMemoryAsTheRealOneDoes(t *testing.T) {
+	const factor = 32
+	full, model := memoryPlan{Memory: 32 << 30}, memoryPlan{Memory: 1 << 30, Reserves: 1.0 / factor}
+	for name, part := range map[string]func(memoryPlan) int64{
+		"data": memoryPlan.lookupBudget, "cache": memoryPlan.lookupCache, "phones": memoryPlan.lookupGateway,
+		"tokens": memoryPlan.tokens, "garbage": memoryPlan.collectorsRoom, "heap": memoryPlan.heapLimit,
+	} {
+		if got, want := part(model)>>20, part(full)/factor>>20; got != want {
+			t.Errorf("%s: %d MiB, want %d", name, got, want)
 		}
 	}
 }

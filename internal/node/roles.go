@@ -126,10 +126,13 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
-	budget := func() int64 { return lookupBudget(folder.Resources(env.Self.Name).Memory) }
+	plan := memoryPlan(folder.Resources(env.Self.Name))
+	budget := func() int64 { // the reserves stay as they were at the start
+		return memoryPlan{Memory: folder.Resources(env.Self.Name).Memory, Reserves: plan.Reserves}.lookupBudget()
+	}
 	s, err := lookup.New(env, lookup.Options{
 		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
-		Budget: budget(), Workers: runtime.GOMAXPROCS(0),
+		Budget: budget(), MostCache: plan.lookupCache(), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return nil, err

@@ -17,14 +17,15 @@ func (n *node) limitRuntime() {
 	r.Memory = max(r.Memory, n.memory)
 	n.memory = r.Memory
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limit, least, most := heapLimit(r.Memory), collectorsRoom(r.Memory), r.Memory
+		plan := memoryPlan(r)
+		limit, least, most := plan.heapLimit(), plan.collectorsRoom(), r.Memory
 		switch role { // their files are better off in the system's cache than garbage is in the heap
 		case layout.Lookup:
 			limit, most = limit-2*least, 3*least
 		case layout.Replica:
 			most = 2 * least
 		}
-		keepCollectorsRoom(limit, least, most, heapCeiling(r.Memory))
+		keepCollectorsRoom(limit, least, most, plan.heapCeiling())
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
@@ -34,30 +35,16 @@ func (n *node) limitRuntime() {
 	}
 }
 
-func heapLimit(memory int64) int64 { return memory - min(memory/16, 256<<20) }
-
-// heapCeiling leaves a little for what the runtime does not count, such as the program's code.
-func heapCeiling(memory int64) int64 { return memory - min(memory/32, 64<<20) }
-
 // gatewayMemory is the share for phones' connections and requests. A replica needs the rest for its
 // data, and a lookup server nearly all. The registrar needs little, and each phone stays connected
 // until a log has its statement.
 func (n *node) gatewayMemory() int64 {
-	memory := n.folder.Resources(n.self.Name).Memory
+	plan := memoryPlan(n.folder.Resources(n.self.Name))
 	switch n.self.Role {
 	case layout.Registrar:
-		return memory / 4 * 3
+		return plan.Memory / 4 * 3
 	case layout.Lookup:
-		return lookupGatewayMemory(memory)
+		return plan.lookupGateway()
 	}
-	return memory / 4
-}
-
-func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 512<<20) }
-
-// lookupBudget is what is left for a lookup server's data, once the collector, the phones and their tokens have theirs.
-func lookupBudget(memory int64) int64 {
-	// The runtime collects 3% short of its limit. With every budget used up, a quarter of the usual room must remain below that.
-	alive := min(heapLimit(memory)-collectorsRoom(memory), heapCeiling(memory)/100*97-collectorsRoom(memory)/4)
-	return alive - lookupGatewayMemory(memory) - tokensMemory(memory)
+	return plan.Memory / 4
 }

@@ -12,13 +12,10 @@ import (
 // providerKeysFile is in the data folder, so that a node can restart while the identity provider is down.
 const providerKeysFile = "provider-keys.json"
 
-// tokensMemory is the share for verified tokens.
-func tokensMemory(memory int64) int64 { return min(memory/32, token.MostMemory) }
-
 func (n *node) newTokenSource() *token.Source {
 	path := filepath.Join(n.Data, providerKeysFile)
 	return token.NewSource(token.SourceOptions{
-		Logger: n.Logger, Metrics: n.metrics, Memory: tokensMemory(n.folder.Resources(n.self.Name).Memory),
+		Logger: n.Logger, Metrics: n.metrics, Memory: memoryPlan(n.folder.Resources(n.self.Name)).tokens(),
 		Load: func() ([]byte, error) { return os.ReadFile(path) },
 		Save: func(content []byte) error { return deploy.Save(path, content) },
 	})

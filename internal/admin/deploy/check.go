@@ -17,6 +17,7 @@ import (
 const operatorName = "operator"
 
 const (
+	minReserves = 0.001
 	minMemory   = 64 << 20
 	minPeriod   = Duration(10 * time.Millisecond)
 	maxMistakes = 20
@@ -130,6 +131,7 @@ func (r *review) node(m Member) {
 	}
 	r.require(m.Memory == 0 || m.Memory >= minMemory, m.at.in("memory"), "memory must be at least %dMiB", minMemory>>20)
 	r.require(m.Cores >= 0, m.at.in("cores"), "cores must not be negative")
+	r.require(m.Reserves == 0 || minReserves <= m.Reserves && m.Reserves <= 1, m.at.in("reserves"), "reserves must be from %v to 1", minReserves)
 }
 
 func (r *review) address(m Member, key, address string) {

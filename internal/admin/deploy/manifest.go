@@ -44,8 +44,9 @@ func (m *manifest) tokens() token.Policy {
 
 // Resources is what one node may use.
 type Resources struct {
-	Memory int64 `json:"memory"`
-	Cores  int   `json:"cores,omitempty"` // all, if zero
+	Memory   int64   `json:"memory"`
+	Cores    int     `json:"cores,omitempty"`    // all, if zero
+	Reserves float64 `json:"reserves,omitempty"` // see NodeSpec
 }
 
 // manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
@@ -61,7 +62,7 @@ func (r *review) manifest(s *secrets) *manifest {
 		m.Layout.Registrar, m.Layout.RegistrarFront = n.layout(layout.Registrar, ""), baseURL(n.URL)
 	}
 	for _, n := range r.spec.Members() {
-		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores}
+		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores, n.Reserves}
 	}
 	return m
 }

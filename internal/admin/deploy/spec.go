@@ -90,6 +90,8 @@ type NodeSpec struct {
 	Metrics string `toml:"metrics,omitempty"`
 	Memory  Bytes  `toml:"memory,omitempty"`
 	Cores   int    `toml:"cores,omitempty"`
+	// Reserves multiplies the caps on the memory that the node keeps for requests, garbage and caches. Zero means 1.
+	Reserves float64 `toml:"reserves,omitempty"`
 }
 
 const (

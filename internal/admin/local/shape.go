@@ -38,6 +38,7 @@ type Shape struct {
 	Memory               int64         // of each node
 	LookupMemory         int64         // of each lookup server, if that is to be more
 	Cores                int           // likewise
+	Reserves             float64       // of each node; see deploy.NodeSpec
 	TokenRate            float64
 
 	// Cluster, if set, is the whole cluster with no addresses, in place of the fields above.
@@ -140,5 +141,5 @@ func (s Shape) nodes(prefix string, n int) (nodes []*deploy.NodeSpec) {
 }
 
 func (s Shape) node(name string) *deploy.NodeSpec {
-	return &deploy.NodeSpec{Name: name, Memory: deploy.Bytes(s.Memory), Cores: s.Cores}
+	return &deploy.NodeSpec{Name: name, Memory: deploy.Bytes(s.Memory), Cores: s.Cores, Reserves: s.Reserves}
 }

@@ -96,7 +96,7 @@ func (o *Options) plan(seed uint64, phase string) (strikes []planned) {
 // MoveLength returns how long a whole move at the usual rate must take to outlast its strikes, if few of them fail.
 func (o *Options) MoveLength(seed uint64) time.Duration {
 	const aroundTrigger = 25 * time.Second
-	length := 2 * o.Patience
+	length := 2 * time.Minute
 	for _, p := range o.plan(seed, inMove) {
 		length += o.Length + aroundTrigger
 		if p.pauses() {

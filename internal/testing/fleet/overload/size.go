@@ -31,6 +31,10 @@ func hurriedRate() uint64 { return uint64(16 * MoveRate()) }
 // Veterans is how many accounts the drill needs that have thousands of versions.
 const Veterans = 4
 
+// Reserves scales the memory that a node keeps for requests, garbage and caches. A lookup server
+// here gets about that part of the updates and the monitoring that one gets at full size.
+const Reserves = 1.0 / 16
+
 // Memory returns that of a node: room for a lookup server's data at a scale, and little more.
 func Memory(scale float64) int64 { return int64(192+scale*96*1024) << 20 }
 

@@ -51,11 +51,12 @@ func (s *Spec) Model(scale float64) (*Model, error) {
 		for _, cell := range log.Cells {
 			for _, n := range cell.Replicas {
 				n.Memory = deploy.Bytes(share * float64(l.Replicas.Memory) * float64(l.Replicas.Count) / modelReplicas)
+				n.Reserves = min(share*float64(l.Replicas.Count)/modelReplicas, 1)
 				m.add(n, machines, cores)
 			}
 		}
 		for j, n := range log.Lookups {
-			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + lookupFixed
+			n.Memory, n.Reserves = deploy.Bytes(share*float64(l.Lookups.Memory))+lookupFixed, min(share, 1)
 			m.add(n, [2]int{l.Lookups.Machines[0] + j, l.Lookups.Machines[0] + j}, share*float64(l.Lookups.Cores))
 			m.lookupMemory[n.Name] = n.Memory
 		}

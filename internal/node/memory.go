@@ -1,0 +1,41 @@
+package node
+
+import (
+	"cmp"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/lookup"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// memoryPlan divides a node's memory. Each reserve is a part of the whole, up to a cap that the node's Reserves scale.
+type memoryPlan deploy.Resources
+
+func (p memoryPlan) reserve(divisor, most int64) int64 {
+	return min(p.Memory/divisor, int64(cmp.Or(p.Reserves, 1)*float64(most)))
+}
+
+func (p memoryPlan) heapLimit() int64 { return p.Memory - p.reserve(16, 256<<20) }
+
+// heapCeiling leaves a little for what the runtime does not count, such as the program's code.
+func (p memoryPlan) heapCeiling() int64 { return p.Memory - p.reserve(32, 64<<20) }
+
+// collectorsRoom is the garbage that a node can always make between two collections. A lookup
+// server's data holds no pointers, so one collection a second costs it little.
+func (p memoryPlan) collectorsRoom() int64 { return p.reserve(8, 768<<20) }
+
+// tokens is the share for verified tokens.
+func (p memoryPlan) tokens() int64 { return p.reserve(32, token.MostMemory) }
+
+// lookupGateway is a lookup server's share for phones' connections and requests.
+func (p memoryPlan) lookupGateway() int64 { return p.reserve(4, 512<<20) }
+
+// lookupCache is the most of a lookup server's budget that may go to popular labels.
+func (p memoryPlan) lookupCache() int64 { return p.reserve(1, lookup.MostCacheBytes) }
+
+// lookupBudget is what is left for a lookup server's data, once the collector, the phones and their tokens have theirs.
+func (p memoryPlan) lookupBudget() int64 {
+	// The runtime collects 3% short of its limit. With every budget used up, a quarter of the usual room must remain below that.
+	alive := min(p.heapLimit()-p.collectorsRoom(), p.heapCeiling()/100*97-p.collectorsRoom()/4)
+	return alive - p.lookupGateway() - p.tokens()
+}
