@@ -16,12 +16,15 @@ func (c *Configuration) UnverifiedValue(response []byte) []byte {
 }
 
 // UnverifiedSize returns the size of the head with which a response begins, or zero if it names none.
-func UnverifiedSize(response []byte) Size {
+func UnverifiedSize(response []byte) Size { return UnverifiedHead(response).Size }
+
+// UnverifiedHead returns that whole head. It shares memory with the response.
+func UnverifiedHead(response []byte) TreeHead {
 	in := reader{rest: response}
 	if readNumber[uint8](&in) != headUpdated {
-		return 0
+		return TreeHead{}
 	}
-	return readTreeHead(&in).Size
+	return readTreeHead(&in)
 }
 
 // AppendBareHead appends the beginning of a response, which names a head and proves nothing.

@@ -37,8 +37,23 @@ type holdings struct {
 
 // shares is the holders of each partition's records, in one layout.
 type shares struct {
-	place   *cell.Place
-	holders [][]*layout.Node
+	place      *cell.Place
+	holders    [][]*layout.Node
+	others     [][]string // their names, without this server's
+	everyOther []string   // all the other lookup servers, starting with this one's neighbour
+}
+
+func newShares(place *cell.Place) *shares {
+	s := &shares{place: place, holders: place.Log.LookupHolders()}
+	others := func(nodes []*layout.Node) []string {
+		self := slices.Index(nodes, place.Self)
+		return layout.Names(slices.Concat(nodes[self+1:], nodes[:max(self, 0)]))
+	}
+	for _, holders := range s.holders {
+		s.others = append(s.others, others(holders))
+	}
+	s.everyOther = others(place.Log.Lookups)
+	return s
 }
 
 func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {
@@ -56,7 +71,7 @@ func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.Placeme
 func (h *holdings) current() *shares {
 	place, known := h.locator.Place(), h.shares.Load()
 	if known == nil || known.place != place {
-		known = &shares{place, place.Log.LookupHolders()}
+		known = newShares(place)
 		h.shares.Store(known)
 	}
 	return known
@@ -98,20 +113,16 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 	return readsPresent(v, q) || h.past.Load().Of(store)
 }
 
-// holders returns the other lookup servers that may be able to answer a query, and then the replicas.
-// Whatever a server that holds a query turns out to lack, the others lack too. One that is relaying has no view.
-func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
+// holders implements route.Options.Holders.
+func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
 	now := h.current()
 	bits := now.place.Log.PartitionBits
-	partition := bits.OfLabel(q.Hash)
 	if !q.NeedsHolder() { // any server will do, so spread them
-		partition = epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
+		partition := epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
+		return now.everyOther, now.place.HolderNames(partition)
 	}
-	replicas := now.place.Holders(partition)
-	if q.Writes() || q.ToReplica || v != nil && h.holds(v, q) {
-		return replicas
-	}
-	return append(h.peers(partition), replicas...)
+	partition := bits.OfLabel(q.Hash)
+	return now.others[partition], now.place.HolderNames(partition)
 }
 
 // peers returns the other lookup servers that hold a partition's records.

@@ -61,19 +61,13 @@ func (s *Server) keepPast(ctx context.Context) error {
 func (s *Server) replacePast(next *past.Past) { s.holdings.past.Swap(next).Close() }
 
 // copyLog implements past.LogCopier. All servers ask one replica for a part, so that it is read from disk only once.
-func (s *Server) copyLog(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) (err error) {
-	donors, peers := layout.Names(s.follower.Place().Log.Replicas()), s.router.Peers
+func (s *Server) copyLog(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
+	donors := layout.Names(s.follower.Place().Log.Replicas())
 	first := int(to/max(to-from, 1)) % len(donors)
-	donors = slices.Concat(donors[first:], donors[:first])
-	for tried := []string(nil); len(tried) < len(donors); {
-		donor := peers.Choose(donors, tried)
-		err = store.Donors{Host: s.env.Host, Net: s.env.Net}.CopyLog(ctx, donor, from, to, func(entry kt.LogEntry) error {
+	return s.router.Peers.Any(ctx, slices.Concat(donors[first:], donors[:first]), func(donor string) error {
+		return store.Donors{Host: s.env.Host, Net: s.env.Net}.CopyLog(ctx, donor, from, to, func(entry kt.LogEntry) error {
 			from++
 			return add(entry)
 		})
-		if tried = append(tried, donor); peers.Judge(ctx, donor, err) == nil || ctx.Err() != nil {
-			break
-		}
-	}
-	return err
+	})
 }

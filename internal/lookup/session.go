@@ -46,7 +46,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		return read.Readers{}, read.ErrNotHeld
 	}
 	if q.Lane == cell.Background {
-		s.past.Fetch = func(queries []kt.PathQuery, paths []kt.Path) error { return s.fetchPaths(ctx, v, queries, paths) }
+		s.past.Fetch = func(queries []kt.PathQuery, paths []kt.Path) error { return s.fetchPaths(ctx, queries, paths) }
 	}
 	s.history.Open(&s.present, q.Label, s)
 	return read.Readers{Log: s.past.Log(), Prefix: &s.past, Label: &s.history}, s.fetchValues(ctx, v)
@@ -80,7 +80,6 @@ func headsRace(store *present.Store, size kt.Size) bool {
 // A search is quick unless the server is overloaded, and the replicas must then be spared it.
 func (s *session) outrun(err error) error {
 	if errors.Is(err, present.ErrPassed) && s.query.Op != api.OpSearch {
-		s.query.ToReplica = true
 		return read.ErrOutrun
 	}
 	return err
@@ -107,52 +106,48 @@ func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 	if !q.ShowsEarlier(uint64(s.present.Count())) {
 		return nil
 	}
-	first, _ := q.FirstShown()
-	request := kt.OwnerCloseRequest{Last: v.Size(), Label: q.Label, Start: q.OwnerClose.Start}
-	if q.Op != api.OpOwnerClose { // the answer shows one entry's versions
-		added := s.history.Position(first)
-		request.Last, request.Start = added.Size(), kt.Some(max(added, 1)-1)
-	}
-	q.Turn.End()
 	if v.Head.Final {
+		q.Turn.End()
 		if err := s.holdings.router.Follower.Leases.AwaitSealedLease(ctx, q.TokenKey); err != nil {
 			return err
 		}
 	}
-	q.ToReplica = true
+	excerpt, err := q.Excerpt(ctx, func(from, to kt.Version) (*protocol.Excerpt, error) { return s.fetchExcerpt(ctx, v, from, to) })
+	if err == nil {
+		s.excerpt = *excerpt
+	}
+	return err
+}
+
+// fetchExcerpt asks for the entries that added some versions, or for a closing's page.
+func (s *session) fetchExcerpt(ctx context.Context, v *follow.View, from, to kt.Version) (excerpt *protocol.Excerpt, err error) {
+	q := s.query
+	request := kt.OwnerCloseRequest{Last: v.Size(), Label: q.Label, Start: q.OwnerClose.Start}
+	if q.Op != api.OpOwnerClose {
+		request.Start = kt.Some(max(s.history.Position(from), 1) - 1)
+		request.Last = s.history.Position(min(to, kt.Version(s.present.Count()-1))).Size()
+	}
 	body := protocol.ExcerptRequest{Closing: request.Encode(), Monitoring: q.Lane == cell.Background}
-	return s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
-		excerpt, err := protocol.ReadExcerpt.Call(ctx, s.holdings.net, holder, &body, limit)
-		if err == nil {
-			s.excerpt = *excerpt
-		}
+	err = s.holdings.router.CallReplica(ctx, q, func(replica string, limit time.Duration) (err error) {
+		excerpt, err = protocol.ReadExcerpt.Call(ctx, s.holdings.net, replica, &body, limit)
 		return err
 	})
+	return excerpt, err
 }
 
 // fetchPaths asks a replica for those in entries that the past lacks. They are a hundredth of such a
 // proof's paths, and each entry costs the replica's whole cell several milliseconds.
-func (s *session) fetchPaths(ctx context.Context, v *follow.View, queries cell.PathQueries, paths []kt.Path) error {
+func (s *session) fetchPaths(ctx context.Context, queries cell.PathQueries, paths []kt.Path) error {
 	if len(queries) > cell.MostWholePaths {
 		return read.ErrNotHeld
 	}
-	q, unknown := s.query, false
-	q.Turn.End()
-	q.ToReplica = true
-	err := s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
-		err := queries.Ask(ctx, s.holdings.net, holder, paths, limit)
-		if unknown = cell.WholePaths.Unknown(err); unknown { // that replica is well, and can answer the whole query
-			return nil
-		}
-		return err
+	err := s.holdings.router.CallReplica(ctx, s.query, func(replica string, limit time.Duration) error {
+		return queries.Ask(ctx, s.holdings.net, replica, paths, limit)
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case unknown:
-		return read.ErrNotHeld
 	}
-	return q.Turn.Begin()
+	return s.query.Turn.Begin()
 }
 
 // Step implements present.Earlier. It evaluates the VRF only as a last resort.

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/erasure"
@@ -43,9 +42,9 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 	return !q.NeedsHolder() || v.Held.Contains(h.bits.OfLabel(q.Hash))
 }
 
-// holders returns the replicas that hold a query's label, the best first.
-func (h *holdings) holders(_ *follow.View, q *query.Query) []*layout.Node {
-	return h.cell.Place().Holders(h.bits.OfLabel(q.Hash))
+// holders implements route.Options.Holders.
+func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
+	return nil, h.cell.Place().HolderNames(h.bits.OfLabel(q.Hash))
 }
 
 type session struct {

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -46,10 +44,10 @@ func (n *node) flag(ctx context.Context, call rpc.Method[protocol.Labels, protoc
 		return n.flag(ctx, call, part, test)
 	}
 	return &flags, n.cell.Scatter(ctx, cell.Scatter{
-		Pieces: cell.Count(len(flags)), Patience: route.LookupPatience,
+		Pieces: cell.Count(len(flags)), Patience: cell.RecordPatience,
 		Partition: func(i int) epoch.Partition { return n.partitionOf(labels.Each[i]) },
 		Do: func(g cell.Group, limit time.Duration) error {
-			part, err := cell.Ask(ctx, n.cell, call, here, g.Holder.Name, &protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}, limit)
+			part, err := cell.Ask(ctx, n.cell, call, here, g.Holder, &protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}, limit)
 			if err != nil {
 				return err
 			}
@@ -76,19 +74,15 @@ func (n *node) confirm(ctx context.Context, look func(*follow.View) (bool, error
 }
 
 // serveReadRecord implements protocol.ReadRecord.
-func (n *node) serveReadRecord(ctx context.Context, labels *protocol.Labels) (item *protocol.Item, err error) {
+func (n *node) serveReadRecord(ctx context.Context, labels *protocol.Labels) (*protocol.Item, error) {
 	if len(labels.Each) != 1 || checkLabel(labels.Each[0], true) != nil {
 		return nil, api.Errorf(api.Invalid, "name one reserved label")
 	}
 	if labels.Here {
 		return n.readRecordHere(ctx, labels.Each[0])
 	}
-	partition, here := n.partitionOf(labels.Each[0]), protocol.Labels{Each: labels.Each, Here: true}
-	err = n.cell.Try(ctx, partition.Range(), route.LookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
-		item, err = cell.Ask(ctx, n.cell, protocol.ReadRecord, n.serveReadRecord, c.Holder(partition).Name, &here, limit)
-		return err
-	})
-	return item, err
+	here := protocol.Labels{Each: labels.Each, Here: true}
+	return cell.AskHolder(ctx, n.cell, protocol.ReadRecord, n.serveReadRecord, n.partitionOf(labels.Each[0]), &here)
 }
 
 func (n *node) readRecordHere(ctx context.Context, label []byte) (*protocol.Item, error) {

@@ -14,11 +14,12 @@ import (
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-var putPatience = cell.Patience{protocol.WriteLimit + time.Second}
+var putPatience = rpc.Patience{protocol.WriteLimit + time.Second}
 
 // servePut hands each item to a replica that holds its label.
 func (w *writer) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
@@ -37,7 +38,7 @@ func (w *writer) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.P
 		Partition: func(i int) epoch.Partition { return w.partitionOf(puts.Items[i].Label) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			part := protocol.Puts{Intent: puts.Intent, Items: cell.Pick(g, puts.Items), Here: true}
-			results, err := cell.Ask(ctx, w.cell, protocol.Put, w.putHere, g.Holder.Name, &part, limit)
+			results, err := cell.Ask(ctx, w.cell, protocol.Put, w.putHere, g.Holder, &part, limit)
 			if err != nil {
 				return err
 			}

@@ -5,13 +5,11 @@ import (
 	"context"
 	"maps"
 	"sync"
-	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -149,13 +147,8 @@ func (q *reservedQuestion) Code(c *wire.Codec) {
 	c.Require(checkLabel(q.name, true) == nil)
 }
 
-func (n *node) fetchReserved(ctx context.Context, q *reservedQuestion) (record *reservedRecord, err error) {
-	partition := n.partitionOf(q.name)
-	err = n.cell.Try(ctx, partition.Range(), route.LookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
-		record, err = cell.Ask(ctx, n.cell, reservedCall, n.serveReserved, c.Holder(partition).Name, q, limit)
-		return err
-	})
-	return record, err
+func (n *node) fetchReserved(ctx context.Context, q *reservedQuestion) (*reservedRecord, error) {
+	return cell.AskHolder(ctx, n.cell, reservedCall, n.serveReserved, n.partitionOf(q.name), q)
 }
 
 func (n *node) serveReserved(ctx context.Context, q *reservedQuestion) (*reservedRecord, error) {

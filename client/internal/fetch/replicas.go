@@ -30,7 +30,7 @@ func (e Effort) bulk() bool { return e == Batch || e == CatchUp }
 // hedges says when a second replica is asked: after first while nothing is known of the network,
 // and never before least. An update waits for its epoch, and catching up is costly to do twice.
 var hedges = [efforts]struct{ first, least time.Duration }{
-	Lookup:  {60 * time.Millisecond, 10 * time.Millisecond},
+	Lookup:  {60 * time.Millisecond, peer.LeastHedge},
 	Batch:   {500 * time.Millisecond, 250 * time.Millisecond},
 	Update:  {2500 * time.Millisecond, 2500 * time.Millisecond},
 	CatchUp: {3 * time.Second, 3 * time.Second},
@@ -48,11 +48,7 @@ type Health struct {
 // begin counts a request, and returns its usual length and the length at which it is hedged.
 func (h *Health) begin(e Effort) (usual, hedge time.Duration) {
 	h.extras.Earn()
-	usual = h.trips[e].Usual()
-	if usual == 0 {
-		return 0, hedges[e].first
-	}
-	return usual, max(hedges[e].least, h.trips[e].Late())
+	return h.trips[e].Usual(), h.trips[e].HedgeAfter(hedges[e].first, hedges[e].least)
 }
 
 // pick chooses among the candidates that are not excluded. It returns "" if there is none.

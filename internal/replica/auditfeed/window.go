@@ -26,7 +26,7 @@ const (
 	leafCost          = 256 // bytes, with the copies that are made on the way
 )
 
-var addedPatience = cell.Patience{2 * time.Second, 30 * time.Second, 5 * time.Minute}
+var addedPatience = rpc.Patience{2 * time.Second, 30 * time.Second, 5 * time.Minute}
 
 // window is the leaves that some consecutive entries added, each entry's in order of key.
 type window struct {
@@ -57,7 +57,7 @@ func (f *feed) collect(ctx context.Context, first kt.Position, end kt.Size) (win
 		Partition: func(i int) epoch.Partition { return epoch.Partition(i) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			q := addedRequest{g.Range, first, end, f.mostLeaves / len(partitions)}
-			answer, err := cell.Ask(ctx, f.cell, addedCall, f.serveAdded, g.Holder.Name, &q, limit)
+			answer, err := cell.Ask(ctx, f.cell, addedCall, f.serveAdded, g.Holder, &q, limit)
 			if err != nil {
 				return err
 			}

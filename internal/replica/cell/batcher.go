@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -22,14 +23,36 @@ const (
 	Bulk
 	Owner      // an owner's catching up, or the proof of a frozen label's copy: a user waits for both
 	Background // monitoring
+	lanes
 )
+
+// RequestsIn returns how many small requests fit in a server's memory for requests, counting at most 1 GiB of it.
+func RequestsIn(s *admission.Scheduler) int {
+	return int(min(s.Memory(), 1<<30) / admission.RequestCost)
+}
+
+// mostWaiting is how many of a lane's proofs may wait for one peer. Nearly every proof waits, so the share is large.
+func (l Lane) mostWaiting(s *admission.Scheduler) int {
+	if l == Urgent {
+		return max(RequestsIn(s)/4, 512)
+	}
+	return max(RequestsIn(s)/8, 256)
+}
+
+// RetryAfter is how long a request should stay away once it has found too many of its lane waiting.
+func (l Lane) RetryAfter() time.Duration {
+	if l == Background {
+		return 2 * time.Second
+	}
+	return 100 * time.Millisecond
+}
 
 // ReadsPast reports whether a lane's work often waits for the disk. It is then costly to do again in
 // another cell, and a peer does it in turns, or a backlog of it would keep the peer from applying epochs.
 func (l Lane) ReadsPast() bool { return l >= Owner }
 
 // patience gives up on a peer soon enough that a lookup outlasts its death by under 100 ms.
-var patience = [...]Patience{
+var patience = [lanes]rpc.Patience{
 	Urgent:     {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
 	Bulk:       {300 * time.Millisecond, time.Second, 2 * time.Second},
 	Owner:      {3 * time.Second, 3 * time.Second, 4 * time.Second},
@@ -103,12 +126,13 @@ func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 	return lists, nil
 }
 
-// call times the calls that lookups wait for.
+// call notes how the peer answered, since nobody may be waiting. It times the calls that lookups wait for.
 func (c *Cell) call(to route, asked *blobs) (answers *blobs, err error) {
 	ctx, limit := context.Background(), slices.Max(patience[to.lane])
 	method, serve := c.method(to)
 	if to.lane != Urgent || to.tops || to.peer == c.env.Self.Name {
-		return Ask(ctx, c, method, serve, to.peer, asked, limit)
+		answers, err = Ask(ctx, c, method, serve, to.peer, asked, limit)
+		return answers, c.peers.Judge(ctx, to.peer, err)
 	}
 	err = c.peers.Time(ctx, to.peer, func() (err error) {
 		answers, err = method.Call(ctx, c.env.Net, to.peer, asked, limit)

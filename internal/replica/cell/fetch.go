@@ -1,72 +1,66 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// pendingRead is some of a Reader's searches, on their way to one peer.
-type pendingRead struct {
-	Group
-	ticket host.Ticket[blobs, []blobs]
-}
-
-// fetch finishes the searches that other replicas hold. While the peers answer in time,
-// that takes no task but the caller's.
+// fetch finishes the searches that other replicas hold. That takes no task but the caller's.
 func (r *Reader) fetch(bits epoch.Bits) error {
-	c := r.cell
-	partition := func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }
-	slow := patience[r.lane][0] / 2
-	pending, failed := make([]pendingRead, 0, 8), []int(nil)
-	for _, g := range split(c.Place().Own(), r.remote, partition) {
-		if c.peers.Slower(g.Holder.Name, slow) {
-			failed = append(failed, g.Members...)
-			r.probe(g)
-		} else {
-			pending = append(pending, r.send(g))
+	c, limits := r.cell, patience[r.lane]
+	s := Scatter{Partition: func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }, class: &c.classes[r.lane]}
+	slow := func(peer string) bool { return c.peers.Slower(peer, limits[0]/2) }
+	avoid := func(n *layout.Node) bool {
+		if !slow(n.Name) {
+			return false
 		}
+		r.probe(n, bits)
+		return true
 	}
-	deadline := c.env.Host.Uptime() + patience[r.lane][0]
-	for _, e := range pending {
-		if r.receive(e, bits, max(deadline-c.env.Host.Uptime(), 0)) != nil {
-			failed = append(failed, e.Members...)
-		}
-	}
-	if len(failed) == 0 {
-		return nil
-	}
-	return c.Scatter(r.ctx, Scatter{
-		Pieces: failed, Partition: partition, Patience: patience[r.lane][1:], Slow: slow,
-		Do: func(g Group, limit time.Duration) error { return r.receive(r.send(g), bits, limit) },
+	return c.peers.Scatter(r.ctx, rpc.Job{
+		Pieces: r.remote, Patience: limits,
+		Split: func(pieces []int, tried []string) []rpc.Share { return s.share(c.Place().Cells, pieces, tried, avoid) },
+		Send: func(share *rpc.Share) func(time.Duration) error {
+			var least time.Duration
+			if slow(share.Node) { // there is no quicker peer, so giving up early would gain nothing
+				least = limits[1]
+			}
+			ticket := r.send(share.Node, share.Pieces)
+			return func(limit time.Duration) error { return r.receive(ticket, share.Pieces, bits, max(limit, least)) }
+		},
 	})
 }
 
 // probe asks a peer that has failed or is slow, one call at a time, and waits for no answer.
 // So no lookup has to find out whether the peer is back.
-func (r *Reader) probe(g Group) {
-	if r.cell.batcher(route{peer: g.Holder.Name, lane: r.lane}).Idle() {
-		r.send(g)
+func (r *Reader) probe(peer *layout.Node, bits epoch.Bits) {
+	i := slices.IndexFunc(r.remote, func(i int) bool { return peer.Partitions.Contains(bits.OfKey(&r.searches[i].key)) })
+	if i >= 0 && r.cell.batcher(route{peer: peer.Name, lane: r.lane}).Idle() {
+		r.send(peer.Name, r.remote[i:i+1])
 	}
 }
 
-func (r *Reader) send(g Group) pendingRead {
-	asked := make(blobs, len(g.Members))
-	for i, member := range g.Members {
-		asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[member])
+func (r *Reader) send(peer string, searches []int) host.Ticket[blobs, []blobs] {
+	asked := make(blobs, len(searches))
+	for i, search := range searches {
+		asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[search])
 	}
-	return pendingRead{g, r.cell.batcher(route{peer: g.Holder.Name, lane: r.lane}).Enter(asked)}
+	return r.cell.batcher(route{peer: peer, lane: r.lane}).Enter(asked)
 }
 
-func (r *Reader) receive(e pendingRead, bits epoch.Bits, limit time.Duration) error {
-	answers, index, err := e.ticket.Wait(r.ctx, limit)
+func (r *Reader) receive(ticket host.Ticket[blobs, []blobs], searches []int, bits epoch.Bits, limit time.Duration) error {
+	answers, index, err := ticket.Wait(r.ctx, limit)
 	if err != nil {
-		return r.cell.peers.Judge(r.ctx, e.Holder.Name, err)
+		return err
 	}
 	for i, answer := range answers[index] {
-		if err := wire.Parse(answer, &bottom{paths: r.searches[e.Members[i]].paths, depth: int(bits)}); err != nil {
+		if err := wire.Parse(answer, &bottom{paths: r.searches[searches[i]].paths, depth: int(bits)}); err != nil {
 			return err
 		}
 	}

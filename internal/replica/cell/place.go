@@ -36,6 +36,11 @@ func (p *Place) Holders(partition epoch.Partition) []*layout.Node {
 	return holders
 }
 
+// HolderNames names the nodes that Holders returns.
+func (p *Place) HolderNames(partition epoch.Partition) []string {
+	return layout.Names(p.Holders(partition))
+}
+
 // Votes reports whether the replica's cell pulls from the sequencers and reports to them.
 func (p *Place) Votes() bool { return p.Self.Role == layout.Replica && p.Own().Upstream == "" }
 

@@ -95,9 +95,10 @@ func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 		Pieces:    Count(len(shares)),
 		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
 		Patience:  patience[g.lane],
+		class:     &g.cell.classes[g.lane],
 		Do: func(group Group, limit time.Duration) (err error) {
 			clear(shares[group.Range.First:group.Range.End]) // of a failed attempt, in a cell that is cut otherwise
-			shares[group.Range.First], err = g.ask(group.Holder.Name, &rootsRequest{q.entries, group.Range, q.searched}, limit)
+			shares[group.Range.First], err = g.ask(group.Holder, &rootsRequest{q.entries, group.Range, q.searched}, limit)
 			return err
 		},
 	}
@@ -116,7 +117,7 @@ func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (sh
 	}
 	answers, index, err := c.batcher(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
 	if err != nil {
-		return nil, c.peers.Judge(g.ctx, holder, err)
+		return nil, err
 	}
 	if wire.Parse(answers[index][0], &share) != nil || !share.fits(len(q.entries), c.Place().Log.PartitionBits.All()) {
 		return nil, api.Errorf(api.Unavailable, "%s gave roots that were not asked for", holder)

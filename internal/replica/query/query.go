@@ -29,10 +29,8 @@ type Query struct {
 	Freshness Freshness
 	// TokenKey is the key of the token that authorised it, at whichever server the phone called.
 	TokenKey tokenkey.Use
-	// Remote is set by whatever calls another server on the query's behalf.
+	// Remote is set by whatever calls another server on the query's behalf. Only a metric reads it.
 	Remote bool
-	// ToReplica is set once it is known that no lookup server can give what is needed.
-	ToReplica bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
 	Unlisted bool
 
@@ -51,6 +49,8 @@ type Query struct {
 	Head          kt.HeadRequest
 	Consistency   kt.ConsistencyRequest
 	Top           kt.TopRequest
+
+	excerpts *excerpts // nil unless it is part of a batch
 }
 
 // Freshness says whether a query may be answered at the head for which it was checked.

@@ -23,14 +23,6 @@ var ErrNotHeld = present.ErrNotHeld
 // ErrOutrun refuses a proof that took longer than a lookup server keeps a head. Only a replica keeps them all.
 var ErrOutrun = api.Outrun.Refusal("")
 
-// IsNotHeld recognises ErrNotHeld and ErrOutrun, from another server too.
-func IsNotHeld(err error) bool {
-	return api.ReasonOf(err) == api.NotHeld || IsOutrun(err)
-}
-
-// IsOutrun recognises ErrOutrun likewise.
-func IsOutrun(err error) bool { return api.ReasonOf(err) == api.Outrun }
-
 // Holdings is the data that a server proves from.
 type Holdings interface {
 	// NewSession returns what reads for one proof at a time.

@@ -13,11 +13,12 @@ func TestABatchThatMonitorsKeepsOutOfTheLaneOfSyncs(t *testing.T) {
 	recap := api.Request{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{}.Encode()}
 	own := api.Request{Op: api.OpOwnerInit, Body: kt.OwnerInitRequest{Label: []byte("a")}.Encode()}
 	for want, requests := range map[cell.Lane][]api.Request{cell.Bulk: {search, search}, cell.Owner: {search, own}, cell.Background: {own, recap}} {
-		b := &batch{Router: new(Router)}
-		if _, err := b.parseAll(&api.Request{Body: api.EncodeBatch(requests)}, nil); err != nil {
+		x := &request{Router: new(Router)}
+		x.question.Request = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}
+		if _, err := x.parse(t.Context(), nil); err != nil {
 			t.Fatal(err)
 		}
-		if got := b.queries[0].Lane; got != want {
+		if got := x.items[0].Lane; got != want {
 			t.Errorf("a search before a %s is in lane %d, not %d", requests[1].Op, got, want)
 		}
 	}

@@ -1,138 +1,168 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/replica/cell"
-	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
-	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// How long the holder of a label gets, on each attempt, before another is asked.
+// How long the holder of a label gets, on each attempt, before it counts as down.
 var (
-	LookupPatience  = cell.Patience{80 * time.Millisecond, 400 * time.Millisecond, time.Second}
-	monitorPatience = cell.Patience{2 * time.Second, 4 * time.Second}
+	lonePatience    = rpc.Patience{400 * time.Millisecond, 400 * time.Millisecond, time.Second}
+	syncPatience    = rpc.Patience{600 * time.Millisecond, 2 * time.Second, 4 * time.Second}
+	monitorPatience = rpc.Patience{2 * time.Second, 4 * time.Second}
 	// Only the client may repeat an update, since only it can tell its own values from another's.
-	updatePatience = cell.Patience{protocol.WriteLimit + time.Second}
+	updatePatience = rpc.Patience{protocol.WriteLimit + time.Second}
 )
 
-func patienceFor(q *query.Query) cell.Patience {
+func patienceFor(q *query.Query, batch bool) rpc.Patience {
 	switch {
 	case q.Writes():
 		return updatePatience
-	case q.Monitors():
+	case q.Lane.ReadsPast():
 		return monitorPatience
+	case batch:
+		return syncPatience
 	default:
-		return LookupPatience
+		return lonePatience
 	}
 }
 
-// forward has a holder of the query's label answer it.
-func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, question protocol.Question, out []byte) (reply api.Reply, err error) {
+// forward has other servers answer some items, with one call to each server.
+func (x *request) forward(ctx context.Context, away []int) {
+	first := &x.items[away[0]]
+	job := rpc.Job{Pieces: away, Patience: patienceFor(&first.Query, x.isBatch()), Split: x.split, Call: x.delegate, Fail: x.fail}
+	if !x.isBatch() {
+		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
+			_, _ = x.Read.Pin(ctx, x.view, &x.question, &first.Query)
+		}
+		job.Call, job.Hedge = x.passOn(first), first.Class() == admission.Lookup && !first.Search.Version.Set
+	}
+	peers := x.Peers
+	if first.Remote = true; first.Writes() {
+		peers = &x.writers
+	}
+	_ = peers.Scatter(ctx, job) // x.fail has given each item its own error
+}
+
+// split implements rpc.Job.Split. Neighbouring items about one label stay together, so that they share its excerpts.
+func (x *request) split(pieces []int, tried []string) (shares []rpc.Share) {
+	var last int // the index of the share that took the piece before
+	for n, piece := range pieces {
+		if it := &x.items[piece]; n == 0 || !it.goesWith(&x.items[pieces[n-1]]) {
+			chosen := x.choose(&it.Query, x.place(it), tried)
+			if last = slices.IndexFunc(shares, func(s rpc.Share) bool { return s.Node == chosen.Node }); last < 0 {
+				last, shares = len(shares), append(shares, chosen)
+			}
+		}
+		shares[last].Pieces = append(shares[last].Pieces, piece)
+	}
+	return shares
+}
+
+func (it *item) goesWith(other *item) bool {
+	return it.Hash == other.Hash && it.obstacle == other.obstacle
+}
+
+// choose returns an empty share for the server that should answer a query next.
+func (r *Router) choose(q *query.Query, to placing, tried []string) rpc.Share {
+	servers, cells := r.Holders(q)
+	voters := rpc.Tier{Nodes: cells, Class: r.classes.voters.of(q)}
+	switch {
+	case q.Writes():
+		return r.writers.Choose(tried, rpc.Tier{Nodes: cells, Class: &r.classes.writes})
+	case !r.isLookupServer():
+		return r.Peers.Choose(tried, rpc.Tier{Nodes: cells, Class: r.classes.peers.of(q)})
+	case to == replicas:
+		return r.Peers.Choose(tried, voters)
+	default:
+		return r.Peers.Choose(tried, rpc.Tier{Nodes: servers, Class: r.classes.peers.of(q)}, voters)
+	}
+}
+
+// fail implements rpc.Job.Fail. A late server's own refusal stands, which sends the phone to another at once.
+func (x *request) fail(pieces []int, err error) {
+	for _, piece := range pieces {
+		if it := &x.items[piece]; it.obstacle != late || !api.AsError(err).Code.Temporary() || api.IsLeaderless(err) {
+			it.err = err
+		}
+	}
+}
+
+// passOn returns the rpc.Job.Call for a lone item. Of two calls at once, the first to be answered counts.
+func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Duration) error {
+	var answered atomic.Bool
+	question := x.question
 	question.Here = true
-	err = r.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
-		answer, err := protocol.Ask.Call(ctx, r.env.Net, holder, &question, limit)
-		if err == nil {
-			reply = api.Reply(*answer)
-			reply.Body = append(out, reply.Body...)
+	return func(ctx context.Context, s *rpc.Share, limit time.Duration) error {
+		answer, err := protocol.Ask.Call(ctx, x.env.Net, s.Node, &question, limit)
+		if err == nil && !answered.Swap(true) {
+			it.reply, it.err = api.Reply(*answer), nil
+			it.reply.Body = append(x.out, answer.Body...)
 		}
-		q.ToReplica = q.ToReplica || read.IsOutrun(err)
+		if it.Op != api.OpSearch && api.ReasonOf(err) == api.Outrun { // only a search is hedged
+			it.obstacle = lacking
+		}
 		return err
-	})
-	return reply, err
+	}
 }
 
-// A lookup server that falls far behind must not pass its whole load to the replicas.
-const mostLate, mostLateWaiting = 8, 64
-
-// forwardLate passes on a search that a lookup server is too far behind for, or else returns its refusal. The
-// replicas have voted for every head. But they must not be judged slow for lacking one that a client made up.
-func (r *Router) forwardLate(ctx context.Context, q *query.Query, question protocol.Question, out []byte, refusal error) (api.Reply, error) {
-	v, err := r.Follower.Await(ctx, 0, 0)
-	if err != nil || v.Head.Final {
-		return api.Reply{}, refusal
+// delegate is the rpc.Job.Call for a part of a batch.
+func (x *request) delegate(ctx context.Context, s *rpc.Share, limit time.Duration) error {
+	requests := make([]api.Request, len(s.Pieces))
+	for i, piece := range s.Pieces {
+		requests[i] = *x.items[piece].Request
 	}
-	if latest, err := r.Follower.ReadIndex(ctx); err != nil || latest.Size < q.Least || r.late.Take(ctx, LookupPatience[0]) != nil {
-		return api.Reply{}, refusal
+	question, whole := x.question, &x.question.Request
+	question.Here, question.Request = true, api.Request{
+		Op: api.OpBatch, Body: api.EncodeBatch(requests), Nonce: whole.Nonce, MinSize: whole.MinSize, Short: whole.Short, Tops: whole.Tops,
 	}
-	defer r.late.Release()
-	if reply, err := r.forward(ctx, v, q, question, out); err == nil {
-		return reply, nil
+	answer, err := protocol.Ask.Call(ctx, x.env.Net, s.Node, &question, limit)
+	if err != nil {
+		return err
 	}
-	return api.Reply{}, refusal
+	results, err := api.ParseBatchResults(answer.Body)
+	if err != nil || len(results) != len(s.Pieces) {
+		return api.Errorf(api.Unavailable, "%s did not give %d answers", s.Node, len(s.Pieces))
+	}
+	var (
+		open              []int
+		unavailable, busy error
+	)
+	for i, piece := range s.Pieces {
+		it, refusal := &x.items[piece], results[i].Err
+		switch {
+		case refusal == nil:
+			x.keep(it, results[i].Reply)
+		case refusal.Code == api.Unavailable && !api.IsLeaderless(refusal): // another may hold it, or have a lease
+			if open, unavailable = append(open, piece), refusal; api.ReasonOf(refusal) == api.Outrun {
+				it.obstacle = lacking
+			}
+		case refusal.Code == api.Overloaded:
+			it.err, busy = refusal, refusal
+		default:
+			it.err = refusal
+		}
+	}
+	s.Pieces = open
+	return cmp.Or(unavailable, busy)
 }
 
-// CallHolder makes a call on a query's behalf to one of its holders, and to others while that fails for now.
-func (r *Router) CallHolder(ctx context.Context, v *follow.View, q *query.Query, call func(holder string, limit time.Duration) error) error {
+// CallReplica fetches what a lookup server lacks for a query that it is answering. It gives up the query's turn.
+func (r *Router) CallReplica(ctx context.Context, q *query.Query, call func(replica string, limit time.Duration) error) error {
 	q.Remote = true
-	return r.scatter(ctx, v, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(s *share, limit time.Duration) error {
-		return call(s.holder, limit)
+	q.Turn.End()
+	return r.Peers.Scatter(ctx, rpc.Job{
+		Patience: patienceFor(q, false),
+		Split:    func(_ []int, tried []string) []rpc.Share { return []rpc.Share{r.choose(q, replicas, tried)} },
+		Call:     func(_ context.Context, s *rpc.Share, limit time.Duration) error { return call(s.Node, limit) },
 	})
-}
-
-// share is some queries, by index, and the server that is to answer them.
-type share struct {
-	holder  string
-	members []int
-}
-
-// scatter has each of some queries answered by one of its holders, with one call of ask for each
-// holder. The queries of a call that fails for now are shared out again among those not yet tried. A call that
-// fails may first drop from its share those that were answered.
-func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Query, members []int, patience cell.Patience, tried []string,
-	ask func(s *share, limit time.Duration) error,
-) error {
-	var shares []share
-	for _, member := range members {
-		holder := r.Peers.Choose(layout.Names(r.Holders(v, queries[member])), tried)
-		i := slices.IndexFunc(shares, func(s share) bool { return s.holder == holder })
-		if i < 0 {
-			i, shares = len(shares), append(shares, share{holder: holder})
-		}
-		shares[i].members = append(shares[i].members, member)
-	}
-	return host.Each(r.env.Host, len(shares), len(shares), func(i int) error {
-		s := &shares[i]
-		began, left := r.env.Host.Uptime(), patience[1:]
-		err := r.try(ctx, s.holder, len(queries) == 1 && queries[0].Op == api.OpSearch, func() error { return ask(s, patience[0]) })
-		if err == nil || ctx.Err() != nil || !api.AsError(err).Code.Temporary() || api.IsLeaderless(err) { // the phone must hear that in time
-			return err
-		}
-		// A log may have more lookup servers that are full, loading or stopped than a query has attempts.
-		prompt := api.Is(err, api.Unavailable) && r.env.Host.Uptime()-began < patience[0]/2 && r.isLookupServer(s.holder)
-		if (prompt || read.IsNotHeld(err)) && !slices.Contains(tried, s.holder) {
-			left = patience
-		}
-		if len(left) == 0 {
-			return err
-		}
-		return r.scatter(ctx, v, queries, s.members, left, append(slices.Clip(tried), s.holder), ask)
-	})
-}
-
-// try makes a call, and notes what that shows of the holder. One that lacks what a query needs is well.
-func (r *Router) try(ctx context.Context, holder string, timed bool, call func() error) (err error) {
-	judged := func() error {
-		if err = call(); read.IsNotHeld(err) {
-			return nil
-		}
-		return err
-	}
-	if timed {
-		_ = r.Peers.Time(ctx, holder, judged)
-	} else {
-		_ = r.Peers.Judge(ctx, holder, judged())
-	}
-	return err
-}
-
-func (r *Router) isLookupServer(name string) bool {
-	return slices.ContainsFunc(r.Follower.Place().Log.Lookups, func(n *layout.Node) bool { return n.Name == name })
 }

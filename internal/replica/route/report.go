@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -24,9 +23,8 @@ func (r *Router) answerReport(ctx context.Context, body, out []byte) (api.Reply,
 	}
 	v, lacking := r.Follower.Await(ctx, head.Size, follow.LagLimit)
 	if lacking != nil || kt.LogRoot(v.Store.Log(), head.Size) != head.Root {
-		if lacking == nil && r.env.Self.Role == layout.Lookup { // it has only the end of the log, so it cannot tell
-			q := query.Query{Request: &api.Request{Op: api.OpReport, Body: body}, Least: head.Size, ToReplica: true}
-			if reply, err := r.forward(ctx, v, &q, protocol.Question{Request: *q.Request}, out); err == nil {
+		if lacking == nil && r.isLookupServer() { // it has only the end of the log, so it cannot tell
+			if reply, err := r.reportToReplica(ctx, head.Size, body, out); err == nil {
 				return reply, nil
 			}
 		}
@@ -41,4 +39,11 @@ func (r *Router) answerReport(ctx context.Context, body, out []byte) (api.Reply,
 	// Even a halted log gives the proof, which is then the phone's evidence of the fork.
 	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: head.Size}.Encode()}
 	return r.answer(ctx, &protocol.Question{Request: request}, nil, out)
+}
+
+func (r *Router) reportToReplica(ctx context.Context, size kt.Size, body, out []byte) (api.Reply, error) {
+	x := &request{Router: r, question: protocol.Question{Request: api.Request{Op: api.OpReport, Body: body}}, out: out}
+	x.items = []item{{Query: query.Query{Request: &x.question.Request, Least: size}, obstacle: lacking}}
+	x.route(ctx, []int{0})
+	return x.items[0].reply, x.items[0].err
 }

@@ -4,13 +4,11 @@ package route
 
 import (
 	"context"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/tokenkey"
@@ -34,8 +32,9 @@ type Options struct {
 	Peers         *rpc.Peers
 	// Holds reports whether this server can answer a query by itself.
 	Holds func(*follow.View, *query.Query) bool
-	// Holders returns the servers that can answer any other query, the best first. A lookup server may give it no view.
-	Holders func(*follow.View, *query.Query) []*layout.Node
+	// Holders names the other servers that hold a query's label, the preferred first: the lookup servers, and
+	// a replica in each cell. The caller must not change the lists.
+	Holders func(*query.Query) (lookupServers, replicas []string)
 	// Update answers a query that writes, and that this server holds. A lookup server holds none.
 	Update func(ctx context.Context, q *query.Query, out []byte) (api.Reply, error)
 }
@@ -43,11 +42,11 @@ type Options struct {
 // Router is safe for concurrent use.
 type Router struct {
 	Options
-	env    *role.Env
-	shared sharedAnswers
-	late   *host.Slots // for searches that are passed on because this server is behind
-	relays *host.Slots // see startRelay
-	links  links
+	env     *role.Env
+	shared  sharedAnswers
+	classes *classes
+	writers rpc.Peers // an update's wait and its failure say little of how its replica reads
+	links   links
 
 	local, remote prometheus.Counter // searches
 	updates       prometheus.Counter
@@ -68,8 +67,8 @@ func New(env *role.Env, o Options) *Router {
 	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: Questions, Help: "Proofs made here for phones that monitor."},
 		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
-		late:    host.NewSlots(env.Host, mostLate, mostLateWaiting),
-		relays:  host.NewSlots(env.Host, mostRelayed, 0),
+		classes: newClasses(env, len(o.Follower.Place().Log.Replicas())),
+		writers: rpc.Peers{Host: env.Host},
 		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
@@ -101,31 +100,31 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	return (*protocol.Answer)(&reply), err
 }
 
+func (r *Router) isLookupServer() bool { return r.env.Self.Role == layout.Lookup }
+
+// answer answers any request. It does not keep the question.
 func (r *Router) answer(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
 	if r.env.TokenKeys.Drops(question.TokenKey) {
 		return api.Reply{}, tokenkey.ErrDropped
 	}
-	switch question.Request.Op {
-	case api.OpBatch:
-		return r.answerBatch(ctx, question, grant, out)
-	case api.OpReport:
+	if question.Request.Op == api.OpReport {
 		return r.answerReport(ctx, question.Request.Body, out)
 	}
-	var q query.Query
-	if err := q.Parse(&question.Request, grant, &r.Placement); err != nil {
-		return api.Reply{}, err
-	}
-	q.Heard.Fence, q.TokenKey = question.Fence, question.TokenKey
-	if q.Unlisted {
-		return r.answerUnlisted(ctx, &q, question, out)
-	}
-	if q.Writes() && (q.ThenSearch || question.Current) {
-		return r.writeThenSearch(ctx, &q, question, out)
-	}
-	reply, err := r.answerQuery(ctx, &q, question, out)
+	x := &request{Router: r, question: *question}
+	open, err := x.parse(ctx, grant)
+	it := &x.lone[0]
 	switch {
-	case err != nil, q.Op != api.OpSearch, grant == nil:
-	case q.Remote:
+	case err != nil:
+		return api.Reply{}, err
+	case x.isBatch():
+		return x.answerBatch(ctx, open, out)
+	case it.Writes() && (it.ThenSearch || question.Current):
+		return x.writeThenSearch(ctx, it, out)
+	}
+	reply, err := x.answerLone(ctx, out)
+	switch {
+	case err != nil, it.Op != api.OpSearch, grant == nil:
+	case it.Remote:
 		r.remote.Inc()
 	default:
 		r.local.Inc()
@@ -134,99 +133,22 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 }
 
 // writeThenSearch answers an update with a search at a head that shows its fate. The label's holder only names
-// that head, or if it is of an earlier release gives the draft's answer, which begins with it. If the search
-// fails, the phone gets that instead, and searches by itself.
-func (r *Router) writeThenSearch(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	q.ThenSearch, question.Current = true, true
-	written, err := r.answerQuery(ctx, q, question, nil)
+// that head. If the search fails, the phone gets that name instead, and searches by itself.
+func (x *request) writeThenSearch(ctx context.Context, it *item, out []byte) (api.Reply, error) {
+	it.ThenSearch, x.question.Current = true, true
+	written, err := x.answerLone(ctx, nil)
 	if err != nil {
 		return api.Reply{}, err
 	}
-	if !question.Here {
+	if !x.question.Here {
 		search := api.Request{
-			Op: api.OpSearch, Body: kt.SearchRequest{Last: q.Update.Last, Label: q.Label}.Encode(),
-			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short, ThenSearch: true,
+			Op: api.OpSearch, Body: kt.SearchRequest{Last: it.Update.Last, Label: it.Label}.Encode(),
+			MinSize: kt.UnverifiedSize(written.Body), Short: it.Short, ThenSearch: true,
 		}
-		if found, err := r.answer(ctx, &protocol.Question{Request: search, Fence: lease.AfterUpdate}, nil, out); err == nil {
+		if found, err := x.answer(ctx, &protocol.Question{Request: search, Fence: lease.AfterUpdate}, nil, out); err == nil {
 			return found, nil
 		}
 	}
 	written.Body = append(out, written.Body...)
 	return written, nil
-}
-
-func (r *Router) answerUnlisted(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	question.Request.Short = false
-	reply, err := r.answerQuery(ctx, q, question, nil)
-	if err := query.Screen(r.Configuration, reply, err); err != nil {
-		return api.Reply{}, err
-	}
-	reply.Body = append(out, reply.Body...)
-	return reply, nil
-}
-
-func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	if r.startRelay(ctx, question) {
-		defer r.relays.Release()
-		return r.forward(ctx, nil, q, *question, out)
-	}
-	reply, err := r.answerInTime(ctx, q, question, out)
-	if api.Is(err, api.Behind) && q.Op == api.OpSearch && !question.Here && r.env.Self.Role == layout.Lookup {
-		return r.forwardLate(ctx, q, *question, out, err)
-	}
-	return reply, err
-}
-
-// answerInTime refuses a query if this server does not reach its head in time.
-func (r *Router) answerInTime(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	// Waiting here first means that a client which is far ahead cannot make a peer look slow.
-	v, err := r.awaitHead(ctx, q, max(q.Least, question.At.Size))
-	if err != nil {
-		return api.Reply{}, err
-	}
-	if q.Crossing && q.AsksCurrent() && !q.Unlisted {
-		return r.answerCrossing(ctx, v, q, question, out)
-	}
-	return r.answerFrom(ctx, v, q, question, out)
-}
-
-// answerFrom answers a query from a view that is large enough, or has a holder answer it.
-func (r *Router) answerFrom(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	q.Turn = r.env.Scheduler.Turn(ctx, q.Class())
-	reply, err := r.answerIfHeld(ctx, v, q, question, out)
-	// A label at the fence needs the very latest head. The replicas have voted for that, however slow this server is.
-	late := q.Remote && q.AsksCurrent() && api.Is(err, api.Behind) && r.env.Self.Role == layout.Lookup
-	if (late || read.IsNotHeld(err)) && !question.Here {
-		_, _ = r.Read.Pin(ctx, v, question, q) // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
-		return r.forward(ctx, v, q, *question, out)
-	}
-	return reply, err
-}
-
-func (r *Router) answerIfHeld(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	switch {
-	case !r.Holds(v, q):
-		return api.Reply{}, read.ErrNotHeld
-	case q.Writes():
-		r.updates.Inc()
-		return r.Update(ctx, q, out)
-	case question.At.Size > 0:
-		defer q.Turn.End()
-		return r.Read.At(ctx, q, v, question, out)
-	default:
-		return r.answerRecent(ctx, q, v, out)
-	}
-}
-
-// awaitHead returns a view of some size.
-func (r *Router) awaitHead(ctx context.Context, q *query.Query, size kt.Size) (*follow.View, error) {
-	v, err := r.Follower.Await(ctx, 0, 0)
-	if err != nil || v.Size() >= size {
-		return v, err
-	}
-	err = r.env.Scheduler.Await(ctx, q.Class(), follow.LagLimit, func(limit time.Duration) (err error) {
-		v, err = r.Follower.Await(ctx, size, limit)
-		return err
-	})
-	return v, err
 }

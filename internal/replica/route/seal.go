@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -50,24 +49,12 @@ func (r *Router) answerRecent(ctx context.Context, q *query.Query, latest *follo
 	return reply, err
 }
 
-// answerCrossing answers a lookup by a phone that has yet to see the end of a move.
-func (r *Router) answerCrossing(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
-	if r.showsSeal(v) {
-		question.Request.MinSize = v.Size() // at the head before, the seal's absence would pass for the label's
-		question.Request.Body = kt.SearchRequest{Last: q.Search.Last, Label: r.links.seal}.Encode()
-		if err := q.Parse(&question.Request, nil, &r.Placement); err != nil {
-			return api.Reply{}, err
-		}
-		return r.answerFrom(ctx, v, q, question, out)
-	}
-	record := r.proveFinal(ctx, v, q)
-	if record == nil {
-		return r.answerFrom(ctx, v, q, question, out)
-	}
-	question.At, question.Current = v.Head.Signed().TreeHead, true
-	reply, err := r.answerFrom(ctx, v, q, question, out)
-	reply.Attached = record
-	return reply, err
+// answerWithSeal answers a lookup with the search for the seal, which is all that a crossing phone needs of a sealed log.
+func (x *request) answerWithSeal(ctx context.Context, it *item, out []byte) (api.Reply, error) {
+	question := x.question
+	question.Request.MinSize = x.view.Size() // at the head before, the seal's absence would pass for the label's
+	question.Request.Body = kt.SearchRequest{Last: it.Search.Last, Label: x.links.seal}.Encode()
+	return x.answer(ctx, &question, nil, out)
 }
 
 func (r *Router) showsSeal(v *follow.View) bool {
@@ -75,9 +62,9 @@ func (r *Router) showsSeal(v *follow.View) bool {
 }
 
 // refuseAsMoved spares a sealed log each of a batch's queries but that for the seal, after which the phone asks less.
-func (b *batch) refuseAsMoved(i int) (refused bool) {
-	if refused = !bytes.Equal(b.queries[i].Label, b.links.seal); refused {
-		b.results[i].Err = errSealed
+func (x *request) refuseAsMoved(i int) (refused bool) {
+	if refused = !bytes.Equal(x.items[i].Label, x.links.seal); refused {
+		x.items[i].err = errSealed
 	}
 	return refused
 }

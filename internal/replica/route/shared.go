@@ -37,27 +37,30 @@ func sharedQuestionOf(q *query.Query) (_ sharedQuestion, shared bool) {
 }
 
 // recall answers one of the batch's queries from memory, and reports whether it could.
-func (b *batch) recall(i int) bool {
-	question, shared := sharedQuestionOf(b.queries[i])
+func (x *request) recall(i int) bool {
+	question, shared := sharedQuestionOf(&x.items[i].Query)
 	if !shared {
 		return false
 	}
-	b.shared.mu.RLock()
-	result, known := b.shared.results[question]
-	known = known && b.shared.size == b.pin.At.Size
-	b.shared.mu.RUnlock()
-	if known {
-		b.results[i] = b.keep(result)
+	x.shared.mu.RLock()
+	result, known := x.shared.results[question]
+	known = known && x.shared.size == x.question.At.Size
+	x.shared.mu.RUnlock()
+	switch {
+	case known && result.Err != nil:
+		x.items[i].err = result.Err
+	case known:
+		x.keep(&x.items[i], result.Reply)
 	}
 	return known
 }
 
 // remember keeps the answers that other phones will want. That there is no next version is one.
-func (b *batch) remember(members []int) {
+func (x *request) remember(members []int) {
 	for _, i := range members {
-		question, shared := sharedQuestionOf(b.queries[i])
-		if result := b.results[i]; shared && (result.Err == nil || result.Err.Code == api.NotFound) {
-			b.shared.add(b.pin.At.Size, question, result)
+		question, shared := sharedQuestionOf(&x.items[i].Query)
+		if result := x.items[i].result(); shared && (result.Err == nil || result.Err.Code == api.NotFound) {
+			x.shared.add(x.question.At.Size, question, result)
 		}
 	}
 }

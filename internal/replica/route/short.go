@@ -16,10 +16,10 @@ const fewestToShare = 16
 // readTops returns the tops that go with a batch in the short form, and tells its searches of them.
 // A level is worth sending whole while it has no more nodes than there are searches to pass through it.
 // A top that cannot be read only makes the answer longer.
-func (b *batch) readTops(ctx context.Context, valid []int) (encoded [][]byte) {
+func (x *request) readTops(ctx context.Context, open []int) (encoded [][]byte) {
 	searches := 0
-	for _, i := range valid {
-		if b.queries[i].AsksCurrent() {
+	for _, i := range open {
+		if x.items[i].AsksCurrent() {
 			searches++
 		}
 	}
@@ -27,15 +27,15 @@ func (b *batch) readTops(ctx context.Context, valid []int) (encoded [][]byte) {
 		return nil
 	}
 	var tops []*kt.Top
-	names := kt.TopNamesAt(b.view.Store.Log(), b.pin.At.Size)
-	searched := kt.SearchEntries(b.view.Store.Log(), b.pin.At.Size, b.Configuration.Window)
+	names := kt.TopNamesAt(x.view.Store.Log(), x.question.At.Size)
+	searched := kt.SearchEntries(x.view.Store.Log(), x.question.At.Size, x.Configuration.Window)
 	for _, name := range names[len(names)-len(searched):] {
 		q := query.Query{Request: &api.Request{Op: api.OpTop}, Lane: cell.Bulk, Top: kt.TopRequest{Name: name}}
 		q.Top.Depth = uint8(bits.Len(uint(searches)))
-		if !b.Holds(b.view, &q) {
+		if !x.Holds(x.view, &q) {
 			break
 		}
-		reply, err := b.Read.Prove(ctx, &q, b.view, b.pin.At, false, nil)
+		reply, err := x.Read.Prove(ctx, &q, x.view, x.question.At, false, nil)
 		if err != nil {
 			break
 		}
@@ -43,9 +43,9 @@ func (b *batch) readTops(ctx context.Context, valid []int) (encoded [][]byte) {
 			tops, encoded = append(tops, top), append(encoded, reply.Body)
 		}
 	}
-	b.pin.Request.Tops = kt.ListTops(tops)
-	for _, i := range valid {
-		b.queries[i].Tops = b.pin.Request.Tops
+	x.question.Request.Tops = kt.ListTops(tops)
+	for _, i := range open {
+		x.items[i].Tops = x.question.Request.Tops
 	}
 	return encoded
 }

@@ -74,28 +74,6 @@ func TestLookupServersCloseOwnersAndFetchOnlyWhatTheyLack(t *testing.T) {
 	}
 }
 
-func TestAReplicaOfAnEarlierReleaseGetsTheWholeClosing(t *testing.T) {
-	c, passedOn := start(t, 8, withLookups), false
-	owner := c.sleepThrough("busy", 0, "a", "b", "c", "d")
-	c.Sleep(100 * time.Second)
-	c.migrate("old", move.Pace{})
-	c.must(second(owner.Refresh(ctx, 0)))
-	c.Net.Intercept = func(m sim.Message) bool {
-		switch {
-		case m.Method == cell.WholePaths.Name && m.Answer:
-			*m.Refusal = *api.Errorf(api.Unavailable, "this node does not answer %s", m.Method)
-		case m.Method == cell.WholePaths.Name:
-			clear(m.Body) // so that there is a refusal to replace
-		case m.Method == protocol.Ask.Name && m.To.Role == layout.Replica:
-			passedOn = passedOn || isClosingOfAUser(m.Body)
-		}
-		return true
-	}
-	if report, err := owner.Monitor(ctx); err != nil || !report.Closed(0) || len(report.Changes) != 4 || !passedOn {
-		t.Errorf("told of %d versions, with %v; passed on %v", len(report.Changes), err, passedOn)
-	}
-}
-
 func TestAnOwnerWhoMissedMoreThanOneExcerptIsClosedByLookupServers(t *testing.T) {
 	const missed = 140 * api.MaxUpdateValues
 	c := start(t, 8, withLookups)

@@ -29,6 +29,17 @@ func (t *Timer) Late() time.Duration {
 	return mean + max(mean/2, 4*time.Duration(t.deviation.Load()))
 }
 
+// LeastHedge is the shortest wait after which a lookup is hedged.
+const LeastHedge = 10 * time.Millisecond
+
+// HedgeAfter is Late, but returns first before any sample, and never less than least.
+func (t *Timer) HedgeAfter(first, least time.Duration) time.Duration {
+	if t.Usual() == 0 {
+		return first
+	}
+	return max(least, t.Late())
+}
+
 // Budget limits hedges and immediate retries. They help when one peer is in trouble, and multiply
 // the load when all are. Its zero value is full, and ready for concurrent use.
 type Budget struct {
@@ -52,11 +63,14 @@ func (b *Budget) Earn() {
 }
 
 // Spend reports whether the budget allows one extra call, and charges for it.
-func (b *Budget) Spend(now time.Duration) bool {
+func (b *Budget) Spend(now time.Duration) bool { return b.SpendOf(now, 0) }
+
+// SpendOf is Spend for a caller that may have so many calls in progress on one peer.
+func (b *Budget) SpendOf(now time.Duration, stranded int) bool {
 	for {
 		before := b.solvent.Load()
 		after := max(time.Duration(before), now) + extraCost
-		if after > now+extraBurst*extraCost {
+		if after > now+time.Duration(max(stranded, extraBurst))*extraCost {
 			return false
 		}
 		if b.solvent.CompareAndSwap(before, int64(after)) {

@@ -19,16 +19,14 @@ var ReadExcerpt = rpc.Method[ExcerptRequest, Excerpt]{Name: "excerpt", Callers: 
 type ExcerptRequest struct {
 	// Closing is an encoded kt.OwnerCloseRequest, of which only the label, its last size and its start count.
 	Closing []byte
-	// Monitoring says that no user waits for them. Release 0.4.0 neither sends nor reads it.
+	// Monitoring says that no user waits for them.
 	Monitoring bool
 }
 
 // Code implements wire.Message.
 func (r *ExcerptRequest) Code(c *wire.Codec) {
 	c.Bytes(&r.Closing)
-	if !c.Reading() || c.Unread() > 0 {
-		c.Bool(&r.Monitoring)
-	}
+	c.Bool(&r.Monitoring)
 }
 
 // An excerpt ends after this many versions, or bytes of values. A page of closing seldom shows more.
@@ -36,7 +34,7 @@ const mostExcerptVersions, mostExcerptBytes = 1024, 1 << 20
 
 // Excerpt is the first versions that a label has gained since some entry, and the steps of their ladders.
 type Excerpt struct {
-	partial  bool // it lacks the last versions, so a lookup server of 0.3.0 must not use it
+	partial  bool // it was cut short, perhaps in the middle of an entry
 	first    kt.Version
 	versions []excerptVersion // from first on
 	steps    []kt.Step        // in order of version
@@ -89,6 +87,12 @@ func (e *Excerpt) Value(v kt.Version) (opening kt.Opening, value []byte, known b
 		return opening, nil, false
 	}
 	return e.versions[v-e.first].opening, e.versions[v-e.first].value, true
+}
+
+// HasEntryOf reports whether the excerpt has a version, and every later one that the same entry added.
+func (e *Excerpt) HasEntryOf(v kt.Version) bool {
+	_, _, known := e.Value(v)
+	return known && (!e.partial || e.versions[v-e.first].position < e.versions[len(e.versions)-1].position)
 }
 
 // Step returns a step, if it is on one of the versions' ladders.

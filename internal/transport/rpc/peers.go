@@ -17,21 +17,56 @@ type Peers struct {
 	timer peer.Timer
 }
 
-// Choose returns the first of some nodes that is not clearly slower than another. It returns to
-// those that were tried only when there is no other, and then to the one that was tried longest ago.
-func (p *Peers) Choose(nodes, tried []string) string {
-	for ; ; tried = tried[1:] {
-		chosen := p.table.Choose(p.Host.Uptime(), p.timer.Usual(), func(yield func(string) bool) {
-			for _, node := range nodes {
-				if !slices.Contains(tried, node) && !yield(node) {
-					return
+// Tier is nodes that can all answer a call, the preferred first, and the class of the calls to them, if any.
+type Tier struct {
+	Nodes []string
+	Class *Class
+}
+
+// Choose returns an empty share for a node of the first tier that has one which is up and has not been tried.
+// So however slow or full a tier is, its load stays off the tiers behind it. Failing that, Choose returns to the
+// node that was tried longest ago. Some tier must have a node.
+func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
+	for now := p.Host.Uptime(); ; tried = tried[1:] {
+		for _, evenSilent := range [...]bool{false, true} {
+			for i, t := range tiers {
+				preferred := i < len(tiers)-1
+				if node := p.chooseIn(now, t, tried, preferred && !evenSilent); node != "" {
+					return Share{Node: node, Class: t.Class, Preferred: preferred}
 				}
 			}
-		})
-		if chosen != "" || len(tried) == 0 {
-			return chosen
 		}
 	}
+}
+
+// chooseIn returns the best of a tier's nodes that have not been tried, or "". A node that is well and has a free
+// place goes before one that has none. If onlyUp is set, a tier whose nodes are all silent gets only probes.
+func (p *Peers) chooseIn(now time.Duration, t Tier, tried []string, onlyUp bool) string {
+	untried := func(node string) bool { return !slices.Contains(tried, node) }
+	if onlyUp && !slices.ContainsFunc(t.Nodes, func(node string) bool { return untried(node) && !t.Class.window(p.Host, node).silent.Load() }) {
+		for _, node := range t.Nodes {
+			if untried(node) && !p.table.Avoid(node, now, AnyWait) {
+				return node
+			}
+		}
+		return ""
+	}
+	room := slices.ContainsFunc(t.Nodes, func(node string) bool { return untried(node) && p.hasRoom(t.Class, node) && !p.table.Failed(node) })
+	candidates := func(yield func(string) bool) {
+		for _, node := range t.Nodes {
+			if untried(node) && (!room || p.hasRoom(t.Class, node)) && !yield(node) {
+				return
+			}
+		}
+	}
+	if t.Class == nil || t.Class.Timed {
+		return p.table.Choose(now, p.timer.Usual(), candidates)
+	}
+	return p.table.ChooseForBulk(now, p.timer.Usual(), candidates)
+}
+
+func (p *Peers) hasRoom(c *Class, node string) bool {
+	return c == nil || c.window(p.Host, node).taken.Load() < int64(c.Calls)
 }
 
 // Slower reports whether a node has failed, or is expected to take longer than limit.
@@ -61,6 +96,8 @@ func outcome(ctx context.Context, err error) peer.Outcome {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return peer.Abandoned
+	case api.ReasonOf(err) == api.NotHeld, api.ReasonOf(err) == api.Outrun: // it is well, but must not seem quick
+		return peer.Busy
 	case api.Is(err, api.Behind): // a node, unlike a phone, asks only for heads that exist
 		return peer.Failed
 	}
@@ -73,19 +110,4 @@ const AnyWait = time.Hour
 // Avoid is Slower for a caller that sends no probes of its own, so it says no now and then.
 func (p *Peers) Avoid(node string, limit time.Duration) bool {
 	return p.table.Avoid(node, p.Host.Uptime(), limit)
-}
-
-// CallBest makes the call on one node after another, as peers chooses, until one answers or refuses
-// for good, or each has been tried.
-func (m Method[Q, A]) CallBest(ctx context.Context, net Network, peers *Peers, nodes []string, q *Q, limit time.Duration) (a *A, err error) {
-	err = api.Errorf(api.Unavailable, "no node answers %s", m.Name)
-	for tried := []string(nil); len(tried) < len(nodes) && ctx.Err() == nil && api.AsError(err).Code.Temporary(); {
-		node := peers.Choose(nodes, tried)
-		a, err = m.Call(ctx, net, node, q, limit)
-		if peers.Judge(ctx, node, err) == nil {
-			return a, nil
-		}
-		tried = append(tried, node)
-	}
-	return nil, err
 }

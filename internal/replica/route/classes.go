@@ -1,0 +1,88 @@
+package route
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// VoterReads is the name of the metric that counts, by class, a lookup server's calls to replicas for phones' reads.
+const VoterReads = "keyferry_voter_read_calls_total"
+
+// classes bounds the calls that a server makes for phones. Each bound is for one peer.
+type classes struct {
+	// peers is for reads that go to a server of this one's own role.
+	peers readClasses
+	// voters is the budget for all the reads that a lookup server takes to a replica, whatever the cause.
+	// Its calls do not grow with the server, since a replica must have time left to vote.
+	voters readClasses
+	writes rpc.Class
+}
+
+// readClasses has a class for each cell.Lane.
+type readClasses [len(laneNames)]rpc.Class
+
+var laneNames = [...]string{cell.Urgent: "lookup", cell.Bulk: "sync", cell.Owner: "owner", cell.Background: "monitor"}
+
+func newClasses(env *role.Env, replicas int) *classes {
+	const ms = time.Millisecond
+	// part returns how many requests fit in one nth of the memory for requests.
+	part := func(n, least int) int { return max(cell.RequestsIn(env.Scheduler)/n, least) }
+	c := &classes{
+		peers: readClasses{
+			cell.Urgent:     {Calls: part(16, 256), Timed: true},
+			cell.Bulk:       {Calls: part(128, 32), Queue: part(128, 32), Wait: 200 * ms},
+			cell.Owner:      {Calls: part(16, 256)}, // one head ends a whole epoch's updates, and each then searches
+			cell.Background: {Calls: part(128, 16), Queue: part(128, 16), Wait: 500 * ms},
+		},
+		voters: readClasses{
+			cell.Urgent:     {Calls: 16, Queue: 64, Wait: 100 * ms, Timed: true},
+			cell.Bulk:       {Calls: 4, Queue: 16, Wait: 200 * ms},
+			cell.Owner:      {Calls: 16, Queue: part(128, 64), Wait: 400 * ms},
+			cell.Background: {Calls: 8, Queue: part(256, 8), Wait: 500 * ms},
+		},
+		// An update keeps its place until a head shows it, which takes a period, so a queue would not help.
+		writes: rpc.Class{Calls: part(3*min(max(replicas, 1), 16), 128), RetryAfter: 250 * ms},
+	}
+	for lane, name := range laneNames {
+		peers, voters := &c.peers[lane], &c.voters[lane]
+		peers.RetryAfter, voters.RetryAfter = cell.Lane(lane).RetryAfter(), cell.Lane(lane).RetryAfter()
+		count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads.", name, voters.Made.Load)
+		countCalls(env, name, peers, voters)
+	}
+	countCalls(env, "update", &c.writes, new(rpc.Class))
+	return c
+}
+
+func countCalls(env *role.Env, class string, a, b *rpc.Class) {
+	count(env, "keyferry_calls_refused_total", "Calls for phones that were not made, because too many waited for that peer.", class,
+		func() uint64 { return a.Refused.Load() + b.Refused.Load() })
+	count(env, "keyferry_calls_repeated_total", "Hedges and retries of calls for phones.", class,
+		func() uint64 { return a.Extra.Load() + b.Extra.Load() })
+}
+
+func count(env *role.Env, name, help, class string, load func() uint64) {
+	options := prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"class": class}}
+	promauto.With(env.Metrics).NewCounterFunc(options, func() float64 { return float64(load()) })
+}
+
+// of returns the class of the calls that are made for a query that reads.
+func (c *readClasses) of(q *query.Query) *rpc.Class {
+	switch q.Class() {
+	case admission.Lookup:
+		return &c[cell.Urgent]
+	case admission.Sync:
+		return &c[cell.Bulk]
+	case admission.Monitor:
+		return &c[cell.Background]
+	default:
+		return &c[cell.Owner]
+	}
+}

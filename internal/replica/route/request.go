@@ -1,0 +1,212 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// request is queries that are all answered at one head. A request that is not an OpBatch is a batch of one.
+// It goes through fixed stages: parse, choose a head, place each query and have it answered there, and encode.
+type request struct {
+	*Router
+	question protocol.Question
+	view     *follow.View // nil while the server is headless
+	items    []item
+	out      []byte // to which a lone item's reply is appended
+
+	// Only a batch uses these.
+	ticket *admission.Ticket
+	bytes  atomic.Int64 // that this server has added to the answer
+	// refusal is the first for lack of processors or memory. The queries that are left share it.
+	refusal atomic.Pointer[api.Error]
+
+	// A lone query lives in these, so that a search takes one allocation.
+	lone      [1]item
+	loneIndex [1]int
+}
+
+// item is one query, and what has come of it.
+type item struct {
+	query.Query
+	obstacle obstacle
+	reply    api.Reply
+	err      error
+}
+
+func (x *request) isBatch() bool { return x.question.Request.Op == api.OpBatch }
+
+// parse returns the indexes of the items that may be answered, and refuses the others.
+func (x *request) parse(ctx context.Context, grant *query.Grant) (open []int, err error) {
+	if x.isBatch() {
+		return x.parseBatch(ctx, grant)
+	}
+	x.items = x.lone[:]
+	x.lone[0].Heard.Fence, x.lone[0].TokenKey = x.question.Fence, x.question.TokenKey
+	return x.loneIndex[:], x.lone[0].Parse(&x.question.Request, grant, &x.Placement)
+}
+
+// isHeadless reports whether the request must be answered at a head of another server's. Phones know only a
+// log's lookup servers, and those may all be loading at once, so one that is loading still takes their requests.
+func (x *request) isHeadless() bool {
+	return x.isLookupServer() && !x.question.Here && (x.Follower.Loading() || !x.Follower.Audits.Current())
+}
+
+// awaitView waits for a view that has the head which a lone query needs.
+// Waiting here first means that a client which is far ahead cannot make a peer look slow.
+func (x *request) awaitView(ctx context.Context, it *item) (err error) {
+	size := max(it.Least, x.question.At.Size)
+	if x.view, err = x.Follower.Await(ctx, 0, 0); err != nil || x.view.Size() >= size {
+		return err
+	}
+	err = x.env.Scheduler.Await(ctx, it.Class(), follow.LagLimit, func(limit time.Duration) error {
+		v, err := x.Follower.Await(ctx, size, limit)
+		x.view = cmp.Or(v, x.view)
+		return err
+	})
+	if !api.Is(err, api.Behind) || it.Op != api.OpSearch || x.view.Head.Final {
+		return err
+	}
+	if it.obstacle, it.err = late, err; x.place(it) == refuse {
+		return err
+	}
+	// Other servers must not be judged slow for lacking a head that a client made up.
+	if latest, unasked := x.Follower.ReadIndex(ctx); unasked != nil || latest.Size < size {
+		return err
+	}
+	return nil
+}
+
+// answerLone takes a request that is not a batch through its stages.
+func (x *request) answerLone(ctx context.Context, out []byte) (api.Reply, error) {
+	it := &x.items[0]
+	if !x.isHeadless() {
+		if err := x.awaitView(ctx, it); err != nil {
+			return api.Reply{}, err
+		}
+	}
+	var record []byte
+	if it.Crossing && it.AsksCurrent() && !it.Unlisted && x.view != nil && it.obstacle == none {
+		if x.showsSeal(x.view) {
+			return x.answerWithSeal(ctx, it, out)
+		}
+		if record = x.proveFinal(ctx, x.view, &it.Query); record != nil {
+			x.question.At, x.question.Current = x.view.Head.Signed().TreeHead, true
+		}
+	}
+	if x.out = out; it.Unlisted {
+		x.out, it.Short = nil, false
+	}
+	x.route(ctx, x.loneIndex[:])
+	if x.screen(it); it.err != nil {
+		return api.Reply{}, it.err
+	}
+	if it.Unlisted {
+		it.reply.Body = append(out, it.reply.Body...)
+	}
+	if record != nil {
+		it.reply.Attached = record
+	}
+	return it.reply, nil
+}
+
+// screen withholds what the token may not see.
+func (x *request) screen(it *item) {
+	if it.Unlisted {
+		it.err = query.Screen(x.Configuration, it.reply, it.err)
+	}
+}
+
+// route gives each of some items a reply or a refusal, and overwrites open. An item that meets an obstacle
+// while this server answers it is placed again. That is never here, so there are at most two rounds.
+func (x *request) route(ctx context.Context, open []int) {
+	for len(open) > 0 {
+		own, away := open[:0], []int(nil)
+		for _, i := range open {
+			switch it := &x.items[i]; x.place(it) {
+			case here:
+				own = append(own, i)
+			case lookupServers, replicas:
+				away = append(away, i)
+			case refuse:
+				it.err = cmp.Or[error](it.err, read.ErrNotHeld)
+			}
+		}
+		switch {
+		case len(away) == 0:
+			x.answerHere(ctx, own)
+		case len(own) == 0:
+			x.forward(ctx, away)
+		default:
+			x.answerAndForward(ctx, own, away)
+		}
+		open = slices.DeleteFunc(own, func(i int) bool { return !x.meetsObstacle(&x.items[i]) })
+	}
+}
+
+func (x *request) answerAndForward(ctx context.Context, own, away []int) {
+	_ = host.All(ctx, x.env.Host, // each item holds its own error
+		func(ctx context.Context) error { x.forward(ctx, away); return nil },
+		func(ctx context.Context) error { x.answerHere(ctx, own); return nil })
+}
+
+// place notes any obstacle that shows before an item is tried, and places the item.
+func (x *request) place(it *item) placing {
+	switch {
+	case it.obstacle != none:
+	case x.view == nil:
+		it.obstacle = headless
+	case !x.Holds(x.view, &it.Query):
+		it.obstacle = notHeld
+	}
+	return place(situation{it.obstacle, x.isLookupServer(), x.question.Here, it.Writes()})
+}
+
+// meetsObstacle notes any obstacle that showed when this server tried an item.
+func (x *request) meetsObstacle(it *item) bool {
+	if it.err != nil && !it.Writes() { // only the client may repeat an update
+		it.obstacle = obstacleIn(it.err, x.Holds(x.view, &it.Query), !x.isBatch() && it.AsksCurrent())
+	}
+	return it.obstacle != none
+}
+
+// answerHere answers items that this server holds.
+func (x *request) answerHere(ctx context.Context, own []int) {
+	if x.isBatch() || len(own) == 0 {
+		x.answerRuns(ctx, own)
+		return
+	}
+	it := &x.items[0]
+	switch it.Turn = x.env.Scheduler.Turn(ctx, it.Class()); {
+	case it.Writes():
+		x.updates.Inc()
+		it.reply, it.err = x.Update(ctx, &it.Query, x.out)
+	case x.question.At.Size > 0:
+		it.reply, it.err = x.Read.At(ctx, &it.Query, x.view, &x.question, x.out)
+		it.Turn.End()
+	default:
+		it.reply, it.err = x.answerRecent(ctx, &it.Query, x.view, x.out)
+	}
+}
+
+// borrowHead has another server name a head of some size, for a headless server's batch. Each holder
+// then checks for itself that its answers at that head are current.
+func (x *request) borrowHead(ctx context.Context, least kt.Size) (sealed bool, err error) {
+	asked := api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode(), MinSize: least}
+	reply, err := x.answer(ctx, &protocol.Question{Request: asked, At: x.question.At}, nil, nil)
+	if err == nil && x.question.At.Size == 0 {
+		x.question.At, x.question.Current = kt.UnverifiedHead(reply.Body), true
+	}
+	return reply.Sealed, err
+}
