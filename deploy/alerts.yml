@@ -54,7 +54,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} signs nothing, since it cannot rule out a later head after a cold start."
+          summary: "{{ $labels.instance }} signs nothing, since it waits for its witnesses, or cannot rule out a later head after a cold start."
 
       - alert: KeyferryHeadTooOld
         expr: keyferry:stale_log

@@ -16,7 +16,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-const callLimit = 500 * time.Millisecond
+// awaitLimit leaves room for a witness on another continent, and for the replica's wait for its next head.
+const callLimit, awaitLimit = 500 * time.Millisecond, 1500 * time.Millisecond
 
 // Auditor checks signed heads against what a log's replicas show, asking each of them in turn.
 // It believes nothing that they say without a signature and a proof.
@@ -39,7 +40,7 @@ func New(env *role.Env, config *kt.Configuration) (*Auditor, error) {
 // Follow returns one replica's latest head if that extends held, or else held and the evidence
 // of a fork. If the size of held is zero, any signed head will do.
 func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
-	return a.follow(ctx, a.next(), held, 0)
+	return a.follow(ctx, a.next(), held, 0, callLimit)
 }
 
 // Await is Follow, except that the replica first waits a moment for a head later than held. Every
@@ -49,11 +50,11 @@ func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.Witne
 	if a.detour = !a.detour || replica == ""; a.detour {
 		replica = a.next()
 	}
-	next, err := a.follow(ctx, replica, held, held.Size+1)
+	next, err := a.follow(ctx, replica, held, held.Size+1, awaitLimit)
 	if api.Is(err, api.Behind) { // a log that stands still may have another root at this size
-		next, err = a.follow(ctx, replica, held, 0)
+		next, err = a.follow(ctx, replica, held, 0, awaitLimit)
 	}
-	if api.Is(err, api.Unavailable) && a.verifier.Config().Auditor != nil && held.Size > 0 { // its auditor may be too far behind
+	if api.Is(err, api.Unavailable) && held.Size > 0 { // it may lack a lease, or its auditor may be too far behind
 		next, err = a.extend(ctx, replica, held)
 	}
 	if next.Head.Size > held.Size {
@@ -75,15 +76,15 @@ func (a *Auditor) next() string {
 	return replicas[turn/uint64(len(cells))%uint64(len(replicas))].Name
 }
 
-func (a *Auditor) follow(ctx context.Context, replica string, held kt.SignedRoot, least kt.Size) (protocol.WitnessState, error) {
+func (a *Auditor) follow(ctx context.Context, replica string, held kt.SignedRoot, least kt.Size, limit time.Duration) (protocol.WitnessState, error) {
 	if replica == "" {
 		return protocol.WitnessState{}, api.Errorf(api.Retired, "the log has no replicas")
 	}
 	if held.Size == 0 {
-		return a.firstHead(ctx, replica)
+		return a.firstHead(ctx, replica, limit)
 	}
 	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: held.Size}.Encode(), MinSize: least}
-	answer, err := protocol.Ask.Call(ctx, a.env.Net, replica, &protocol.Question{Request: request}, callLimit)
+	answer, err := protocol.Ask.Call(ctx, a.env.Net, replica, &protocol.Question{Request: request}, limit)
 	if err != nil {
 		return protocol.WitnessState{}, err
 	}
@@ -100,7 +101,7 @@ func (a *Auditor) follow(ctx context.Context, replica string, held kt.SignedRoot
 
 // extend returns a replica's latest head if that extends held. It yields no evidence of a fork.
 func (a *Auditor) extend(ctx context.Context, replica string, held kt.SignedRoot) (protocol.WitnessState, error) {
-	e, err := protocol.Extend.Call(ctx, a.env.Net, replica, &held.Size, callLimit)
+	e, err := protocol.Extend.Call(ctx, a.env.Net, replica, &held.Size, awaitLimit)
 	if err != nil {
 		return protocol.WitnessState{}, err
 	}
@@ -114,8 +115,8 @@ func (a *Auditor) extend(ctx context.Context, replica string, held kt.SignedRoot
 }
 
 // firstHead takes nothing from a replica that has yet to serve, since it may have been restored.
-func (a *Auditor) firstHead(ctx context.Context, replica string) (protocol.WitnessState, error) {
-	state, err := protocol.ReplicaStatus.Call(ctx, a.env.Net, replica, &rpc.None{}, callLimit)
+func (a *Auditor) firstHead(ctx context.Context, replica string, limit time.Duration) (protocol.WitnessState, error) {
+	state, err := protocol.ReplicaStatus.Call(ctx, a.env.Net, replica, &rpc.None{}, limit)
 	if err != nil || state.Phase != protocol.Serving || state.Head.Size == 0 {
 		return protocol.WitnessState{}, err
 	}

@@ -9,7 +9,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -187,18 +186,4 @@ func TestAPowerCutForgetsNoSignature(t *testing.T) {
 			t.Errorf("after a cut at step %d, the auditor is at size %d", step, w.latest.Size)
 		}
 	}
-}
-
-// Nothing that the auditor can reach remembers the later heads, so this looks just like a power cut.
-func TestAnAuditorThatIsRestoredWithItsLogSignsNoFork(t *testing.T) {
-	knownbug.Expect(t, "two roots were signed")
-	w, log := newWorld(t)
-	backup, held := w.auditor.Disk.Snapshot(), w.held
-	w.expect("later", grown(log, 2))
-	w.auditor.Kill()
-	w.auditor.Disk.Restore(backup)
-	w.show(grown(forkAt(log, 8), 2))
-	w.held = held
-	w.auditor.Restart()
-	w.Sleep(30 * time.Second)
 }

@@ -57,11 +57,11 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 func (a *app) witnessCommand() *cobra.Command {
 	cmd := a.nodeCommand()
 	cmd.Use, cmd.Short = "witness --dir BUNDLE", "Run a witness, which remembers a log's heads elsewhere"
-	cmd.Long = `Run a witness: a small node, kept apart from the cluster and its backups, that follows a log's heads.
+	cmd.Long = `Run a witness: a small node, kept apart from the cluster and its backups, that remembers a log's heads.
 
-It checks each head against the last, and keeps the evidence of a fork. After a cold start the
-sequencers ask it before they sign, so a cluster restored from a backup halts instead of forking.
-List it under "witnesses" in the cluster file.`
+Most of a log's witnesses store each head before it is signed, so a cluster that is restored from a
+backup stops instead of forking. A witness also keeps the evidence of any fork that it is shown.
+List three for each log under "witnesses" in the cluster file.`
 	cmd.PreRunE = a.requireRole(layout.Witness, "a witness")
 	return cmd
 }

@@ -147,4 +147,7 @@ func writeLog(out io.Writer, l *status.Log) {
 	if l.Waiting != "" {
 		fmt.Fprintf(out, "  WAITING: %s\n", l.Waiting)
 	}
+	for _, advice := range l.WitnessAdvice {
+		fmt.Fprintf(out, "  Witnesses: %s\n", advice)
+	}
 }

@@ -39,7 +39,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.BoolVar(&shape.Audited, "audited", false, "put the new log in third-party auditing mode, and run its auditor")
 	flags.DurationVar(&shape.MaxAuditorLag, "max-auditor-lag", 0, "how far that auditor may fall behind before the log refuses phones (default 24h)")
 	flags.BoolVar(&shape.ClosingAuditor, "closing-auditor", false, "have an auditor replay the old log, so that phones close it on its word")
-	flags.BoolVar(&shape.Vouch, "vouch", false, "give your word that no log without a witness was restored from a backup")
+	flags.BoolVar(&shape.Vouch, "vouch", false, "give your word that no log whose witnesses cannot tell was restored from a backup")
 	flags.DurationVar(&shape.Period, "period", 0, "between heads (default 1s)")
 	flags.DurationVar(&shape.IdleLease, "lease", 0, "of a replica, which a move waits out before it starts (default 3s)")
 	flags.DurationVar(&shape.Window, "window", 0, "the monitoring window (default 168h)")

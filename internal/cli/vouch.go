@@ -16,13 +16,16 @@ import (
 
 func (a *app) vouchCommand() *cobra.Command {
 	return a.dirFlag(&cobra.Command{
-		Use: "vouch --dir D LOG SIZE", Short: "Let a log start again without a witness", Args: cobra.ExactArgs(2),
+		Use: "vouch --dir D LOG SIZE", Short: "Let a log go on when its witnesses cannot speak for it", Args: cobra.ExactArgs(2),
 		Long: `Give your word that a log has never signed a head larger than SIZE, so that it can start again.
 
 When most of its sequencers have restarted together, a log cannot tell whether it was restored from
-a backup. It waits for its witnesses to say so, or for this command. "keyferry status" gives the size
-that the sequencers have. Compare it with the last size in your monitoring first: if the log has gone
-back, vouching for it forks it and loses updates. Never run this from a start-up script.`,
+a backup. Witnesses that kept running can. If most of those restarted too, the log waits for this command.
+So does a running log, if one witness is down and most of the others' processes are new.
+
+"keyferry status" gives the size that the sequencers have. Compare it with the last size in your monitoring
+first: if the log has gone back, or another copy of it runs, vouching for it forks it and loses updates.
+Never run this from a start-up script.`,
 		RunE: a.with(currentFolder, a.vouch),
 	})
 }

@@ -87,6 +87,9 @@ type Log struct {
 	Lookups    []*Node `json:"lookups,omitempty"` // answer lookups from memory
 }
 
+// EnoughWitnesses is the fewest with which a log outlives the loss of one.
+const EnoughWitnesses = 3
+
 // ID returns the hash of the log's configuration, which names it in other logs.
 func (l *Log) ID() kt.Hash { return sha256.Sum256(l.Configuration) }
 

@@ -307,7 +307,7 @@ func TestMain(m *testing.M) {
 func (r *rig) startSequencer(i int) {
 	c := child{r.log, i, fmt.Sprint(r.folder, "/", i)}
 	if os.Mkdir(c.Folder, 0o700) == nil {
-		must(0, sequencer.Init(host.Dir(c.Folder), sequencer.Genesis{Log: r.log}))
+		must(0, sequencer.Init(host.Dir(c.Folder), sequencer.Genesis{Log: r.log, Created: time.Now()}))
 	}
 	socket := must(r.listeners[r.log.Sequencers[i].Name].File())
 	defer socket.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -22,55 +23,94 @@ import (
 // lease no replica that has restarted answers. The cells rule out a restore of the sequencers, and
 // the witnesses or the operator a restore of the cells too.
 
-var (
-	errUnsettled   = errors.New("some are still hearing from their peers, or hold an epoch that the sequencers lack")
-	errUnwitnessed = errors.New("no witness knows how far the log had come")
-)
+var errUnsettled = errors.New("some are still hearing from their peers, or hold an epoch that the sequencers lack")
 
 // clearance is how far a leader has come in ruling out a later head.
 type clearance struct {
 	granted atomic.Bool
-	vouched atomic.Bool           // by the operator, in place of the witnesses
-	pending atomic.Pointer[error] // why the last attempt failed
+	vouched atomic.Pointer[kt.Size] // the size that the operator has vouched for, in place of the witnesses
+	// reserved is the size of a head that the log may have signed before it went back to the epoch
+	// that awaits it. The leader grants no lease until it has signed that head again.
+	reserved atomic.Uint64
+	pending  atomic.Pointer[error] // what the leader is waiting for, if anything
+	polled   atomic.Pointer[poll]  // what the witnesses said in the last attempt
 }
 
-// describe adds to a sequencer's status what its log is waiting for.
-func (c *clearance) describe(status *protocol.SequencerState) {
-	if cause := c.pending.Load(); cause != nil && !c.granted.Load() && status.Halted == "" {
+// vouchedFor reports whether the operator's word stands. It ends with the next head.
+func (c *clearance) vouchedFor(now *view) bool {
+	size := c.vouched.Load()
+	return size != nil && *size == now.Frontier.Size
+}
+
+// await records what the leader is waiting for, and logs it if the remedy has changed.
+func (c *clearance) await(logger *slog.Logger, cause error) {
+	before := c.pending.Swap(&cause)
+	if before == nil || errors.Is(*before, errUnwitnessed) != errors.Is(cause, errUnwitnessed) {
+		logger.Warn("waiting to rule out a later head", "cause", cause)
+	}
+}
+
+// describeWait adds to a sequencer's status what its log is waiting for, and where its witnesses stand.
+func (l *leader) describeWait(status *protocol.SequencerState, now *view) {
+	if cause := l.clearance.pending.Load(); cause != nil && status.Halted == "" {
 		status.Waiting, status.Unwitnessed = (*cause).Error(), errors.Is(*cause, errUnwitnessed)
+	}
+	if latest := l.canvass.poll(layout.Names(l.env.Log().Witnesses)); latest.wanted.Size > 0 && !now.Sealed() {
+		status.Witnesses = latest.describe(&now.Snapshot)
+	} else if polled := l.clearance.polled.Load(); polled != nil && !l.clearance.granted.Load() {
+		status.Witnesses = polled.describe(&now.Snapshot)
 	}
 }
 
 // seekClearance makes one attempt to clear the leader for work.
 func (l *leader) seekClearance(ctx context.Context) error {
-	err := l.ruleOutLaterHead(ctx)
-	if err == nil {
-		l.clearance.granted.Store(true)
-		return nil
+	if err := l.ruleOutLaterHead(ctx); err != nil {
+		l.clearance.await(l.env.Logger, err)
+		return err
 	}
-	before := l.clearance.pending.Swap(&err)
-	if before == nil || errors.Is(*before, errUnwitnessed) != errors.Is(err, errUnwitnessed) {
-		l.env.Logger.Warn("waiting to rule out a later head", "cause", err)
-	}
-	return err
+	l.clearance.granted.Store(true)
+	l.clearance.pending.Store(nil)
+	return nil
 }
 
-// ruleOutLaterHead gives the witnesses a chance to object even if the log has never stopped.
 func (l *leader) ruleOutLaterHead(ctx context.Context) error {
-	witnesses := l.env.Log().Witnesses
-	seen, silence := askAll(ctx, l.env.Host, l.env.Net, protocol.WitnessStatus, witnesses, askLimit)
-	for i, state := range seen {
-		if err := l.hear(ctx, witnesses[i].Name, state); err != nil {
-			return err
+	if now := l.machine.view(); now.Sealed() || l.warm(ctx) { // nothing follows a final head
+		if now.Panel.Reserving {
+			return nil
 		}
+		_, err := l.hearWitnesses(ctx, askLimit) // their only chance to object before the next signature
+		return err
 	}
-	if l.machine.view().Sealed() || l.warm(ctx) { // nothing follows a final head
-		return nil
+	heard, err := l.hearWitnesses(ctx, witnessLimit)
+	if err != nil {
+		return err
 	}
 	if err := l.consultCells(ctx); err != nil {
 		return err
 	}
-	return l.countWitnesses(ctx, seen, silence)
+	now := l.machine.view()
+	if now.Unused() && !l.clearance.vouchedFor(now) && justCreated(l.env.Disk, l.env.Host.Now()) {
+		if len(heard.answers) > 0 && !heard.mostAnswer() {
+			return errSilentWitnesses(heard.names(standing(&now.Snapshot, protocol.Silent)))
+		}
+		l.clearance.vouched.Store(&now.Frontier.Size)
+	}
+	if now.Pending != nil && heard.reservedBeyond(&now.Snapshot) {
+		l.clearance.reserved.Store(uint64(now.Cursor().Epochs))
+	}
+	return heard.clears(&now.Snapshot, l.env.Self.Log, l.clearance.vouchedFor(now))
+}
+
+// hearWitnesses asks each witness what it holds, and halts the log if that is a signed head which it lacks.
+func (l *leader) hearWitnesses(ctx context.Context, limit time.Duration) (poll, error) {
+	heard := l.pollWitnesses(ctx, limit)
+	for _, a := range heard.answers {
+		if err := l.hear(ctx, a.name, a.state); err != nil {
+			return heard, err
+		}
+	}
+	l.clearance.polled.Store(&heard)
+	return heard, nil
 }
 
 // warm reports whether a majority of the sequencers have run without a break since the log last
@@ -117,76 +157,17 @@ func (l *leader) consultCells(ctx context.Context) error {
 	return fmt.Errorf("too few voting cells have confirmed where the log ends: %w", cmp.Or(silence, errUnsettled))
 }
 
-// countWitnesses succeeds if a majority of the witnesses have not objected, and were following the log
-// up to its last head. One that stopped earlier may have missed later heads too. One with an empty
-// disk knows nothing, which will do only for a log that has yet to sign anything.
-func (l *leader) countWitnesses(ctx context.Context, seen []*protocol.WitnessState, silence error) error {
-	unused := l.machine.view().Unused()
-	informed, silent := 0, 0
-	for _, state := range seen {
-		if state == nil {
-			silent++
-		} else if unused {
-			informed++
-		} else if recent, err := l.isRecent(ctx, state.Head); err != nil {
-			silent, silence = silent+1, err
-		} else if recent {
-			informed++
-		}
-	}
-	switch {
-	case isMajority(informed, len(seen)), unused && len(seen) == 0, l.clearance.vouched.Load():
-		return nil
-	case isMajority(informed+silent, len(seen)):
-		return fmt.Errorf("too few witnesses have answered: %w", silence)
-	}
-	return fmt.Errorf("%w; unless it was restored from a backup, run `keyferry vouch %s %d`", errUnwitnessed, l.env.Self.Log, l.machine.view().Frontier.Size)
-}
-
-// isRecent allows for the moment that a witness takes over each head. That is one head, or where they
-// come quickly, those of an interval and a half.
-func (l *leader) isRecent(ctx context.Context, head kt.SignedRoot) (bool, error) {
-	last, log := l.machine.view().Head, l.env.Log()
-	switch {
-	case l.config.VerifyHead(head) != nil:
-		return false, nil
-	case last == nil || head.Size+1 >= last.Size():
-		return true, nil
-	}
-	spacing := log.Period / 4
-	if l.machine.view().Declared() {
-		spacing = min(spacing, paddingStep)
-	}
-	least, most := time.Duration(last.Size()-head.Size-1)*spacing, interval(log.Period)*3/2
-	var (
-		source  rpc.Rotation
-		elapsed time.Duration
-	)
-	for size, later := last.Size()-1, last.Timestamp; size >= head.Size && max(least, elapsed) <= most; size-- {
-		at, err := protocol.TimeAt.CallAny(ctx, l.env.Net, &source, layout.Names(votingReplicas(log)), &size, askLimit)
-		switch {
-		case protocol.TimeAt.Unknown(err): // the replicas run 0.4.0
-			return false, nil
-		case err != nil:
-			return false, fmt.Errorf("dating a witness's head: %w", err)
-		case *at == later: // timestamps stand still while most clocks are set back
-			most -= log.Period
-		}
-		elapsed, later = time.Duration(last.Timestamp-*at)*time.Millisecond, *at
-	}
-	return least <= elapsed && elapsed <= most, nil
-}
-
 // vouch implements protocol.Vouch.
 func (l *leader) vouch(ctx context.Context, latest *kt.Size) (*rpc.None, error) {
 	now, err := l.current(ctx)
 	switch {
 	case err != nil:
 		return nil, err
-	case l.clearance.granted.Load():
+	case l.clearance.granted.Load() && l.clearance.pending.Load() == nil:
 	case *latest != now.Frontier.Size:
 		return nil, api.Errorf(api.Invalid, "the sequencers' latest head has size %d, not %d", now.Frontier.Size, *latest)
-	case !l.clearance.vouched.Swap(true):
+	case !l.clearance.vouchedFor(now):
+		l.clearance.vouched.Store(latest)
 		l.env.Logger.Warn("the operator vouches that the log has no later head", "size", *latest)
 	}
 	return &rpc.None{}, nil

@@ -97,10 +97,6 @@ func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error
 	if err == nil && booted != nil {
 		agreed = l.resistLeap(agreed, expected, clocks, uptime)
 	}
-	// Readings of the clocks waver by more than these epochs take, and a cold start counts a timestamp that stood still as a period.
-	if next := last.Add(paddingStep); uint64(now.Open()) < l.padTo.Load() && agreed.Before(next) && next.Sub(agreed) <= clockWaver {
-		agreed = next
-	}
 	return kt.Timestamp(max(agreed.UnixMilli(), 0)), err
 }
 

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -30,6 +32,8 @@ type Genesis struct {
 	// at that head. Both are zero for an empty log.
 	Head     *epoch.Head
 	Frontier kt.LogFrontier
+	// Created is the time now. The log starts without a Vouch only within FirstStartLimit of it.
+	Created time.Time
 }
 
 // Init creates a log, which nothing else ever does.
@@ -40,7 +44,12 @@ func Init(disk host.Disk, g Genesis) error {
 	}
 	// The index grows with the past, so a folder that was left without it is merely behind.
 	first := wal.ID{Term: 1, Index: 1 + uint64(g.Frontier.Size)}
-	return create(disk, first, state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier))
+	snapshot := state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier)
+	snapshot.Panel.Reserving = true
+	if err := createdFile.Save(disk, new(creation(max(g.Created.UnixMilli(), 0)))); err != nil {
+		return err
+	}
+	return create(disk, first, snapshot)
 }
 
 func refuseLog(disk host.Disk) error {
@@ -64,7 +73,12 @@ func create(disk host.Disk, first wal.ID, snapshot *state.Snapshot) error {
 }
 
 // Wipe removes the log from a folder.
-func Wipe(disk host.Disk) error { return wal.Wipe(disk) }
+func Wipe(disk host.Disk) error {
+	if err := disk.Remove(createdFile.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return wal.Wipe(disk)
+}
 
 // Summary describes a sound folder.
 type Summary struct {

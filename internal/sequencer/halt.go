@@ -19,7 +19,7 @@ import (
 // A signed head that the sequencers lack means that their disks have gone back, or that another
 // log has their key. Whatever they signed next could be a fork, so they stop.
 
-// askLimit is short, because a change of leader waits for a silent witness.
+// askLimit is short, because a change of leader may wait for a silent node.
 const askLimit = 300 * time.Millisecond
 
 func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, error) {

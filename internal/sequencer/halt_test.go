@@ -66,11 +66,11 @@ func TestAHaltedLogResumesFromAFolderThatLacksNothing(t *testing.T) {
 
 func TestAWitnessHaltsALogRestoredWhole(t *testing.T) {
 	c := newCluster(t, 1, 3)
+	c.addWitness()
+	c.awaitHeads(2)
 	restore := c.backupEverything()
 	c.save(c.newWrite(nil))
 	c.awaitHeads(2)
-	c.addWitness()
-	c.Sleep(time.Second)
 
 	c.witness.PowerCut()
 	restore()
@@ -97,18 +97,15 @@ func TestANewLogWithAKeyInUseHalts(t *testing.T) {
 	c.awaitHalt()
 }
 
-func TestOnlyAColdStartWaitsForTheWitness(t *testing.T) {
+func TestNoLeaderSignsWithoutTheWitness(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.addWitness()
 	c.awaitHeads(2)
+	c.unattended = true
 	c.witness.PowerCut()
-	for range 4 {
-		leader := c.leader()
-		restart(leader)
-		c.awaitHeads(3)
-	}
-	restart(c.sequencers...)
-	c.Sleep(3 * time.Second)
+	c.Sleep(2 * time.Second)
+	c.expectSilence()
+	restart(c.leader())
 	c.expectSilence()
 	c.witness.Restart()
 	c.awaitHeads(2)
@@ -161,13 +158,11 @@ func TestAWitnessesEvidenceHaltsTheLogAtOnce(t *testing.T) {
 	}
 }
 
-func TestAWitnessesEvidenceStopsTheNextLeader(t *testing.T) {
+func TestAWitnessesEvidenceHaltsTheLogAtTheNextReservation(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.Net.Intercept = func(m sim.Message) bool { return m.From != c.witness || m.Answer || m.To.Role != layout.Sequencer }
 	c.addWitness()
 	c.forkReplicas()
-	c.awaitHeads(3)
-	restart(c.leader())
 	c.awaitHalt()
 }
 

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -30,7 +31,8 @@ type inquiry struct {
 	log  *layout.Log
 }
 
-func (q inquiry) tip(ctx context.Context) (*protocol.Tip, error) {
+// resume returns the state from which new sequencers continue the log.
+func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 	running, _ := askAll(ctx, q.host, q.net, protocol.SequencerStatus, q.log.Sequencers, reseedLimit) // silence is the good answer
 	if i := slices.IndexFunc(running, func(s *protocol.SequencerState) bool { return s != nil }); i >= 0 {
 		return nil, fmt.Errorf("%s is running: stop every sequencer of log %q first", q.log.Sequencers[i].Name, q.log.Name)
@@ -42,7 +44,12 @@ func (q inquiry) tip(ctx context.Context) (*protocol.Tip, error) {
 	if err := q.log.Config().VerifyHead(tip.Head.Signed()); err != nil {
 		return nil, fmt.Errorf("the replicas hold another log than %q: %w", q.log.Name, err)
 	}
-	return tip, q.askWitnesses(ctx, tip.Head.Signed())
+	snapshot := state.Resume(q.log.ID(), q.log.PartitionBits, tip, state.Leases{Idle: q.log.IdleLease, Move: q.log.MoveLease})
+	witnesses, err := q.askWitnesses(ctx, tip.Head.Signed(), snapshot.Cursor().Epochs)
+	if err == nil {
+		snapshot.Reconvene(layout.Names(q.log.Witnesses), witnesses)
+	}
+	return snapshot, err
 }
 
 // askReplicas gives the cells a little time to come to the same place.
@@ -70,7 +77,7 @@ func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*proto
 	}
 	if stillborn := q.stillborn(replicas, tips); stillborn != nil {
 		// If the replicas have gone back, the epoch may have had a head after all.
-		if err := q.askWitnesses(ctx, tips[0].Head.Signed()); err != nil {
+		if _, err := q.askWitnesses(ctx, tips[0].Head.Signed(), tips[0].Head.Size()); err != nil {
 			return nil, err
 		}
 		if err := q.retract(ctx, replicas, stillborn); err != nil {
@@ -120,20 +127,22 @@ func describe(tip *protocol.Tip) string {
 // errWentBack reports that the replicas lack a signed head, and so cannot continue the log either.
 var errWentBack = errors.New("the replicas have gone back, and continuing from them would fork the log")
 
-// askWitnesses lets a witness be behind, since it can follow only replicas that serve. If its head
-// is on another branch, it halts the log as soon as they do.
-func (q inquiry) askWitnesses(ctx context.Context, head kt.SignedRoot) error {
+// askWitnesses returns what the witnesses hold, unless that shows that the log went past a head and a number of epochs.
+// A witness may be behind. If its head is on another branch, it halts the log as soon as the replicas serve.
+func (q inquiry) askWitnesses(ctx context.Context, head kt.SignedRoot, epochs kt.Size) ([]*protocol.WitnessState, error) {
 	answers, err := askAll(ctx, q.host, q.net, protocol.WitnessStatus, q.log.Witnesses, reseedLimit)
 	if err != nil {
-		return fmt.Errorf("every witness must say what it has seen: %w", err)
+		return nil, fmt.Errorf("every witness must say what it has seen: %w", err)
 	}
 	for i, seen := range answers {
 		switch name := q.log.Witnesses[i].Name; {
 		case len(seen.Fork) > 0:
-			return fmt.Errorf("%s holds evidence that the log has forked already", name)
+			return nil, fmt.Errorf("%s holds evidence that the log has forked already", name)
 		case seen.Head.Size > head.Size, seen.Head.Size == head.Size && seen.Head.Root != head.Root:
-			return fmt.Errorf("%s holds another head, of size %d: %w", name, seen.Head.Size, errWentBack)
+			return nil, fmt.Errorf("%s holds another head, of size %d: %w", name, seen.Head.Size, errWentBack)
+		case seen.Voted.Size > epochs: // most cells had that epoch on disk before it was reserved
+			return nil, fmt.Errorf("%s has reserved a head of size %d, which may have been signed: %w", name, seen.Voted.Size, errWentBack)
 		}
 	}
-	return nil
+	return answers, nil
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -125,6 +126,12 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 	}
 	// The bytes stay reserved until Raft is done with them, even if the caller has gone.
 	outcome, err := l.proposeEncoded(context.WithoutCancel(ctx), command, linger)
+	for errors.Is(err, state.ErrPadding) {
+		if err = l.machine.feed.grown.Until(ctx, l.env.Host, protocol.WriteLimit, func() bool { return !l.machine.view().Padding() }); err != nil {
+			return nil, l.shed(writes, state.ErrPadding.Error())
+		}
+		outcome, err = l.proposeEncoded(context.WithoutCancel(ctx), command, linger)
+	}
 	if err == nil {
 		l.metrics.count(outcome.Verdicts)
 	}

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -20,8 +21,9 @@ const (
 	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
 	// waits for its votes.
 	paddingInterval = 4 * time.Millisecond
-	// paddingStep is the least by which their timestamps rise, unless the clocks are more than clockWaver behind.
-	paddingStep, clockWaver = paddingInterval / 2, 250 * time.Millisecond
+	// One reservation covers as much padding as takes paddingPerWait times its own wait, so that distant witnesses
+	// slow a seal little. Writes wait for the end of that padding, so it lasts at most longestPadding.
+	paddingPerWait, longestPadding = 8, 500 * time.Millisecond
 	// maxAmendments bounds the operators' changes to a plan that wait for their turn.
 	maxAmendments = 64
 )
@@ -34,6 +36,8 @@ type leader struct {
 	clearance clearance
 	intake    *intake
 	tally     tally
+	canvass   canvass
+	yielding  atomic.Bool // while it looks for a follower that reaches the witnesses
 	holds     holds
 	amending  *host.Slots   // one, so that each amendment sees the one before
 	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
@@ -44,12 +48,16 @@ type leader struct {
 	due     time.Duration // the uptime at which the open epoch is to end
 	ended   time.Duration // the uptime at which this leader last ended one, or took office
 	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
+	// reserveWait is how long the witnesses last took, and epochTime how long the last epoch did without them.
+	reserveWait, epochTime time.Duration
+	reserved               kt.Size // what the witnesses then reserved
 }
 
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
 	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), amending: host.NewSlots(s.env.Host, 1, maxAmendments), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
+	l.canvass.calls = map[string]witnessCall{}
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
@@ -101,16 +109,26 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease, Move: log.MoveLease}}
 	limit := min(l.holds.lowest(uptime), l.machine.pacer.unleasedBy(timestamp, &now.Snapshot))
 	end.Announced, end.Fenced = l.machine.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended, limit)
-	if _, err := l.propose(ctx, end); err != nil {
+	if _, err := l.propose(ctx, l.withPadding(now, end)); err != nil {
 		return err
 	}
 	place := slices.IndexFunc(l.env.Layout().Logs, func(other *layout.Log) bool { return other.Name == log.Name })
 	l.due, l.ended = uptime+untilPhase(timestamp, place, log.Period), uptime
-	if uint64(end.Position.Size()) < l.padTo.Load() {
+	if uint64(end.Position.Size()) < l.padTo.Load() || l.machine.view().Padding() {
 		l.due = uptime + min(log.Period, paddingInterval)
 	}
 	l.intake.ended(now.openBytes)
 	return nil
+}
+
+// withPadding adds to the end of an epoch the padding that its reservation is to cover.
+func (l *leader) withPadding(now *view, end *state.End) state.Command {
+	target := kt.Size(l.padTo.Load())
+	if !now.Panel.Reserving || now.Padding() || target <= end.Position.Size() {
+		return end
+	}
+	epochs := kt.Size(min(paddingPerWait*l.reserveWait, longestPadding) / max(l.epochTime, paddingInterval))
+	return &state.EndAndPad{End: *end, Padding: min(epochs, target-end.Position.Size(), protocol.MaxPadding)}
 }
 
 func (l *leader) commitRoots(ctx context.Context, now *view) error {
@@ -123,6 +141,14 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 	if err := l.checkForetold(ctx, now, roots.States); err != nil {
 		return err
 	}
+	voted := l.env.Host.Uptime()
+	if now.Panel.Reserving {
+		head, _ := now.NextHead(roots.States)
+		if err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}); err != nil {
+			return err
+		}
+	}
+	waited := l.env.Host.Uptime() - voted
 	if _, err := l.propose(ctx, roots); err != nil {
 		return err
 	}
@@ -130,6 +156,9 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 		return err
 	}
 	took := l.env.Host.Uptime() - l.ended
+	if l.epochTime = took - waited; l.reserved < now.Horizon() {
+		l.reserved, l.reserveWait = now.Horizon(), waited
+	}
 	l.metrics.headWait.Observe(took.Seconds())
 	l.intake.headed(took > l.env.Log().Period)
 	return nil

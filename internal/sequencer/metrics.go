@@ -12,9 +12,10 @@ const metricPrefix = "keyferry_sequencer_"
 
 // metrics are those that only the leader counts. The gauges are read from the state when scraped.
 type metrics struct {
-	verdicts []prometheus.Counter // by protocol.Verdict
-	shed     prometheus.Counter
-	headWait prometheus.Histogram
+	verdicts    []prometheus.Counter // by protocol.Verdict
+	shed        prometheus.Counter
+	headWait    prometheus.Histogram
+	reserveWait prometheus.Histogram
 }
 
 func (m *metrics) count(verdicts *protocol.Verdicts) {
@@ -38,6 +39,9 @@ func (s *sequencer) observe() {
 	s.metrics.headWait = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: metricPrefix + "head_wait_seconds", Help: "Time from the end of an epoch to its signed head.",
 	})
+	s.metrics.reserveWait = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "reserve_wait_seconds", Help: "Time for which a head waited for the witnesses.",
+	})
 	for _, g := range s.gauges() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + g.name, Help: g.help}, g.read)
 	}
@@ -54,7 +58,8 @@ func (s *sequencer) gauges() []gauge {
 	return []gauge{
 		{"leading", "1 while this sequencer leads.", flag(func() bool { return s.leading.Load() != nil })},
 		{"recovering", "1 until it has recovered from its peers.", flag(func() bool { return s.node.Status().Recovering })},
-		{"waiting", "1 while it leads, and has yet to rule out a later head.", flag(func() bool { return s.status().Waiting != "" })},
+		{"waiting", "1 while it leads, and has yet to rule out a later head, or waits in vain for the witnesses.", flag(func() bool { return s.status().Waiting != "" })},
+		{"reserving", "1 once the log asks its witnesses before it signs.", flag(func() bool { return view().Panel.Reserving })},
 		{"halted", "1 once the log has halted.", flag(func() bool { return view().halted != "" })},
 		{"sealed", "1 once the log has its final head.", flag(func() bool { return view().Sealed() })},
 		{"term", "The Raft term.", func() float64 { return float64(s.node.Status().Term) }},

@@ -64,7 +64,7 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	if err != nil {
 		return nil, err
 	}
-	if now.Inherits() { // a phone may hold that head, and tombstones in it
+	if now.Inherits() || uint64(now.Frontier.Size) < l.clearance.reserved.Load() { // a phone may hold that head, and tombstones in it
 		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}
 	if !l.knowsTokenKeys() {

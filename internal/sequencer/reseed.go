@@ -8,7 +8,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
-	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -35,11 +34,10 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 			return kt.SignedRoot{}, err
 		}
 	}
-	tip, err := inquiry{h, net, log}.tip(ctx)
+	snapshot, err := inquiry{h, net, log}.resume(ctx)
 	if err != nil {
 		return kt.SignedRoot{}, err
 	}
-	snapshot := state.Resume(log.ID(), log.PartitionBits, tip, state.Leases{Idle: log.IdleLease, Move: log.MoveLease})
 	seed := wire.Append(nil, snapshot)
 	if slices.ContainsFunc(earlier, func(held []byte) bool { return !bytes.Equal(held, seed) }) {
 		return kt.SignedRoot{}, ErrExists
@@ -50,7 +48,7 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 			return kt.SignedRoot{}, err
 		}
 	}
-	return tip.Head.Signed(), nil
+	return snapshot.Head.Signed(), nil
 }
 
 // unusedSeed returns the snapshot in a folder that holds what Reseed writes and nothing more, or else nil.

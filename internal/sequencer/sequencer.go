@@ -89,6 +89,7 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Report, (*leader).report)
 	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
 	whileLeading(s, protocol.Vouch, (*leader).vouch)
+	whileLeading(s, protocol.StartReserving, (*leader).startReserving)
 	whileLeading(s, protocol.Steer, (*leader).steer)
 	whileLeading(s, protocol.Amend, (*leader).amend)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
@@ -96,6 +97,7 @@ func (s *sequencer) handle() {
 		s.contacts.note(caller, s.env.Host.Uptime())
 		return asLeader(ctx, s, (*leader).lease, q)
 	})
+	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
 	timeCall.Handle(s.env.Mux, s.serveTime)
 	reachCall.Handle(s.env.Mux, func(ctx context.Context, q *rivalry) (*reach, error) {
 		_, inTouch := s.inTouch(ctx, q.Heard)
@@ -138,11 +140,12 @@ func (s *sequencer) status() *protocol.SequencerState {
 		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering, Doubled: s.node.Roster().Doubled(),
 		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(), OutlastsRest: true,
 	}
+	status.CanReserve, status.Reserving = true, now.Panel.Reserving
 	if now.Head != nil {
 		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp
 	}
 	if l := s.leading.Load(); l != nil {
-		l.clearance.describe(status)
+		l.describeWait(status, now)
 		status.MoversTrouble = l.holds.trouble(s.env.Host.Uptime())
 	}
 	for _, cell := range s.env.Log().VotingCells() {

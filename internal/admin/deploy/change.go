@@ -32,7 +32,7 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]))
+		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkWitnesses(l, after.Logs[i]))
 		r.require(err == nil, logPlace(i), "%v", err)
 	}
 	for i, l := range r.spec.Logs {
@@ -121,6 +121,17 @@ func checkCopyStays(before, after *layout.Log) error {
 	}
 	return fmt.Errorf("this removes a replica from every cell of log %q, and with them the only copies of some accounts: "+
 		"first add a cell with an upstream, and let it catch up; if a machine is gone, start its node on another", after.Name)
+}
+
+// checkWitnesses wants most of a running log's witnesses to stay, since they must hand over to the new ones.
+func checkWitnesses(before, after *layout.Log) error {
+	listed := layout.Names(after.Witnesses)
+	staying := slices.DeleteFunc(layout.Names(before.Witnesses), func(name string) bool { return !slices.Contains(listed, name) })
+	if len(before.Witnesses) == 0 || len(after.Sequencers) == 0 || 2*len(staying) > len(before.Witnesses) {
+		return nil
+	}
+	return fmt.Errorf("this keeps only %d of the %d witnesses of log %q, which would stop its updates: keep most of them in each change; "+
+		"if a witness is lost, keep its name, and start it at a new address with an empty data folder", len(staying), len(before.Witnesses), after.Name)
 }
 
 func byName(c *layout.Cluster) map[string]*layout.Node {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -133,7 +134,7 @@ func create(dir string, log *layout.Log, n *layout.Node) error {
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return err
 	}
-	if err := sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log}); err != nil {
+	if err := sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log, Created: time.Now()}); err != nil {
 		return fmt.Errorf("creating log %q for %s: %w", log.Name, n.Name, err)
 	}
 	return errors.Join(Flush(Bundle(dir, n.Name)), Flush(dir)) // the folders that lead to it are new too

@@ -95,7 +95,8 @@ func (f *Folder) Missing() ([]string, error) {
 	require(c.Layout.Registrar != nil, "A registrar. Without one, no phone can say that it has finished with a log.")
 	require(len(c.Accounts.Keys.Keys) > 0 || c.Accounts.KeysURL != "", "The account service's token keys. Without them, only the operator's tokens are accepted.")
 	for _, log := range c.Layout.Logs {
-		require(len(log.Witnesses) > 0 || len(log.Sequencers) == 0, "A witness for the %s log. Without one, nothing can tell that it was restored from a backup.", log.Name)
+		require(len(log.Witnesses) >= layout.EnoughWitnesses || len(log.Sequencers) == 0,
+			"Three witnesses for the %s log. With none, nothing can tell that it was restored from a backup. With one or two, losing one stops updates.", log.Name)
 	}
 	return missing, nil
 }

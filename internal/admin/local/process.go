@@ -15,7 +15,9 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -107,7 +109,14 @@ func (c *Cluster) obituary(name string) error {
 }
 
 // WaitReady waits for the named nodes, or for all if none is named. It fails as soon as one stops.
+// The witnesses restart with the rest of the folder, so it vouches for a log whose witnesses agree with its sequencers.
 func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
+	return c.watchUntilReady(ctx, names, func(log *layout.Log, state *protocol.SequencerState) (bool, error) {
+		return witnessesAgree(log, state), nil
+	})
+}
+
+func (c *Cluster) awaitNodes(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		names = c.names()
 	}

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,34 +12,64 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // ErrUnwitnessed reports a log that cannot start until the operator vouches for it.
 var ErrUnwitnessed = errors.New("no witness can tell whether it was restored from a backup")
 
-// awaitLogs is WaitReady for every node, except that it does not wait for a log that cannot start
-// by itself. If vouch is set, it gives the operator's word to each leader that asks for it.
+// awaitLogs is WaitReady for every node, except that it does not wait for a log that cannot start.
+// If vouch is set, it gives the operator's word to each leader that asks for it.
 func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
+	return c.watchUntilReady(ctx, nil, func(log *layout.Log, state *protocol.SequencerState) (bool, error) {
+		switch {
+		case state.Halted != "":
+			return false, fmt.Errorf("log %s has halted: %s", log.Name, state.Halted)
+		case state.Waiting != "" && 2*countWitnesses(state, objects) > len(state.Witnesses):
+			return false, fmt.Errorf("log %s cannot start: %s", log.Name, state.Waiting)
+		case countWitnesses(state, isSilent) > 0: // it is still starting
+			return false, nil
+		case state.Unwitnessed && !vouch && !witnessesAgree(log, state):
+			return false, fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
+		}
+		return true, nil
+	})
+}
+
+// A verdict says whether to vouch for a log if its leader asks, or why the wait for it is in vain.
+type verdict func(*layout.Log, *protocol.SequencerState) (vouch bool, err error)
+
+// watchUntilReady waits for the named nodes, or for all, and meanwhile acts on the verdict on each log.
+func (c *Cluster) watchUntilReady(ctx context.Context, names []string, judge verdict) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go func() { stop(c.watchLogs(ctx, vouch)) }()
-	err := c.WaitReady(ctx)
+	go func() { stop(c.watchLogs(ctx, judge)) }()
+	err := c.awaitNodes(ctx, names)
 	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
+		return cmp.Or(failureOf(ctx), err)
 	}
 	return err
 }
 
-func (c *Cluster) watchLogs(ctx context.Context, vouch bool) error {
+// failureOf returns the verdict that ended a context, if one did.
+func failureOf(ctx context.Context) error {
+	if cause := context.Cause(ctx); !errors.Is(cause, ctx.Err()) {
+		return cause
+	}
+	return nil
+}
+
+func (c *Cluster) watchLogs(ctx context.Context, judge verdict) error {
 	for {
 		for _, log := range c.Layout().Logs {
-			switch state := c.leaderState(ctx, log); {
-			case state.Halted != "":
-				return fmt.Errorf("log %s has halted: %s", log.Name, state.Halted)
-			case state.Unwitnessed && !vouch:
-				return fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
-			case state.Unwitnessed:
+			state := c.leaderState(ctx, log)
+			vouch, err := judge(log, &state)
+			if err != nil {
+				return err
+			}
+			if vouch && state.Unwitnessed {
 				_, _ = protocol.Vouch.Call(ctx, c.Net(), state.Leader, &state.Head.Size, time.Second) // a leader that missed it asks again
 			}
 		}
@@ -46,6 +77,33 @@ func (c *Cluster) watchLogs(ctx context.Context, vouch bool) error {
 			return err
 		}
 	}
+}
+
+// witnessesAgree reports whether most witnesses' disks end where the sequencers' do.
+func witnessesAgree(log *layout.Log, state *protocol.SequencerState) bool {
+	var lag kt.Size
+	if !state.Reserving { // they get each head after it is signed
+		lag = max(1, kt.Size(followingLag/log.Period))
+	}
+	return 2*countWitnesses(state, func(w protocol.WitnessStanding) bool { return w.Size+lag >= state.Head.Size }) > len(log.Witnesses)
+}
+
+// followingLag is how far a witness may trail a log that does not reserve its heads.
+const followingLag = 1500 * time.Millisecond
+
+func countWitnesses(state *protocol.SequencerState, counts func(protocol.WitnessStanding) bool) (n int) {
+	for _, w := range state.Witnesses {
+		if counts(w) {
+			n++
+		}
+	}
+	return n
+}
+
+func isSilent(w protocol.WitnessStanding) bool { return w.Standing == protocol.Silent }
+
+func objects(w protocol.WitnessStanding) bool {
+	return w.Standing == protocol.Conflicting || w.Standing == protocol.Closing
 }
 
 // versionFile marks a folder whose logs have the witnesses that their operator chose. Release 0.2.0

@@ -42,12 +42,17 @@ type Log struct {
 	Sealed    bool           `json:"sealed"`
 	Unended   bool           `json:"unended,omitempty"` // it signs no more, but no later log has taken over
 	Halted    string         `json:"halted,omitempty"`  // the reason
-	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
+	Waiting   string         `json:"waiting,omitempty"` // what its leader needs before it signs
 	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
 	Full      bool           `json:"full,omitempty"`    // it refuses values, but can be moved
 	Doubled   []string       `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
 	Census    epoch.Census   `json:"census"`
 	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
+
+	// Reserving says that the log asks its witnesses before it signs. The rest is also its leader's word.
+	Reserving     bool                       `json:"reserving"`
+	Witnesses     []protocol.WitnessStanding `json:"witnesses,omitempty"`
+	WitnessAdvice []string                   `json:"witness_advice,omitempty"` // what is left to do about them
 
 	moversTrouble string // which may be only their own network's
 }
@@ -75,6 +80,8 @@ type Node struct {
 	Memory    *protocol.Room           `json:"memory,omitempty"` // of a lookup server
 	Replica   *protocol.ReplicaState   `json:"-"`
 	Sequencer *protocol.SequencerState `json:"-"`
+
+	canReserve bool // whether a sequencer or witness runs a release that can
 }
 
 // Collect asks every node at once. One that does not answer is reported as down.
@@ -176,6 +183,10 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 		n.note(server)
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
+		n.canReserve = n.Sequencer != nil && n.Sequencer.CanReserve
+	case layout.Witness:
+		held, err := protocol.WitnessStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
+		n.canReserve = err == nil && held.Incarnation != 0
 	}
 	n.State = n.state()
 	return n
@@ -254,6 +265,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 	}
 	if leader != nil {
 		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
+		l.Reserving, l.Witnesses, l.WitnessAdvice = leader.Sequencer.Reserving, leader.Sequencer.Witnesses, witnessAdvice(of, leader.Sequencer, nodes)
 		l.moversTrouble = leader.Sequencer.MoversTrouble
 	}
 	return plan

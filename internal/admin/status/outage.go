@@ -51,7 +51,7 @@ func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes 
 	case l.Halted != "":
 		return "it has halted: " + l.Halted
 	case l.Waiting != "":
-		return "it is waiting to start: " + l.Waiting
+		return "it is waiting: " + l.Waiting
 	case !l.Sealed && len(of.Sequencers) > 0 && countRunning(of.Sequencers, nodes) <= len(of.Sequencers)/2:
 		return cmp.Or(survey.Outage(of), "too few of its sequencers are running to save updates")
 	}

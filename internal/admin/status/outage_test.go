@@ -85,7 +85,7 @@ func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 		{log: Log{Sealed: true}, down: "s1 s2 s3 a0 b0", stalled: true},
 		{log: Log{Sealed: true}, down: "a0 b0 c0", want: "no ready replica"},
 		{log: Log{Halted: "why"}, want: "halted: why"},
-		{log: Log{Waiting: "why"}, want: "waiting to start: why"},
+		{log: Log{Waiting: "why"}, want: "waiting: why"},
 		{stalled: true, want: "sign a head"}, // though its sequencers have only just started, as they have in a crash loop
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -95,12 +95,12 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.SealedLease.Handle(mux, f.Leases.Relay)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.TimeAt.Handle(mux, f.serveTimeAt)
+	protocol.Extend.Handle(mux, f.serveExtension)
 	protocol.Retract.Handle(mux, f.serveRetract)
 	protocol.SubmitUpdates.Handle(mux, f.relaySubmit)
 	if f.Audits.Enabled() {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
-		protocol.Extend.Handle(mux, f.serveExtension)
 	}
 	store.ServeDonor(mux, unlessForked(f, &f.open), unlessForked(f, &f.salvage))
 	present.ServeCopies(mux, f.env.Scheduler, f.open.Load)

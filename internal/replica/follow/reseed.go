@@ -42,14 +42,18 @@ func (f *Follower) serveTimeAt(_ context.Context, size *kt.Size) (*kt.Timestamp,
 }
 
 // serveExtension implements protocol.Extend.
-func (f *Follower) serveExtension(ctx context.Context, size *kt.Size) (*protocol.Extension, error) {
-	v, err := f.Await(ctx, *size, 0)
-	if err != nil {
-		return nil, err
+func (f *Follower) serveExtension(_ context.Context, size *kt.Size) (*protocol.Extension, error) {
+	st, state := f.open.Load(), f.State()
+	if st == nil || !following(&state) {
+		return nil, api.Errorf(api.Unavailable, "it is %s", state.Phase)
 	}
-	log := v.Store.Log()
-	e := &protocol.Extension{Head: v.Head.Signed(), From: kt.ReadLogFrontier(log, *size).Heads, Proof: kt.ProveLog(nil, log, *size, v.Size(), nil)}
-	return e, v.Store.Err()
+	head := st.Head()
+	if head == nil || head.Size() < *size {
+		return nil, api.Errorf(api.Behind, "it has no head of size %d", *size)
+	}
+	log := st.Log()
+	e := &protocol.Extension{Head: head.Signed(), From: kt.ReadLogFrontier(log, *size).Heads, Proof: kt.ProveLog(nil, log, *size, head.Size(), nil)}
+	return e, st.Err()
 }
 
 // following reports whether a replica has a store that it has no reason to doubt.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -9,6 +10,9 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
+
+// ErrPadding refuses a Submit, whole, while the open epoch must stay empty.
+var ErrPadding = errors.New("the log is being padded")
 
 // Submit adds the admissible writes to the open epoch.
 type Submit struct{ Writes protocol.Writes }
@@ -19,6 +23,9 @@ func (m *Submit) Code(c *wire.Codec) { m.Writes.Code(c) }
 func (m *Submit) apply(s *State) Outcome {
 	if s.Last().Final {
 		return Outcome{Verdicts: s.AfterSeal(len(m.Writes))}
+	}
+	if s.Padding() {
+		return Outcome{Refusal: ErrPadding}
 	}
 	verdicts := &protocol.Verdicts{Position: s.Open(), Each: make([]protocol.Verdict, len(m.Writes))}
 	var digested []byte
@@ -92,14 +99,19 @@ func appendDigested(out []byte, w *epoch.Write) []byte {
 // windowStart returns the first epoch whose writes are remembered.
 func (s *Snapshot) windowStart() kt.Position { return s.Open() - kt.Position(len(s.written)) }
 
-// slideWindow must run just before the open epoch ends.
+// slideWindow must run just before the open epoch ends. Padding only widens the window, so that a write
+// which waits for its end does not go stale.
 func (s *State) slideWindow() {
-	if oldest := s.windowStart(); len(s.written) == window {
-		for _, label := range s.written[0] {
-			if s.lastWrite[label] == oldest {
+	limit := window
+	if s.Padding() {
+		limit += protocol.MaxPadding
+	}
+	for i, labels := range s.written[:max(len(s.written)+1-limit, 0)] {
+		for _, label := range labels {
+			if s.lastWrite[label] == s.windowStart()+kt.Position(i) {
 				delete(s.lastWrite, label)
 			}
 		}
 	}
-	s.written = shift(s.written, s.open.written, window)
+	s.written = shift(s.written, s.open.written, limit)
 }

@@ -41,6 +41,7 @@ func (s *State) Apply(command Command) Outcome {
 var kinds = []reflect.Type{
 	reflect.TypeFor[*Submit](), reflect.TypeFor[*End](), reflect.TypeFor[*Roots](),
 	reflect.TypeFor[*Steer](), reflect.TypeFor[*Sweep](), reflect.TypeFor[*Halt](),
+	reflect.TypeFor[*StartReserving](), reflect.TypeFor[*Appoint](), reflect.TypeFor[*EndAndPad](),
 }
 
 // AppendCommand appends a command's encoding.

@@ -6,6 +6,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -37,6 +38,9 @@ func (m *End) apply(s *State) Outcome {
 		Marks:     s.nextMarks(m),
 		Final:     s.open.final,
 	}}
+	if s.Padding() {
+		ended.Timestamp, ended.Marks = s.Last().Timestamp, s.Last().Marks
+	}
 	if s.Head != nil {
 		ended.Previous = s.Head.Chain()
 	}
@@ -45,6 +49,31 @@ func (m *End) apply(s *State) Outcome {
 	s.Pending = new(ended.Header)
 	s.openNext()
 	return Outcome{Epoch: ended}
+}
+
+// EndAndPad is End, and commits the log to some empty epochs after it. Each repeats its entry, so their heads
+// are known as soon as its own is, and one reservation covers them all.
+type EndAndPad struct {
+	End
+	Padding kt.Size
+}
+
+// Code implements wire.Message.
+func (m *EndAndPad) Code(c *wire.Codec) {
+	m.End.Code(c)
+	wire.Uint(c, &m.Padding)
+	c.Require(m.Padding <= protocol.MaxPadding)
+}
+
+func (m *EndAndPad) apply(s *State) Outcome {
+	if s.Padding() || !s.Panel.Reserving {
+		return refuse(api.Invalid, "no padding can follow epoch %d", m.Position)
+	}
+	outcome := m.End.apply(s)
+	if outcome.Epoch != nil && !outcome.Epoch.Final {
+		s.Padded = s.Cursor().Epochs + m.Padding
+	}
+	return outcome
 }
 
 // nextMarks holds the marks to the plan as it is now, which the leader may not have seen.
@@ -79,6 +108,9 @@ func (m *Roots) apply(s *State) Outcome {
 	}
 	head, frontier := s.NextHead(m.States)
 	s.Head, s.Frontier, s.Pending, s.roots = head, frontier, nil, shift(s.roots, head.Root, rememberedRoots)
+	if head.Size() >= s.Panel.Until {
+		s.Panel.Outgoing = nil
+	}
 	return Outcome{Head: head}
 }
 

@@ -5,8 +5,12 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
+
+// reservingVersion is the version of the snapshot of a log that reserves. The first format has no number.
+const reservingVersion = 2
 
 // Code implements wire.Message.
 func (s *Snapshot) Code(c *wire.Codec) {
@@ -23,6 +27,17 @@ func (s *Snapshot) Code(c *wire.Codec) {
 	wire.Slice(c, &s.written, func(labels *[]epoch.LabelHash, c *wire.Codec) {
 		wire.Slice(c, labels, func(label *epoch.LabelHash, c *wire.Codec) { c.Fixed(label[:]) })
 	})
+	// Only a log that reserves has the rest, so 0.5.0 reads the snapshot of any other, and refuses this one.
+	if s.Panel.Reserving || c.Reading() && c.Unread() > 0 {
+		version := uint8(reservingVersion)
+		wire.Uint(c, &version)
+		c.Bool(&s.Panel.Reserving)
+		c.Require(version == reservingVersion && s.Panel.Reserving)
+		codeSeats(c, &s.Panel.Seats)
+		codeSeats(c, &s.Panel.Outgoing)
+		wire.Uint(c, &s.Panel.Until)
+		wire.Uint(c, &s.Padded)
+	}
 	c.Require(!c.Reading() || s.Coherent())
 }
 
@@ -32,7 +47,7 @@ func (s *Snapshot) Coherent() bool {
 	switch {
 	case s.Bits > epoch.MaxBits, len(s.Swept) != partitions,
 		len(s.Frontier.Heads) != bits.OnesCount64(uint64(size)),
-		len(s.written) > window, kt.Position(len(s.written)) > s.Open(),
+		len(s.written) > window+protocol.MaxPadding, kt.Position(len(s.written)) > s.Open(),
 		s.Pending != nil && s.Pending.Position != kt.Position(size):
 		return false
 	case s.Head == nil:

@@ -34,6 +34,10 @@ type Snapshot struct {
 	Swept  []epoch.Rank // by partition
 	Leases Leases       // the longest that any leader may have granted
 
+	Panel Panel
+	// Padded is the size up to which the log is committed to epochs that repeat the last entry.
+	Padded kt.Size
+
 	roots   []kt.Hash           // of the latest sizes, the last being Frontier's
 	written [][]epoch.LabelHash // by the latest ended epochs, oldest first
 }
@@ -129,6 +133,12 @@ func (s *Snapshot) Cursor() epoch.Cursor {
 
 // Open returns the position of the epoch that admits writes.
 func (s *Snapshot) Open() kt.Position { return kt.Position(s.Cursor().Epochs) }
+
+// Horizon returns the size of the last head that follows from what is committed.
+func (s *Snapshot) Horizon() kt.Size { return max(s.Cursor().Epochs, s.Padded) }
+
+// Padding reports whether the open epoch is committed to stay empty.
+func (s *Snapshot) Padding() bool { return s.Cursor().Epochs < s.Padded }
 
 // Sealed reports whether the log has its final head.
 func (s *Snapshot) Sealed() bool { return s.Head != nil && s.Head.Final }

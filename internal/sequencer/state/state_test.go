@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"reflect"
 	"testing"
 
@@ -218,4 +219,32 @@ func FuzzState(f *testing.F) {
 			t.Errorf("%+v left a state that cannot be restored", command)
 		}
 	})
+}
+
+func TestPaddingRepeatsOneEntryAndLeavesWaitingWritesTheirVerdicts(t *testing.T) {
+	l := newLog(t)
+	l.do(&StartReserving{})
+	l.declare()
+	l.turn(2*window, 0)
+	checked := l.Frontier.Size
+	l.expect(write(epoch.Value, 1, checked), protocol.Admitted)
+	first := l.do(&EndAndPad{End{Position: l.Open(), Timestamp: 7}, protocol.MaxPadding}).Epoch
+	for l.head(); l.Padding(); l.head() {
+		if refusal := l.Apply(&Submit{protocol.Writes{write(epoch.Value, 2, checked)}}).Refusal; !errors.Is(refusal, ErrPadding) {
+			t.Fatalf("a write in the padding gave %v", refusal)
+		}
+		padded := l.do(&End{Position: l.Open(), Timestamp: 8, Announced: half}).Epoch
+		var snapshot Snapshot
+		if err := wire.Parse(wire.Append(nil, &l.Snapshot), &snapshot); err != nil || padded.Timestamp != first.Timestamp || padded.Marks != first.Marks {
+			t.Fatalf("an epoch of the padding is %+v: %v", padded.Header, err)
+		}
+		l.State = Restore(&snapshot)
+	}
+	if l.Frontier.Size != checked+1+protocol.MaxPadding {
+		t.Errorf("the padding ended at size %d", l.Frontier.Size)
+	}
+	l.expect(write(epoch.Value, 1, checked), protocol.Conflict)
+	l.expect(write(epoch.Value, 2, checked), protocol.Admitted)
+	l.turn(1, 0)
+	l.expect(write(epoch.Value, 1, checked), protocol.Stale)
 }

@@ -58,6 +58,7 @@ type cluster struct {
 	audited map[headID]kt.Hash // all that auditors have signed
 
 	unattended bool // no operator vouches for a log
+	truthful   bool // the operator vouches only for a log that has lost no head
 
 	lookupBudget int64             // of the lookup servers that start from now on, if not the usual
 	mostVersions map[string]uint64 // likewise in a partition of each log
@@ -99,7 +100,8 @@ func (c *cluster) keepVouching() {
 				continue
 			}
 			leader := c.leader(log.Name).Name
-			if state := status(c, protocol.SequencerStatus, leader); state.Unwitnessed && !c.unattended {
+			state := status(c, protocol.SequencerStatus, leader)
+			if state.Unwitnessed && !c.unattended && (!c.truthful || state.Head.Size == c.oracle.last[log.Name]) {
 				protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)
 			}
 		}
@@ -181,7 +183,7 @@ func (c *cluster) boot(node *layout.Node) {
 }
 
 func (c *cluster) initSequencer(m *sim.Machine) {
-	c.must(sequencer.Init(m.Disk, sequencer.Genesis{Log: c.Layout.Log(m.Log)}))
+	c.must(sequencer.Init(m.Disk, sequencer.Genesis{Log: c.Layout.Log(m.Log), Created: c.Now()}))
 }
 
 func (c *cluster) revive(m *sim.Machine) {

@@ -150,7 +150,7 @@ func (n *nemesis) strikeAtMessage(m *sim.Machine) func() {
 	if !n.take("intercept") {
 		return harmless
 	}
-	method := pick(n.cluster, []string{protocol.Submit.Name, protocol.Vote.Name, protocol.Pull.Name, protocol.Put.Name})
+	method := pick(n.cluster, []string{protocol.Submit.Name, protocol.Vote.Name, protocol.Pull.Name, protocol.Put.Name, protocol.Reserve.Name})
 	strike := pick(n.cluster, []func(){m.Kill, m.PowerCut, m.Pause, func() { n.cut(m, true, true) }})
 	n.Net.Intercept = func(message sim.Message) bool {
 		if message.Method == method && (message.From == m || message.To == m) && n.Chance(0.5) {
@@ -220,7 +220,7 @@ func diskOf(m *sim.Machine) string { return "disk of a " + string(m.Role) + " of
 func keepsLog(m *sim.Machine) bool { return m.Role == layout.Sequencer || m.Role == layout.Replica }
 
 func (n *nemesis) loseDisk(m *sim.Machine) func() {
-	if !keepsLog(m) || !n.take(diskOf(m)) {
+	if m.Role != layout.Witness && (!keepsLog(m) || !n.take(diskOf(m))) {
 		return harmless
 	}
 	m.Kill()
@@ -228,6 +228,9 @@ func (n *nemesis) loseDisk(m *sim.Machine) func() {
 		m.Disk.Wipe()
 	} else {
 		m.Disk.Restore(n.backups[m.Name])
+	}
+	if m.Role == layout.Witness { // any number of them may lose their disks
+		return n.reviver(m)
 	}
 	return n.recoverer(m)
 }

@@ -28,8 +28,9 @@ func (c *cluster) nodesOf(log string) []*sim.Machine {
 	return c.machines(slices.Concat(l.Sequencers, l.Replicas(), l.Witnesses))
 }
 
+// coldStart cuts the power to a log's sequencers and replicas. Its witnesses are elsewhere.
 func (c *cluster) coldStart(log string) {
-	for _, m := range c.nodesOf(log) {
+	for _, m := range c.keepersOf(log) {
 		m.PowerCut()
 	}
 	c.reviveAll()
@@ -64,7 +65,7 @@ func runRestoreSeed(t *testing.T, seed uint64) {
 	s := drawShape(w)
 	whole := w.Chance(0.4)
 	if whole {
-		s.witnesses = 1
+		s.witnesses = max(s.witnesses, 1)
 	}
 	c := newCluster(t, w, s)
 	c.awaitServing()
@@ -180,8 +181,7 @@ func TestAWitnessedLogStartsColdByItself(t *testing.T) {
 }
 
 func TestADeadWitnessDoesNotHoldUpANewLeader(t *testing.T) {
-	c := start(t, 4, witnessed)
-	c.unattended = true
+	c, _, _ := startWitnessed(t, 4, 3)
 	phone := c.newPhone()
 	_, err := c.save(phone, "writer")
 	c.must(err)
@@ -202,7 +202,7 @@ func (c *cluster) loseHeadOf(phone *client.Client) kt.SignedRoot {
 	saved, err := c.save(phone, "lost")
 	c.must(err)
 	restore()
-	c.oracle = newOracle(c) // nothing can prevent this fork
+	c.oracle = newOracle(c) // the operator vouches, wrongly, and so forks the log
 	c.reviveAll()
 	c.awaitServing()
 	return saved.SignedRoot

@@ -50,7 +50,7 @@ func TestSeedReplays(t *testing.T) {
 func drawShape(w *sim.World) shape {
 	s := shape{
 		logs: 2, sequencers: 3 + 2*(w.Rand.IntN(4)/3), movers: 1 + w.Rand.IntN(2),
-		followers: w.Rand.IntN(4) / 3, witnesses: w.Rand.IntN(4) / 3, bits: epoch.Bits(1 + w.Rand.IntN(3)),
+		followers: w.Rand.IntN(4) / 3, witnesses: []int{0, 3, 3, 1}[w.Rand.IntN(4)], bits: epoch.Bits(1 + w.Rand.IntN(3)),
 	}
 	for range 3 {
 		s.cells = append(s.cells, 1+w.Rand.IntN(2))

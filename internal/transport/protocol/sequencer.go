@@ -33,8 +33,11 @@ var (
 	// Report shows a signed head. The log halts if the sequencers lack it.
 	Report = rpc.Method[kt.SignedRoot, rpc.None]{Name: "report", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Witness}}
 	// Vouch gives the operator's word that the log has no head past a size, which must be that of its
-	// latest. It stands in for the witnesses after a cold start, and lasts while this leader does.
+	// latest. It stands in for the witnesses that have restarted, and lasts until this leader's next head.
 	Vouch = rpc.Method[kt.Size, rpc.None]{Name: "vouch"}
+	// StartReserving has a log of an earlier release ask its witnesses before each signature, from now on.
+	// It is refused until all its sequencers and witnesses can take part.
+	StartReserving = rpc.Method[rpc.None, rpc.None]{Name: "start-reserving"}
 	// Steer declares a move, or changes its plan. A second successor is refused.
 	Steer = rpc.Method[Plan, rpc.None]{Name: "steer"}
 	// Sweep records a mover's progress, and returns the state of the move.
@@ -232,9 +235,14 @@ type SequencerState struct {
 	Timestamp  kt.Timestamp  `json:"timestamp"`
 	Voters     []string      `json:"voters"`
 	Move       Move          `json:"move"`
-	// Waiting is why a leader has yet to rule out a later head. If it is Unwitnessed, only Vouch helps.
+	// Waiting is why a leader has yet to rule out a later head, or cannot reserve the next. If it is Unwitnessed, Vouch helps.
 	Waiting     string `json:"waiting,omitempty"`
 	Unwitnessed bool   `json:"unwitnessed,omitempty"`
+	// CanReserve is false in release 0.5.0. Reserving says that the log asks its witnesses before it signs.
+	CanReserve bool `json:"can_reserve,omitempty"`
+	Reserving  bool `json:"reserving,omitempty"`
+	// Witnesses is what they last told this sequencer, if it leads and has needed to ask.
+	Witnesses []WitnessStanding `json:"witnesses,omitempty"`
 	// OutlastsRest says that, as leader, it would wait out an idle lease before moving a fence that has rested.
 	OutlastsRest bool `json:"outlasts_rest,omitempty"`
 	// Doubled names the nodes that have lately run as two processes at once.

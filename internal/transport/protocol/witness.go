@@ -10,7 +10,7 @@ import (
 )
 
 // WitnessStatus returns what a witness holds on its disk.
-var WitnessStatus = rpc.Method[rpc.None, WitnessState]{Name: "witness-status", Callers: []layout.Role{layout.Sequencer}}
+var WitnessStatus = rpc.Method[rpc.None, WitnessState]{Name: "witness-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer}}
 
 // Reserve asks a witness to store a head that is about to be signed, and returns what the witness then holds.
 // It has taken the reservation exactly if that state Holds the reservation's last checkpoint.
@@ -24,10 +24,11 @@ var SetClosure = rpc.Method[Closure, WitnessState]{Name: "set-closure"}
 var ReportFork = rpc.Method[WitnessState, rpc.None]{Name: "report-fork", Callers: []layout.Role{layout.Witness}}
 
 // TimeAt returns the timestamp of the head at a size that a replica has reached. It needs no lease.
+// Only a leader of 0.5.0 calls it.
 var TimeAt = rpc.Method[kt.Size, kt.Timestamp]{Name: "time-at", Callers: []layout.Role{layout.Sequencer}}
 
-// Extend proves that a serving replica's latest head extends the log of a size. Unlike a phone's proof,
-// it needs no auditor.
+// Extend proves that a replica's latest head extends the log of a size. Unlike a phone's proof,
+// it needs no auditor and no lease, so a witness can catch up with a log that is waiting for it.
 var Extend = rpc.Method[kt.Size, Extension]{Name: "extend", Callers: []layout.Role{layout.Witness}}
 
 // Extension is a head, and its proof from an earlier frontier.
@@ -76,6 +77,25 @@ func (s *WitnessState) Latest() Checkpoint {
 func (s *WitnessState) Holds(head Checkpoint) bool {
 	return s.Latest() == head && s.Closure == Open && len(s.Fork) == 0
 }
+
+// WitnessStanding is a leader's view of one witness.
+type WitnessStanding struct {
+	Name     string   `json:"name"`
+	Standing Standing `json:"standing"`
+	Size     kt.Size  `json:"size"` // of the latest head that it holds, signed or reserved
+}
+
+// Standing says whether a witness counts.
+type Standing string
+
+// The standings.
+const (
+	Seated      Standing = "seated"   // it counts
+	Unseated    Standing = "unseated" // it agrees with the sequencers, but is new or has restarted
+	Silent      Standing = "silent"
+	Conflicting Standing = "conflicting" // it holds a head that the sequencers lack
+	Closing     Standing = "closed"      // a recovery has closed the log there
+)
 
 // Checkpoint is a head without its signature.
 type Checkpoint struct {

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // timing says when a fault can strike.
@@ -44,7 +45,10 @@ var faults = []fault{
 	{"cut-leaders", sudden, func(t *trial) { t.cut(cutOff, outage, t.leaders()...) }},
 	{"deaf-leaders", sudden, func(t *trial) { t.cut(deaf, outage, t.leaders()...) }},
 	{"mute-leaders", sudden, func(t *trial) { t.cut(mute, outage, t.leaders()...) }},
-	{"blackout", sudden, func(t *trial) { t.kill(layout.Names(t.Site.Layout().Nodes())...) }},
+	{"blackout", sudden, (*trial).blackout},
+	{"site-blackout", sudden, (*trial).siteBlackout},
+	{"kill-witnesses", sudden, func(t *trial) { t.kill(t.anyOf(t.old.Witnesses), t.anyOf(t.new.Witnesses)); t.sleep(outage) }},
+	{"empty-witnesses", sudden, func(t *trial) { t.wipe(layout.Names(t.old.Witnesses[1:])...); t.sleep(outage) }},
 	{"empty-sequencer", sudden, (*trial).emptySequencer},
 	{"empty-replica", sudden, (*trial).emptyReplica},
 	{"old-sequencer", prepared, (*trial).oldSequencer},
@@ -88,6 +92,29 @@ func namesOf(limit timing) (names []string) {
 
 func find(name string) fault {
 	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+}
+
+// blackout takes the witnesses too, so each running log needs the operator's word. That word is true, since no disk has gone back.
+func (t *trial) blackout() {
+	t.kill(layout.Names(t.Site.Layout().Nodes())...)
+	t.start()
+	for _, log := range []*layout.Log{t.old, t.new} {
+		started := time.Now().UnixMilli()
+		t.strike(func() error {
+			return t.await(t.ctx, "log "+log.Name+" to start", func() bool {
+				state := t.leaderState(t.ctx, log)
+				if state.Unwitnessed {
+					_, _ = protocol.Vouch.Call(t.ctx, t.Site.Net(), state.Leader, &state.Head.Size, time.Second) // a leader that missed it asks again
+				}
+				return state.Halted != "" || state.Sealed || int64(state.Timestamp) > started
+			})
+		})
+	}
+}
+
+// siteBlackout spares the witnesses, so the logs must start with nobody's help.
+func (t *trial) siteBlackout() {
+	t.kill(layout.Names(slices.DeleteFunc(t.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Role == layout.Witness }))...)
 }
 
 // interrupt starts a node, and kills another while the first recovers.

@@ -88,8 +88,8 @@ func (o *faultTest) prepare(ctx context.Context, d *drill.Drill) (err error) {
 func (o *faultTest) addWitnesses(ctx context.Context) error {
 	err := o.Site.Change(func(spec *deploy.Spec) {
 		for _, log := range spec.Logs {
-			if len(log.Witnesses) == 0 {
-				log.Witnesses = []*deploy.NodeSpec{{Name: log.Name + "-witness-1", Cores: 1}}
+			for len(log.Witnesses) < layout.EnoughWitnesses {
+				log.Witnesses = append(log.Witnesses, &deploy.NodeSpec{Name: fmt.Sprint(log.Name, "-witness-", len(log.Witnesses)+1), Cores: 1})
 			}
 		}
 	})
@@ -250,7 +250,7 @@ func (o *faultTest) endure(ctx context.Context, f fault, when string) error {
 	return nil
 }
 
-// awaitRecovery waits until each log has signed a new head and every node is ready. No fault leaves
+// awaitRecovery waits until each log has signed a new head, every witness counts and every node is ready. No fault leaves
 // more disks behind than a log can bear, so a halt means that it has lost a head that it signed.
 func (o *faultTest) awaitRecovery(ctx context.Context) error {
 	for _, log := range []*layout.Log{o.old, o.new} {
@@ -258,7 +258,8 @@ func (o *faultTest) awaitRecovery(ctx context.Context) error {
 		mended := time.Now().UnixMilli()
 		err := o.await(ctx, "a new head from log "+log.Name, func() bool {
 			state = o.leaderState(ctx, log)
-			return state.Halted != "" || state.Sealed || int64(state.Timestamp) > mended
+			unseated := slices.ContainsFunc(state.Witnesses, func(w protocol.WitnessStanding) bool { return w.Standing != protocol.Seated })
+			return state.Halted != "" || state.Sealed || int64(state.Timestamp) > mended && (!unseated || o.Outside)
 		})
 		if state.Halted != "" {
 			o.Record.Violate("P2/halted: log %s: %s", log.Name, state.Halted)

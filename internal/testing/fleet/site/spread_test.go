@@ -28,7 +28,7 @@ func TestMachinesAgreeWithoutTalking(t *testing.T) {
 		10:        {"old-b-2"},
 		49:        {"new-lookup-2"},
 		38:        {"new-c-4"},
-		39:        {"old-seq-1", "old-mover-1", "old-witness-1", "new-seq-1", "registrar"},
+		39:        {"old-seq-1", "old-mover-1", "old-witness-1", "new-seq-1", "new-witness-1", "registrar"},
 		52:        {"mirror-old-seq-1", "mirror-old-witness-1", "mirror-old-a-1"},
 	} {
 		m, err := spec.Prepare(t.TempDir(), index)

@@ -1,0 +1,73 @@
+package sequencer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// pollOf describes the three seated witnesses of a log whose first epoch awaits its head. A letter says that one
+// holds that head (h), does so after a restart (r), is silent (-), has reserved a later head (l) or is closed (c).
+func pollOf(witnesses string) (poll, *state.Snapshot) {
+	now := &state.Snapshot{Pending: &epoch.Header{}, Panel: state.Panel{Reserving: true}}
+	p := poll{wanted: protocol.Checkpoint{Size: 1, Root: kt.Hash{1}}, complete: true}
+	for i, letter := range witnesses {
+		a := answer{name: fmt.Sprint(i), state: &protocol.WitnessState{Reserved: p.wanted, Incarnation: 1}}
+		now.Panel.Seats = append(now.Panel.Seats, a.seat())
+		switch letter {
+		case 'r':
+			a.state.Incarnation++
+		case '-':
+			a.state = nil
+		case 'l':
+			a.state.Reserved.Size++
+		case 'c':
+			a.state.Closure = protocol.Closed
+		}
+		a.willing = a.holds(p.wanted)
+		p.answers = append(p.answers, a)
+	}
+	return p, now
+}
+
+func TestWhatTheWitnessesAllow(t *testing.T) {
+	for _, c := range []struct {
+		witnesses  string
+		vouched    bool
+		warm, cold string
+	}{
+		{"hhh", false, "sign", "<nil>"},
+		{"hh-", false, "sign", "<nil>"},
+		{"hhl", false, "sign", "<nil>"},
+		{"hhc", false, "sign", "<nil>"},
+		{"hhr", false, "hand over", "<nil>"},
+		{"h--", false, "wait", "start 1, 2"},
+		{"h--", true, "wait", "<nil>"},
+		{"hr-", false, "wait", "start 2"},
+		{"hr-", true, "seat afresh", "<nil>"},
+		{"hrr", false, "hand over", "keyferry vouch log 0"},
+		{"rrr", true, "hand over", "<nil>"},
+		{"rr-", false, "wait", "keyferry vouch log 0"},
+		{"rrl", true, "wait", "is reserved at 2"},
+		{"hrc", true, "wait", "closed the log at 2"},
+	} {
+		p, now := pollOf(c.witnesses)
+		warm := "wait"
+		switch consent, change := p.decide(now, c.vouched); {
+		case consent:
+			warm = "sign"
+		case change != nil && change.Vouched:
+			warm = "seat afresh"
+		case change != nil:
+			warm = "hand over"
+		}
+		if cold := fmt.Sprint(p.clears(now, "log", c.vouched)); warm != c.warm || !strings.Contains(cold, c.cold) {
+			t.Errorf("%+v: a running log would %s, and a cold start gives %s", c, warm, cold)
+		}
+	}
+}
