@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -22,6 +23,8 @@ import (
 
 const (
 	callLimit = 2 * time.Second
+	// nameLimit lets a resolver go past two silent name servers.
+	nameLimit = 12 * time.Second
 	callers   = 256
 )
 
@@ -168,6 +171,9 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	if from.Public != "" {
 		n.URL = from.URL()
 	}
+	resolving, cancel := context.WithTimeout(ctx, nameLimit)
+	defer cancel()
+	dial.Prepare(resolving, from.Address)
 	usage, err := deploy.Vitals.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	if err != nil {
 		n.Error = err.Error()
