@@ -16,22 +16,37 @@ OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
-.PHONY: build test test-others test-heavy test-long race-heavy race-sim test-sdk test-chart test-upgrade lint sim-long model
+.PHONY: build check check-packages test test-others test-heavy test-sim test-long race-heavy race-sim test-sdk test-chart test-upgrade lint sim-long model
 
 build:
 	go build -o bin/ ./cmd/...
 
+# For use before each commit: the tests of `make test`, with no race detector and without the packages that start clusters.
+CLUSTERS := ./cmd/keyferry-fleet ./internal/cli ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest
+check:
+	for m in $(MODULES); do go -C $$m vet ./... || exit; done
+	@$(MAKE) --no-print-directory -j 2 check-packages test-sim
+
+check-packages:
+	go test -short $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERS) $(SIM)),$(shell go list ./...))
+
 # Real clusters mostly wait, so the heavy packages take the processors that those leave idle.
 test:
-	@$(MAKE) --no-print-directory -j 2 test-others test-heavy
+	@$(MAKE) --no-print-directory -j 3 test-others test-heavy test-sim
 
 test-others:
-	go test -race -short -timeout 20m $(TESTFLAGS) $(OTHERS)
+	go test -race -short -timeout 40m $(TESTFLAGS) $(OTHERS)
 	for m in $(filter-out .,$(MODULES)); do go -C $$m test -race $(TESTFLAGS) ./... || exit; done
 
 test-heavy:
-	nice go test -timeout 20m $(TESTFLAGS) $(HEAVY)
-	$(PORTABLE) nice go test $(TESTFLAGS) ./kt/...
+	nice go test -timeout 40m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))
+	$(PORTABLE) nice go test -timeout 40m $(TESTFLAGS) ./kt/...
+
+# A process runs one simulated world at a time, so the tests are dealt out to one process for every four cores.
+test-sim:
+	names=$$(go test -list '^Test' $(SIM)) && echo "$$names" | \
+		awk -v n=$$((($(JOBS) + 3) / 4)) '/^Test/ { hand[NR % n] = hand[NR % n] "|" $$0 } END { for (i in hand) print substr(hand[i], 2) }' | \
+		xargs -n 1 -P $(JOBS) sh -c 'nice go test -timeout 40m $(TESTFLAGS) -run "^($$0)$$" $(SIM)'
 
 # The last lines have the only tests that -short leaves out of `make test`.
 test-long:
@@ -89,4 +104,4 @@ ENDS  := $(subst -, ,$(SEEDS))
 sim-long:
 	go test -c -o bin/simtest.test $(SIM)
 	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
-		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Witness|Erasure|Recovery|Lookup|Disk|Frozen|Stuck|Leaderless|Audited)?Seeds$$' -test.v -seeds
+		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test[A-Za-z]*Seeds$$' -test.v -seeds
