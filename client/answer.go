@@ -51,8 +51,9 @@ type Answer struct {
 	// value, and on a new one of this device's. If the directory itself says that the value had been replaced, it is set for
 	// any device, and only a new value clears it.
 	Reverted bool
-	// Unconfirmed says that the answer comes from after a seal that other phones may not have been shown, so the
-	// label's owner may still be watching an earlier log. See [CaveatSeal]. A [Pin] lifts it.
+	// Unconfirmed is always false.
+	//
+	// Deprecated: a call now fails with [ErrUnconfirmed] instead.
 	Unconfirmed bool
 	// Outcome names the call of Update or Replace that ended with this answer, for [Client.Acknowledge]. It is zero in any other answer.
 	Outcome kt.Hash

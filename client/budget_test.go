@@ -462,39 +462,44 @@ func TestABudgetOfOneRoundTripReportsTheContactsThatARecoveryTookBack(t *testing
 }
 
 func TestABudgetOfOneRoundTripClosesEveryLogOfAChain(t *testing.T) {
-	for name, confirmed := range map[string]bool{"confirmed": true, "unconfirmed": false} {
+	for name, outcome := range map[string]error{"confirmed": nil, "unconfirmed": client.ErrUnconfirmed} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
 				p := d.phone()
 				p.update("alice", "key")
 				p.network = new(requests).over(500*time.Millisecond, healthy)
 				for log := range 3 {
-					if confirmed || log > 0 {
+					if outcome == nil || log > 0 {
 						d.migrate()
 					} else {
 						d.sealUnannounced()
 					}
 					report, err := client.Report{}, client.ErrPaused
-					for calls := 0; calls < 20 && err != nil; calls++ {
+					for calls := 0; calls < 20 && errors.Is(err, client.ErrPaused); calls++ {
 						p.restart()
 						report, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
 						awaitStragglers()
 					}
-					if err != nil || !report.Closed(log) {
+					if !errors.Is(err, outcome) || !report.Closed(log) {
 						t.Fatalf("log %d is %v, with %v", log, report.Logs[log].History, err)
 					}
 				}
 				for _, earlier := range d.logs[:2] { // as a real move copies them
 					d.logs[3].record(chain.TopicFinal, earlier, chain.EncodeFinal(earlier.Head()))
 				}
+				monitor := func() {
+					if _, err := p.Monitor(ctx); !errors.Is(err, outcome) {
+						t.Fatalf("got %v, want %v", err, outcome)
+					}
+				}
 				for range 2 { // after the second it has no record left to follow
 					d.sleep(15)
-					check(t, second(p.Monitor(ctx)))
+					monitor()
 					awaitStragglers()
 				}
 				p.network = nil // which would have it hedge
 				p.restart()
-				if trips, _ := d.cost(func() { check(t, second(p.Monitor(ctx))) }); trips != 1 {
+				if trips, _ := d.cost(monitor); trips != 1 {
 					t.Errorf("a new process takes %d round trips", trips)
 				}
 			})

@@ -38,6 +38,10 @@ type bundleFile struct {
 		chain.RecoveryKeys
 		Notice []byte
 	}
+	Pins []struct {
+		Log, Root []byte
+		Size      kt.Size
+	}
 
 	first *kt.Configuration
 }
@@ -75,6 +79,11 @@ func parseBundle(content []byte) (*bundleFile, error) {
 	if len(file.Logs) == 0 {
 		return nil, errors.New("it names no log")
 	}
+	for _, pin := range file.Pins {
+		if len(pin.Log) != len(kt.Hash{}) || len(pin.Root) != len(kt.Hash{}) || pin.Size == 0 {
+			return nil, errors.New("one of its pins is damaged")
+		}
+	}
 	var err error
 	file.first, err = kt.ParseConfiguration(file.Logs[0].Configuration)
 	return &file, err
@@ -95,8 +104,12 @@ func (f *bundleFile) options() Options {
 		}
 		urls[sha256.Sum256(log.Configuration)] = log.URLs
 	}
+	var pins []Pin
+	for _, pin := range f.Pins {
+		pins = append(pins, Pin{Log: kt.Hash(pin.Log), Size: pin.Size, Root: kt.Hash(pin.Root)})
+	}
 	return Options{
-		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice,
+		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice, Pins: pins,
 		Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar,
 		WithdrawnURLs: withdrawn, AddressKey: f.AddressKey, AddressRevision: f.Revision,
 	}

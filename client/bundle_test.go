@@ -45,6 +45,27 @@ func TestBundleHasWhatChangingURLsNeeds(t *testing.T) {
 	})
 }
 
+func TestBundleHasPins(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		l := d.logs[0]
+		want := client.Pin{Log: l.Config.Hash(), Size: l.Size(), Root: l.Head().Root}
+		parse := func(root []byte) (client.Options, error) {
+			bundle, err := json.Marshal(map[string]any{
+				"format": "keyferry public 1", "archive": "https://static.example", "logs": []map[string]any{{"configuration": l.Config.Encode()}},
+				"pins": []map[string]any{{"log": want.Log[:], "size": want.Size, "root": root}},
+			})
+			check(t, err)
+			return client.ParseBundleOver(nil, bundle)
+		}
+		if o, err := parse(want.Root[:]); err != nil || !slices.Equal(o.Pins, []client.Pin{want}) {
+			t.Errorf("got %v and %v", o.Pins, err)
+		}
+		if _, err := parse(want.Root[1:]); err == nil {
+			t.Error("a pin with a short root is accepted")
+		}
+	})
+}
+
 func TestBundleStartsAClientAfterARetirement(t *testing.T) {
 	for name, c := range map[string]struct {
 		oldURLs, newURLs []string

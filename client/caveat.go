@@ -10,7 +10,7 @@ type Caveat string
 // The caveats.
 const (
 	// CaveatSeal says that the successor was in no distinguished entry when the log was sealed, so
-	// other phones may not have been shown this move. An app lifts it with a [Pin].
+	// other phones may not have been shown this move. Calls fail with [ErrUnconfirmed] until the app has a [Pin].
 	CaveatSeal = Caveat(state.CaveatSeal)
 	// CaveatReceipt says that the log stopped answering before the device had finished with it, and
 	// that no receipt for its retirement is recorded.

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt/archive"
 )
 
 // How a call gets from one log to the next. Package monitor has the reasons.
@@ -46,8 +49,11 @@ func (d *device) successor(ctx context.Context, log int) error {
 }
 
 // arrive makes sure that the device knows the log to which an owned label has gone, and that any seal
-// which has sent it there stands.
+// which has sent it there is confirmed, and stands.
 func (d *device) arrive(ctx context.Context, log int, byTombstone bool) error {
+	if err := requireConfirmed(ctx, d, log); err != nil { // so that no update is saved whose outcome would be withheld
+		return err
+	}
 	switch before, ok := d.snapshot(log - 1); {
 	case !ok:
 		return nil
@@ -123,28 +129,41 @@ func (d *device) awaitRecord(ctx context.Context, log int, patience time.Duratio
 	}
 }
 
-// unconfirmed reports whether a log's answers rest on an unconfirmed seal.
-func (d *device) unconfirmed(ctx context.Context, log int) bool {
+// requireConfirmed fails unless every seal before a log is confirmed. Otherwise a label's owner may still be watching
+// an earlier log, and nobody would check what this one says.
+func requireConfirmed(ctx context.Context, d *device, log int) error {
 	for before := range log {
+		err := examineSeal(ctx, d, before)
 		if l, _ := d.snapshot(before); l.Unconfirmed() {
-			if l.History == state.Open { // any other may be gone, and is left to Monitor
-				_ = d.work(ctx, before, fetch.Lookup, monitor.ExamineSeal) // if it fails the seal stays unconfirmed, and Monitor says why
-			}
-			if l, _ = d.snapshot(before); l.Unconfirmed() {
-				return true
-			}
+			return cmp.Or(err, fmt.Errorf("%v: %w", Log(l.Name), ErrUnconfirmed))
 		}
 	}
-	return false
+	return nil
 }
 
-// answer returns what the app is told of one version. With an error, Reverted is not known.
-func (d *device) answer(ctx context.Context, s monitor.Sighting) (answer Answer, err error) {
-	answer = answerOf(s)
+// examineSeal has a sealed log, or its archive, show whether the seal is confirmed, unless the device knows.
+func examineSeal(ctx context.Context, d *device, log int) error {
+	switch l, _ := d.snapshot(log); {
+	case !l.Unconfirmed() || l.SealExamined || l.Retired && d.options.Archive == nil:
+		return nil
+	case !l.Retired:
+		return ignoreRetired(d.work(ctx, log, fetch.Lookup, monitor.ExamineSeal))
+	default:
+		files, err := archive.Open(ctx, d.options.Archive, l.Config)
+		if err != nil {
+			return Log(l.Name).refused(time.Minute, err)
+		}
+		return d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
+	}
+}
+
+// answer returns what the app is told of one version, which may not be the latest.
+func (d *device) answer(ctx context.Context, s monitor.Sighting) (Answer, error) {
 	listed, err := readDoubt(ctx, d, s)
-	answer.Reverted = listed || read(d, func(st *state.State) bool { return monitor.Reverted(st, s) })
-	answer.Unconfirmed = d.unconfirmed(ctx, s.Log.Index)
-	return answer, err
+	if err != nil {
+		return Answer{}, err
+	}
+	return vetted(ctx, d, s, listed || read(d, func(st *state.State) bool { return monitor.Reverted(st, s) }))
 }
 
 // ownersAnswer returns what an owner is told of its label's latest version, which is what a lookup would say.
@@ -153,8 +172,16 @@ func ownersAnswer(ctx context.Context, d *device, s monitor.Sighting) (Answer, e
 	if judgeLosses(ctx, d, []*monitor.Query{q}); q.Err != nil {
 		return Answer{}, q.Err
 	}
+	return vetted(ctx, d, s, q.Reverted)
+}
+
+// vetted returns the answer for a sighting, unless that rests on an unconfirmed seal.
+func vetted(ctx context.Context, d *device, s monitor.Sighting, reverted bool) (Answer, error) {
+	if err := requireConfirmed(ctx, d, s.Log.Index); err != nil {
+		return Answer{}, err
+	}
 	answer := answerOf(s)
-	answer.Reverted, answer.Unconfirmed = q.Reverted, d.unconfirmed(ctx, s.Log.Index)
+	answer.Reverted = reverted
 	return answer, nil
 }
 

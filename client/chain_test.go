@@ -52,32 +52,6 @@ func pinning(l *testLog) func(*client.Options) {
 	return func(o *client.Options) { o.Pins = append(o.Pins, pin) }
 }
 
-func TestUnannouncedSealIsReportedOnceAndStrandsNobody(t *testing.T) {
-	for name, end := range map[string]func(*directory){"from the log": func(*directory) {}, "from its archive": func(d *directory) { d.retire(0) }} {
-		t.Run(name, func(t *testing.T) {
-			lie(t, func(t *testing.T, d *directory, owner *phone) {
-				d.sealUnannounced()
-				end(d)
-				for _, p := range []*phone{owner, d.phone()} {
-					if !p.expect("alice", "true", 1).Unconfirmed {
-						t.Error("the answer does not say that it rests on an unconfirmed seal")
-					}
-					p.warned(client.CaveatSeal)
-					p.restart()
-					if !p.warned().Logs[0].Unconfirmed {
-						t.Error("the report no longer says that the seal is unconfirmed")
-					}
-				}
-				d.phone().warned(client.CaveatSeal) // with no lookup first
-				owner.update("alice", "new")
-				if d.phone(pinning(d.logs[0])).warned().Logs[0].Unconfirmed {
-					t.Error("a pin does not confirm the seal")
-				}
-			})
-		})
-	}
-}
-
 func TestPinRefusesAnyOtherEnd(t *testing.T) {
 	for name, steal := range map[string]func(*directory){
 		"it runs on":            func(thief *directory) { thief.sleep(20) },
@@ -405,7 +379,7 @@ func TestTestimonyThatShowsNothingIsRefused(t *testing.T) {
 	lie(t, func(t *testing.T, d *directory, owner *phone) {
 		exile := d.fork()
 		exile.sealUnannounced()
-		exiled := exile.phone()
+		exiled := exile.phone(pinning(exile.logs[0]))
 		exiled.expect("alice", "true", 1)
 		d.logs[0].Log = exile.logs[0].Fork()
 		d.logs[0].Remove(chain.TopicSuccessor.Label(d.logs[0].Config.Hash()), 0)

@@ -53,7 +53,7 @@ type tracePhone struct {
 	pastBackup  bool              // some answer has shown it a value that the backup lacks
 	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
 	revokedIn   int               // the era that began with that loss
-	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning
+	trusted     map[kt.Hash]bool  // the seals on which it was given an answer
 	warned      map[int]bool      // the eras for which it has reported a caveat
 	failure     error             // of its latest Monitor
 	unverified  map[int]time.Time // when it first said so of each log
@@ -226,7 +226,7 @@ func (w *traceWorld) lookUpBy(m traceMove, what string, lookUp func(context.Cont
 			w.deceptions = append(w.deceptions, acceptance{p, w.phones[ownerPhone], value, w.eraOf(p), answer.Log.Index, since.at})
 		}
 		for _, l := range p.Logs()[:answer.Log.Index] {
-			p.trusted[l.Log.ID] = p.trusted[l.Log.ID] || l.Sealed && !answer.Unconfirmed
+			p.trusted[l.Log.ID] = p.trusted[l.Log.ID] || l.Sealed
 		}
 		w.judgeAcrossRecovery(p, answer, since)
 		w.judgeLoss(p, answer, since)
@@ -365,7 +365,7 @@ func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 		}
 	}
 	if change.Caveat == client.CaveatSeal && p.trusted[change.Log.ID] {
-		w.breaks("%s used an answer that rests on an unconfirmed seal before any warning", p.name)
+		w.breaks("%s was given an answer that rests on an unconfirmed seal", p.name)
 	}
 	return string(change.Caveat)
 }

@@ -36,13 +36,11 @@ func (p *phone) everyAnswer(other *phone) map[string]client.Answer {
 	return answers
 }
 
-func TestAnAnswerSaysWhetherItRestsOnAnUnconfirmedSeal(t *testing.T) {
-	for name, want := range map[string]bool{"unannounced": true, "pinned": false, "announced after the phone last looked": false} {
+func TestEveryCallAnswersAfterAConfirmedSeal(t *testing.T) {
+	for _, name := range []string{"pinned", "announced after the phone last looked"} {
 		t.Run(name, func(t *testing.T) {
 			lie(t, func(t *testing.T, d *directory, p *phone) {
 				switch name {
-				case "unannounced":
-					d.sealUnannounced()
 				case "pinned":
 					d.sealUnannounced()
 					p.tune = append(p.tune, pinning(d.logs[0]))
@@ -55,9 +53,9 @@ func TestAnAnswerSaysWhetherItRestsOnAnUnconfirmedSeal(t *testing.T) {
 				}
 				p.restart()
 				check(t, second(p.Refresh(ctx, 0)))
-				for call, answer := range p.everyAnswer(d.phone()) {
-					if answer.Unconfirmed != want {
-						t.Errorf("%s: Unconfirmed is %v", call, answer.Unconfirmed)
+				for call, answer := range p.everyAnswer(d.phone(p.tune...)) {
+					if answer.Log.Index != 1 {
+						t.Errorf("%s answers from %v", call, answer.Log)
 					}
 				}
 			})

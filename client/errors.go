@@ -28,6 +28,9 @@ var (
 	// ErrUnsupported reports that the directory is moving to a log which this app cannot verify, such as
 	// one with a newer cipher suite. It is no alarm. Labels that have moved need a newer app.
 	ErrUnsupported = state.ErrUnsupported
+	// ErrUnconfirmed reports a seal that other phones may not have been shown, so that a label's owner may still be
+	// watching the sealed log. No call gives an answer from a later log until the app has a [Pin]. It is an ErrUnsupported.
+	ErrUnconfirmed = fmt.Errorf("%w, so %w, with a public.json that pins that seal", lasting(api.Invalid, "its seal is unconfirmed"), ErrUnsupported)
 	// ErrState reports stored state that is damaged, too new, or for another directory.
 	ErrState = lasting(api.Invalid, "unusable client state")
 	// ErrNotSaved reports that the device's own Storage has failed, as when it is full, and wraps that error.

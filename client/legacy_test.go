@@ -142,14 +142,15 @@ func TestASealIsExaminedIfItsLogWasClosedInTheFirstFormat(t *testing.T) {
 				const key = "1\x00\x00\x00\x00\x00\x00\x00\x00"
 				heir := d.logs[1].Config.Hash()
 				p.disk.records[key] = p.disk.records[key][:bytes.Index(p.disk.records[key], heir[:])+len(heir)+3]
-				if p.restart(); !p.expect("alice", "key", 1).Unconfirmed {
+				if p.restart(); !p.Logs()[0].Unconfirmed {
 					t.Fatal("the state still says that the seal is confirmed, so this tests nothing")
 				}
 				if retired == "after it" {
 					d.retire(0)
 				}
+				p.expect("alice", "key", 1)
 				p.monitor()
-				if p.restart(); p.expect("alice", "key", 1).Unconfirmed {
+				if p.restart(); p.Logs()[0].Unconfirmed {
 					t.Error("the seal is still unconfirmed")
 				}
 			})

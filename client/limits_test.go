@@ -104,17 +104,6 @@ func TestAHeadFromBeforeASealPassesOnlyWhileItIsFresh(t *testing.T) {
 	})
 }
 
-func TestNoKeyIsGivenOnAnUnconfirmedSeal(t *testing.T) {
-	knownbug.Expect(t, "it is given, marked as unconfirmed: true")
-	run(t, func(t *testing.T, d *directory) {
-		d.set("alice", "true")
-		d.sealUnannounced()
-		if answer, err := d.phone().Lookup(ctx, []byte("alice")); err == nil {
-			t.Error("it is given, marked as unconfirmed:", answer.Unconfirmed)
-		}
-	})
-}
-
 func TestMonitorSucceedsWhileAnAnnouncedSuccessorIsDown(t *testing.T) {
 	knownbug.Expect(t, "it is refused by log 1")
 	run(t, func(t *testing.T, d *directory) {

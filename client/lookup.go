@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -106,18 +107,18 @@ func newResolver(d *device, e fetch.Effort, queries []*monitor.Query) *resolver 
 func resultsOf(ctx context.Context, d *device, queries []*monitor.Query) (results []Result, err error) {
 	judgeLosses(ctx, d, queries)
 	results = make([]Result, len(queries))
-	unconfirmed := map[int]bool{} // by log, so that one which does not answer is asked once
+	unconfirmed := map[int]error{} // by log, so that one which does not answer is asked once
 	for i, q := range queries {
-		if q.Err != nil {
+		if _, known := unconfirmed[q.Log]; !known && q.Err == nil {
+			unconfirmed[q.Log] = requireConfirmed(ctx, d, q.Log)
+		}
+		if q.Err = cmp.Or(q.Err, unconfirmed[q.Log]); q.Err != nil {
 			results[i] = Result{Answer{Label: q.Label}, d.raise(q.Err)}
 			err = worse(err, results[i].Err)
 			continue
 		}
-		if _, known := unconfirmed[q.Log]; !known {
-			unconfirmed[q.Log] = d.unconfirmed(ctx, q.Log)
-		}
 		answer := answerOf(q.Sighting)
-		answer.Reverted, answer.Unconfirmed = q.Reverted, unconfirmed[q.Log]
+		answer.Reverted = q.Reverted
 		results[i].Answer = answer
 	}
 	return results, err

@@ -35,6 +35,7 @@ func TestLookupFollowsTheChain(t *testing.T) {
 			d.move("alice")
 			stage(log+1, log)
 			d.move("bob")
+			d.announce()
 			d.seal()
 			p.expect("bob", "b0", log+1)
 			expectRefusal(t, second(d.phone().Lookup(ctx, []byte("nobody")))) // a seal alone sends no label on

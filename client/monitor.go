@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
-	"keyferry.example/keyferry/kt/archive"
 )
 
 // Monitor catches the device up with every log, however long it has slept. It learns what other
@@ -64,7 +63,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 		}
 	}, func() {
 		for log := 0; meter.hurries() && log < d.logs(); log++ {
-			m.examineSeal(ctx, log)
+			_ = examineSeal(ctx, d, log) // which raiseCaveats repeats if it fails
 		}
 	})
 	if err == nil {
@@ -77,6 +76,9 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	}
 	if err == nil {
 		err = m.finish(ctx)
+	}
+	if err == nil {
+		err = requireConfirmed(ctx, d, d.logs())
 	}
 	err = worse(recovery, err)
 	var owned []Answer
@@ -132,24 +134,6 @@ func (m *monitoring) revive(ctx context.Context) {
 	defer stop()
 	for log := range m.d.logs() {
 		_ = m.d.addEvidence(ctx, m.d.work(ctx, log, fetch.Lookup, monitor.Revive))
-	}
-}
-
-// examineSeal gives a finished log one chance to confirm its seal. It ignores failures as revive does, and the seal then stays unconfirmed.
-func (m *monitoring) examineSeal(ctx context.Context, log int) {
-	d := m.d
-	l, _ := d.snapshot(log)
-	if l.History == state.Open || !l.Unconfirmed() || l.SealExamined {
-		return
-	}
-	ctx, stop := fetch.Limit(ctx, d.options.Runtime)
-	defer stop()
-	if !l.Retired {
-		_ = d.work(ctx, log, fetch.Lookup, monitor.ExamineSeal)
-	} else if d.options.Archive != nil {
-		if files, err := archive.Open(ctx, d.options.Archive, l.Config); err == nil {
-			_ = d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
-		}
 	}
 }
 
@@ -320,7 +304,9 @@ func (m *monitoring) closeLog(ctx context.Context, log int) error {
 }
 
 func (m *monitoring) raiseCaveats(ctx context.Context, log int) error {
-	m.examineSeal(ctx, log)
+	if err := examineSeal(ctx, m.d, log); err != nil {
+		return err
+	}
 	if needsReceipt := read(m.d, func(s *state.State) bool { return monitor.JudgeSeal(s, s.Logs[log]) }); !needsReceipt {
 		return nil
 	}

@@ -65,8 +65,6 @@ func (m *messenger) describeContact(r client.Result) string {
 		return "unknown for now"
 	case m.suspect(r.Answer):
 		return "WARNING: a recovery may have brought back a revoked key, so none is shown"
-	case r.Unconfirmed:
-		return fmt.Sprintf("WARNING: %v, from a log that its owner may not be watching", keysIn(r.Value))
 	case r.Found:
 		return fmt.Sprintf("%v, as of %s", keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
 	}

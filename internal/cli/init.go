@@ -22,17 +22,25 @@ refuses a change that would be unsafe. Nothing changes in the cluster until the 
 
 It first tries each node's address, and refuses if a running node shows that the folder is out of date.
 It lets a log's sequencers or its last cell go only if the later logs answer that it has ended or retired.`,
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			spec, err := deploy.ReadSpec(args[0])
 			if err != nil {
 				return err
 			}
 			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
 Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
-			if deploy.Exists(a.dir) {
+			existed := deploy.Exists(a.dir)
+			if existed {
 				advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine.\n" + copyAdvice
 			}
-			return a.redeploy(advice, func() error { return deploy.Init(a.dir, spec, o) })
+			return a.redeploy(advice, func() error {
+				if err := deploy.Init(a.dir, spec, o); err != nil || !existed {
+					return err
+				}
+				pinned, err := pinSeals(cmd.Context(), a.dir)
+				fmt.Fprint(a.log, pinned)
+				return err
+			})
 		},
 	}
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed `log` whose data is lost, so that its cells may go although it cannot retire")

@@ -34,10 +34,7 @@ func (a *app) lookupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := a.printAnswer(h, answer, describeAnswer(answer)); err != nil {
-			return err
-		}
-		return h.Acknowledge(context.WithoutCancel(ctx), client.Report{}) // or the label's next value would get this one's warning
+		return a.printAnswer(h, answer, describeAnswer(answer))
 	})
 }
 

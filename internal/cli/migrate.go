@@ -85,7 +85,7 @@ func (a *app) migrateCommand() *cobra.Command {
 	})
 	// This saves a wait of up to a window. It is off because phones may then warn until their app has a pin. Use it for a
 	// log whose key is stolen, or in a drill. See journal/announcing-the-successor.md.
-	seal.Flags().BoolVar(&now, "now", false, "wait neither for the lookup servers nor for a distinguished entry; phones may then warn until their app pins the final head")
+	seal.Flags().BoolVar(&now, "now", false, "do not wait for the lookup servers")
 	return a.dirFlag(cmd)
 }
 

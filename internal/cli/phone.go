@@ -133,17 +133,16 @@ func base64Flag(cmd *cobra.Command) func(string) ([]byte, error) {
 
 // answerJSON is the result of lookup and update. Value and Version are null unless Found.
 type answerJSON struct {
-	Found       bool         `json:"found"`
-	Value       []byte       `json:"value"`
-	Log         string       `json:"log"`
-	Version     *kt.Version  `json:"version"`
-	TreeSize    kt.Size      `json:"tree_size"`
-	Timestamp   kt.Timestamp `json:"timestamp_ms"`
-	Root        string       `json:"root"`
-	Erased      bool         `json:"erased,omitempty"`
-	Moved       bool         `json:"moved,omitempty"`
-	Reverted    bool         `json:"reverted,omitempty"`
-	Unconfirmed bool         `json:"unconfirmed,omitempty"`
+	Found     bool         `json:"found"`
+	Value     []byte       `json:"value"`
+	Log       string       `json:"log"`
+	Version   *kt.Version  `json:"version"`
+	TreeSize  kt.Size      `json:"tree_size"`
+	Timestamp kt.Timestamp `json:"timestamp_ms"`
+	Root      string       `json:"root"`
+	Erased    bool         `json:"erased,omitempty"`
+	Moved     bool         `json:"moved,omitempty"`
+	Reverted  bool         `json:"reverted,omitempty"`
 }
 
 // printAnswer says what was verified, and at which head.
@@ -151,10 +150,6 @@ func (a *app) printAnswer(h handset, answer client.Answer, what string) error {
 	j := answerJSON{
 		Found: answer.Found, Log: h.logName(answer.Log), TreeSize: answer.Size, Timestamp: answer.Timestamp,
 		Root: fmt.Sprintf("%x", answer.Root), Erased: answer.Erased, Moved: answer.Moved, Reverted: answer.Reverted,
-		Unconfirmed: answer.Unconfirmed,
-	}
-	if answer.Unconfirmed {
-		what += fmt.Sprintf("\nWarning: %s.", client.CaveatSeal)
 	}
 	if answer.Reverted {
 		what += fmt.Sprintf("\nWarning: %s.", client.CaveatReverted)

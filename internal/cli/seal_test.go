@@ -18,8 +18,9 @@ func strand(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	defer c.Close()
 	log, successor := c.Layout().Log(args[1]), c.Layout().Successor(args[1]).ID()
-	ts.Check(c.Kill(log.Auditor.Name))
 	o := move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}
+	ts.Check(o.Announce(context.Background(), log))
+	ts.Check(c.Kill(log.Auditor.Name))
 	_, err = o.Put(context.Background(), log.Name, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, log.ID(), successor[:])})
 	ts.Check(err)
 }

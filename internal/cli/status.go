@@ -36,10 +36,13 @@ It exits with 3 if one cannot for now, or if the folder is too old to tell, and 
 				}
 			}
 			missing, err := checklist(f)
+			seals := examineSeals(ctx, f, report)
+			text.WriteString(seals.describe(f))
 			shown := struct {
 				*status.Report
-				Missing []string `json:"missing"`
-			}{report, missing}
+				Missing     []string     `json:"missing"`
+				Unconfirmed []deploy.Pin `json:"unconfirmed_seals,omitempty"`
+			}{report, missing, seals.unconfirmed}
 			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
 		}),
 	})

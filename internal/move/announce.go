@@ -21,16 +21,14 @@ import (
 const (
 	// mostPadding is how many empty entries a seal may add, which takes some minutes.
 	mostPadding = 1 << 16
-	// briefPadding is that limit for a seal that must not wait.
-	briefPadding = 1 << 11
-	paddingPoll  = 100 * time.Millisecond
+	paddingPoll = 100 * time.Millisecond
 )
 
 // ErrUnannounced reports a seal that has to wait for a distinguished entry.
-var ErrUnannounced = errors.New("no distinguished entry holds the successor record yet, so phones could not trust a seal")
+var ErrUnannounced = errors.New("no distinguished entry holds the successor record yet, so phones could not trust a seal. Only `keyferry recover` leaves a log at once")
 
-// announce pads a log with at most so many entries, until a distinguished one holds its successor record.
-func (o Operator) announce(ctx context.Context, log *layout.Log, most kt.Size) error {
+// Announce pads a log until a distinguished entry holds its successor record.
+func (o Operator) Announce(ctx context.Context, log *layout.Log) error {
 	config := log.Config()
 	verifier, err := kt.NewVerifier(config, nil)
 	if err != nil {
@@ -48,7 +46,7 @@ func (o Operator) announce(ctx context.Context, log *layout.Log, most kt.Size) e
 			return api.Errorf(api.Unavailable, "log %q has stopped adding entries", log.Name)
 		}
 		target, at := verifier.NextDistinguished(found.View)
-		if target-found.View.Size() > most {
+		if target-found.View.Size() > mostPadding {
 			return fmt.Errorf("%w; %w", api.Errorf(api.Unfinished, "seal again after %s", time.UnixMilli(int64(at)).UTC().Format(time.RFC3339)), ErrUnannounced)
 		}
 		if _, err := o.sweep(ctx, log, &protocol.Swept{PadTo: target}); err != nil {
@@ -60,7 +58,30 @@ func (o Operator) announce(ctx context.Context, log *layout.Log, most kt.Size) e
 	}
 }
 
-// findSuccessor searches for a log's successor record as a phone would.
+// ExamineSeal returns a sealed log's final head, and whether phones find that seal confirmed.
+func (o Operator) ExamineSeal(ctx context.Context, log *layout.Log) (final kt.SignedRoot, confirmed bool, _ error) {
+	verifier, err := kt.NewVerifier(log.Config(), nil)
+	if err != nil {
+		return final, false, err
+	}
+	proof, err := o.search(ctx, log, chain.TopicSealed)
+	if err != nil {
+		return final, false, err
+	}
+	if final, _, err = chain.ReadKeptSeal(verifier, proof); err != nil {
+		return final, false, err
+	}
+	confirmed, err = insist(ctx, o, func() (bool, error) {
+		found, err := o.findSuccessor(ctx, log, verifier)
+		if err == nil && found.View.Size() != final.Size {
+			err = api.Errorf(api.Behind, "a replica of log %q lacks its seal", log.Name)
+		}
+		return err == nil && found.Watch == nil, err
+	})
+	return final, confirmed, err
+}
+
+// findSuccessor searches// findSuccessor searches for a log's successor record as a phone would.
 func (o Operator) findSuccessor(ctx context.Context, log *layout.Log, verifier *kt.Verifier) (*kt.Found, error) {
 	proof, err := o.search(ctx, log, chain.TopicSuccessor)
 	if err != nil {

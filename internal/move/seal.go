@@ -2,7 +2,6 @@ package move
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,21 +17,12 @@ import (
 // It is refused while any label lacks its tombstone, and with ErrUnannounced if the log would need
 // too much padding before phones could trust its seal.
 func (o Operator) Seal(ctx context.Context, log string) (kt.SignedRoot, error) {
-	return o.seal(ctx, log, func(logs pair) error {
-		if err := o.announce(ctx, logs.from, mostPadding); err != nil {
-			return err
-		}
-		return o.awaitHealth(ctx, logs.to)
-	})
+	return o.seal(ctx, log, func(logs pair) error { return o.awaitHealth(ctx, logs.to) })
 }
 
-// SealNow is Seal for a log that cannot wait. Unless a little padding is enough, phones report its
-// seal as unconfirmed until their app pins it.
+// SealNow is Seal, but does not wait for the successor's lookup servers.
 func (o Operator) SealNow(ctx context.Context, log string) (kt.SignedRoot, error) {
 	return o.seal(ctx, log, func(logs pair) error {
-		if err := o.announce(ctx, logs.from, briefPadding); err != nil && !errors.Is(err, ErrUnannounced) {
-			return err
-		}
 		voters := *logs.to
 		voters.Lookups = nil
 		return o.awaitHealth(ctx, &voters)
@@ -80,6 +70,9 @@ func (o Operator) prepare(ctx context.Context, logs pair, await func(pair) error
 			progress.Fenced, progress.Total-progress.Moved)
 	case progress.Sealed:
 		return nil
+	}
+	if err := o.Announce(ctx, logs.from); err != nil {
+		return err
 	}
 	if err := await(logs); err != nil {
 		return err

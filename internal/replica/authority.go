@@ -12,6 +12,11 @@ func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *pr
 	if !mayPut(caller, r.cell.Place().Log, puts) {
 		return nil, api.Errorf(api.Forbidden, "%s may not make that write to log %q", caller.Name, r.env.Self.Log)
 	}
+	if puts.Intent == protocol.Seal {
+		if err := r.requireAnnounced(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return r.writer.servePut(ctx, puts)
 }
 

@@ -86,7 +86,7 @@ func Open(o *Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	bundle.Options.Storage, bundle.Options.Tokens, bundle.Options.Pins = state, o.token, o.pins
+	bundle.Options.Storage, bundle.Options.Tokens, bundle.Options.Pins = state, o.token, append(bundle.Options.Pins, o.pins...)
 	c, err := client.New(bundle.Options)
 	if err != nil {
 		return nil, errors.Join(err, state.Close())

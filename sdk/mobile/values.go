@@ -28,14 +28,14 @@ type Answer struct {
 	Label, Value         []byte
 	Version              int64
 	Found, Erased, Moved bool
-	Reverted             bool // a recovery may have taken the label back from what this device last saw
-	Unconfirmed          bool // it comes from after a seal that other phones may not have been shown
+	Reverted             bool // a recovery may have taken the label back from what this device last saw; set until its caveat is acknowledged
+	Unconfirmed          bool // always false: after an unconfirmed seal, a call fails with KindUnsupported
 
 	answer client.Answer
 }
 
 func answerOf(a client.Answer) *Answer {
-	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, a.Unconfirmed, a}
+	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, false, a}
 }
 
 func answered(a client.Answer, err error) (*Answer, error) {

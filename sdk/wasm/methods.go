@@ -23,7 +23,7 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 	},
 	"sync": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		results, _ := c.Sync(ctx, convert(elements(args.Get("labels")), bytesOf)) // each result holds its own error
-		return convert(results, resultObject), facade.SyncError(ctx, results)
+		return convert(results, resultObject), ctx.Err()
 	},
 	"own": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		return answered(c.Own(ctx, bytesOf(args.Get("label"))))

@@ -54,7 +54,7 @@ func headObject(h client.Head) object {
 func answerObject(a client.Answer) any {
 	return object{
 		"head": headObject(a.Head), "label": array(a.Label), "found": a.Found, "version": uint64(a.Version),
-		"value": array(a.Value), "erased": a.Erased, "moved": a.Moved, "reverted": a.Reverted, "unconfirmed": a.Unconfirmed,
+		"value": array(a.Value), "erased": a.Erased, "moved": a.Moved, "reverted": a.Reverted, "unconfirmed": false,
 		"outcome": hex.EncodeToString(a.Outcome[:]),
 	}
 }
@@ -73,7 +73,7 @@ func answerOf(v js.Value) (client.Answer, error) {
 	return client.Answer{
 		Head: head, Label: bytesOf(v.Get("label")), Version: version, Value: bytesOf(v.Get("value")),
 		Found: v.Get("found").Truthy(), Erased: v.Get("erased").Truthy(), Moved: v.Get("moved").Truthy(), Reverted: v.Get("reverted").Truthy(),
-		Unconfirmed: v.Get("unconfirmed").Truthy(), Outcome: kt.Hash(outcome),
+		Outcome: kt.Hash(outcome),
 	}, nil
 }
 

@@ -35,6 +35,9 @@ func (f *Folder) ClientOptions() client.Options {
 	if r := c.Layout.Registrar; r != nil {
 		o.Registrar = r.URL()
 	}
+	for _, pin := range readPins(f.Dir) {
+		o.Pins = append(o.Pins, client.Pin{Log: kt.Hash(pin.Log), Size: pin.Size, Root: kt.Hash(pin.Root)})
+	}
 	return o
 }
 

@@ -25,6 +25,7 @@ type Public struct {
 	Revision    uint64    `json:"revision,omitempty"`
 	Authorities string    `json:"authorities"` // their certificates, as PEM
 	Recovery    *Recovery `json:"recovery,omitempty"`
+	Pins        []Pin     `json:"pins,omitempty"`
 }
 
 // PublicLog is one log as phones see it.

@@ -84,7 +84,7 @@ func (m *manifest) latestPublic(dir string) (*Public, error) {
 		return held, err
 	}
 	p := m.public(authorities, held.AddressKey)
-	p.Archive, p.Recovery, p.Revision = cmp.Or(p.Archive, held.Archive), held.Recovery, held.Revision
+	p.Archive, p.Recovery, p.Revision, p.Pins = cmp.Or(p.Archive, held.Archive), held.Recovery, held.Revision, held.Pins
 	if !sameJSON(p, held) { // or else the app would ignore a list that is still the latest
 		p.Revision = m.Revision
 	}

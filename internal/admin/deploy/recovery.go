@@ -156,8 +156,9 @@ func (d *deployment) carryRecovery() error {
 	return cmp.Or(err, CheckRecoveryKeys(d.dir))
 }
 
-// publish writes the PublicFile, after the copy of the Recovery that it holds.
+// publish writes the PublicFile, after the copy of the Recovery that it holds. It keeps the pins of the file that it replaces.
 func publish(dir string, public *Public, r *Recovery) error {
+	public.Pins = readPins(dir)
 	if public.Recovery = r; r != nil {
 		if err := Save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
 			return err

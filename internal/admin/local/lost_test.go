@@ -81,6 +81,7 @@ func TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt(t *testing.T) 
 		r.must(r.Start(t.Context(), n.Name))
 	}
 	r.settle()
+	r.must(o.Announce(t.Context(), middle))
 	_, err = o.Put(t.Context(), middle.Name, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, middle.ID(), new(last.ID())[:])})
 	r.must(err)
 	spec, err := deploy.ReadSpec(filepath.Join(r.Dir, "local.toml"))

@@ -100,7 +100,7 @@ var ClientBugs = []ClientBug{
 			}`},
 	}}, Fault{Text: "on a fork"}},
 	{Bug{"unconfirmed-answer", []Edit{
-		{"client/lookup.go", "Reverted, unconfirmed[q.Log]", "Reverted, false"},
+		{"client/lookup.go", "= requireConfirmed(ctx, d, q.Log)", "= nil"},
 	}}, Fault{Text: "rests on an unconfirmed seal"}},
 
 	// Recoveries.

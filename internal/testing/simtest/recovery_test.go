@@ -251,6 +251,7 @@ func sealUnseenAndFill(t *testing.T, copied string) *rescue {
 	r := startRescue(t, 1)
 	r.set("alice", "hers")
 	r.moveAll("old")
+	r.need(r.operator.Announce(ctx, r.Layout.Log("old")))
 	old, successor, given := r.Layout.Log("old").ID(), r.Layout.Log("new").ID(), r.backUp("old")
 	r.stop("new")
 	r.need(second(r.operator.Put(ctx, "old", protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, old, successor[:])})))

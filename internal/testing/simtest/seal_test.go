@@ -51,13 +51,18 @@ func TestSealPadsToADistinguishedEntryThroughALostLeader(t *testing.T) {
 	}
 }
 
-func TestSealThatCannotWaitIsUnconfirmed(t *testing.T) {
+func TestNoSealIsMadeUnconfirmed(t *testing.T) {
 	c := start(t, 2, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, window: 7 * 24 * time.Hour})
 	c.moveAfter(4096)
+	seal := protocol.RecordItem(chain.TopicSealed, c.Layout.Log("old").ID(), new(c.Layout.Log("new").ID())[:])
+	if _, err := c.operator.Put(ctx, "old", protocol.Seal, []protocol.Item{seal}); err == nil || c.progress().Sealed { // as 0.5.0's --now does
+		t.Fatalf("a seal with no padding gave %v", err)
+	}
 	final, err := c.operator.SealNow(ctx, "old")
 	c.must(err)
-	if final.Size > 4200 || c.sealIsConfirmed() {
-		t.Errorf("sealed at size %d, or confirmed", final.Size)
+	examined, confirmed, err := c.operator.ExamineSeal(ctx, c.Layout.Log("old"))
+	if c.must(err); examined.Root != final.Root || !confirmed || !c.sealIsConfirmed() {
+		t.Errorf("the seal at size %d is unconfirmed", final.Size)
 	}
 }
 

@@ -22,6 +22,7 @@ func (c *cluster) hasTakenOver(log string) bool {
 
 // sealAndDie makes the one write of a seal, as a command does that is killed just then.
 func (c *cluster) sealAndDie(log string) {
+	c.must(c.operator.Announce(ctx, c.Layout.Log(log)))
 	successor := c.Layout.Successor(log).ID()
 	_, err := c.operator.Put(ctx, log, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, c.Layout.Log(log).ID(), successor[:])})
 	c.must(err)

@@ -138,14 +138,3 @@ func History(h client.History) string {
 	}
 	return h.String()
 }
-
-// SyncError is the error of a whole Sync, for a wrapper that gives either the results or an error.
-// A cancelled call fails, unless it has a Reverted answer: the client counts that flag as given.
-func SyncError(ctx context.Context, results []client.Result) error {
-	for i := range results {
-		if results[i].Reverted {
-			return nil
-		}
-	}
-	return ctx.Err()
-}

@@ -59,19 +59,3 @@ func TestMalformedArgumentsAreInvalid(t *testing.T) {
 }
 
 func second[T any](_ T, err error) error { return err }
-
-func TestACancelledSyncKeepsARevertedAnswer(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	results := []client.Result{{Err: context.Canceled}, {Answer: client.Answer{Found: true}}}
-	if err := SyncError(ctx, results); err != nil {
-		t.Errorf("not cancelled: %v", err)
-	}
-	cancel()
-	if err := SyncError(ctx, results); !errors.Is(err, context.Canceled) {
-		t.Errorf("cancelled with no flag: %v", err)
-	}
-	results[1].Reverted = true
-	if err := SyncError(ctx, results); err != nil {
-		t.Errorf("the flagged answer is dropped: %v", err)
-	}
-}

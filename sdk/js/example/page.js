@@ -29,13 +29,12 @@ function ask(title, lines, choices) {
 /** Names a note in localStorage. It outlasts the acknowledgement, which clears the answers' flag. */
 const distrust = (label, value) => `distrusted ${label} ${value}`;
 
-function describeAnswer({ label, found, erased, value, version, head, reverted, unconfirmed }) {
+function describeAnswer({ label, found, erased, value, version, head, reverted }) {
   const state = found ? `is ${quote(value)}, version ${version}` : erased ? "was erased" : "has no value";
   const revived = reverted || localStorage.getItem(distrust(label, value)) !== null;
   return [
     `${quote(label)} ${state}, in log ${head.log} at size ${head.size}.`,
     revived ? " A recovery may have undone a later change, so check it with its owner." : "",
-    unconfirmed ? " Other devices may not have been shown this log." : "",
   ].join("");
 }
 

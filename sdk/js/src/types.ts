@@ -28,9 +28,9 @@ export interface Answer {
   erased: boolean;
   /** The version is a tombstone. Only `lookupVersion` returns one. */
   moved: boolean;
-  /** A recovery may have taken the label back from what this device last saw. */
+  /** A recovery may have taken the label back from what this device last saw. Set until its caveat is acknowledged. */
   reverted: boolean;
-  /** It comes from after a seal that other phones may not have been shown. */
+  /** @deprecated Always false. After an unconfirmed seal, a call rejects with `UnsupportedError`. */
   unconfirmed: boolean;
   /** Names the call of `update` or `replace` that ended with this answer, for `acknowledge`. */
   outcome: string;

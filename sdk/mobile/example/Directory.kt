@@ -18,7 +18,7 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
         val answer = client.lookup(null, user.toByteArray())
-        if (suspect(answer) || answer.unconfirmed) throw SecurityException("have the user check this key another way")
+        if (suspect(answer)) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }
 

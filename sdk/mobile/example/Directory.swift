@@ -27,7 +27,7 @@ final class Directory {
     /// Returns a user's key, or nil if the directory proves that there is none.
     func key(of user: String) throws -> Data? {
         let answer = try client.lookup(nil, label: Data(user.utf8))
-        if suspect(answer) || answer.unconfirmed { throw Misbehavior(message: "have the user check this key another way") }
+        if suspect(answer) { throw Misbehavior(message: "have the user check this key another way") }
         return answer.found ? answer.value ?? Data() : nil
     }
 

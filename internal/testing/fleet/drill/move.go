@@ -69,7 +69,7 @@ func (s *Session) Seal(ctx context.Context) error {
 		if err := s.awaitMonitors(ctx); err != nil {
 			return err
 		}
-		final, err = s.Site.Operator.SealNow(ctx, log) // a drill cannot wait a monitoring window
+		final, err = s.Site.Operator.SealNow(ctx, log) // a fault may have taken a lookup server down
 		return err
 	})
 	if err != nil {

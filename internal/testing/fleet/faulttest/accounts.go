@@ -137,9 +137,6 @@ func (as *accounts) monitor(ctx context.Context, a *account) (client.Report, err
 		as.found(r, &owned)
 	}
 	for _, change := range report.Changes {
-		if change.Caveat == client.CaveatSeal { // a drill cannot wait for a distinguished entry
-			continue
-		}
 		if !change.Erased {
 			as.Record.Violate("the owner of label %q was warned of %+v", a.label, change)
 		}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/status"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// seals is what a folder can tell of the seals that phones cross.
+type seals struct {
+	unconfirmed []deploy.Pin
+	unexamined  error
+}
+
+// examineSeals leaves out the logs that a recovery has ended, since phones no longer start from those. A viewer may not ask for proofs.
+func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) seals {
+	recovery, err := deploy.ReadRecovery(f.Dir)
+	if err != nil || f.Credentials().Identity.Role != layout.Operator {
+		return seals{unexamined: err}
+	}
+	var sealed []*layout.Log
+	for _, log := range f.Layout().Logs {
+		recovered := slices.ContainsFunc(recovery.Ends(), func(end chain.End) bool { return end.Log == log.ID() })
+		if !recovered && (report.Log(log.Name).Sealed || len(log.Sequencers) == 0) {
+			sealed = append(sealed, log)
+		}
+	}
+	pins, err := f.UnconfirmedSeals(ctx, sealed)
+	return seals{pins, err}
+}
+
+// pinSeals gives the folder's public file a pin for each unconfirmed seal, and returns what to tell the operator.
+func pinSeals(ctx context.Context, dir string) (string, error) {
+	f, err := deploy.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	if len(f.Layout().Logs) == 1 {
+		return "", nil
+	}
+	found := examineSeals(ctx, f, status.Collect(ctx, f.Net(), f.Layout()))
+	err = f.AddPins(found.unconfirmed)
+	return found.describe(f), err
+}
+
+func (s seals) describe(f *deploy.Folder) string {
+	var text strings.Builder
+	for _, pin := range s.unconfirmed {
+		advice := deploy.PublicFile + " has that pin: ship it with the client"
+		if !f.HasPin(pin) {
+			advice = deploy.PublicFile + ` LACKS THAT PIN: run "keyferry init" again, and then ship it`
+		}
+		fmt.Fprintf(&text, "\nThe seal of log %s is unconfirmed, so a client later than 0.5.0 gives no key without a pin of its final head (size %d, root %x).\n  %s.\n",
+			pin.Name, pin.Size, pin.Root, advice)
+	}
+	if s.unexamined != nil {
+		fmt.Fprintf(&text, "\nIt is not known whether %s needs a pin, since %v.\n", deploy.PublicFile, s.unexamined)
+	}
+	return text.String()
+}
