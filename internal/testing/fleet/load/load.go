@@ -36,7 +36,6 @@ type Load struct {
 	surge      uint64 // its number among the surges, or zero for the base load
 	only       []byte // a surge's Label
 	paused     atomic.Bool
-	focus      atomic.Pointer[func(label []byte) bool]
 	unfinished unfinished
 }
 
@@ -45,6 +44,7 @@ type common struct {
 	phones  atomic.Uint64 // counts those that have looked up or synced
 	surges  atomic.Uint64
 	popular population.Zipf
+	focus   atomic.Pointer[func(label []byte) bool]
 	writers
 	lastSaved atomic.Uint64 // an account
 }

@@ -16,7 +16,7 @@ func (l *Load) Pause() (resume func()) {
 	return func() { l.paused.Store(false) }
 }
 
-// Focus sends the whole load to the labels that fit, until release is called.
+// Focus sends the whole load, and its surges, to the labels that fit, until release is called.
 func (l *Load) Focus(fits func(label []byte) bool) (release func()) {
 	l.focus.Store(&fits)
 	return func() { l.focus.Store(nil) }

@@ -91,7 +91,7 @@ func (s *Strike) headline() string {
 
 // String describes the strike in enough lines to show the cause of a failure.
 func (s *Strike) String() string {
-	const mostCauses = 5
+	const mostCauses = 7
 	var b strings.Builder
 	b.WriteString(s.headline())
 	line := func(name, format string, args ...any) {
@@ -117,7 +117,7 @@ func (s *Strike) String() string {
 	}
 	commonest("missed", s.Causes)
 	commonest("in surge", s.SurgeCauses)
-	commonest("refused", s.Refusals)
+	commonest("counted", s.Refusals)
 	commonest("warned", s.Warnings)
 	return b.String()
 }

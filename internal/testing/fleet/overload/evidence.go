@@ -28,7 +28,7 @@ type testimony struct {
 }
 
 var (
-	refusalMetric = regexp.MustCompile(`(?m)^keyferry_(\w*(?:refus|voter_read)\w*)_total(\S*) (\S+)$`)
+	refusalMetric = regexp.MustCompile(`(?m)^keyferry_(\w*(?:refus|evict|repeated|voter_read)\w*)_total(\S*) (\S+)$`)
 	warningLine   = regexp.MustCompile(`level=(?:WARN|ERROR) msg=("[^"]*"|\S+)`)
 )
 
@@ -71,7 +71,7 @@ func fetchMetrics(ctx context.Context, node *layout.Node) []byte {
 	return text
 }
 
-// refusals returns the counters of refusals, and of reads passed on to voters. It is nil if there are no metrics.
+// refusals returns the counters of refusals, evictions, repeated calls and reads passed on to voters. It is nil if there are no metrics.
 func refusals(metrics []byte) map[string]uint64 {
 	if len(metrics) == 0 {
 		return nil
