@@ -14,7 +14,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -502,7 +501,13 @@ func TestAnOwnerCatchesUpWithAThiefWhoNeverStops(t *testing.T) {
 }
 
 func TestMonitorEndsBesideAThiefThoughEachRoundTripTakesAWindow(t *testing.T) {
-	knownbug.Expect(t, "Monitor is still chasing the thief")
+	for _, pace := range []struct{ trip, window int }{{4, 4}, {1, 1}, {3, 2}, {5, 8}, {8, 4}, {7, 7}} {
+		t.Run(fmt.Sprint(pace), func(t *testing.T) { monitorBesideAThief(t, pace.trip, pace.window) })
+	}
+}
+
+// monitorBesideAThief has a thief write in every epoch. A round trip and a window each take so many epochs.
+func monitorBesideAThief(t *testing.T, perTrip, perWindow int) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "mine")
@@ -514,12 +519,12 @@ func TestMonitorEndsBesideAThiefThoughEachRoundTripTakesAWindow(t *testing.T) {
 		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 			turn.Lock()
 			defer turn.Unlock()
-			for epoch := 0; epoch < 4 && !request.Anonymous && limited.Err() == nil; epoch++ {
+			for epoch := 0; epoch < perTrip && !request.Anonymous && limited.Err() == nil; epoch++ {
 				written++
 				d.logs[0].Put([]byte("alice"), user(fmt.Sprint("thief ", written)))
-				d.logs[0].Commit(window / 4)
+				d.logs[0].Commit(window / time.Duration(perWindow))
 			}
-			if written > 100 {
+			if written > 25*perTrip {
 				cancel()
 			}
 			return deliver()

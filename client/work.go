@@ -63,10 +63,11 @@ func (d *device) resume(ctx context.Context, log int, e fetch.Effort, task monit
 		err = d.run(ctx, r, via)
 		behind, via.ahead = r.Deferred != nil && r.Deferred.Code == api.Behind, nil
 		if err == nil && r.Deferred != nil {
-			if r.Gained() { // the rest is a new round trip, and no retry
-				via.Renew()
+			again := via.Retry
+			if r.Gained() {
+				again = via.Continue
 			}
-			if err = via.Retry(ctx, r.Deferred); err == nil {
+			if err = again(ctx, r.Deferred); err == nil {
 				continue
 			}
 		}

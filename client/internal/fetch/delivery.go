@@ -265,10 +265,18 @@ func (d *Delivery) Excuse(f func()) {
 	d.silentAt = max(d.silentAt, d.silentAt+took) // which may be for ever
 }
 
-// Renew gives the delivery its whole allowance again, for a request that follows one which was answered in part.
-func (d *Delivery) Renew() {
-	d.deadline, d.furthest = max(d.deadline, d.now()+d.waiting), 0
+// Continue is Retry after a reply that gained something. The rest is a new request, with no back-off and a whole
+// allowance, so the delivery gives up only if the log asks for a longer wait than an answer would get.
+func (d *Delivery) Continue(ctx context.Context, refusal *api.Error) error {
+	d.began, d.backoff, d.furthest = d.now(), leastBackoff, 0
+	d.spurn(d.source, refusal)
+	if d.note(refusal); d.hint > d.waiting {
+		return d.refused()
+	}
+	err := clock.Pause(ctx, d.options.Runtime, nil, max(d.nextAttempt()-d.now(), 0))
+	d.deadline = max(d.deadline, d.now()+d.waiting)
 	d.Prolong()
+	return err
 }
 
 // noteProgress keeps the time that a reply takes to arrive from counting against later attempts.
@@ -298,7 +306,8 @@ func (d *Delivery) anyBut(excluded []string) bool {
 }
 
 // lookForArchive ends the wait for a silent log that has an archive, since a retired log's address
-// may never answer. The log goes on being asked in the meantime.
+// may never answer. The log goes on being asked in the meantime. Monitoring keeps its whole patience
+// while any address still shows the log's head, since the archive leaves the history unverified.
 func (d *Delivery) lookForArchive(ctx context.Context, box *mailbox) {
 	if d.now() < d.silentAt {
 		return
@@ -312,7 +321,7 @@ func (d *Delivery) lookForArchive(ctx context.Context, box *mailbox) {
 		return
 	}
 	d.options.Runtime.Go(func() {
-		if _, err := archive.Open(ctx, d.options.Archive, d.log.Config); err == nil {
+		if _, err := archive.Open(ctx, d.options.Archive, d.log.Config); err == nil && (d.call != CatchUp || !d.stillServes(ctx)) {
 			d.archived.Store(true)
 			box.wake()
 		}

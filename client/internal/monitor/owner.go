@@ -34,12 +34,13 @@ const (
 
 // progress is what an Owner has learned during its call. The facts are independent of each other.
 type progress struct {
-	search    Sighting // the latest; it has no Found once the device has learned of more versions
-	refreshed bool     // the view is recent enough to start an ownership from
-	current   bool     // the device knows of every version
-	monitored bool     // it has checked every distinguished entry
-	noReplay  bool     // the log would not close the label on an auditor's word
-	stalls    int      // rounds in a row in which the log held something back
+	search    Sighting                 // the latest; it has no Found once the device has learned of more versions
+	refreshed bool                     // the view is recent enough to start an ownership from
+	current   bool                     // the device knows of every version
+	monitored bool                     // it has checked every distinguished entry, or in a running log those up to due
+	noReplay  bool                     // the log would not close the label on an auditor's word
+	due       kt.Optional[kt.Position] // the last distinguished entry at the first head with which it was monitored
+	stalls    int                      // rounds in a row in which the log held something back
 }
 
 // CatchUp returns the task of learning every version of a label in a log. With create, it first owns the label.

@@ -90,7 +90,12 @@ func (q *ownerMonitor) judge(r *Round) error {
 	if t.Owner.Verified().Set && t.Owner.Verified().Value.Size() >= t.Unproven {
 		t.Unproven = 0
 	}
-	switch {
+	if !v.due.Set {
+		v.due = r.Log.Verifier.RightmostDistinguished(q.page.View)
+	}
+	switch verified := t.Owner.Verified(); {
+	case q.page.Stalled && r.Basis.Final == nil && v.due.Set && verified.Set && verified.Value >= v.due.Value && !t.Claimed():
+		v.monitored = true // that entry came during the call, and the next call must get past it
 	case q.page.Stalled:
 		v.reach = atUnknownVersion
 	case q.page.Complete && r.Basis.Closing:

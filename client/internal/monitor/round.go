@@ -66,7 +66,7 @@ type Round struct {
 	unsealed  *kt.View  // a head at which the log has volunteered that it has no seal
 	heir      kt.Hash   // the successor that the answers name, if any does
 	suspicion Suspicion // with which its check failed, if it did
-	gained    bool      // some label of many has had its answer
+	gained    bool      // some label or version of many has had its answer
 	fate      fate
 }
 
@@ -85,7 +85,7 @@ func (r *Round) committed() bool { return r != nil && r.fate == committed }
 // whole reports whether a round has committed with an answer to every question.
 func (r *Round) whole() bool { return r.committed() && r.Deferred == nil }
 
-// Gained reports whether a round has committed the answer about some label, which the next need not ask about again.
+// Gained reports whether a round has committed the answer about some label or version, which the next need not ask about again.
 func (r *Round) Gained() bool { return r.committed() && r.gained }
 
 // ErrRetired reports a task that has questions for a retired log.
@@ -220,7 +220,7 @@ func (r *Round) check(q question, result *api.BatchResult) error {
 	r.View = view
 	err = q.judge(r)
 	switch q.(type) {
-	case *lookup, *contactWatch, *tombstoneSearch:
+	case *lookup, *contactWatch, *tombstoneSearch, *nextVersions:
 		r.gained = true
 	}
 	if f, ok := q.(finding); ok {

@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+)
+
+// answeringInPart refuses all but the first items of one kind in each batch, as a server does that is short of memory.
+func answeringInPart(op api.Op, most int) network {
+	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		time.Sleep(100 * time.Millisecond)
+		reply, err := deliver()
+		if err != nil || request.Op != api.OpBatch {
+			return reply, err
+		}
+		items, _ := api.ParseBatch(request.Body)
+		results, _ := api.ParseBatchResults(reply.Body)
+		answered := 0
+		for i, item := range items {
+			if item.Op != op {
+				continue
+			}
+			if answered++; answered > most {
+				results[i] = api.BatchResult{Err: &api.Error{Code: api.Overloaded, RetryAfter: 100 * time.Millisecond}}
+			}
+		}
+		reply.Body = api.AppendBatchResults(nil, results)
+		return reply, nil
+	}
+}
+
+func TestACallGoesOnWhileEachRoundTripGains(t *testing.T) {
+	const parts = 150
+	t.Run("Sync", func(t *testing.T) {
+		run(t, func(t *testing.T, d *directory) {
+			labels := make([][]byte, parts)
+			for i := range labels {
+				labels[i] = []byte(contactLabel(i))
+				d.logs[0].Put(labels[i], user("key"))
+			}
+			d.logs[0].Commit(time.Second)
+			p := d.phone()
+			p.network = answeringInPart(api.OpSearch, 3)
+			check(t, second(p.Sync(ctx, labels)))
+		})
+	})
+	for call, op := range map[string]api.Op{"Own": api.OpUpdate, "Monitor": api.OpOwnerRecap} {
+		t.Run(call, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "mine")
+				p.monitor()
+				d.logs[0].padTo(512)
+				for i := range 2 * parts {
+					d.set("alice", fmt.Sprint("missed ", i))
+				}
+				p.network = answeringInPart(op, 1)
+				check(t, second(ownersCalls[call](p)))
+			})
+		})
+	}
+}
+
+func TestASleeperClosesAnArchivedLogThatIsSlowButServes(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.migrate()
+		d.retire(0)
+		d.logs[0].down = false
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if url[0] == '0' && (request.Op != api.OpHead || url != "0/b") { // each waits for a peer that is paused
+				time.Sleep(10 * time.Second)
+			}
+			return deliver()
+		}
+		expectWatched(t, p.monitor(), "mine", 1)
+	})
+}
