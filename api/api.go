@@ -91,7 +91,19 @@ type Reply struct {
 	// Attached may come with a search. It answers the one that a client which holds Body's head would make next: for the
 	// record of the previous log's final head if the request was Crossing, or else for the seal after an absence.
 	Attached []byte
+	// Outcome says what became of an update's values. It is empty if the server cannot tell, and on a pipeline.
+	Outcome Outcome
 }
+
+// Outcome is a server's unproven word on an update, for a caller that does not verify the reply.
+type Outcome string
+
+// The outcomes. After any but the first, the values are not saved.
+const (
+	OutcomeSaved    Outcome = "saved"    // by this request, or by a repeat of it
+	OutcomeConflict Outcome = "conflict" // another request has written that version
+	OutcomeMoved    Outcome = "moved"    // that version is the label's tombstone
+)
 
 // ProgressStep is the least that counts as progress, so that a trickle cannot keep a request alive.
 const ProgressStep = 4 << 10

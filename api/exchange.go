@@ -129,7 +129,7 @@ func (t senderTransport) exchange(ctx context.Context, url string, request *Requ
 	defer response.Body.Close()
 	t.link.heard()
 	flag := func(name string) bool { return response.Header(name) == HeaderTrue }
-	reply := &Reply{Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed)}
+	reply := &Reply{Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed), Outcome: Outcome(response.Header(HeaderOutcome))}
 	body, err := readBodyOf(response, progress)
 	if request.Received != nil {
 		request.Received(len(body))

@@ -22,6 +22,7 @@ const (
 	HeaderNonce   = "Keyferry-Nonce"    // Request.Nonce
 	HeaderAbsent  = "Keyferry-Absent"   // Reply.Absent
 	HeaderSealed  = "Keyferry-Sealed"   // Reply.Sealed
+	HeaderOutcome = "Keyferry-Outcome"  // Reply.Outcome
 	// HeaderTrue is the value of a flag that is set. Otherwise its header is left out.
 	HeaderTrue = "true"
 

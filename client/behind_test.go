@@ -177,7 +177,10 @@ func TestAnIntentLeftOpenInARetiredLogStopsNoUpdate(t *testing.T) {
 		d.retire(0)
 		flood(d, 100)
 		latest := p.expect("alice", "thief 99", 1)
-		expectConflict(t, second(p.Replace(ctx, latest, []byte("revoked"))), "thief 99") // which ends the first call
+		err := second(p.Replace(ctx, latest, []byte("revoked"))) // which repeats the first call, and ends it
+		if expectConflict(t, err, "thief 99"); maybeSaved(err) {
+			t.Error("the copy shows that the first call saved nothing, but the conflict does not")
+		}
 		saved, err := p.Replace(ctx, latest, []byte("revoked"))
 		check(t, err)
 		expectAnswer(t, saved, "revoked", 1)

@@ -432,6 +432,7 @@ func TestAppMayShipALaterLog(t *testing.T) {
 // at each step of earlyLife.
 func TestStateInTheFirstFormatOpens(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
+		d.logs[0].redraws = true
 		earlyLife(d, func() {})
 		state, err := os.ReadFile("testdata/state-1")
 		check(t, err)

@@ -45,6 +45,8 @@ type testLog struct {
 	fenced bool     // an update moves its label first
 	sealed bool
 	down   bool
+	// redraws has the log act as release 0.5.0 does: it refuses a nonce, and its values get new openings when they are copied.
+	redraws bool
 }
 
 func newDirectory(t testing.TB) *directory {
@@ -58,7 +60,7 @@ func newDirectory(t testing.TB) *directory {
 func (d *directory) fork() *directory {
 	f := &directory{t: d.t, files: fstest.MapFS{}}
 	for _, l := range d.logs {
-		f.logs = append(f.logs, &testLog{l.Fork(), slices.Clone(l.labels), l.fenced, l.sealed, l.down})
+		f.logs = append(f.logs, &testLog{l.Fork(), slices.Clone(l.labels), l.fenced, l.sealed, l.down, l.redraws})
 	}
 	return f
 }
@@ -102,6 +104,17 @@ func (d *directory) sleep(days int) { d.pass(time.Duration(days)*day, 3*days) }
 func (l *testLog) put(label string, stored []byte) {
 	l.note(label)
 	l.Put([]byte(label), stored)
+	l.Commit(time.Second)
+}
+
+// copy gives a label a value that another log has had. If it is that log's latest, it keeps its opening.
+func (l *testLog) copy(label string, from *testLog, stored []byte) {
+	if from.redraws || !bytes.Equal(stored, from.latest(label)) {
+		l.put(label, stored)
+		return
+	}
+	l.note(label)
+	l.Copy([]byte(label), from.Log)
 	l.Commit(time.Second)
 }
 
@@ -185,7 +198,7 @@ func (d *directory) moveAs(label string, copied []byte) {
 	old, next := d.moving()
 	tombstone := chain.Tombstone{Successor: next.Config.Hash()}
 	if copied != nil {
-		next.put(label, copied)
+		next.copy(label, old, copied)
 		tombstone.CopiedBy = next.Size()
 	}
 	old.put(label, chain.Value{Kind: chain.KindTombstone, Tombstone: tombstone}.Encode())
@@ -377,6 +390,8 @@ func (d *directory) admit(log int, request *api.Request, token string) *api.Erro
 func (d *directory) admitWrite(log int, update kt.UpdateRequest) *api.Error {
 	l, label := d.logs[log], string(update.Label)
 	switch {
+	case l.redraws && update.Nonce != kt.Hash{}:
+		return api.Errorf(api.Invalid, "malformed update request")
 	case update.Next() != uint64(l.Count(update.Label)):
 	case l.sealed || l.tombstoned(label):
 		return api.Errorf(api.Moved, "it lives in the next log")

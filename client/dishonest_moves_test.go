@@ -252,7 +252,6 @@ func (b traceBranch) retire(m traceMove) string {
 		return ""
 	}
 	b.archive(m.log)
-	b.w.upsets++
 	return fmt.Sprintf("log %d goes silent, and its archive is published", m.log)
 }
 

@@ -67,7 +67,7 @@ func (w *traceWorld) recover(m traceMove) string {
 	kept, variant := cmp.Or(w.backup, copyDirectory(w.branches[0])), m.variant%recoveryVariants
 	first := w.newLog(w.era()+1, 0, 0)
 	if home := homeOf(kept); home != nil && home.latest(tracedLabel) != nil {
-		if first.put(tracedLabel, home.latest(tracedLabel)); variant == staleRecovery {
+		if first.copy(tracedLabel, home, home.latest(tracedLabel)); variant == staleRecovery {
 			kept = copyDirectory(w.branches[0])
 		}
 	}
@@ -109,7 +109,7 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 	if w.backup != nil {
 		w.last, w.lossy = w.backedUp, true
 	}
-	w.branches, w.recoveries, w.backup, w.upsets = []*directory{fresh}, append(w.recoveries, r), nil, w.upsets+1
+	w.branches, w.recoveries, w.backup = []*directory{fresh}, append(w.recoveries, r), nil
 	clear(w.receipted)
 }
 

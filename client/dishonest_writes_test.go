@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +38,6 @@ type traceLedger struct {
 	authors map[string][]*tracePhone // of each value that has reached a log; nil for another writer
 	current []string                 // each value in turn that the label has had on the main branch
 	last    *traceWrite              // which wrote the last of those, or nil
-	upsets  int                      // erasures, retirements and recoveries, after which a slot cannot be seen
 	flooded map[placedVersion]bool
 }
 
@@ -54,18 +52,15 @@ type traceOwner struct {
 	joined   bool                   // a call has told it of the label. Until then, any value may be the one that it starts from.
 	told     map[string]bool        // the values that it has been told of
 	expected map[string]bool        // those that the label may have without news
-	unheard  map[string]bool        // those that it has sent in vain. It cannot tell them from another device's equal ones.
 	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
 	asked    map[string]int         // its traceLoss.given at that moment
 	offered  map[string]int         // the place in traceLedger.current that each of those was last sent to follow
 	read     *client.Answer         // its latest
 	write    *traceWrite            // its latest
-	landed   string                 // the last of its values to reach a log
-	landedIn int                    // the era in which that did
 }
 
 func newTraceOwner() traceOwner {
-	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}, untold: map[string]traceMoment{}, asked: map[string]int{}, offered: map[string]int{}}
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, untold: map[string]traceMoment{}, asked: map[string]int{}, offered: map[string]int{}}
 }
 
 // traceWrite is one call of Update or Replace.
@@ -84,11 +79,11 @@ type traceWrite struct {
 
 // traceMoment is a point in a trace.
 type traceMoment struct {
-	at              time.Time
-	current, upsets int
+	at      time.Time
+	current int
 }
 
-func (w *traceWorld) moment() traceMoment { return traceMoment{w.now, len(w.current) - 1, w.upsets} }
+func (w *traceWorld) moment() traceMoment { return traceMoment{w.now, len(w.current) - 1} }
 
 func (w *traceWorld) wasCurrent(value string, since traceMoment) bool {
 	return slices.Contains(w.current[since.current:], value)
@@ -143,12 +138,11 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 	reply, err := d.RoundTrip(ctx, url, request)
 	if d.logs[log].Count([]byte(tracedLabel)) > count {
 		if w.honest {
-			w.judgeWrite(write, over, count == 1)
+			w.judgeWrite(write, over)
 		}
 		p.told[write.value], write.first.saved = true, true
 		write.applied, w.last, p.expected[write.value] = &placedVersion{d.logs[log].Config.Hash(), kt.Version(count)}, write, true
-		delete(p.unheard, write.value)
-		p.landed, p.landedIn, write.era = write.value, w.era(), w.era()
+		write.era = w.era()
 		w.authors[write.value] = append(w.authors[write.value], p)
 		p.loss.blind = false // this write has been judged, and the next follows it
 		p.seenLate = false   // what it last looked up is no longer the last value that it verifies
@@ -157,8 +151,8 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 	return reply, err
 }
 
-// judgeWrite is shown a write as it takes the place of a value, which may be the first in its log.
-func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
+// judgeWrite is shown a write as it takes the place of a value.
+func (w *traceWorld) judgeWrite(write *traceWrite, over string) {
 	p := write.by
 	switch own := w.last != nil && w.last.by == p; {
 	case write.denied:
@@ -169,8 +163,7 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
 		w.breaks("%s replaced another value than it had read", p.name)
 	case w.isBlind(write):
 		w.breaks("%s wrote on top of a revived key unwarned, although it had verified a later one", p.name)
-	case own, p.unheard[over]:
-	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
+	case own:
 	case write.previous == nil && !p.told[over]:
 		w.breaks("%s wrote over a version that it was never told of", p.name)
 	}
@@ -222,7 +215,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	if write.first == nil {
 		write.first = write
 	}
-	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
+	write.by, p.write, p.owns = p, write, true
 	w.known = append(w.known, knownValue{value: write.value})
 	w.observe()
 	var answer client.Answer
@@ -263,9 +256,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) && (answer.Version > 0 || chosen) { // or it may be the copy
 			p.loss.blind = false
 		}
-		delete(p.unheard, write.value)
 		if p.told[write.value] = true; !replaced { // or it has looked at no later slot
-			maps.DeleteFunc(p.unheard, func(value string, _ bool) bool { return !w.leavesOpen(write, value) })
 			clear(p.expected)
 		}
 		p.expected[write.value] = true
@@ -284,19 +275,9 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	})
 }
 
-// leavesOpen reports whether another value can still be saved once a write has succeeded. That takes a repeat, which
-// fills no slot, and a value that was sent for the slot after it.
-func (w *traceWorld) leavesOpen(write *traceWrite, value string) bool {
-	over, open := write.by.offered[value]
-	return open && write.applied == nil && over == len(w.current)-1 && w.current[over] == write.value
-}
-
 func (w *traceWorld) judgeFailure(write *traceWrite, err error, since traceMoment) {
 	p := write.by
 	if errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, errCrashed) {
-		if since.upsets != w.upsets { // it may have sent the value again
-			p.unheard[write.value] = true
-		}
 		return
 	}
 	conflict, conflicts := errors.AsType[*client.ConflictError](err)
@@ -384,7 +365,7 @@ func (w *traceWorld) learn(p *tracePhone, value string) {
 // judgeOwned is shown the value that a successful Monitor has found.
 func (w *traceWorld) judgeOwned(p *tracePhone, owned []client.Answer) {
 	for _, answer := range owned {
-		if w.honest && p.joined && !p.expected[valueIn(answer)] && !p.unheard[valueIn(answer)] {
+		if w.honest && p.joined && !p.expected[valueIn(answer)] {
 			w.breaks("%s was not told that its label has another value", p.name)
 		}
 		p.joined, p.expected = true, map[string]bool{valueIn(answer): true}
@@ -401,7 +382,7 @@ func (w *traceWorld) forget(traceMove) string {
 		return ""
 	}
 	d.erase(tracedLabel)
-	w.last, w.upsets = nil, w.upsets+1
+	w.last = nil
 	return "the account is erased"
 }
 

@@ -51,6 +51,7 @@ func TestAnUnknownOutcomeOutlastsAnUpgrade(t *testing.T) {
 	for name, story := range legacyStories {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
+				d.logs[0].redraws = true
 				set := func(value string) { d.set("alice", value) }
 				set("first")
 				news := story(d, device{save: set, clash: func() {}, monitor: func() {}, lose: func(value string, delivered bool) {
@@ -100,6 +101,7 @@ func TestAnAbsenceThatAnEarlierClientLeftUnjudged(t *testing.T) {
 	})
 	t.Run("is an alarm otherwise", func(t *testing.T) {
 		run(t, func(t *testing.T, d *directory) {
+			d.logs[0].redraws = true
 			d.phone(withRecoveryKey).update("alice", "mine")
 			d.sealWithoutMoving()
 			d.retire(0)
@@ -111,6 +113,7 @@ func TestAnAbsenceThatAnEarlierClientLeftUnjudged(t *testing.T) {
 // The state is release 0.3.0's, from a device that was far behind and wrote in the new log without having read the tombstone.
 func TestADeviceThatIsUpgradedInAMoveCanUpdate(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
+		d.logs[0].redraws = true
 		d.set("alice", "first")
 		missed := flood(d, 100)
 		d.declare()

@@ -13,17 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
-func TestAnotherDevicesEqualBytesInTheSlotAreReported(t *testing.T) {
-	knownbug.Expect(t, `the changes are [], want ["same"]`)
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "first")
-		p.lose("same", false)
-		d.set("alice", "same")
-		p.monitor("same")
-	})
-}
-
 func TestAnOlderCopyOfTheStateIsRefused(t *testing.T) {
 	knownbug.Expect(t, "the older copy opens")
 	run(t, func(t *testing.T, d *directory) {
@@ -50,18 +39,6 @@ func TestAnOlderCopyOfTheStateFindsEachVersionAgain(t *testing.T) {
 		p.restart()
 		expectConflict(t, p.try("third"), "forged")
 		p.monitor("second", "forged")
-	})
-}
-
-func TestUpdateConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
-	knownbug.Expect(t, "want a conflict")
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "keys")
-		d.set("alice", "keys")
-		d.migrate()
-		d.retire(0)
-		expectConflict(t, p.try("edited"), "keys")
 	})
 }
 

@@ -52,7 +52,7 @@ func (d *directory) abandon() *chain.Notice {
 	number, last, notice := len(d.logs), d.logs[len(d.logs)-1], d.end()
 	next := d.addLog(byte(100 + number))
 	for _, label := range last.labels {
-		next.put(label, last.latest(label))
+		next.copy(label, last, last.latest(label))
 	}
 	notice.Successor, notice.FilledBy = chain.Successor{Configuration: next.Config.Encode(), URLs: urls(number)}, next.Size()
 	encoded, _ := notice.Encode()

@@ -259,9 +259,9 @@ func TestAConflictEndsNoAttemptThatMayYetLand(t *testing.T) {
 		p := d.phone()
 		stale := p.update("alice", "first")
 		p.update("alice", "second")
-		p.lose("mine", false)
+		arrive := p.delay("mine")
 		expectConflict(t, second(p.Replace(ctx, stale, []byte("mine"))), "second")
-		d.set("alice", "mine") // the first call's request arrives
+		arrive()
 		d.set("alice", "revoked")
 		p.own("alice")
 		expectConflict(t, p.try("mine"), "revoked")

@@ -299,7 +299,7 @@ func TestAnAppThatStartsFromTheRecoveredLogStillFindsTheLosses(t *testing.T) {
 				kept.logs = kept.logs[:1]
 				notice := kept.end()
 				kept.logs = append(kept.logs, next)
-				next.put("alice", kept.logs[0].latest("alice"))
+				next.copy("alice", kept.logs[0], kept.logs[0].latest("alice"))
 				notice.Successor, notice.FilledBy = chain.Successor{Configuration: next.Config.Encode(), URLs: urls(1)}, next.Size()
 				encoded, _ := notice.Encode()
 				next.record(chain.TopicRecovery, next, encoded)

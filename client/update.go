@@ -42,7 +42,7 @@ type writer struct {
 	value    []byte
 	previous *Answer // Replace's
 	stored   []byte
-	nonce    string
+	header   string // for api.Request.Nonce
 
 	forgotten int        // how many logs the device had forgotten when the call last started
 	sending   *delivery  // keeps one allowance of time over the offers to a log
@@ -61,7 +61,8 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	if len(w.value) > api.MaxValue {
 		return Answer{}, api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(w.value))
 	}
-	w.stored, w.nonce = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
+	w.stored, w.header = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
+	rand.Read(w.Nonce[:])
 	writes := read(w.d, func(s *state.State) update.State {
 		return cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)).Writes
 	})
@@ -229,6 +230,7 @@ func (w *writer) read(ctx context.Context, at update.Place) error {
 func (w *writer) send(ctx context.Context, slot update.Place, again bool) error {
 	if l, _ := w.d.snapshot(slot.Log); w.sending == nil || w.sending.log != l.Identity {
 		w.sending = w.d.deliver(ctx, l.Identity, fetch.Update, w.Label)
+		w.sending.Probing, w.Plain = true, false
 	}
 	if again {
 		if err := w.sending.Retry(ctx, w.unshown()); err != nil {
@@ -238,13 +240,17 @@ func (w *writer) send(ctx context.Context, slot update.Place, again bool) error 
 	if err := trustSent(ctx, w.d, w.Answers[update.Place{Log: slot.Log, Versions: slot.Versions - 1}], w.stored); err != nil {
 		return err
 	}
-	r, err := w.d.plan(slot.Log, w.Offer(slot, w.stored, w.nonce), false)
+	r, err := w.d.plan(slot.Log, w.Offer(slot, w.stored, w.header), false)
 	if err != nil || r.Empty() {
 		return err
 	}
 	// The intent is stored before the value is sent, so a crash from here on changes nothing.
 	if err = w.d.flush(ctx); err == nil {
 		err = w.d.run(ctx, r, w.sending)
+	}
+	if !w.Plain && api.Is(err, api.Invalid) { // which is how a server of release 0.5.0 meets the nonce
+		w.sending.Probing, w.Plain = false, true
+		return w.send(ctx, slot, false)
 	}
 	if w.redirect = nil; api.Is(err, api.Moved) || api.Is(err, api.NotMoved) { // which is unproven, so the device looks for itself
 		w.redirect, w.DoubtsSeal = api.AsError(err), true

@@ -54,7 +54,7 @@ func (o *Owner) Verified() Optional[Position] { return o.verified }
 // UpdateRequest returns the request that adds values or, with none, asks for the next versions
 // that another device added.
 func (o *Owner) UpdateRequest(view *View, values [][]byte) UpdateRequest {
-	return UpdateRequest{view.Size(), o.label, o.Greatest(), values}
+	return UpdateRequest{Last: view.Size(), Label: o.label, Greatest: o.Greatest(), Values: values}
 }
 
 // MonitorRequest returns the request for the next page of monitoring.

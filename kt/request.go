@@ -1,5 +1,7 @@
 package kt
 
+import "crypto/sha256"
+
 // The requests of section 13, and of our extensions.
 //
 // Last is the size of the user's view, or zero if it has none. Encode panics if a label, a map or a
@@ -16,13 +18,13 @@ type SearchRequest struct {
 
 // Encode returns the request's bytes.
 func (q SearchRequest) Encode() []byte {
-	return appendSeen(appendOptional(encodeSubject(q.Last, q.Label), q.Version), q.Seen)
+	return appendTrailer(appendOptional(encodeSubject(q.Last, q.Label), q.Version), q.Seen)
 }
 
 // ParseSearchRequest is the inverse of Encode.
 func ParseSearchRequest(in []byte) (SearchRequest, error) {
 	r := reader{rest: in}
-	q := SearchRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readSeen(&r)}
+	q := SearchRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readTrailer(&r)}
 	return q, r.end()
 }
 
@@ -43,13 +45,13 @@ type ContactMonitorRequest struct {
 
 // Encode returns the request's bytes.
 func (q ContactMonitorRequest) Encode() []byte {
-	return appendSeen(appendMap(encodeSubject(q.Last, q.Label), q.Entries), q.Seen)
+	return appendTrailer(appendMap(encodeSubject(q.Last, q.Label), q.Entries), q.Seen)
 }
 
 // ParseContactMonitorRequest is the inverse of Encode.
 func ParseContactMonitorRequest(in []byte) (ContactMonitorRequest, error) {
 	r := reader{rest: in}
-	q := ContactMonitorRequest{readLast(&r), readOpaque[uint8](&r), readMap(&r), readSeen(&r)}
+	q := ContactMonitorRequest{readLast(&r), readOpaque[uint8](&r), readMap(&r), readTrailer(&r)}
 	return q, r.end()
 }
 
@@ -134,6 +136,17 @@ type UpdateRequest struct {
 	Label    []byte
 	Greatest Optional[Version]
 	Values   [][]byte
+	// Nonce is an extension: random bytes from which the log derives each value's opening, or zero. See [UpdateRequest.Opening].
+	Nonce Hash
+}
+
+// Opening returns the opening that the log with a given name must give Values[i], if the request has a nonce. It
+// depends on the log and the version, so nobody can give a later version the opening of an earlier one.
+func (q UpdateRequest) Opening(log Hash, i int) Opening {
+	in := appendHash(appendHash([]byte("keyferry opening 1\n"), q.Nonce), log)
+	in = appendLabelVersion(in, q.Label, Version(q.Next())+Version(i))
+	sum := sha256.Sum256(append(in, q.Values[i]...))
+	return Opening(sum[:])
 }
 
 // Next returns the first version that the request would add, or asks about.
@@ -141,15 +154,17 @@ func (q UpdateRequest) Next() uint64 { return countThrough(q.Greatest) }
 
 // Encode returns the request's bytes.
 func (q UpdateRequest) Encode() []byte {
-	return appendVector[uint8](appendOptional(encodeSubject(q.Last, q.Label), q.Greatest), q.Values, appendOpaque[uint32])
+	out := appendVector[uint8](appendOptional(encodeSubject(q.Last, q.Label), q.Greatest), q.Values, appendOpaque[uint32])
+	return appendTrailer(out, q.Nonce)
 }
 
 // ParseUpdateRequest is the inverse of Encode.
 func ParseUpdateRequest(in []byte) (UpdateRequest, error) {
 	r := reader{rest: in}
 	q := UpdateRequest{
-		readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readVector[uint8](&r, nil, readOpaque[uint32]),
+		readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readVector[uint8](&r, nil, readOpaque[uint32]), readTrailer(&r),
 	}
+	r.require(len(q.Values) > 0 || q.Nonce == Hash{})
 	return q, r.end()
 }
 
@@ -213,15 +228,15 @@ func readLast(r *reader) Size {
 	return last.Value
 }
 
-// appendSeen leaves the draft's request as it is unless there is a commitment.
-func appendSeen(out []byte, seen Hash) []byte {
+// appendTrailer leaves the draft's request as it is unless there is a commitment.
+func appendTrailer(out []byte, seen Hash) []byte {
 	if seen == (Hash{}) {
 		return out
 	}
 	return appendHash(out, seen)
 }
 
-func readSeen(r *reader) (seen Hash) {
+func readTrailer(r *reader) (seen Hash) {
 	if len(r.rest) > 0 {
 		seen = readHash(r)
 		r.require(seen != Hash{})

@@ -10,6 +10,7 @@ type Found struct {
 	Version Version
 	// Value shares memory with the response.
 	Value      []byte
+	Opening    Opening
 	Commitment Hash
 	// Terminal is the entry at which the search ended.
 	Terminal Position
@@ -74,7 +75,7 @@ func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
 	if x.err != nil {
 		return x.err
 	}
-	found.Commitment = Commit(opening, found.label, target, found.Value)
+	found.Opening, found.Commitment = opening, Commit(opening, found.label, target, found.Value)
 	x.keys.commit(target, found.Commitment)
 	if fixed.Set {
 		found.Terminal = x.searchFixed(target)

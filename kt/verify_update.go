@@ -11,6 +11,8 @@ type Updated struct {
 	// request. The value of a version that the log says was erased is nil, and no other is.
 	First  Version
 	Values [][]byte
+	// Openings has the opening of each of those, or zero for an erased one.
+	Openings []Opening
 	// Commitments has the commitment to each of those, which outlasts an erasure.
 	Commitments []Hash
 	// Own says that the values are the request's. Otherwise those were disregarded.
@@ -80,6 +82,7 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 
 // commit opens every value, and has the rest of the response checked against those commitments.
 func (u *Updated) commit(x *exchange, openings []Opening, label []byte) {
+	u.Openings = openings
 	for i, opening := range openings {
 		u.Commitments = append(u.Commitments, u.open(i, opening, label))
 		x.keys.commit(u.First+Version(i), u.Commitments[i])

@@ -13,7 +13,7 @@ import (
 )
 
 // A recovery lists the copies that are known to be out of date by their commitments. A move takes that list along, and
-// each such copy keeps its opening and so its commitment. Phones then warn of it in the new log as they did in the old.
+// each such copy keeps its commitment, since a copy keeps its opening. Phones then warn of it in the new log as they did in the old.
 
 const (
 	doubtsAtOnce   = 64  // reads

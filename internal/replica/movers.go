@@ -37,9 +37,6 @@ func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protoc
 	for p := scan.Range.First; p < scan.Range.End && !page.More && err == nil; p++ {
 		err = v.Disk().ScanLive(p, scan.From, scan.To, v.Size(), page.add)
 	}
-	if err == nil && !scan.Ahead && len(page.Items) > 0 {
-		err = r.holdings.keepDoubted(ctx, v, page.Items)
-	}
 	return &page.Page, err
 }
 
@@ -49,17 +46,17 @@ type pager struct {
 	bytes      int
 }
 
-// add reports whether the page had room.
-func (p *pager) add(label, value []byte) bool {
+// add reports whether the page had room. A copy keeps its opening, by which its owner knows it for the same write.
+func (p *pager) add(label, value []byte, opening kt.Opening) bool {
 	// A frozen value is erased only after its tombstone, so one that is gone needs no mover.
 	p.More = p.bytes > pageBytes || len(p.Items) == protocol.MaxPuts
 	if p.More || value == nil {
 		return !p.More
 	}
 	if p.labelsOnly {
-		value = nil
+		value, opening = nil, kt.Opening{}
 	}
-	p.Items = append(p.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
+	p.Items = append(p.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Opening: opening})
 	p.bytes += len(label) + len(value)
 	return true
 }

@@ -23,8 +23,8 @@ type update struct {
 	next   uint64
 	values []epoch.OpenedValue
 
-	own bool  // the label's version next came from this request, or from a repeat of it
-	err error // why it has no such version, and will get none
+	outcome api.Outcome // where the label's version next came from
+	err     error       // why it has no such version, and will get none
 }
 
 // update returns once a signed head shows the version that follows the client's greatest,
@@ -57,12 +57,13 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 		return api.Reply{}, u.err
 	}
 	if q.ThenSearch { // which the server that the phone called does, from memory if it is a lookup server
-		return api.Reply{Body: kt.AppendBareHead(out, v.Head.Signed().TreeHead)}, nil
+		return api.Reply{Body: kt.AppendBareHead(out, v.Head.Signed().TreeHead), Outcome: u.outcome}, nil
 	}
-	reply, err := w.reads.Prove(ctx, q, v, v.Head.Signed().TreeHead, u.own, out)
+	reply, err := w.reads.Prove(ctx, q, v, v.Head.Signed().TreeHead, u.outcome == api.OutcomeSaved, out)
 	if err != nil {
 		return api.Reply{}, doubtful(err)
 	}
+	reply.Outcome = u.outcome
 	return reply, nil
 }
 
@@ -79,9 +80,21 @@ func (w *writer) checkAudited(ctx context.Context) error {
 }
 
 // open copies an update's values, since a write may outlive the request in a shared call, and draws
-// their openings. Those are a secret function of the nonce and the content, so every replica knows
-// a repeat by them. The nonce is never stored, so an erased opening cannot be drawn again.
+// their openings. Those are a function of a nonce and the content, so every replica knows a repeat by them.
+// No nonce is stored, so an erased opening cannot be drawn again.
 func (w *writer) open(q *query.Query) []epoch.OpenedValue {
+	if q.Update.Nonce == (kt.Hash{}) {
+		return w.openSecretly(q)
+	}
+	opened, log := make([]epoch.OpenedValue, len(q.Update.Values)), w.cell.Place().Log.ID()
+	for i, value := range q.Update.Values {
+		opened[i] = epoch.OpenedValue{Opening: q.Update.Opening(log, i), Value: bytes.Clone(value)}
+	}
+	return opened
+}
+
+// openSecretly is open for an update whose only nonce is in a header. A proxy may log that, so the function is keyed.
+func (w *writer) openSecretly(q *query.Query) []epoch.OpenedValue {
 	nonce, content := cmp.Or(q.Nonce, rand.Text()), q.Update
 	content.Last = 0 // a repeat may come with a newer view
 	mac := hmac.New(sha256.New, w.openingKey)
@@ -103,8 +116,15 @@ func doubtful(cause error) error {
 func (u *update) rule(s *standing) *write.Draft {
 	switch count := uint64(s.Count()); {
 	case count > u.next:
-		opening, _, _ := s.Value(kt.Version(u.next))
-		u.own = opening == u.values[0].Opening
+		switch opening, _, opens := s.Value(kt.Version(u.next)); {
+		case s.Tombstoned() && count == u.next+1:
+			u.outcome = api.OutcomeMoved
+		case !opens: // it has been erased, so nothing says who wrote it
+		case opening == u.values[0].Opening:
+			u.outcome = api.OutcomeSaved
+		default:
+			u.outcome = api.OutcomeConflict
+		}
 	case count < u.next:
 		u.err = api.Errorf(api.Invalid, "the label has no such greatest version at size %d", s.head.Size())
 	case s.Tombstoned() || s.head.Final:

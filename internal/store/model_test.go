@@ -328,13 +328,16 @@ func (m *model) compareLabels(t testing.TB, s *Store, p epoch.Partition, size kt
 		t.Fatalf("partition %d at size %d has census %+v, want %+v", p, size, got, census)
 	}
 	slices.SortFunc(live, func(a, b *modelLabel) int { return bytes.Compare(a.hash[:], b.hash[:]) })
-	err := s.ScanLive(p, from, to, size, func(label, value []byte) bool {
+	err := s.ScanLive(p, from, to, size, func(label, value []byte, opening kt.Opening) bool {
 		if len(live) == 0 || !bytes.Equal(label, live[0].label) {
 			t.Fatalf("the scan came to %q out of turn", label)
 		}
 		last := live[0].countAt(size) - 1
 		if !live[0].allows(s, kt.Version(last), value != nil) || value != nil && !bytes.Equal(value, live[0].versions[last].Value) {
 			t.Fatalf("the scan has a wrong value for %q", label)
+		}
+		if value != nil && opening != live[0].versions[last].Opening {
+			t.Fatalf("the scan has a wrong opening for %q", label)
 		}
 		live = live[1:]
 		return true

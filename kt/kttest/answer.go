@@ -90,7 +90,11 @@ func (a *answer) update(q kt.UpdateRequest) ([]byte, error) {
 	l := a.log
 	own := len(q.Values) > 0 && q.Last <= kt.Size(len(l.entries)) && q.Next() == uint64(len(l.versions(q.Label, len(l.changes))))
 	if own {
-		l.put(q.Label, q.Values)
+		var openings []kt.Opening
+		for i := 0; i < len(q.Values) && q.Nonce != (kt.Hash{}); i++ {
+			openings = append(openings, q.Opening(l.Config.Hash(), i))
+		}
+		l.put(q.Label, q.Values, openings)
 		l.commit(time.Second)
 	}
 	return a.Update(nil, a.source(), q, a.label(q.Label), own)

@@ -78,15 +78,30 @@ func New(suite kt.Suite, seed byte, window time.Duration) *Log {
 func (l *Log) Put(label []byte, values ...[]byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.put(label, values)
+	l.put(label, values, nil)
 }
 
-func (l *Log) put(label []byte, values [][]byte) {
+// Copy adds a version with the value and the opening of the label's last one in another log, from the next entry on.
+func (l *Log) Copy(label []byte, from *Log) {
+	from.mu.Lock()
+	versions := from.versions(label, len(from.changes))
+	from.mu.Unlock()
+	last := versions[len(versions)-1]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.put(label, [][]byte{last.value}, []kt.Opening{last.opening})
+}
+
+// put draws the openings, unless they are given.
+func (l *Log) put(label []byte, values [][]byte, openings []kt.Opening) {
 	versions := slices.Clip(l.versions(label, len(l.changes)))
-	for _, value := range values {
+	for i, value := range values {
 		v := kt.Version(len(versions))
 		random := sha256.Sum256(fmt.Appendf(nil, "%x %d %d", label, v, len(l.changes)))
 		opening := kt.Opening(random[:])
+		if openings != nil {
+			opening = openings[i]
+		}
 		leaf := kt.Leaf{Key: l.keys.step(string(label), v).Key, Commitment: kt.Commit(opening, label, v, value)}
 		l.tree = l.tree.with(&leaf.Key, &leaf, 0)
 		versions = append(versions, version{kt.Position(len(l.entries)), opening, slices.Clone(value), leaf, false})

@@ -47,7 +47,7 @@ func (d *draft) skippedBefore() *state.Track {
 
 // learn takes an answer about the next versions. From a claim on, it holds them back until release.
 func (d *draft) learn(u *kt.Updated) error {
-	t, added := d.here(), state.Added{Position: u.Position, First: u.First, Values: u.Values, Commitments: u.Commitments}
+	t, added := d.here(), state.Added{Position: u.Position, First: u.First, Values: u.Values, Commitments: u.Commitments, Openings: u.Openings}
 	before := t.Owner
 	if t.Owner = u.Owner; u.Proven && !t.Holds() {
 		return d.judge(added)
@@ -95,7 +95,7 @@ func (d *draft) judge(u state.Added) error {
 	}
 	d.recoveredBy = 0
 	for i, stored := range u.Values {
-		if err := d.take(u.First+kt.Version(i), stored, u.Commitments[i], u.Position); err != nil {
+		if err := d.take(u.First+kt.Version(i), stored, u.Openings[i], u.Commitments[i], u.Position); err != nil {
 			return err
 		}
 	}
@@ -106,7 +106,7 @@ func (d *draft) judge(u state.Added) error {
 }
 
 // take takes the next version, which the entry at holds. stored is nil if the log says that it was erased.
-func (d *draft) take(version kt.Version, stored []byte, commitment kt.Hash, at kt.Position) error {
+func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, commitment kt.Hash, at kt.Position) error {
 	if d.Reserved() {
 		d.Settled = true
 		return d.r.learnRecord(d.Label, version, stored, at)
@@ -122,6 +122,7 @@ func (d *draft) take(version kt.Version, stored []byte, commitment kt.Hash, at k
 	news := state.Notice{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
 	sight := update.Sight{Commitment: commitment, Tombstone: value.Tombstone}
 	sight.Place, sight.Content = update.Place{Log: d.r.Log.Index, Versions: uint64(version) + 1}, update.ContentOf(stored)
+	sight.Write = update.WriteOf(opening)
 	content := d.Writes.Recognise(sight)
 	verdict := d.Writes.Meet(sight)
 	if verdict == update.Rewritten {
@@ -199,7 +200,7 @@ func (d *draft) agree(found Sighting) error {
 	}
 	switch {
 	case d.Reserved() && !found.Absent:
-		return d.take(found.Version, found.Value, found.Commitment, found.Terminal)
+		return d.take(found.Version, found.Value, found.Opening, found.Commitment, found.Terminal)
 	case t.Copy == state.CopySkipped && found.Sealed && !found.Absent:
 		if t.Copy = state.CopyNone; found.content().Kind == update.Value {
 			d.report(state.Notice{Version: found.Version, Lie: state.LieNoTombstone})
@@ -213,7 +214,7 @@ func (d *draft) agree(found Sighting) error {
 		}
 		d.Writes.Meet(update.Sight{Version: update.Absence(t.Log)})
 	case !d.Settled, d.Last.Kind == update.Unknown: // ownership may have begun after this version
-		if err := d.take(found.Version, found.Value, found.Commitment, found.Terminal); err != nil || !d.LivesIn(t.Log) {
+		if err := d.take(found.Version, found.Value, found.Opening, found.Commitment, found.Terminal); err != nil || !d.LivesIn(t.Log) {
 			return err
 		}
 	}

@@ -20,6 +20,10 @@ type Writer struct {
 	filledAt   sizeOf
 	DoubtsSeal bool
 
+	// Nonce is fresh for each call. Plain says that the log may not know such nonces, so offers go without one.
+	Nonce kt.Hash
+	Plain bool
+
 	answered kt.Size // the head at which the current Search has had an answer, or zero
 }
 
@@ -71,13 +75,20 @@ func (w *Writer) Read(at update.Place, sight *update.Sight) Task {
 
 // Offer plans one round, which offers a value for a slot unless Monitor has been quicker. It adds the value to
 // the intent, which the caller must store before it sends that round.
-func (w *Writer) Offer(slot update.Place, stored []byte, nonce string) Task {
+func (w *Writer) Offer(slot update.Place, stored []byte, header string) Task {
 	return func(r *Round) error {
 		if a := r.State.Accounts[string(w.Label)]; a != nil && a.Writes.Latest.Next() == slot && !r.Log.Retired {
 			a = a.Clone()
-			w.Call.Offer(&a.Writes)
+			body, write := updateAfter(r, w.Label, slot.Versions-1), update.WriteID{}
+			if body.Values = [][]byte{stored}; !w.Plain {
+				body.Nonce = w.Call.Nonce(&a.Writes, w.Nonce)
+			}
+			if body.Nonce != (kt.Hash{}) {
+				write = update.WriteOf(body.Opening(r.Log.ID, 0))
+			}
+			w.Call.Offer(&a.Writes, body.Nonce, write)
 			r.State.SetAccount(a)
-			r.ask(&offer{w.look(r, a, greatest(w.Label)), stored, nonce})
+			r.ask(&offer{w.look(r, a, greatest(w.Label)), stored, body.Nonce, header})
 		}
 		return nil
 	}
@@ -98,7 +109,7 @@ func (w *Writer) look(r *Round, a *state.Account, s search) look {
 func (q *look) sight() update.Sight {
 	s := q.found
 	return update.Sight{
-		Version:    update.Version{Place: s.Place(), Content: s.content()},
+		Version:    update.Version{Place: s.Place(), Content: s.content(), Write: update.WriteOf(s.Opening)},
 		Commitment: s.Commitment, Size: s.View.Size(), Sealed: s.Sealed, Tombstone: s.Opened.Tombstone,
 	}
 }
@@ -146,13 +157,14 @@ func (q *slotSearch) apply(*state.State, *state.Log) {
 type offer struct {
 	look
 	stored []byte
-	nonce  string
+	nonce  kt.Hash
+	header string // api.Request.Nonce, which a log uses if the body has none
 }
 
 func (q *offer) request(r *Round) api.Request {
 	body := updateAfter(r, q.label, q.known.Versions)
-	body.Values = [][]byte{q.stored}
-	return api.Request{Op: api.OpUpdate, Body: body.Encode(), Nonce: q.nonce, ThenSearch: true}
+	body.Values, body.Nonce = [][]byte{q.stored}, q.nonce
+	return api.Request{Op: api.OpUpdate, Body: body.Encode(), Nonce: q.header, ThenSearch: true}
 }
 
 func (q *offer) verify(r *Round, reply *api.Reply) (*kt.View, error) {

@@ -11,6 +11,7 @@ type Added struct {
 	First       kt.Version
 	Values      [][]byte // nil for one that is said to be erased
 	Commitments []kt.Hash
+	Openings    []kt.Opening // zero for one that is erased, or that an earlier format held
 }
 
 // Held is what an ownership has read since a claim that monitoring has yet to prove. No signature covers a claim, so
@@ -42,7 +43,18 @@ func (h *Held) code(c *wire.Codec) {
 				c.Bytes(value)
 			}
 		})
+		if c.Reading() {
+			a.Openings = make([]kt.Opening, len(a.Values))
+		}
 		c.Require(len(a.Values) == len(a.Commitments))
 	})
 	c.Require(len(h.Versions) == 0 || h.Before != nil)
+}
+
+func (h *Held) codeOpenings(c *wire.Codec) {
+	for _, added := range h.Versions {
+		for i := range added.Openings {
+			c.Fixed(added.Openings[i][:])
+		}
+	}
 }

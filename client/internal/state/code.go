@@ -120,8 +120,12 @@ func (a *Account) Code(c *wire.Codec) {
 		wire.Uint(c, &t.NextCopyAt)
 		t.Held.code(c)
 	}
-	if !ends(c) {
-		a.Writes.CodeFormat7(c)
+	if ends(c) {
+		return
+	}
+	a.Writes.CodeFormat7(c)
+	for i := range a.Tracks {
+		a.Tracks[i].Held.codeOpenings(c)
 	}
 }
 

@@ -12,6 +12,10 @@ type Attempt struct {
 	Digest kt.Hash
 	// Slot is the last place for which the value was offered.
 	Slot Place
+	// Write is the ID that the value has if it was saved there. It is zero once it has been offered there with no nonce.
+	Write WriteID
+	// Nonce gives the value that ID. It could rebuild an erased opening, so it is dropped as soon as the slot is seen filled.
+	Nonce kt.Hash
 	// Replaced is the place of the answer that the first call was given. It is nowhere if that call was an Update.
 	Replaced Place
 	// Missed says that its slot was seen to hold something else.
@@ -131,10 +135,11 @@ func (as Attempts) overtakeAllBut(value Content) Attempts {
 	return as.edited(func(_ int, a *Attempt) { a.Overtaken = a.Overtaken || a.Digest != value.Digest })
 }
 
-// fill ends the intent, for a slot that is seen to hold some content.
-func (s *State) fill(with Content) {
+// fill ends the intent, for a slot that is seen to hold some version.
+func (s *State) fill(with Version) {
 	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
-		if slices.Contains(s.Sent, a.Digest) && with.differs(Content{Value, a.Digest}) && !s.Unseen.Set {
+		a.Nonce = kt.Hash{}
+		if slices.Contains(s.Sent, a.Digest) && !with.mayBe(Content{Value, a.Digest}, a.Write) && !s.Unseen.Set {
 			a.Missed = true
 		}
 	})

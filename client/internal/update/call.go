@@ -47,6 +47,7 @@ type Call struct {
 	tip    kt.Optional[Sight] // the last search for the greatest version
 	sights []Sight            // of every search
 	slot   kt.Optional[Place] // the last that it has seen empty, and offered its value for
+	write  WriteID            // what its value has for an ID in that slot, or zero
 	first  bool               // no earlier call had offered the value for that slot
 	fresh  bool               // nor for any other, as far as an attempt remembers
 }
@@ -109,7 +110,7 @@ func (c *Call) Next(s *State) Step {
 		case tip.Sealed:
 			s.leave(chain.Tombstone{})
 		default:
-			s.Latest.Content = tip.Content
+			s.Latest = tip.Version
 			return c.decide(s)
 		}
 	}
@@ -226,7 +227,7 @@ func (c *Call) repeats(s *State) bool {
 // version counts too, since the value was not made from it.
 func (c *Call) outdated(s *State) bool {
 	unread := slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.After(later(c.base.Place, s.Joined.Value)) })
-	copied := s.Latest.Log > c.base.Log && s.Latest.Versions <= 1 && s.Latest.Same(c.base.Content) && !unread
+	copied := s.Latest.Log > c.base.Log && s.Latest.Versions <= 1 && s.Latest.Same(c.base.Content) && !unread && !s.Own.After(c.base.Place)
 	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
 
@@ -271,8 +272,17 @@ func (c *Call) barred(s *State) bool {
 	return disowned || a.Value.Overtaken || c.began.Value.Overtaken
 }
 
-// Offer adds the value to the intent, which must be stored before the value is sent.
-func (c *Call) Offer(s *State) {
+// Nonce returns the nonce to offer the value with: the one that it already has for this slot, or else a fresh one.
+func (c *Call) Nonce(s *State, fresh kt.Hash) kt.Hash {
+	if slices.Contains(s.Sent, c.value.Digest) {
+		return s.Attempts.of(c.value).Value.Nonce
+	}
+	return fresh
+}
+
+// Offer adds the value to the intent, which must be stored before the value is sent. It takes the result of
+// [Call.Nonce] and the ID that follows from it, or zeros for a request with no nonce.
+func (c *Call) Offer(s *State, nonce kt.Hash, write WriteID) {
 	slot, sent := kt.Some(s.Latest.Next()), slices.Contains(s.Sent, c.value.Digest)
 	earlier, replaced := s.Attempts.repeatedBy(c.value), nowhere
 	if earlier.Set {
@@ -286,10 +296,10 @@ func (c *Call) Offer(s *State) {
 	c.fresh = !earlier.Set || c.fresh && c.slot == slot
 	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
 	s.dropLanded(c.value)
-	if !sent {
-		s.Sent = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest)
-	}
-	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Replaced: replaced})
+	// The intent drops its oldest value no later than the attempts do, so each of its values has an attempt.
+	others := slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
+	s.Sent, c.write = append(others[max(len(others)+1-mostSent, 0):], c.value.Digest), write
+	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Write: write, Nonce: nonce, Replaced: replaced})
 }
 
 // Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
@@ -319,7 +329,7 @@ func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
 	// While the value may yet land, this call's conflict has not said how an earlier one ends.
 	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
-		if a.Digest == c.value.Digest && !slices.Contains(s.Sent, a.Digest) {
+		if a.Digest == c.value.Digest && !a.Slot.After(at) {
 			a.Stage = Returned
 		}
 	})
@@ -335,6 +345,6 @@ func (c *Call) InDoubt(s *State) bool {
 func (c *Call) mayHaveLanded() bool {
 	slot := c.slot.Value
 	return c.slot.Set && !slices.ContainsFunc(c.sights, func(sight Sight) bool {
-		return sight.Place == slot && sight.differs(c.value) || sight.Sealed && sight.Next() == slot
+		return sight.Place == slot && !sight.mayBe(c.value, c.write) || sight.Sealed && sight.Next() == slot
 	})
 }

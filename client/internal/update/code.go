@@ -32,7 +32,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Slice(c, &s.Forgotten, codeHash)
 	c.Require(s.Latest.Log >= 0)
 	if c.Reading() {
-		s.told = nowhere
+		s.told, s.Own = nowhere, nowhere
 	}
 	if c.Reading() && c.Unread() == 0 { // from release 0.4.0
 		s.InferAttempts()
@@ -60,9 +60,24 @@ func (s *State) Code(c *wire.Codec) {
 
 // CodeFormat7 codes the fields that format 7 added. They come at the end of the account's record.
 func (s *State) CodeFormat7(c *wire.Codec) {
+	s.Own.code(c)
+	c.Fixed(s.Latest.Write[:])
+	c.Fixed(s.Landed.Write[:])
+	for i := range s.Seams {
+		c.Fixed(s.Seams[i].Write[:])
+	}
+	for i := range s.Duties {
+		c.Fixed(s.Duties[i].Write[:])
+	}
 	for i := range s.Attempts {
-		s.Attempts[i].Slot.code(c)
-		s.Attempts[i].Replaced.code(c)
+		a := &s.Attempts[i]
+		a.Slot.code(c)
+		a.Replaced.code(c)
+		c.Fixed(a.Write[:])
+		open := a.Nonce != kt.Hash{}
+		if c.Bool(&open); open {
+			c.Fixed(a.Nonce[:])
+		}
 	}
 }
 

@@ -33,7 +33,8 @@ func (s *State) owe(duty Duty) {
 // oweSent is for a slot that an update cannot read. Monitoring may yet, and must then know the device's own value there.
 func (s *State) oweSent() {
 	for _, digest := range s.Sent {
-		s.owe(Duty{Version: Version{s.Latest.Next(), Content{Value, digest}}, Author: ThisDevice})
+		value := Content{Value, digest}
+		s.owe(Duty{Version: Version{s.Latest.Next(), value, s.Attempts.of(value).Value.Write}, Author: ThisDevice})
 	}
 }
 
@@ -84,7 +85,7 @@ func (s *State) settle(v Sight) (verdict Verdict) {
 
 // matches also knows a version whose bytes have been erased since.
 func (d Duty) matches(v Sight) bool {
-	return d.Same(v.Content) || d.Commitment == v.Commitment && d.Commitment != kt.Hash{}
+	return d.Same(v.Content) && v.mayBe(d.Content, d.Write) || d.Commitment == v.Commitment && d.Commitment != kt.Hash{}
 }
 
 func (d Duty) contradicts(v Sight) bool {

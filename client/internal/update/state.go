@@ -13,7 +13,7 @@ const mostSent = 16
 // State is all that a device stores about its updates to a label. A copy shares nothing that either changes.
 type State struct {
 	// Latest is the latest version that the device knows of, and its log is the one to ask. Once the label has
-	// left a log, it has no versions in the next, and keeps the content that the copy should have.
+	// left a log, it has no versions in the next, and keeps the content and the ID that the copy should have.
 	Latest Version
 	// Arrival is the tombstone that led to that log. It is zero if the log before ended without one.
 	Arrival chain.Tombstone
@@ -34,6 +34,8 @@ type State struct {
 	// told is the last version that Own or an update has returned in this process. It is never stored, since the
 	// process may die before the app has taken that version in.
 	told Place
+	// Own is the latest version that this device wrote.
+	Own Place
 	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams. With no
 	// versions, it stands for one that was lost before that log began.
 	Foreign Place
@@ -49,7 +51,7 @@ type State struct {
 
 // Seam is the beginning of a log, which is version 0 or an absence. The device cannot tell whether it is a copy of
 // some version after Since, which the app may have read. To such a base it is a conflict unless its value is the same.
-// Since is nowhere if the log does not begin with the last value that the device knew, or with one that it sent.
+// Since is nowhere if the log does not begin with the last write that the device knew, or with one that it sent.
 type Seam struct {
 	Version
 	Since Place
@@ -66,7 +68,7 @@ type Duty struct {
 
 // New returns the state of a device that has yet to see the label, and will first ask the given log.
 func New(log int) State {
-	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, told: nowhere, Foreign: nowhere}
+	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, told: nowhere, Own: nowhere, Foreign: nowhere}
 }
 
 // Skip returns the state of a new device whose first sight is of a sealed log, in which it has nothing to rely on.
@@ -78,7 +80,7 @@ func (s *State) Skip(last Sight) State {
 
 // Equal reports whether two states are the same.
 func (s *State) Equal(other *State) bool {
-	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base && s.told == other.told &&
+	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base && s.told == other.told && s.Own == other.Own &&
 		s.Foreign == other.Foreign && s.Unseen == other.Unseen && slices.Equal(s.Seams, other.Seams) && s.Joined == other.Joined &&
 		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Attempts, other.Attempts) &&
 		slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
@@ -109,7 +111,8 @@ func (s *State) Lose(log int) { s.Foreign = later(s.Foreign, Place{Log: log}) }
 func (s *State) overwritten(since Version) bool {
 	return s.Foreign.After(since.Place) || slices.ContainsFunc(s.Seams, func(seam Seam) bool {
 		unread := seam.Since == nowhere || since.After(seam.Since) && since.Log < seam.Log
-		return unread && seam.After(since.Place) && !seam.Same(since.Content)
+		copied := seam.Same(since.Content) && seam.mayBe(since.Content, since.Write)
+		return unread && seam.After(since.Place) && !copied
 	})
 }
 
@@ -126,11 +129,19 @@ const (
 // advance takes a later version of the log to ask. Any that it skips are another device's, so the
 // caller must not skip the slot while a value may be in it.
 func (s *State) advance(v Version) (by Author) {
+	sent := v.Kind == Value && slices.Contains(s.Sent, v.Digest) && v.mayBe(v.Content, s.Attempts.of(v.Content).Value.Write)
+	kept := v.Versions == 1 && v.Same(s.Latest.Content) && v.Write == s.Latest.Write && v.Write != WriteID{}
+	if kept && s.Unseen.Value.Log >= 0 {
+		// A move copies the last write, so the device has missed nothing. A recovery may have lost later ones.
+		s.Unseen = kt.Optional[Place]{}
+	}
 	switch {
-	case v.Place == s.Latest.Next() && v.Kind == Value && slices.Contains(s.Sent, v.Digest):
-		by, s.Landed = ThisDevice, v
+	case v.Place == s.Latest.Next() && sent:
+		by, s.Landed, s.Own = ThisDevice, v, v.Place
 	case v.Versions > 1:
 		s.Foreign = v.Place
+	case s.Unseen.Set && !kept && v.Kind != Absent: // even the same bytes may have been written again
+		s.Unseen = kt.Some(nowhere)
 	case v.Same(s.Latest.Content):
 		by = Mover
 	default:
@@ -147,7 +158,7 @@ func (s *State) advance(v Version) (by Author) {
 	if s.Unseen.Set && v.Versions <= 1 {
 		s.Seams = append(slices.Clip(s.Seams), Seam{v, s.Unseen.Value})
 	}
-	s.fill(v.Content)
+	s.fill(v)
 	s.Latest, s.Unseen = v, kt.Optional[Place]{}
 	return by
 }
@@ -160,7 +171,7 @@ func (s *State) lacks(v Version) bool {
 
 // leave follows the label out of a log in which the device has seen its last version.
 func (s *State) leave(tombstone chain.Tombstone) {
-	s.fill(Content{Kind: Tombstone})
+	s.fill(Version{Content: Content{Kind: Tombstone}})
 	s.Latest.Place, s.Arrival = Place{Log: s.Latest.Log + 1}, tombstone
 }
 
@@ -185,7 +196,7 @@ func (s *State) Forget(logs []kt.Hash) {
 	}
 	s.Forgotten, s.Seams = slices.Concat(s.Forgotten, logs), slices.Clone(s.Seams)
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log < len(logs) })
-	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.told, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
+	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.told, &s.Own, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
 	for i := range s.Seams {
 		places = append(places, &s.Seams[i].Place, &s.Seams[i].Since)
 	}

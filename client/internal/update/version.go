@@ -1,8 +1,8 @@
 // Package update decides what becomes of a device's updates to one label. It has no I/O, locks or clock.
 //
 // An update is a compare-and-set on one slot: the place after the latest version that the device knows of.
-// The device stores the digest of each value before it sends it for that slot, and only a verified look at
-// the slot tells whether one was saved. A value is never recognised anywhere else.
+// The device stores the digest and the [WriteID] of each value before it sends it for that slot, and only a verified
+// look at the slot tells whether one was saved. If the slot's log is gone, the copy in the next log tells instead.
 //
 // [State] is what the device stores. A [Call] is one call to Update or Replace, and asks for one [Step] at a
 // time. Monitoring reads every version in order, usually later, and tells the state of each by [State.Meet].
@@ -91,10 +91,30 @@ func (c Content) differs(other Content) bool {
 type Version struct {
 	Place
 	Content
+	Write WriteID
+}
+
+// WriteID tells one write from another with the same bytes. It is a digest of the commitment's opening, which a copy keeps
+// and no later write can have. It is zero if the device has not seen the opening.
+type WriteID [16]byte
+
+// WriteOf returns the ID of the write with an opening, which is zero for an absence or an erased version.
+func WriteOf(opening kt.Opening) WriteID {
+	if opening == (kt.Opening{}) {
+		return WriteID{}
+	}
+	digest := sha256.Sum256(opening[:]) // so that no device keeps an opening that the log has erased
+	return WriteID(digest[:])
+}
+
+// mayBe reports whether a version can be the one that was sent with a value and an ID. If that ID is zero,
+// the log was left to choose the opening, and only the bytes can be compared.
+func (v Version) mayBe(value Content, write WriteID) bool {
+	return v.Kind == Unknown || v.Content == value && (write == WriteID{} || write == v.Write)
 }
 
 // Absence returns the Version that stands for a label's absence from a log.
-func Absence(log int) Version { return Version{Place{Log: log}, Content{Kind: Absent}} }
+func Absence(log int) Version { return Version{Place: Place{Log: log}, Content: Content{Kind: Absent}} }
 
 // Sight is a version as a verified answer showed it.
 type Sight struct {

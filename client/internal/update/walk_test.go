@@ -31,16 +31,22 @@ func TestEveryInterleaving(t *testing.T) {
 		bounds = []bound{b}
 	}
 	for _, b := range bounds {
-		for name, past := range map[string][]entry{"new label": nil, "old label": {{value: 'x', writer: somebody}}} {
+		for name, kind := range map[string]struct{ old, redraws bool }{"new label": {}, "old label": {old: true}, "new openings": {true, true}} {
+			if kind.redraws && b.events == 0 {
+				continue // nothing is copied
+			}
 			t.Run(fmt.Sprint(name, b), func(t *testing.T) {
 				t.Parallel()
-				start := &world{left: b, logs: []log{{entries: past}}}
+				start := &world{left: b, logs: []log{{}}, redraws: kind.redraws}
+				if kind.old {
+					start.add(0, entry{value: 'x', writer: somebody})
+				}
 				for i := range start.devices {
 					start.devices[i].state = New(0)
 				}
 				// A owns the label from the start, and B is a new device.
 				for start.left.monitors++; start.left.monitors > b.monitors; {
-					start.monitor(&start.devices[0])
+					start.monitor(0)
 				}
 				walk := walker{t: t, seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}}
 				walk.from(start)

@@ -23,7 +23,9 @@ const somebody, mover = 2, 3
 
 type entry struct {
 	value, writer byte
-	wiped         bool
+	wiped, lost   bool  // by an erasure, and by a recovery
+	origin        Place // where it was written, which for a copy is in an earlier log
+	write         WriteID
 }
 
 type status byte
@@ -49,6 +51,7 @@ type offer struct {
 // request is an offer that the network has yet to deliver.
 type request struct {
 	offer
+	write      WriteID
 	device     int
 	open       bool // its call is still under way
 	disclaimed bool // its call has told the app that it saved nothing
@@ -74,6 +77,7 @@ type world struct {
 	devices  [2]device
 	flying   []request
 	contact  kt.Optional[shown]
+	redraws  bool  // copies get new openings, as in a move by release 0.5.0
 	happened uint8 // a bit for each of the operator's events
 }
 
@@ -114,7 +118,18 @@ func (w *world) current() Place {
 }
 
 func (w *world) add(log int, e entry) {
+	if e.origin == (Place{}) {
+		e.origin = w.tip(log).Next()
+	}
+	if e.write == (WriteID{}) {
+		e.write = writeIn(w.tip(log).Next(), e.value, kt.Hash{})
+	}
 	w.logs[log].entries = append(slices.Clip(w.logs[log].entries), e)
+}
+
+// writeIn stands for the hash by which a log derives an opening.
+func writeIn(slot Place, value byte, nonce kt.Hash) WriteID {
+	return WriteID{value, byte(slot.Log), byte(slot.Versions), nonce[0]}
 }
 
 func (d *device) own(p Place) Place     { return Place{p.Log - d.forgotten, p.Versions} }
@@ -122,7 +137,7 @@ func (d *device) worldly(p Place) Place { return Place{p.Log + d.forgotten, p.Ve
 
 func (w *world) sight(d *device, p Place) Sight {
 	e := w.at(p)
-	s := Sight{Version: Version{d.own(p), contentFor(e.value)}, Size: 1, Sealed: w.logs[p.Log].status == sealed}
+	s := Sight{Version: Version{d.own(p), contentFor(e.value), e.write}, Size: 1, Sealed: w.logs[p.Log].status == sealed}
 	if e.value != absent {
 		s.Commitment = kt.Hash{1, byte(p.Log), byte(p.Versions)}
 	}
@@ -130,7 +145,7 @@ func (w *world) sight(d *device, p Place) Sight {
 		s.Tombstone = chain.Tombstone{Successor: kt.Hash{1}, CopiedBy: kt.Size(min(p.Versions-1, 1))}
 	}
 	if e.wiped {
-		s.Content = Content{}
+		s.Content, s.Write = Content{}, WriteID{}
 	}
 	return s
 }
@@ -141,7 +156,7 @@ func (w *world) moves(try func(who, what string, move func(*world))) {
 		w.movesOf(i, name, try)
 	}
 	if w.left.monitors > 0 {
-		try("A", "monitors a version", func(w *world) { w.monitor(&w.devices[0]) })
+		try("A", "monitors a version", func(w *world) { w.monitor(0) })
 	}
 	if w.left.lookups > 0 && w.left.calls > 0 {
 		try("the contact", "looks up", func(w *world) {
@@ -208,7 +223,11 @@ var events = []struct {
 func (w *world) copyOn(from Place) {
 	w.logs = append(w.logs, log{})
 	if from.Versions > 0 {
-		w.add(len(w.logs)-1, entry{value: w.at(from).value, writer: mover})
+		copied := w.at(from)
+		if copied.writer = mover; w.redraws {
+			copied.write = WriteID{}
+		}
+		w.add(len(w.logs)-1, copied)
 	}
 }
 
@@ -241,6 +260,10 @@ func (w *world) erase() {
 }
 
 func (w *world) recover(from Place) {
+	if l := &w.logs[from.Log]; from != w.tip(from.Log) {
+		l.entries = slices.Clone(l.entries)
+		l.entries[from.Versions].lost = true
+	}
 	for i := range w.logs {
 		w.logs[i].status = abandoned
 	}
@@ -250,7 +273,7 @@ func (w *world) recover(from Place) {
 // deliver is the log's side of the compare-and-set.
 func (w *world) deliver(r request) {
 	if w.current().Next() == r.slot {
-		w.add(r.slot.Log, entry{value: r.value, writer: byte(r.device)})
+		w.add(r.slot.Log, entry{value: r.value, writer: byte(r.device), write: r.write})
 		w.judgeWrite(r)
 	}
 }
@@ -258,14 +281,14 @@ func (w *world) deliver(r request) {
 func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 	w.left.calls--
 	d := &w.devices[i]
-	d.callMemory = callMemory{value: value, previous: previous, base: d.told}
+	d.callMemory = callMemory{value: value, previous: previous, base: d.running.base}
 	d.call = kt.Some(d.state.Update(contentFor(d.value)))
 	if previous := d.previous.Value; d.previous.Set {
 		at := d.own(previous.at)
 		if at.Log < 0 {
 			at.Log = d.state.Recall(kt.Hash{byte(previous.at.Log)})
 		}
-		d.call.Value.Replace(Version{at, contentFor(previous.value)})
+		d.call.Value.Replace(Version{Place: at, Content: contentFor(previous.value)})
 	}
 }
 
@@ -278,7 +301,8 @@ const (
 	delayed mishap = "has its request delayed, and goes on"
 	lost    mishap = "has its request delayed, and gives up"
 	refused mishap = "has its request refused"
-	dies    mishap = "makes its last save, and dies before it returns"
+	dies    mishap = "returns, and dies after another call's save, before the app has recorded the outcome"
+	silent  mishap = "returns, and the app goes on without acknowledging"
 )
 
 func (w *world) mishaps(d *device) []mishap {
@@ -289,7 +313,7 @@ func (w *world) mishaps(d *device) []mishap {
 	case step.Action == Send:
 		return []mishap{delayed, lost, refused}
 	case step.Action == Saved, step.Action == Conflict:
-		return []mishap{dies}
+		return []mishap{dies, silent}
 	case step.Action != Search || at.Log != w.current().Log:
 		return nil
 	}
@@ -303,9 +327,9 @@ func (w *world) mishaps(d *device) []mishap {
 // step does what package client does with a Step.
 func (w *world) step(i int, m mishap) {
 	d := &w.devices[i]
-	call, unseen := &d.call.Value, d.state.Unseen.Set
+	call := &d.call.Value
 	step := call.Next(&d.state)
-	d.observe(unseen)
+	d.observe()
 	at := d.worldly(step.At)
 	require(len(call.sights) < 16, "the call does not end")
 	switch step.Action {
@@ -316,6 +340,7 @@ func (w *world) step(i int, m mishap) {
 				tip.Versions--
 			}
 			call.Found(w.sight(d, tip))
+			d.tip = tip
 		}
 	case Read:
 		if forgotten := d.forgotten; w.reach(d, at.Log) {
@@ -331,13 +356,15 @@ func (w *world) step(i int, m mishap) {
 		w.fail(i)
 	case Saved, Conflict:
 		w.judge(i, step.Action, at)
+		call.Return(&d.state, step.At)
 		if m == dies {
 			w.restart(i, false)
 			return
 		}
-		call.Return(&d.state, step.At)
-		d.state.Acknowledge(step.At, call.value.Digest)
-		d.returned(at)
+		if d.running.hear(at, d.value); m != silent {
+			d.state.Acknowledge(step.At, call.value.Digest)
+			d.lasting.hear(at, d.value)
+		}
 		w.end(i, step.Action == Conflict)
 	case Audit, Contradicted:
 		require(false, "an honest log is suspected")
@@ -347,14 +374,16 @@ func (w *world) step(i int, m mishap) {
 func (w *world) send(i int, slot Place, m mishap) {
 	d := &w.devices[i]
 	r := request{offer: offer{slot, d.value}, device: i, open: true}
-	d.call.Value.Offer(&d.state)
+	nonce := d.call.Value.Nonce(&d.state, kt.Hash{byte(1 + i + 2*w.left.calls)})
+	r.write = writeIn(slot, d.value, nonce)
+	d.call.Value.Offer(&d.state, nonce, r.write)
 	if m == refused && !d.doubtful {
 		d.call.Value.Withdraw(&d.state)
-		d.offering(r.offer, false)
+		d.offering(slot, false)
 		w.fail(i)
 		return
 	}
-	d.offering(r.offer, true)
+	d.offering(slot, true)
 	switch {
 	case m == smooth:
 		w.deliver(r)
@@ -378,9 +407,14 @@ func (w *world) restart(i int, savedNothing bool) {
 	d := &w.devices[i]
 	w.end(i, savedNothing)
 	var stored State
-	d.state.told = nowhere
-	require(wire.Parse(wire.Append(nil, record{&d.state}), record{&stored}) == nil && stored.Equal(&d.state), "a restart changes the state")
-	d.state = stored
+	require(wire.Parse(wire.Append(nil, record{&d.state}), record{&stored}) == nil, "the state does not open")
+	d.state.told, d.state.Attempts = nowhere, d.state.Attempts.edited(func(_ int, a *Attempt) {
+		if a.Stage == Returned {
+			a.Stage = ReturnedEarlier
+		}
+	})
+	require(stored.Equal(&d.state), "a restart changes more than what this process has returned")
+	d.state, d.running = stored, d.lasting
 }
 
 // record is a state as an account stores it.
@@ -406,12 +440,11 @@ func (w *world) reach(d *device, log int) bool {
 	case live, sealed:
 		return true
 	case retired:
-		d.passing(log)
 		d.state.Pass(log - d.forgotten)
 	case abandoned:
 		var names []kt.Hash
+		d.knew = d.state.Latest.Place
 		for i := range len(w.logs) - 1 {
-			d.passing(i)
 			d.state.Pass(i)
 			names = append(names, kt.Hash{byte(i)})
 		}
@@ -426,7 +459,8 @@ func (w *world) reach(d *device, log int) bool {
 }
 
 // monitor reads one more version, or ends as Own does, by giving the app the current one. It goes straight to that on a new device.
-func (w *world) monitor(d *device) {
+func (w *world) monitor(i int) {
+	d := &w.devices[i]
 	log := d.read.Log
 	if !w.reach(d, log) {
 		return
@@ -437,13 +471,12 @@ func (w *world) monitor(d *device) {
 	}
 	if d.read != tip {
 		d.read = d.read.Next()
-		w.judgeVerdict(d, d.read, d.state.Meet(w.sight(d, d.read)))
+		w.judgeVerdict(i, d.read, d.state.Meet(w.sight(d, d.read)))
 		if w.at(d.read).value == tombstone {
 			d.read = Place{Log: log + 1}
 		}
 		return
 	}
-	unseen := d.state.Unseen.Set
 	if tip.Versions == 0 {
 		d.state.Meet(w.sight(d, tip))
 	}
@@ -455,10 +488,9 @@ func (w *world) monitor(d *device) {
 	}
 	require(!slices.ContainsFunc(d.state.Duties, func(duty Duty) bool { return duty.Log == d.own(tip).Log }), "a duty outlasts monitoring")
 	d.state.Join(d.own(tip))
-	d.observe(unseen)
+	d.observe()
 	d.state.Tell(d.own(tip))
-	d.state.AcknowledgeAll()
-	d.told = later(d.told, tip)
+	d.running.base = later(d.running.base, tip)
 	w.left.monitors--
 }
 
@@ -470,22 +502,16 @@ func (w *world) key(out []byte) []byte {
 		}
 	}
 	place := func(p Place, with byte) { number(max(p.Log, -9), int(p.Versions), int(with)) }
-	offers := func(offers []offer) {
-		number(len(offers))
-		for _, o := range offers {
-			place(o.slot, o.value)
-		}
-	}
 	number(w.left.calls, w.left.faults, w.left.events, w.left.monitors, w.left.lookups, int(w.happened), len(w.logs), len(w.flying))
 	for _, l := range w.logs {
 		number(int(l.status), len(l.entries))
 		for _, e := range l.entries {
-			out = append(out, e.value, e.writer, bits(e.wiped))
+			out = append(out, e.value, e.writer, e.write[3], bits(e.wiped, e.lost))
 		}
 	}
 	for _, r := range w.flying {
 		place(r.slot, r.value)
-		out = append(out, byte(r.device), bits(r.open, r.disclaimed))
+		out = append(out, byte(r.device), r.write[3], bits(r.open, r.disclaimed))
 	}
 	if w.contact.Set && w.left.calls > 0 {
 		place(w.contact.Value.at, 1)
@@ -493,20 +519,20 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), record{&d.state})
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken)))
-		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken)))
+		for _, p := range []Place{d.read, d.offered.Value, d.knew, d.tip, d.state.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
 		for _, sight := range c.sights {
 			place(sight.Place, byte(sight.Kind)<<1|bits(sight.Sealed))
 		}
-		for _, u := range d.untold {
-			place(u.after, bits(u.sent, u.latest))
-			place(u.previous.Value.at, bits(u.previous.Set))
+		for _, s := range []standing{d.running, d.lasting} {
+			place(s.base, c.write[3])
+			for _, first := range s.first {
+				place(first.slot, bits(first.open, first.outbid))
+				place(first.previous.Value.at, bits(first.previous.Set))
+			}
 		}
-		offers(d.sent)
-		offers(d.offers)
-		offers(d.cuts)
 	}
 	return out
 }

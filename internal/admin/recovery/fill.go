@@ -142,7 +142,13 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 	switch {
 	case v.Err() != nil: // a value that could not be read must not pass for an erased one
 	case value != nil:
-		f.add(ctx, &f.copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}, record.Tombstoned())
+		item := protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}
+		// A copy keeps its opening, by which its owner knows it for the same write. The opening of an erased value must not survive.
+		last, _ := lastBeforeTombstone(record)
+		if opening, stored, _ := record.Value(last); bytes.Equal(stored, value) {
+			item.Opening = opening
+		}
+		f.add(ctx, &f.copies, item, record.Tombstoned())
 	default:
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -146,6 +146,7 @@ func (x *request) writeThenSearch(ctx context.Context, it *item, out []byte) (ap
 			MinSize: kt.UnverifiedSize(written.Body), Short: it.Short, ThenSearch: true,
 		}
 		if found, err := x.answer(ctx, &protocol.Question{Request: search, Fence: lease.AfterUpdate}, nil, out); err == nil {
+			found.Outcome = written.Outcome
 			return found, nil
 		}
 	}

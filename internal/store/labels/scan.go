@@ -137,14 +137,14 @@ func (t *Table) loadLabel(r *Record, l label) {
 
 // ScanLive shows visit, in order of rank until it returns false, the users' labels with ranks in
 // [from, to) that had a version but no tombstone at the given size. A value that was erased is nil.
-func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte) bool) {
+func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte, opening kt.Opening) bool) {
 	var r Record
 	t.Scan(&r, from, to, size, func(*epoch.LabelHash) bool {
 		if r.tombstoned || chain.IsReserved(r.label) {
 			return true
 		}
-		_, value, _ := r.Value(r.count - 1)
-		return visit(r.label, value)
+		opening, value, _ := r.Value(r.count - 1)
+		return visit(r.label, value, opening)
 	})
 }
 

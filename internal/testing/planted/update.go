@@ -22,7 +22,7 @@ var UpdateBugs = []Bug{
 		{updateCall, "\treturn Step{Saved, sight.Place}, sight", "\ts.release(c.value)\n\treturn Step{Saved, sight.Place}, sight"},
 	}},
 	{"base-moves-with-the-last-save", []Edit{
-		{updateCall, "case overtaken:", "case overtaken:\ns.Tell(s.Latest.Place)"},
+		{updateCall, "case overtaken:", "case overtaken:\ns.Base = s.Latest.Place"},
 	}},
 	{"put-back-passes-for-a-copy", []Edit{
 		{updateState, "case by == Another, s.Unseen.Set:", "case by == Another:"},
@@ -59,5 +59,20 @@ var UpdateBugs = []Bug{
 	}},
 	{"winner-passes-for-own", []Edit{
 		{updateDuty, "case d.Author == ThisDevice && d.Place", "case d.Place"},
+	}},
+	{"older-answer-is-a-repeat", []Edit{
+		{updateCall, "first.Value.Replaced == c.base.Place", "s.Landed.After(c.base.Place)"},
+	}},
+	{"returned-outcome-is-stored", []Edit{
+		{updateCall, "\ts.Tell(at)\n", "\ts.Tell(at)\n\ts.Acknowledge(at, c.value.Digest)\n"},
+	}},
+	{"equal-bytes-pass-for-own", []Edit{
+		{updateState, " && v.mayBe(v.Content, s.Attempts.of(v.Content).Value.Write)", ""},
+	}},
+	{"equal-bytes-pass-for-a-copy", []Edit{
+		{updateState, " && v.Write == s.Latest.Write", ""},
+	}},
+	{"repeat-has-a-new-nonce", []Edit{
+		{updateCall, "return s.Attempts.of(c.value).Value.Nonce", "return fresh"},
 	}},
 }

@@ -17,7 +17,7 @@ var (
 		fasthttp.HeaderAuthorization, fasthttp.HeaderContentType,
 		api.HeaderMinSize, api.HeaderClosing, api.HeaderNonce, api.HeaderAcceptEncoding,
 	}, ", ")
-	exposedHeaders = strings.Join([]string{api.HeaderAbsent, api.HeaderSealed, api.HeaderEncoding, fasthttp.HeaderRetryAfter}, ", ")
+	exposedHeaders = strings.Join([]string{api.HeaderAbsent, api.HeaderSealed, api.HeaderOutcome, api.HeaderEncoding, fasthttp.HeaderRetryAfter}, ", ")
 	errOrigin      = api.Errorf(api.Forbidden, "this page's origin is not among the cluster file's origins")
 )
 

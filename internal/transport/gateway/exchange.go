@@ -310,6 +310,9 @@ func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	if reply.Sealed {
 		header.Set(api.HeaderSealed, api.HeaderTrue)
 	}
+	if reply.Outcome != "" {
+		header.Set(api.HeaderOutcome, string(reply.Outcome))
+	}
 	header.SetContentType(api.ContentType)
 	c.Response.SetBodyRaw(body)
 	return len(body)

@@ -36,7 +36,7 @@ var examples = []wire.Message{
 	&Flags{true, false},
 	&PastHead{kt.Hash{1}, 2},
 	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true, Fence{true, 3, 4}, tokenkey.Use{Revision: 5, Key: "k"}},
-	&Answer{[]byte{1}, true, true, true, []byte("seal")},
+	&Answer{[]byte{1}, true, true, true, []byte("seal"), api.OutcomeMoved},
 	&Puts{Erase, []Item{item}, true},
 	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof"), Moment{2, 3}}}},
 	&Writes{write},
@@ -61,6 +61,8 @@ func addedSince(example wire.Message) []int {
 	switch example := example.(type) {
 	case *PutResults:
 		return []int{2, 2 + len(wire.Append(nil, new(Blob(example.Each[0].Proof))))}
+	case *Answer:
+		return []int{1 + len(example.Outcome)}
 	case *Ballot:
 		return []int{len(wire.Append(nil, &example.Incarnation))}
 	case *Question:

@@ -91,6 +91,9 @@ func (a *Answer) Code(c *wire.Codec) {
 	c.Bool(&a.Sealed)
 	c.Bool(&a.Short)
 	c.Bytes(&a.Attached)
+	if !c.Reading() || c.Unread() > 0 { // release 0.5.0 ends here
+		wire.String(c, &a.Outcome)
+	}
 }
 
 // Intent is the reason for an operator's write.
@@ -205,7 +208,7 @@ type PutResult struct {
 	Outcome Outcome
 	Opening kt.Opening // of a saved Copy
 	Leaf    kt.Leaf    // likewise
-	Proof   []byte     // by the VRF, of that leaf's key; empty from a replica of 0.4.0
+	Proof   []byte     // by the VRF, of that leaf's key
 	Emptied Moment     // of an Erase; zero from a sealed log, and from a replica that does not say
 }
 

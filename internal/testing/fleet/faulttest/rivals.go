@@ -133,10 +133,11 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 			answer, err = r.device.Update(call, r.label, value)
 		}
 		conflict, lost := errors.AsType[*client.ConflictError](err)
-		// A repeat whose slot's log is gone conflicts even with a plain copy of its base. After a recovery so does Replace,
-		// which could not read that log to its end, and any update if the copy is listed as replaced.
+		// A recovery may have lost versions. After one, a repeat and a Replace conflict even with a plain copy
+		// of their base, and so does any update if the copy is listed as replaced.
 		plainCopy := lost && conflict.Winner.Version == 0 && conflict.Winner.Log.ID != r.base.Log.ID && bytes.Equal(conflict.Winner.Value, r.base.Value)
-		if lost && (!plainCopy || !conflict.MaybeSaved && (!r.recovered.Load() || !r.replaces && !conflict.Winner.Reverted)) {
+		excused := plainCopy && r.recovered.Load() && (conflict.MaybeSaved || r.replaces || conflict.Winner.Reverted)
+		if lost && !excused {
 			record.Winner = conflict.Winner.Value
 		}
 		r.answered(record, &answer, err)

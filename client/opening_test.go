@@ -1,0 +1,150 @@
+package client_test
+
+// The opening of a version's commitment tells one write from another with the same bytes.
+
+import (
+	"fmt"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+)
+
+// delay has an update of alice end with its outcome unknown, and returns a function that delivers its request.
+func (p *phone) delay(value string) (arrive func()) {
+	p.t.Helper()
+	held := make(chan func() (*api.Reply, error), 1)
+	p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		select {
+		case held <- deliver:
+		default:
+		}
+		return nil, errLost
+	})
+	_ = p.try(value)
+	p.network = nil
+	return func() { check(p.t, second((<-held)())) }
+}
+
+var waysToGo = map[string]func(*directory){"retired": func(d *directory) { d.migrate(); d.retire(0) }, "recovered": (*directory).recover}
+
+func TestAnotherDevicesEqualBytesInTheSlotAreReported(t *testing.T) {
+	for _, days := range []int{1, 30} { // after a month, monitoring first has the version only as a claim
+		t.Run(fmt.Sprint(days, " days later"), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				p.lose("same", false)
+				d.set("alice", "same")
+				d.sleep(days)
+				p.restart()
+				p.monitor("same")
+			})
+		})
+	}
+}
+
+func TestARaceThatIsLostToEqualBytesIsAConflict(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			d.set("alice", "same")
+			return deliver()
+		})
+		err := p.try("same")
+		if expectConflict(t, err, "same"); maybeSaved(err) {
+			t.Error("the conflict says that the value may have been saved")
+		}
+		p.network = nil
+		p.monitor("same")
+	})
+}
+
+func TestARequestThatArrivesAfterItsRepeatWasSentIsStillTheDevicesOwn(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		arrive := p.delay("mine")
+		p.restart()
+		p.lose("mine", false)
+		arrive()
+		p.monitor()
+		p.update("alice", "mine")
+		d.expectWritten("alice", "first", "mine")
+	})
+}
+
+func TestUpdateConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
+	for name, gone := range waysToGo {
+		for _, again := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", written again: ", again), func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					if p.update("alice", "keys"); again {
+						d.set("alice", "keys")
+					}
+					gone(d)
+					if p.restart(); again {
+						expectConflict(t, p.try("edited"), "keys")
+					}
+					p.update("alice", "edited")
+				})
+			})
+		}
+	}
+}
+
+func TestACopyOfTheBaseShowsThatARetiredLogSavedNothing(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.lose("mine", false)
+		d.migrate()
+		d.retire(0)
+		p.update("alice", "mine")
+		d.expectWritten("alice", "first", "mine")
+	})
+}
+
+func TestALogThatKnowsNoNonceTakesUpdates(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		d.logs[0].redraws = true
+		if trips, _ := d.cost(func() { p.update("alice", "second") }); trips != 3 {
+			t.Errorf("the update took %d round trips", trips)
+		}
+		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if _, err := deliver(); err != nil {
+				return nil, err
+			}
+			return nil, errLost
+		})
+		_ = p.try("third")
+		p.network, d.logs[0].redraws = nil, false
+		p.restart()
+		p.update("alice", "third")
+		d.expectWritten("alice", "first", "second", "third")
+		p.monitor()
+	})
+}
+
+// Such a copy looks just like another device's write of the same bytes, unless the old log can still be read.
+func TestACopyWithANewOpeningCostsAtMostOneConflict(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		t.Run(fmt.Sprint("retired: ", retired), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				d.logs[0].redraws = true
+				p.update("alice", "first")
+				p.update("alice", "keys")
+				if d.migrate(); retired {
+					d.retire(0)
+					expectConflict(t, p.try("edited"), "keys")
+				}
+				p.update("alice", "edited")
+				p.monitor()
+			})
+		})
+	}
+}
