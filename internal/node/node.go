@@ -180,7 +180,7 @@ func (n *node) runRole(ctx context.Context) error {
 	return markIfSuperseded(n.Data, err)
 }
 
-func (n *node) ready() bool { return !n.stopping.Load() && n.service.ready() }
+func (n *node) ready() bool { return !n.stopping.Load() && n.expired() == "" && n.service.ready() }
 
 // drain lets phones go first, since their requests may still need the node's peers.
 func (n *node) drain(ctx context.Context) {
@@ -205,7 +205,12 @@ func (n *node) drain(ctx context.Context) {
 }
 
 func (n *node) reload(ctx context.Context) {
+	var expired string
 	for host.Sleep(ctx, host.OS{}, reloadInterval) == nil {
+		logged := expired
+		if expired = n.expired(); expired != logged && expired != "" {
+			n.Logger.Error("not ready, since a certificate has expired: renew it, or set this machine's clock right", "certificate", expired)
+		}
 		changed, err := n.folder.Reload()
 		if n.noteTrouble(err); changed {
 			n.adopt(ctx)
