@@ -23,6 +23,7 @@ type farm struct {
 type machine struct {
 	speed      float64       // searches a second
 	distance   time.Duration // beyond the least round trip
+	stalls     bool          // it runs for only the first third of each stallPeriod
 	free, busy time.Duration
 }
 
@@ -33,14 +34,14 @@ type edge struct {
 	phase  time.Duration
 }
 
-const gather, roundTrip = 6 * ms, 2 * ms
+const gather, roundTrip, stallPeriod = 6 * ms, 2 * ms, 100 * ms
 
 // runFarm offers the servers a share of their capacity, and measures after the first three seconds.
-func runFarm(speeds []float64, load float64, edges int, span time.Duration) *farm {
+func runFarm(speeds []float64, load float64, edges int, span time.Duration, stalling ...int) *farm {
 	f, rate := &farm{random: rand.New(rand.NewPCG(3, 4)), servers: map[string]*machine{}}, 0.0
 	for i, speed := range speeds {
 		f.names = append(f.names, strconv.Itoa(i))
-		f.servers[f.names[i]], rate = &machine{speed: speed, distance: time.Duration(i%2) * ms / 3}, rate+load*speed
+		f.servers[f.names[i]], rate = &machine{speed: speed, distance: time.Duration(i%2) * ms / 3, stalls: slices.Contains(stalling, i)}, rate+load*speed
 	}
 	all := make([]edge, edges)
 	for i := range all {
@@ -76,7 +77,10 @@ func (f *farm) search(e *edge, holders []string) {
 		call, m, sent := e.table.Begin(name, f.now), f.servers[name], f.now
 		f.after(gather-(f.now+e.phase)%gather, func() {
 			cost := time.Duration(float64(time.Second) / m.speed)
-			m.free, m.busy = max(m.free, f.now)+cost, m.busy+cost
+			if m.free = max(m.free, f.now); m.stalls && m.free%stallPeriod > stallPeriod/3 {
+				m.free += stallPeriod - m.free%stallPeriod
+			}
+			m.free, m.busy = m.free+cost, m.busy+cost
 			f.after(m.free-f.now+m.distance+extra, func() {
 				if call.End(f.now, peer.Answered); !done {
 					done, f.waits = true, append(f.waits, f.now-began)
@@ -107,6 +111,20 @@ func TestSlowerServersKeepRoom(t *testing.T) {
 	for name, m := range f.servers {
 		if busy := 100 * m.busy / span; busy > 97 {
 			t.Errorf("server %s was %d%% busy", name, busy)
+		}
+	}
+}
+
+// Six servers are offered 70% of what they can do when well, which gives a p99 of 11 ms. Each search has two holders.
+func TestOneServerAtAThirdOfItsSpeedDoesNotSetTheP99(t *testing.T) {
+	well := slices.Repeat([]float64{12e3}, 6)
+	for name, f := range map[string]*farm{
+		"evenly slow": runFarm(append([]float64{4e3}, well[1:]...), 0.7*72/64, 28, time.Second),
+		"stalling":    runFarm(well, 0.7, 28, time.Second, 0),
+	} {
+		p99, hedged := f.waits[len(f.waits)*99/100], float64(f.hedges)/float64(len(f.waits))
+		if t.Logf("%s: p99 %v, with %.1f%% hedged", name, p99, 100*hedged); p99 > 14*ms || hedged > 0.02 {
+			t.Error("the waits are long")
 		}
 	}
 }
