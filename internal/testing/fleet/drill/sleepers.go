@@ -87,7 +87,7 @@ func (m *morning) connect() error {
 	if err != nil {
 		return err
 	}
-	options := phone.Balanced(edge.LookupOptions())
+	options := edge.LookupOptions()
 	options.Moved = nil
 	m.template, err = client.New(options)
 	return err
