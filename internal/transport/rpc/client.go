@@ -122,17 +122,28 @@ func (c *Client) CallAs(ctx context.Context, node, method string, request []byte
 	if w.Manner = m; m.Limit != host.Forever {
 		w.timer.Reset(m.Limit)
 	}
-	l := c.leastBusy(node, method)
-	trial := m.Afresh && time.Since(l.made) > renewalGap
-	if trial {
-		l = c.spare(node, method)
-	}
-	answer, err := l.call(ctx, w, request)
-	if trial && err == nil {
-		c.promote(l)
-	}
+	answer, err := c.send(ctx, w, c.leastBusy(node, method), request)
 	if !Answered(err) {
 		err = &UnansweredError{node, method, err}
+	}
+	return answer, err
+}
+
+// send makes a call on a link, or on a new one if its manner says so. A busy server refuses new
+// connections first, so a call that cannot get one takes the link after all.
+func (c *Client) send(ctx context.Context, w *waiter, l *link, request []byte) ([]byte, error) {
+	if !w.Afresh || time.Since(l.made) <= renewalGap {
+		return l.call(ctx, w, request)
+	}
+	trial := c.spare(l.to.node, l.to.method)
+	if _, err := trial.connect(ctx, w); errors.Is(err, host.ErrTimeout) {
+		return nil, err
+	} else if err != nil {
+		return l.call(ctx, w, request)
+	}
+	answer, err := trial.call(ctx, w, request)
+	if err == nil {
+		c.promote(trial)
 	}
 	return answer, err
 }

@@ -35,13 +35,19 @@ func (l *link) call(ctx context.Context, w *waiter, request []byte) ([]byte, err
 	}
 	calls.Add(1)
 	defer calls.Add(-1)
+	s, err := l.connect(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	return s.call(ctx, w, request)
+}
+
+// connect returns the link's session, and waits for its first dial within a call's limit.
+func (l *link) connect(ctx context.Context, w *waiter) (*session, error) {
 	for ctx.Err() == nil {
 		s, dialling, down := l.state()
-		if s != nil {
-			return s.call(ctx, w, request)
-		}
-		if down != nil {
-			return nil, down
+		if s != nil || down != nil {
+			return s, down
 		}
 		select {
 		case <-dialling:

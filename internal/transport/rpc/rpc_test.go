@@ -426,8 +426,8 @@ func TestAConnectionOnTrialReplacesTheOldOnlyOnceItAnswers(t *testing.T) {
 	}
 	old := <-conns
 	time.Sleep(renewalGap)
-	if refuse.Store(true); call(true) == nil || call(false) != nil {
-		t.Fatal("a trial that fails must leave the old connection in use")
+	if refuse.Store(true); call(true) != nil || call(false) != nil {
+		t.Fatal("a trial that cannot connect must leave every call to the old connection")
 	}
 	refuse.Store(false)
 	for deadline := time.Now().Add(patience); call(true) != nil || old.SetDeadline(time.Time{}) == nil; time.Sleep(10 * time.Millisecond) {

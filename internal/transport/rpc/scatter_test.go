@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -169,5 +170,30 @@ func TestHedgesAndRetriesAddLittleWhenEveryNodeIsSlow(t *testing.T) {
 	}
 	if len(c.asked) <= calls || len(c.asked) > calls*115/100 {
 		t.Errorf("%d requests made %d calls", calls, len(c.asked))
+	}
+}
+
+// The caller reuses a request's memory once Scatter has returned. This runs in real time, for the race detector.
+func TestNoHedgeOutlivesItsScatter(t *testing.T) {
+	peers := rpc.Peers{Host: host.OS{}}
+	err := host.Each(peers.Host, 400, 40, func(i int) error {
+		var active atomic.Int64
+		nodes, takes := tier("ab", &rpc.Class{Calls: 1, Timed: true}), time.Duration(i%20)*ms
+		err := peers.Scatter(t.Context(), rpc.Job{
+			Patience: rpc.Patience{time.Hour}, Hedge: true,
+			Split: func(_ []int, tried []string) []rpc.Share { return []rpc.Share{peers.Choose(tried, nodes)} },
+			Call: func(ctx context.Context, _ *rpc.Share, _ time.Duration) error {
+				active.Add(1)
+				defer active.Add(-1)
+				return host.Sleep(ctx, peers.Host, takes)
+			},
+		})
+		if takes = 0; active.Load() > 0 {
+			t.Error("a call is still in progress")
+		}
+		return err
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
