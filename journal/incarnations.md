@@ -58,6 +58,8 @@ So the last three rest on the argument. Their tests show that the mechanism work
 On real processes the story above now saves one of the two rival values, with a copied disk, an empty one, or an original of 0.5.0. If only the sequencer is moved, neither side of the split has both most sequencers
 and most cells, so nothing is saved until it heals. Release 0.5.0 does the same when the original is stopped first. The rolling upgrade from 0.5.0, and back, passes.
 
+Those runs came before witnesses reserved heads. Since then that story's split, which parts the only witness from most sequencers, saves nothing until it heals, even with no doubled node. With the witness on the clone's side it saves one value, as before.
+
 ## The price
 
 - Of five sequencers, several that start together need the fifth unless three others are running. Before, four could start after a power cut. Nothing tells them from two restarts beside two clones.

@@ -1,14 +1,11 @@
 package sequencer_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -200,22 +197,4 @@ func TestAMoveAtRestGrantsIdleLeasesAndOutlastsThem(t *testing.T) {
 		expectIdleLease()
 		moveOn(protocol.Plan{Until: epoch.EndRank}, func(m epoch.Marks) bool { return m.Fenced == epoch.EndRank })
 	})
-}
-
-func TestAMoveAtRestKeepsShortLeasesBesideAnEarlierRelease(t *testing.T) {
-	c := newCluster(t, 1, 3)
-	earlier := c.sequencers[0]
-	earlier.Kill()
-	earlier.Start(func(ctx context.Context, env *role.Env) error {
-		protocol.SequencerStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.SequencerState, error) {
-			return &protocol.SequencerState{Warm: true}, nil
-		})
-		return env.Host.Wait(ctx, nil, host.Forever)
-	})
-	c.awaitHeads(2)
-	c.steer(protocol.Plan{Until: epoch.EndRank, Paused: true})
-	c.Sleep(30 * time.Second)
-	if promise, err := call(c, protocol.Lease, &rpc.None{}); err != nil || promise.Duration != c.log.MoveLease {
-		t.Errorf("got %+v, %v", promise, err)
-	}
 }

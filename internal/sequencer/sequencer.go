@@ -41,9 +41,8 @@ type sequencer struct {
 	contacts contacts
 	leading  atomic.Pointer[leader] // nil unless this sequencer leads
 
-	booted         atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
-	allOutlastRest atomic.Bool               // see watchReleases
-	tokenKeyPolls  tokenKeyPolls
+	booted        atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
+	tokenKeyPolls tokenKeyPolls
 }
 
 // Run is one sequencer of the node's log, until ctx ends or the disk fails.
@@ -56,7 +55,7 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReleases, s.watchReach); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -243,7 +243,7 @@ type SequencerState struct {
 	Reserving  bool `json:"reserving,omitempty"`
 	// Witnesses is what they last told this sequencer, if it leads and has needed to ask.
 	Witnesses []WitnessStanding `json:"witnesses,omitempty"`
-	// OutlastsRest says that, as leader, it would wait out an idle lease before moving a fence that has rested.
+	// OutlastsRest is always true. Release 0.5.0 reads it, to learn that this one waits out the long lease of a move at rest.
 	OutlastsRest bool `json:"outlasts_rest,omitempty"`
 	// Doubled names the nodes that have lately run as two processes at once.
 	Doubled []string `json:"doubled,omitempty"`
