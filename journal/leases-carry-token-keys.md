@@ -53,6 +53,8 @@ it started now renews from the log that recovered the dead one.
 
 **The roll.** Sequencers are upgraded last, so a new server meets a leader of 0.5.0 whose leases have no keys. It then asks that leader once, by the call that 0.5.0 used. That takes the leader's word where 0.5.0 took a majority's.
 If no replica of the running log knows the new call for a lease, reading the erasures counts as one. New sequencers still answer the old servers' question.
+We broke this at first. The set of keys gained a binary format for leases, which silently took that call from JSON to binary, so a new replica under an old leader never caught up. `TestRollingUpgrade` passed,
+because it upgraded the sequencers first. Another engineer, a model, found it by rolling in the manual's order.
 
 ## What is left
 

@@ -34,7 +34,7 @@ func (s *sequencer) watchTokenKeys(ctx context.Context) error {
 		for pause := tokenKeysRetry; s.env.TokenKeys != nil && peers[i].Name != s.env.Self.Name; {
 			keys, err := protocol.TokenKeys.Call(ctx, s.env.Net, peers[i].Name, &rpc.None{}, tokenKeysLimit)
 			if err == nil {
-				s.env.TokenKeys.Learn(*keys)
+				s.env.TokenKeys.Learn(tokenkey.Set(*keys))
 			}
 			if (err == nil || api.Is(err, api.Forbidden)) && pause != tokenKeysPoll { // 0.5.0 refuses
 				s.tokenKeyPolls.answered.Add(1)
@@ -49,8 +49,8 @@ func (s *sequencer) watchTokenKeys(ctx context.Context) error {
 }
 
 // serveTokenKeys implements protocol.TokenKeys.
-func (s *sequencer) serveTokenKeys(context.Context, *rpc.None) (*tokenkey.Set, error) {
-	return new(s.env.TokenKeys.Get()), nil
+func (s *sequencer) serveTokenKeys(context.Context, *rpc.None) (*protocol.TokenKeysAnswer, error) {
+	return new(protocol.TokenKeysAnswer(s.env.TokenKeys.Get())), nil
 }
 
 func (s *sequencer) knowsTokenKeys() bool {

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -50,7 +51,7 @@ func (f *Follower) RequestLease() (*protocol.Promise, error) {
 		if err != nil {
 			return nil, err
 		}
-		promise.TokenKeys = *keys
+		promise.TokenKeys = tokenkey.Set(*keys)
 	}
 	return promise, err
 }

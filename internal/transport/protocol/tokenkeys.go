@@ -9,13 +9,16 @@ import (
 
 var (
 	// TokenKeys returns the latest token keys that a sequencer knows of. One of 0.5.0 refuses other sequencers.
-	TokenKeys = rpc.Method[rpc.None, tokenkey.Set]{Name: "token-keys", Callers: []layout.Role{layout.Sequencer, layout.Replica, layout.Lookup}}
+	TokenKeys = rpc.Method[rpc.None, TokenKeysAnswer]{Name: "token-keys", Callers: []layout.Role{layout.Sequencer, layout.Replica, layout.Lookup}}
 	// SealedLease is Lease for the servers of an earlier log that is sealed. Replicas answer it.
 	SealedLease = rpc.Method[rpc.None, Promise]{Name: "sealed-lease", Callers: followers, Foreign: true}
 	// SubmitUpdates is Submit with its optional last field. If one of those keys has been dropped, the
 	// leader admits none of the writes, and refuses with api.Unauthenticated.
 	SubmitUpdates = rpc.Method[Submission, Verdicts]{Name: Submit.Name, Callers: Submit.Callers}
 )
+
+// TokenKeysAnswer is a tokenkey.Set without its wire format, so that it travels as JSON, as it does in 0.5.0.
+type TokenKeysAnswer tokenkey.Set
 
 // Submission is some writes, with the keys of the tokens that authorised them.
 type Submission struct {
