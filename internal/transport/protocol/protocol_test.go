@@ -116,7 +116,6 @@ func TestAnAddedFieldIsSentEvenWhenEmptyAndMayBeMissing(t *testing.T) {
 		&PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}: 2 * (2 + len(wire.Append(nil, new(Blob)))),
 		&Page{Items: []Item{{Label: []byte{1}}}}:                          1,
 		&Puts{Items: []Item{{Label: []byte{1}}}}:                          1,
-		&ExcerptRequest{Closing: []byte{1}}:                               1,
 	} {
 		encoded := wire.Append(nil, sent)
 		fromLastRelease := blank(sent)
