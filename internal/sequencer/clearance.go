@@ -51,13 +51,15 @@ func (c *clearance) await(logger *slog.Logger, cause error) {
 }
 
 // describeWait adds to a sequencer's status what its log is waiting for, and where its witnesses stand.
-func (l *leader) describeWait(status *protocol.SequencerState, now *view) {
+func (l *leader) describeWait(status *protocol.SequencerState) {
 	if cause := l.clearance.pending.Load(); cause != nil && status.Halted == "" {
 		status.Waiting, status.Unwitnessed = (*cause).Error(), errors.Is(*cause, errUnwitnessed)
 	}
-	if latest := l.canvass.poll(layout.Names(l.env.Log().Witnesses)); latest.wanted.Size > 0 && !now.Sealed() {
+	latest, polled := l.canvass.poll(layout.Names(l.env.Log().Witnesses)), l.clearance.polled.Load()
+	now := l.machine.view() // read last, so that no answer is ahead of it
+	if latest.wanted.Size > 0 && !now.Sealed() {
 		status.Witnesses = latest.describe(&now.Snapshot)
-	} else if polled := l.clearance.polled.Load(); polled != nil && !l.clearance.granted.Load() {
+	} else if polled != nil && !l.clearance.granted.Load() {
 		status.Witnesses = polled.describe(&now.Snapshot)
 	}
 }
@@ -94,6 +96,9 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 			return errSilentWitnesses(heard.names(standing(&now.Snapshot, protocol.Silent)))
 		}
 		l.clearance.vouched.Store(&now.Frontier.Size)
+	}
+	if heard.objection(&now.Snapshot) != nil { // or the word would prevail once that witness fell silent
+		l.clearance.vouched.Store(nil)
 	}
 	if now.Pending != nil && heard.reservedBeyond(&now.Snapshot) {
 		l.clearance.reserved.Store(uint64(now.Cursor().Epochs))

@@ -144,7 +144,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp
 	}
 	if l := s.leading.Load(); l != nil {
-		l.describeWait(status, now)
+		l.describeWait(status)
 		status.MoversTrouble = l.holds.trouble(s.env.Host.Uptime())
 	}
 	for _, cell := range s.env.Log().VotingCells() {

@@ -44,10 +44,10 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 	c.Sleep(c.Between(0, 25*time.Second))
 
 	restores, listed := map[*sim.Machine]func(){}, c.Layout.Log("old").Witnesses
-	backedUp := c.nodesOf("old")
+	backedUp, unreachable := c.nodesOf("old"), pick(c, []float64{0, 0.4, 1})
 	for _, m := range backedUp {
 		restores[m] = backUp([]*sim.Machine{m})
-		if m.Role == layout.Witness && c.Chance(0.25) {
+		if m.Role == layout.Witness && c.Chance(unreachable) {
 			c.Net.Isolate(m)
 		}
 	}
@@ -58,8 +58,8 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 	for _, role := range []layout.Role{layout.Sequencer, layout.Replica, layout.Witness} {
 		shares[role] = pick(c, []float64{0, 0.5, 1, 1})
 	}
-	if c.Chance(0.6) {
-		shares[layout.Replica] = shares[layout.Sequencer]
+	if c.Chance(0.5) { // so that only the witnesses can tell
+		shares[layout.Sequencer], shares[layout.Replica] = 1, 1
 	}
 	c.Net.Heal()
 	intact := true
@@ -67,7 +67,7 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 		if c.Chance(shares[m.Role]) {
 			restores[m]()
 			intact = intact && m.Role == layout.Witness
-		} else if c.Chance(0.5) { // it may know better
+		} else if c.Chance(0.3) { // it may know better
 			c.Net.Isolate(m)
 		}
 	}

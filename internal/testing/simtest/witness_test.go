@@ -142,6 +142,10 @@ func TestAReservationThatTheSequencersLackOverrulesTheOperator(t *testing.T) {
 	c.reviveAll()
 	c.expectNoHead("is reserved at old-witness-1")
 	c.vouchFor("old")
+	c.Sleep(time.Second)
+	for _, m := range witnesses {
+		m.Kill()
+	}
 	c.expectStandstill(label)
 	c.oracle.checkNoHalt()
 }
