@@ -54,3 +54,6 @@ report equal bytes in a log that is gone, and calls that history unverified.
 The search for dishonest logs excused a device that wrote over, or was not told of, a value that it had itself sent in vain, or
 that looked like a recovery's copy of its own. Both excuses are gone. The fault test excused a conflict with a plain copy
 after any move, and now does so only after a recovery. The walk also runs in a world whose copies get new openings.
+
+With those rules, 9,000 fresh seeds of the search found no false alarm, and 1,000 found no unnoticed lie. A walk of 7.9 million
+states found nothing. The new client made 1,886 updates with no error in one part of a roll from 0.5.0, during a move.

@@ -19,7 +19,7 @@ var (
 )
 
 // quickBounds each stretch the world another way.
-var quickBounds = []bound{{3, 1, 0, 0, 0}, {2, 2, 0, 0, 0}, {3, 0, 1, 0, 0}, {2, 1, 1, 0, 0}, {2, 0, 1, 0, 1}, {2, 1, 0, 1, 0}, {1, 1, 1, 1, 0}}
+var quickBounds = []bound{{3, 1, 0, 0, 1}, {2, 2, 0, 0, 0}, {3, 0, 1, 0, 0}, {2, 1, 1, 0, 0}, {2, 0, 1, 0, 1}, {2, 1, 0, 1, 0}, {1, 1, 1, 1, 0}}
 
 func TestEveryInterleaving(t *testing.T) {
 	bounds := quickBounds
