@@ -123,9 +123,13 @@ func (d *device) account(label []byte) *state.Account {
 
 // load checks the signatures of the heads, unless the records come with a checksum.
 func (d *device) load(records []Record, summed bool) (*Client, error) {
-	records = slices.SortedFunc(slices.Values(records), func(a, b Record) int { return strings.Compare(a.Key, b.Key) })
+	sorted := make([]*Record, len(records)) // a sort of pointers shares its code, which keeps the JavaScript package small
+	for i := range records {
+		sorted[i] = &records[i]
+	}
+	slices.SortFunc(sorted, func(a, b *Record) int { return strings.Compare(a.Key, b.Key) })
 	err := d.state.Load(func(yield func(string, []byte) bool) {
-		for i := 0; i < len(records) && yield(records[i].Key, records[i].Value); i++ {
+		for i := 0; i < len(sorted) && yield(sorted[i].Key, sorted[i].Value); i++ {
 		}
 	})
 	if err == nil && !summed {

@@ -12,7 +12,9 @@ mkdirSync("dist");
 
 // Inlining adds a tenth to the download, so only the arithmetic of the curves keeps it.
 const inlined = ["math/bits", "encoding/binary", "filippo.io/edwards25519/field", "filippo.io/nistec/internal/fiat"];
-const flags = ["-gcflags=all=-l", ...inlined.map((pattern) => `-gcflags=${pattern}=`)];
+// Slices on the stack and open-coded defers add 9 kB.
+const small = "-gcflags=all=-l -d=variablemakethreshold=0,noopendefer=1";
+const flags = [small, ...inlined.map((pattern) => `-gcflags=${pattern}=`)];
 const bare = ["-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid="]; // so that every checkout gives the same size
 go("build", "-tags=nohttp", ...bare, ...flags, "-o", "dist/keyferry.wasm", "../wasm");
 writeFileSync("dist/keyferry.wasm", joinSegments(readFileSync("dist/keyferry.wasm")));
