@@ -134,7 +134,7 @@ var ClientBugs = []ClientBug{
 		} else if outcome.Action == update.Conflict {`},
 	}}, overwrites},
 	{Bug{"restart-forgets-conflict", []Edit{
-		{"client/internal/update/code.go", "c.Require(s.Latest.Log >= 0)", "if c.Reading() {\ns.Tell(s.Foreign)\n}"},
+		{"client/internal/update/code.go", "c.Require(s.Latest.Log >= 0)", "if c.Reading() {\ns.Base = later(s.Base, s.Foreign)\n}"},
 	}}, overwrites},
 	{Bug{"recovery-forgets-conflict", []Edit{
 		{"client/internal/update/state.go", "&s.Base, ", ""},
@@ -157,7 +157,9 @@ var ClientBugs = []ClientBug{
 	}}, Fault{"is saved where it is not", true}},
 	{Bug{"claim-counts", []Edit{
 		{"client/internal/monitor/write.go", "q.w.filledAt = sizeOf{r.Log.ID, kt.UnverifiedSize(reply.Body)}", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]
-			q.w.Call.Found(update.Sight{Version: update.Version{Place: q.known.Next(), Content: update.ContentOf(q.stored)}})`},
+			sent := updateAfter(r, q.label, q.known.Versions)
+			sent.Values, sent.Nonce = [][]byte{q.stored}, q.nonce
+			q.w.Call.Found(update.Sight{Version: update.Version{Place: q.known.Next(), Content: update.ContentOf(q.stored), Write: update.WriteOf(sent.Opening(r.Log.ID, 0))}})`},
 	}}, Fault{Text: "is saved where it is not"}},
 	{Bug{"retirement-drops-intent", []Edit{
 		{"client/internal/update/state.go", "s.Latest.Place, s.Arrival = Place{Log: log + 1},", "s.Sent, s.Latest.Place, s.Arrival = nil, Place{Log: log + 1},"},
