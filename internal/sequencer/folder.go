@@ -34,6 +34,8 @@ type Genesis struct {
 	Frontier kt.LogFrontier
 	// Created is the time now. The log starts without a Vouch only within FirstStartLimit of it.
 	Created time.Time
+	// Unreserving makes the log as release 0.5.0 did, so that a drill can run that release on it.
+	Unreserving bool
 }
 
 // Init creates a log, which nothing else ever does.
@@ -45,7 +47,7 @@ func Init(disk host.Disk, g Genesis) error {
 	// The index grows with the past, so a folder that was left without it is merely behind.
 	first := wal.ID{Term: 1, Index: 1 + uint64(g.Frontier.Size)}
 	snapshot := state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier)
-	snapshot.Panel.Reserving = true
+	snapshot.Panel.Reserving = !g.Unreserving
 	if err := createdFile.Save(disk, new(creation(max(g.Created.UnixMilli(), 0)))); err != nil {
 		return err
 	}

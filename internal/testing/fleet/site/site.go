@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/kt"
@@ -53,7 +54,7 @@ func Launch(ctx context.Context, dir string, shape local.Shape, plan *past.Plan,
 			return nil, err
 		}
 		defer prepared.Close()
-		if err := Found(ctx, prepared.Folder, *plan, past.Options{Progress: progress}); err != nil {
+		if err := Found(ctx, prepared.Folder, *plan, past.Options{Progress: progress, Unreserving: shape.Program != ""}); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +80,7 @@ func Reach(dir string, access Access) (*Site, error) {
 func Found(ctx context.Context, folder *deploy.Folder, plan past.Plan, o past.Options) error {
 	_, err := past.Build(ctx, folder, plan, o)
 	for _, log := range folder.Layout().Logs[1:] {
-		err = errors.Join(err, deploy.Create(folder.Dir, log.Name))
+		err = errors.Join(err, deploy.CreateAs(folder.Dir, log.Name, sequencer.Genesis{Unreserving: o.Unreserving}))
 	}
 	return err
 }
