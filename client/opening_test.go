@@ -106,6 +106,20 @@ func TestACopyOfTheBaseShowsThatARetiredLogSavedNothing(t *testing.T) {
 	})
 }
 
+func TestAnEarlierValueThatArrivesLateInARetiredLogStopsNoRepeat(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		arrive := p.delay("earlier")
+		p.lose("later", false)
+		arrive()
+		d.migrate()
+		d.retire(0)
+		p.update("alice", "later")
+		d.expectWritten("alice", "first", "earlier", "later")
+	})
+}
+
 func TestALogThatKnowsNoNonceTakesUpdates(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()

@@ -147,8 +147,9 @@ func (s *State) advance(v Version) (by Author) {
 	default:
 		s.Unseen = kt.Some(nowhere) // so it follows no version that the device knows
 	}
+	traced := s.Unseen.Value.Log >= 0 && s.Attempts.of(v.Content).Value.Write == v.Write // through a move, by its ID
 	switch {
-	case by == ThisDevice && s.Unseen.Set: // the slot may have held any other, and this one been put back over it
+	case by == ThisDevice && s.Unseen.Set && !traced: // the slot may have held any other, and this one been put back over it
 		s.Attempts = s.Attempts.overtakeAllBut(v.Content)
 	case by == ThisDevice: // a value that arrives late overtakes none that was offered after it
 		s.Attempts = s.Attempts.overtake(slices.IndexFunc(s.Attempts, func(a Attempt) bool { return a.Digest == v.Digest }))
