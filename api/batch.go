@@ -62,6 +62,12 @@ func ParseBatch(body []byte) ([]Request, error) {
 	return requests, nil
 }
 
+// BatchMonitors reports whether a batch holds any monitoring, which makes all of it work that can wait.
+func BatchMonitors(body []byte) bool {
+	requests, _ := ParseBatch(body) // a malformed batch holds none
+	return slices.ContainsFunc(requests, func(r Request) bool { return r.Op.Monitors() })
+}
+
 // BatchResult answers one request in a batch, with a reply or else a refusal.
 type BatchResult struct {
 	Reply

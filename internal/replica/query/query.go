@@ -161,7 +161,7 @@ func (q *Query) BatchLane() cell.Lane {
 // Class returns the query's place in the server's order of work.
 func (q *Query) Class() admission.Class {
 	switch {
-	case q.Lane == cell.Background, q.Op == api.OpDistinguished:
+	case q.Lane == cell.Background:
 		return admission.Monitor
 	case q.Lane == cell.Owner, q.Op == api.OpSearch && q.ThenSearch: // one head ends a whole epoch's updates at once
 		return admission.Owner

@@ -561,7 +561,7 @@ func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
 		fill(admission.Monitor, edgeToken), fill(admission.Sync, edgeToken),
 		fill(admission.Lookup, func() *admission.Account { return one }), fill(admission.Lookup, edgeToken),
 	}
-	if want := []int64{memory*3/8 - piece, memory*7/16 - piece, memory*43/64 - piece, memory*29/32 - piece}; !slices.Equal(held, want) {
+	if want := []int64{memory/4 - piece, memory*7/16 - piece, memory*43/64 - piece, memory*29/32 - piece}; !slices.Equal(held, want) {
 		t.Errorf("the memory filled to %v, not %v", held, want)
 	}
 	if err := s.Open(admission.Urgent, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {

@@ -34,9 +34,7 @@ func (c Class) mostParts() int64 {
 	switch {
 	case c == Sync:
 		return 8
-	case c.bulk():
-		return 7
-	case c == Update:
+	case c.bulk(), c == Update:
 		return 5
 	default:
 		return sixteenths

@@ -47,7 +47,9 @@ func Classify(op api.Op, closing bool) Class {
 		return Urgent
 	case op == api.OpUpdate:
 		return Update
-	case op == api.OpDistinguished, op.Monitors(), closing:
+	case op == api.OpDistinguished: // each try comes on a new connection, which costs more than the answer
+		return Lookup
+	case op.Monitors(), closing:
 		return Monitor
 	case op == api.OpBatch, op == api.OpTop:
 		return Sync
@@ -98,7 +100,8 @@ type Scheduler struct {
 	memory memory
 	stats  stats
 
-	strainedUntil atomic.Int64 // an uptime
+	postponedUntil atomic.Int64 // the uptime by which all refused monitoring is due back
+	strainedUntil  atomic.Int64 // an uptime
 }
 
 // Unlimited is a memory that never runs out.

@@ -64,6 +64,13 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 	return t.scheduler.refuse(t.class, errMemory)
 }
 
+// Demote makes monitoring of a batch that was taken for a sync until its body had been read.
+// It refuses the batch if monitoring may not hold that much memory. The request's work must not have begun.
+func (t *Ticket) Demote() error {
+	t.class = Monitor // which shares the syncs' pool
+	return t.Hold(0)
+}
+
 // Force adds memory that is already in use, and that a refusal would not free. It may be negative.
 func (t *Ticket) Force(bytes int) {
 	if t != nil {

@@ -19,6 +19,8 @@ const (
 	evictionSample = 32
 	// A connection that has sent no request after firstRequestLimit is the first to be evicted.
 	firstRequestLimit = 2 * time.Second
+	// A pipeline counts as working for pipeGrace after a reply.
+	pipeGrace = 10 * time.Second
 	// A write has stalled once it has waited this long for the caller to read.
 	stalledWrite = 250 * time.Millisecond
 )
@@ -59,6 +61,7 @@ type connection struct {
 	socket  socket
 	busy    atomic.Bool // it waits for the server, and not for its caller
 	used    atomic.Bool // it has carried a request
+	vouched atomic.Bool // it is a pipeline that has shown a valid token
 	ended   atomic.Bool // its caller has hung up
 }
 
@@ -178,14 +181,25 @@ func (all *connections) evict(c *connection) {
 	c.Abort()
 }
 
+// sparesPipes reports whether working pipelines are safe from eviction. Each carries many phones' requests, and a flood of
+// connections would leave it no way back. They are safe only within half of the places, so that they cannot shut phones out.
+func (all *connections) sparesPipes() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return 2*len(all.pipes) <= all.limit/2
+}
+
 // evictIdle closes a connection that has long waited for its caller, and reports whether it found one.
 func (all *connections) evictIdle() bool {
 	var victim *connection
-	now, longest := time.Now(), time.Duration(-1)
+	now, longest, spare := time.Now(), time.Duration(-1), all.sparesPipes()
 	for _, c := range all.sample(evictionSample) {
 		idle := c.socket.idleAt(now)
 		if !c.used.Load() && idle > firstRequestLimit {
 			idle += idleLimit
+		}
+		if spare && c.vouched.Load() && idle < pipeGrace {
+			continue
 		}
 		if idle > longest && !c.busy.Load() {
 			victim, longest = c, idle

@@ -115,7 +115,7 @@ func (g *Gateway) handle(c *fasthttp.RequestCtx) {
 	}
 }
 
-func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
+func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) (err error) {
 	length := c.Request.Header.ContentLength() // negative if it is not declared
 	if length > maxBody(r.op) {
 		return tooLarge(r.op)
@@ -126,6 +126,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 	if length < 0 || length > largeBody {
 		class = max(class, admission.Sync)
 	}
+	defer func() { err = g.scheduler.Postpone(class, err) }()
 	pass, err := g.admit(c, conn, r.op, class)
 	if err != nil {
 		return err
@@ -135,6 +136,12 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 	c.SetUserValue(exchangeKey{}, x)
 	if err := x.read(c, pass); err != nil {
 		return g.delayRefusal(c, err)
+	}
+	if r.op == api.OpBatch && api.BatchMonitors(x.request.Body) {
+		class = admission.Monitor
+		if err := x.ticket.Demote(); err != nil {
+			return g.delayRefusal(c, err)
+		}
 	}
 	conn.busy.Store(true)
 	reply, err := g.config.Backend(x.ticket.Context(g.ctx), &x.request, pass, x.out)

@@ -39,7 +39,7 @@ func (g *Gateway) acceptPipes() {
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
 		g.connections.widen(pipe)
-		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(method, cancel) })
+		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(pipe, method, cancel) })
 	})
 }
 
@@ -60,7 +60,7 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(hello string, end func()) (rpc.Clerk, error) {
+func (g *Gateway) openPipe(pipe *connection, hello string, end func()) (rpc.Clerk, error) {
 	search := g.routes[api.PathPrefix+hello]
 	if search == nil || search.op != api.OpSearch {
 		return nil, errPath
@@ -89,6 +89,9 @@ func (g *Gateway) openPipe(hello string, end func()) (rpc.Clerk, error) {
 		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
 		if err == nil {
 			err = x.piped.admit(&q, len(request), &payer)
+		}
+		if x.piped.pass != nil && !pipe.vouched.Load() {
+			pipe.vouched.Store(true)
 		}
 		if err != nil {
 			defer x.Close()
@@ -138,6 +141,9 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account)
 		p.request.Tops = q.Tops
 	case api.OpBatch:
 		p.request.Landmarks = q.Tops
+		if api.BatchMonitors(q.Body) {
+			p.class = admission.Monitor
+		}
 	}
 	return p.reserve(*payer, bytes)
 }
@@ -207,5 +213,5 @@ func (p *piped) refuse(err error) error {
 		return p.countRefusal(p.op, refusal)
 	}
 	p.overloaded.Inc()
-	return refusal
+	return p.scheduler.Postpone(p.class, refusal)
 }

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/admission"
+)
+
+// These are the links by which a backlog of monitoring once took a lookup server from everyone else.
+
+func TestAFloodOfConnectionsClosesNoWorkingPipeline(t *testing.T) {
+	const places = 16
+	r := newRig(t, 2*places*connectionCost, mirror)
+	search := frame(request, 1, r.searchPayload("q"))
+	pipe := r.dialPipe(greeting, search)
+	must(next(pipe))
+	for range 2 * places {
+		r.dial()
+	}
+	_, _ = pipe.Write(search) // the answer tells
+	if _, err := next(pipe); err != nil || r.connections.evictions.Load() == 0 {
+		t.Errorf("after %d evictions, the pipeline got %v", r.connections.evictions.Load(), err)
+	}
+}
+
+func TestPipelinesCannotShutPhonesOut(t *testing.T) {
+	const places = 16
+	r := newRig(t, 2*places*connectionCost, mirror)
+	for range places {
+		must(next(r.dialPipe(greeting, frame(request, 1, r.searchPayload("q")))))
+	}
+	if _, err := r.send(api.Request{Op: api.OpSearch}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFullOfMonitoringAServerPutsOffItsBatchesAndAnswersTheRest(t *testing.T) {
+	search, monitor := api.Request{Op: api.OpSearch}, api.Request{Op: api.OpOwnerMonitor}
+	batch := func(items ...api.Request) api.Request {
+		return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(items)}
+	}
+	for name, r := range map[string]*rig{"HTTP": newRig(t, 4<<20, mirror), "a pipeline": newRig(t, 4<<20, mirror).piped(false)} {
+		r.occupy(admission.Monitor, r.scheduler.Memory()/4)
+		if _, err := r.send(batch(search, monitor)); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter < 2*time.Second {
+			t.Errorf("over %s, a batch with monitoring got %v", name, err)
+		}
+		for _, q := range []api.Request{batch(search, search), {Op: api.OpDistinguished}} {
+			if _, err := r.send(q); err != nil {
+				t.Errorf("over %s, %s got %v", name, q.Op, err)
+			}
+		}
+	}
+}
