@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/receipt"
@@ -34,7 +35,7 @@ func check(b testing.TB, err error) {
 // BenchmarkCohort takes one cohort through its life on a real disk, with made-up keys and
 // signatures. BenchmarkStatement has the cost of checking a real one. Run it with -benchtime 1x.
 func BenchmarkCohort(b *testing.B) {
-	disk, devices := host.Dir(b.TempDir()), *benchDevices
+	disk, devices := host.Dir(b.TempDir()), benchsize.Of(*benchDevices, 1<<12)
 	closed := cmp.Or(*benchClosed, devices)
 	var c *cohort
 	stage := func(name string, count int, run func() error) {

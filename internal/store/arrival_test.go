@@ -54,7 +54,7 @@ func (a arriving) step(b *testing.B) {
 // BenchmarkArrival shows what a label costs a replica of the new log in each third of a move. It leaves out the journal.
 func BenchmarkArrival(b *testing.B) {
 	im := newImporting(b, host.Dir(b.TempDir()), *benchPartitions, int64(*benchPartitions)**benchBudget<<20)
-	a := arriving{im, *benchVersions / 5 / moveEpochs}
+	a := arriving{im, benchVersions() / 5 / moveEpochs}
 	for range 3 {
 		start, written, peak := processorTime(b), a.written.Load(), int64(0)
 		for a.labels = 0; a.labels < moveEpochs/3*a.each*len(a.loads); {

@@ -54,8 +54,8 @@ func timeApply(b *testing.B, c *content, epochs iter.Seq2[kt.Position, *epoch.Sl
 // BenchmarkOldLog builds one partition of an 18-month log, reads it, and then moves every label.
 // Keys and labels are drawn uniformly, so little of what a read needs is in the processor's cache.
 func BenchmarkOldLog(b *testing.B) {
-	w, c, versions := newWorkload(), newContent(benchBits, 0), float64(*benchVersions)
-	apply := timeApply(b, c, w.past(*benchVersions))
+	w, c, versions := newWorkload(), newContent(benchBits, 0), float64(benchVersions())
+	apply := timeApply(b, c, w.past(benchVersions()))
 	building := float64(c.memory())
 	c = merged(b, c, benchSize)
 	report(b, "build", map[string]float64{
@@ -80,7 +80,7 @@ func BenchmarkOldLog(b *testing.B) {
 // BenchmarkDelta shows what a sixth of a move leaves in memory, and the delta that it makes.
 func BenchmarkDelta(b *testing.B) {
 	w, c := newWorkload(), newContent(benchBits, 0)
-	timeApply(b, c, w.past(*benchVersions))
+	timeApply(b, c, w.past(benchVersions()))
 	c = merged(b, c, benchSize)
 	const size = benchSize + moveEpochs/6
 	apply := timeApply(b, c, func(yield func(kt.Position, *epoch.Slice) bool) {
@@ -111,7 +111,7 @@ func BenchmarkDelta(b *testing.B) {
 func BenchmarkNewLog(b *testing.B) {
 	w := newWorkload()
 	w.suite = kt.Ed25519
-	w.benchMove(b, newContent(benchBits, 0), 3000, *benchVersions/5)
+	w.benchMove(b, newContent(benchBits, 0), 3000, benchVersions()/5)
 }
 
 func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int) {

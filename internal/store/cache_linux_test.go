@@ -46,7 +46,7 @@ func BenchmarkCache(b *testing.B) {
 // BenchmarkColdApply applies epochs of a move to a partition whose file is cached, and to one whose file is not.
 func BenchmarkColdApply(b *testing.B) {
 	w, c := newWorkload(), newContent(benchBits, 0)
-	timeApply(b, c, w.past(*benchVersions))
+	timeApply(b, c, w.past(benchVersions()))
 	c = merged(b, c, benchSize)
 	must(b, c.top().makeGuide())
 	entry := kt.Position(benchSize)
@@ -80,7 +80,7 @@ type cacheBench struct {
 // keys, but for the first byte.
 func newCacheBench(b *testing.B, folder string) *cacheBench {
 	c := &cacheBench{b, newWorkload(), serving(newContent(benchBits, 0), benchSize)}
-	for range c.past(*benchVersions) {
+	for range c.past(benchVersions()) {
 	}
 	c.keys = nil
 	held := epoch.Range{End: epoch.Partition(*benchPartitions)}

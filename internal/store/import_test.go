@@ -50,7 +50,7 @@ func (im *importing) step(labels int) error {
 func BenchmarkImport(b *testing.B) {
 	im := newImporting(b, host.Dir(b.TempDir()), *benchPartitions, int64(*benchPartitions)**benchBudget<<20)
 	start := time.Now()
-	for _, goal := range []int{*benchVersions / 100, *benchVersions / 10, *benchVersions} {
+	for _, goal := range []int{benchVersions() / 100, benchVersions() / 10, benchVersions()} {
 		for im.labels < goal**benchPartitions {
 			must(b, im.step(100))
 		}

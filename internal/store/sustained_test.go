@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -61,29 +62,30 @@ type sustainedLoad struct {
 func buildPast(disk host.Disk, p epoch.Partition, w *workload) (epoch.State, error) {
 	w.partition = byte(p)
 	builder := NewPartitionBuilder(benchBits, p)
-	for entry, slice := range w.past(*benchVersions) {
+	for entry, slice := range w.past(benchVersions()) {
 		if _, err := builder.Add(entry, slice); err != nil {
 			return epoch.State{}, err
 		}
 	}
-	return builder.Finish(disk, benchSize)
+	return builder.Finish(disk, w.size)
 }
 
 func newSustainedLoad(b *testing.B, disk host.Disk) *sustainedLoad {
-	n := *benchPartitions
+	n, size := *benchPartitions, benchsize.Of(benchSize, 1<<16)
 	r := &sustainedLoad{
 		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2, Lean: *benchLean},
 		loads:  make([]*workload, n),
-		head:   &epoch.Head{Header: epoch.Header{Position: benchSize.Last()}, States: make([]epoch.State, benchBits.All().Len())},
+		head:   &epoch.Head{Header: epoch.Header{Position: size.Last()}, States: make([]epoch.State, benchBits.All().Len())},
 	}
 	must(b, host.Each(host.OS{}, n, 4, func(p int) (err error) {
 		r.loads[p] = newWorkload()
+		r.loads[p].size = size
 		r.head.States[p], err = buildPast(disk, epoch.Partition(p), r.loads[p])
 		return err
 	}))
 	log, err := NewLogBuilder(disk)
 	must(b, err)
-	for log.Size() < benchSize && err == nil {
+	for log.Size() < size && err == nil {
 		err = log.Append(kt.LogEntry{})
 	}
 	r.frontier, err = log.Finish()
@@ -97,7 +99,7 @@ func newSustainedLoad(b *testing.B, disk host.Disk) *sustainedLoad {
 func (r *sustainedLoad) step(b *testing.B, s *Store) time.Duration {
 	e := &epoch.Epoch{Range: r.config.Range, Header: epoch.Header{Position: r.head.Position + 1, Previous: r.head.Chain()}}
 	for _, w := range r.loads {
-		e.Slices = append(e.Slices, *w.moveEpoch(benchSize, e.Position))
+		e.Slices = append(e.Slices, *w.moveEpoch(w.size, e.Position))
 	}
 	start := time.Now()
 	must(b, s.Apply(e))
@@ -137,7 +139,7 @@ func BenchmarkReplica(b *testing.B) {
 	tasks.Go(func() { reads = keepReading(ctx, s, keys) })
 	var peak, peakDisk int64
 	ticker := time.NewTicker(*benchPeriod)
-	for range moveEpochs {
+	for range benchsize.Of(moveEpochs, 10) {
 		<-ticker.C
 		votes, peak = append(votes, r.step(b, s)), max(peak, memoryOf(s))
 		peakDisk = max(peakDisk, s.fileBytes())

@@ -12,11 +12,14 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/vrf"
 )
 
-var benchVersions = flag.Int("versions", 780_000, "versions in the partition that the benchmarks build (200 million over 256)")
+var versionsFlag = flag.Int("versions", 780_000, "versions in the partition that the benchmarks build (200 million over 256)")
+
+func benchVersions() int { return benchsize.Of(*versionsFlag, 12_000) }
 
 const (
 	benchBits  epoch.Bits = 8
@@ -28,6 +31,7 @@ const (
 // workload makes up writes to one partition, with realistic sizes but no cryptography.
 type workload struct {
 	suite     kt.Suite
+	size      kt.Size // of the log, at the end of its past
 	partition byte
 	rand      *rand.ChaCha8
 	pick      *rand.Rand
@@ -45,7 +49,7 @@ type benchLabel struct {
 
 func newWorkload() *workload {
 	source := rand.NewChaCha8([32]byte{})
-	return &workload{suite: kt.P256, rand: source, pick: rand.New(source)}
+	return &workload{suite: kt.P256, size: benchSize, rand: source, pick: rand.New(source)}
 }
 
 func (w *workload) fill(b []byte) { w.rand.Read(b); b[0] = w.partition }
@@ -92,7 +96,7 @@ func (w *workload) add(s *epoch.Slice, i int, entry kt.Position) {
 func (w *workload) past(versions int) iter.Seq2[kt.Position, *epoch.Slice] {
 	return func(yield func(kt.Position, *epoch.Slice) bool) {
 		for i := range versions {
-			entry, s := kt.Position(i*int(benchSize)/versions), new(epoch.Slice)
+			entry, s := kt.Position(i*int(w.size)/versions), new(epoch.Slice)
 			if w.add(s, w.skewed(), entry); !yield(entry, s) {
 				return
 			}

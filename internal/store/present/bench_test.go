@@ -12,20 +12,23 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/vrf"
 )
 
 const (
-	week = 7 * 24 * time.Hour
-	// The benchmarks fill a quarter of a full-size store's shards, which is far more than any cache holds.
-	// The others repeat those.
-	filledShards = 1024
-	moveRate     = 40_000 // leaves an entry
-	searchRate   = 37_000 // an entry
-	// A server holds a third of the accounts. The benchmarks have records for the most popular of those.
-	heldAccounts, benchLabels = 40_000_000 / 3, 500_000
+	week         = 7 * 24 * time.Hour
+	moveRate     = 40_000         // leaves an entry
+	searchRate   = 37_000         // an entry
+	heldAccounts = 40_000_000 / 3 // by one server
 )
+
+// filledShards is a quarter of a full-size store's shards, which is far more than any cache holds. The others repeat those.
+func filledShards() int { return benchsize.Of(1024, 16) }
+
+// benchLabels is how many of the most popular held accounts have records.
+func benchLabels() int { return benchsize.Of(500_000, 2000) }
 
 // fullLog is a log late in the move of 40 million labels.
 type fullLog struct {
@@ -60,7 +63,7 @@ func (b *benchStore) seeded(seed int) *benchStore {
 // popular draws a label by a Zipf law of exponent 0.9. The rarer half of the records stand in for all rarer labels.
 func (b *benchStore) popular() int {
 	rank := int(math.Pow(1+b.Float64()*(math.Pow(3*heldAccounts, 0.1)-1), 10) / 3)
-	return min(rank, benchLabels/2+rank%(benchLabels/2))
+	return min(rank, benchLabels()/2+rank%(benchLabels()/2))
 }
 
 func (b *benchStore) leaf(shard int) (l kt.Leaf) {
@@ -73,16 +76,17 @@ func (b *benchStore) leaf(shard int) (l kt.Leaf) {
 func (b *benchStore) step(v kt.Version) kt.Step {
 	for proof := make([]byte, 81); ; {
 		b.random.Read(proof)
-		if key, _ := vrf.QuickOutput(proof); key[0] < filledShards>>4 {
+		if key, _ := vrf.QuickOutput(proof); int(key[0]) < filledShards()>>4 {
 			return kt.Step{Version: v, Key: kt.SearchKey(key), Proof: proof}
 		}
 	}
 }
 
 // addLabels writes records, and returns the leaves of their ladders by shard.
-func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
+func (b *benchStore) addLabels(l fullLog) [][]leaf {
+	leaves := make([][]leaf, filledShards())
 	space, began := new(workspace), l.size-l.moving
-	for i := range benchLabels {
+	for i := range benchLabels() {
 		versions, updates := l.versions(b.Rand), int(l.updated*min(0.5, 80*math.Pow(float64(3*i+1), -0.9)))
 		r := Record{count: kt.Version(versions + updates + 1), value: make([]byte, 40)}
 		r.layOutRungs()
@@ -104,12 +108,16 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 }
 
 func newBenchStore(l fullLog) *benchStore {
-	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: fixed(29 << 30), TrailBytes: 192 << 20}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
+	config := Config{Bits: 8, Window: week, Budget: fixed(29 << 30), TrailBytes: 192 << 20}
+	for p := range config.Bits.All().End {
+		config.Share.Partitions = append(config.Share.Partitions, p)
+	}
+	b := (&benchStore{Store: newStore(host.OS{}, config), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards())
 	b.bytes.Store(l.held)
 	c := &confirmed{head: new(epoch.Head), log: l.log(b.roots)}
 	c.kept = b.keptAt(&c.log, l.size)
 	began, named := stamp(l.size-l.moving), b.addLabels(l)
-	must(0, host.Each(b.host, filledShards, 8, func(shard int) error {
+	must(0, host.Each(b.host, filledShards(), 8, func(shard int) error {
 		b, leaves := b.seeded(shard), named[shard]
 		for range l.before >> 12 {
 			leaves = append(leaves, leaf{Leaf: b.leaf(shard), Added: stamp(b.Uint64N(uint64(began)))})
@@ -132,7 +140,7 @@ func newBenchStore(l fullLog) *benchStore {
 func (b *benchStore) topAt(entry stamp) *epoch.Top {
 	top := epoch.EmptyTop(len(b.shards))
 	for i := range b.shards {
-		b.shards[i].subtree = b.shards[i%filledShards].subtree
+		b.shards[i].subtree = b.shards[i%filledShards()].subtree
 		top.Set(len(b.shards)+i, new(b.shards[i].root(entry)))
 	}
 	b.roots[kt.Position(entry)] = top.Root()
@@ -176,9 +184,9 @@ func (l fullLog) log(roots map[kt.Position]kt.Hash) logTail {
 // move adds an entry of the move, and returns its leaves' number and the processor time that inserting them took.
 func (b *benchStore) move() (count int, took time.Duration) {
 	before := b.confirmed.Load()
-	entry, leaves := stamp(before.log.size()), make([]kt.Leaf, filledShards*moveRate>>12)
+	entry, leaves := stamp(before.log.size()), make([]kt.Leaf, filledShards()*moveRate>>12)
 	for i := range leaves {
-		leaves[i] = b.leaf(b.IntN(filledShards))
+		leaves[i] = b.leaf(b.IntN(filledShards()))
 	}
 	e, began := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(entry)}, Slices: make([]epoch.Slice, 256)}, processorTime()
 	for _, l := range leaves {
@@ -304,7 +312,7 @@ func (s *benchStore) load(b *testing.B) {
 			var copied shardCopy
 			s.shards[shard].copyLeaves(&copied, kept[len(kept)-1])
 			must(0, l.loadLeaves(shard, copied.leaves, kept))
-			loaded, shard = loaded+len(copied.leaves)/leafSize, (shard+1)%filledShards
+			loaded, shard = loaded+len(copied.leaves)/leafSize, (shard+1)%epoch.Partition(filledShards())
 		}
 	}
 	b.ReportMetric(float64(processorTime()-began)/float64(loaded), "ns/op")

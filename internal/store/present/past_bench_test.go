@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -44,7 +45,7 @@ var movedLogs = []movedLog{
 // fill spreads each account's versions evenly from its birth on, as the fleet does, and returns the root's changes.
 func (l movedLog) fill(s *Store, shard int, kept []stamp) []stamped.Change {
 	random := rand.NewChaCha8([32]byte{byte(shard)})
-	draw, leaves := rand.New(random), make([]leaf, l.before+40_000_000>>12)
+	draw, leaves := rand.New(random), make([]leaf, l.before+benchsize.Of(40_000_000>>12, 200))
 	for i := range leaves {
 		random.Read(leaves[i].Key[:])
 		for bit := range *pastBits {
@@ -208,6 +209,7 @@ func BenchmarkPast(b *testing.B) {
 	}
 	for _, l := range movedLogs {
 		b.Run(l.name, func(b *testing.B) {
+			l.before = benchsize.Of(l.before, 1000)
 			s, disk := l.store(), &keptFiles{Disk: host.Dir(b.TempDir())}
 			p, size := l.build(b, s, disk), s.Head().Size()
 			a := &asker{

@@ -18,6 +18,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/pipeline"
 )
@@ -94,7 +95,7 @@ func delay(from, to net.Conn, by time.Duration) {
 // BenchmarkPipelinePackets sends searches at random times to a server 2 ms away, with an update for every 25.
 // It reports the packets of both directions for each search, and its wait.
 func BenchmarkPipelinePackets(b *testing.B) {
-	for _, rate := range []float64{550, 1100, 5000} {
+	for _, rate := range []float64{550, 1100, 5000}[:benchsize.Of(3, 1)] {
 		for _, gather := range []time.Duration{time.Nanosecond, 4 * time.Millisecond, 8 * time.Millisecond} {
 			b.Run(fmt.Sprintf("rate=%v/gather=%v", rate, gather), func(b *testing.B) {
 				r := newRig(b, 1<<30, mixed(60*time.Microsecond))
@@ -102,7 +103,7 @@ func BenchmarkPipelinePackets(b *testing.B) {
 				transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Gather: gather})
 				defer transport.Close()
 				r.transport = transport
-				r.searchAtRandom(int(rate), rate) // which opens the connections
+				r.searchAtRandom(benchsize.Of(int(rate), 0), rate) // which opens the connections
 				before := segments()
 				waits := r.searchAtRandom(b.N, rate)
 				b.ReportMetric(float64(segments()-before)/float64(b.N), "packets")

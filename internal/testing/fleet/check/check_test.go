@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -171,13 +172,14 @@ func FuzzAnyHistoryGetsAVerdict(f *testing.F) {
 // BenchmarkAMillionRecords checks 100,000 labels, each with one update and nine lookups.
 func BenchmarkAMillionRecords(b *testing.B) {
 	var records []*Record
-	for i := range 1_000_000 {
+	labels := benchsize.Of(100_000, 2000)
+	for i := range 10 * labels {
 		t, op := i/1000+1, "get"
-		if i < 100_000 {
+		if i < labels {
 			op = "put"
 		}
 		r := forge(fmt.Sprintf("%d %d a %s %0120d ok old 0 %d", t, t+1, op, 0, t))[0]
-		r.Label, records = fmt.Sprint(i%100_000), append(records, r)
+		r.Label, records = fmt.Sprint(i%labels), append(records, r)
 	}
 	text := encode(b, records).Bytes()
 	for b.Loop() {
