@@ -47,7 +47,7 @@ func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace)
 	if p.Done {
 		return run, nil
 	}
-	if err := checkApplied(f, func(string) bool { return false }); err != nil { // which no recovery can mend once the move has begun
+	if err := checkApplied(ctx, f); err != nil { // or the move would copy erased values
 		return nil, err
 	}
 	err = awaitReport(ctx, f, func(report *status.Report) error {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/importer"
 	"keyferry.example/keyferry/internal/admin/recovery"
@@ -25,9 +24,10 @@ func (a *app) eraseCommand() *cobra.Command {
 		Long: `Destroy accounts' values, and their commitments' openings, in every log, sealed or not. This
 cannot be undone. The commitments stay, so every other proof still verifies.
 
-It succeeds once each replica and lookup server has confirmed that it serves none of the values. It
-names those that did not, stopped ones included, and is safe to repeat. Each run is recorded in
-D/erasures, without the labels: see 'keyferry erasures'.`,
+It succeeds once each replica and lookup server has confirmed that it serves none of the values, and
+each replica and most witnesses have stored a record of the erasure, so that no recovery undoes it.
+It names the nodes that did not, stopped ones included, and is safe to repeat. The record has no
+labels, and is in D/erasures too: see 'keyferry erasures'.`,
 	}
 	bytesOf := base64Flag(cmd)
 	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
@@ -74,20 +74,17 @@ type erasedJSON struct {
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject, reference string) error {
-	entry, err := f.StartErasure(labels, reference)
-	if err != nil {
-		return fmt.Errorf("the audit trail: %w (nothing was erased)", err)
-	}
+	var entry *deploy.TrailEntry
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
-		if erasure, err = operator(f).Erase(ctx, labels...); err != nil {
-			return err
-		}
-		return f.CheckCurrent(ctx) // last, when every server that the folder knows has just answered
+		// The folder is checked last, when every server that it knows has just answered.
+		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, reference, f.CheckCurrent)
+		return err
 	})
-	if err := f.FinishErasure(entry, erasure, failure == nil); err != nil {
-		return errors.Join(failure, fmt.Errorf("the audit trail lacks the outcome: %w", err))
+	if entry == nil {
+		return failure
 	}
+	entry.Complete = failure == nil
 	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject)); err != nil {
 		return err
 	}
@@ -126,77 +123,93 @@ func describeLogErasure(log move.LogErasure) []string {
 
 func (a *app) erasuresCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "erasures --dir D [LABEL]", Short: "List the erasures made from this folder", Args: cobra.MaximumNArgs(1),
-		Long: `List the erasures that were made from this folder, or only those that named a label.
+		Use: "erasures --dir D [LABEL]", Short: "List every operator's erasures", Args: cobra.MaximumNArgs(1),
+		Long: `List the erasures that this folder, the replicas and the witnesses have recorded, or only those
+that named a label.
 
-The audit trail holds no label, only a keyed fingerprint of each. So it can tell whether a given
+A record holds no label, only a keyed fingerprint of each. So the command can tell whether a given
 label was erased, and cannot list the labels that were.
 
-It exits with 3 if one came into the trail after a recovery, and has yet to be applied.`,
+It exits with 3 if a recovery lacked one of them, and its labels have yet to be erased again.`,
 	}
 	bytesOf := base64Flag(cmd)
-	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
-		list := f.Erasures
+	share := cmd.Flags().Bool("share", false, "first store this folder's records on the replicas and witnesses; needed once for those of release 0.5.0 or earlier")
+	withdraw := cmd.Flags().StringSlice("withdraw", nil, "first give up the erasures with these `IDs`, so that no recovery applies them or waits for them")
+	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) (err error) {
+		var label []byte
 		if len(args) > 0 {
-			label, err := bytesOf(args[0])
-			if err != nil {
-				return err
-			}
-			list = func() ([]deploy.TrailEntry, error) { return f.ErasuresOf(label) }
+			label, err = bytesOf(args[0])
 		}
-		entries, err := list()
+		trail := f.Trail(operator(f))
+		if err == nil && len(*withdraw) > 0 {
+			err = trail.Withdraw(ctx, *withdraw...)
+		}
+		if err == nil && *share {
+			err = trail.Share(ctx)
+		}
 		if err != nil {
 			return err
 		}
-		if err := a.print(map[string]any{"erasures": entries}, "%s", cmp.Or(describeTrail(entries), "No such erasure is recorded.")); err != nil {
-			return err
-		}
-		return checkApplied(f, func(id string) bool {
-			return !slices.ContainsFunc(entries, func(e deploy.TrailEntry) bool { return e.ID == id })
-		})
+		return a.listErasures(ctx, f, trail, label)
 	})
 	return a.dirFlag(cmd)
 }
 
-// checkApplied fails if a recovery was made without an erasure that is not ignored, so that its values may be served again.
-func checkApplied(f *deploy.Folder, ignored func(id string) bool) error {
-	shipped, err := deploy.ReadRecovery(f.Dir)
-	if err != nil || len(shipped.Notice) == 0 {
-		return err
-	}
-	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
-	trail, err := f.IndexErasures()
+// erasuresJSON is the result of erasures.
+type erasuresJSON struct {
+	Erasures []deploy.TrailEntry `json:"erasures"`
+	Partial  bool                `json:"partial,omitempty"` // those from other folders may be missing
+}
+
+func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, label []byte) error {
+	whole, err := trail.Gather(ctx, nil, false)
 	if err != nil {
 		return err
 	}
-	job.Trail = trail
-	late, err := job.Unapplied()
-	if late = slices.DeleteFunc(late, ignored); err != nil || len(late) == 0 {
+	entries := trail.List(label)
+	text := cmp.Or(describeTrail(entries), "No such erasure is recorded.\n")
+	if !whole {
+		text += "Too few replicas and witnesses answered, so erasures from other folders may be missing."
+	}
+	if err := a.print(erasuresJSON{entries, !whole}, "%s", text); err != nil {
 		return err
 	}
-	logs := f.Layout().Logs
-	filled := logs[slices.IndexFunc(logs, shipped.LeadsTo)] // with no such log, nothing is late
-	var advice []string
-	if failed := slices.DeleteFunc(slices.Clone(late), trail.Completed); len(failed) > 0 { // which may be younger than the recovery
-		advice = append(advice, fmt.Sprintf("these erasures did not complete, and log %q has not taken them, so their values may still be served: %s.\n"+
-			"Repeat each 'keyferry erase', or give it up by moving its file out of erasures/. For one from before the last recovery, "+
-			"you can instead repeat 'keyferry recover --to %[1]s' with the same copies", filled.Name, strings.Join(failed, ", ")))
+	ids, err := unapplied(f, trail)
+	return cmp.Or(err, recovery.ErrUnapplied(slices.DeleteFunc(ids, func(id string) bool {
+		return !slices.ContainsFunc(entries, func(e deploy.TrailEntry) bool { return e.ID == id })
+	})))
+}
+
+// unapplied returns the erasures that a recovery was made without, so that their values may be served again.
+func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
+	shipped, err := deploy.ReadRecovery(f.Dir)
+	if err != nil {
+		return nil, err
 	}
-	if late = slices.DeleteFunc(late, func(id string) bool { return !trail.Completed(id) }); len(late) > 0 {
-		advice = append(advice, fmt.Sprintf("the last recovery was made without these erasures, so their values may be served again: %s.\n"+
-			"Repeat 'keyferry recover --to %s' with the same copies. If those are gone, or a move from that log has begun, erase the labels again until that exits with 0, "+
-			"and then move any entry of release 0.4.0 or earlier out of erasures/", strings.Join(late, ", "), filled.Name))
+	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, Trail: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
+	return job.Unapplied(recovery.CompleteRepeat)
+}
+
+// checkApplied fails if there are any.
+func checkApplied(ctx context.Context, f *deploy.Folder) error {
+	trail := f.Trail(operator(f))
+	if _, err := trail.Gather(ctx, nil, false); err != nil {
+		return err
 	}
-	return api.Errorf(api.Unfinished, "%s", strings.Join(advice, ".\nAlso, "))
+	ids, err := unapplied(f, trail)
+	return cmp.Or(err, recovery.ErrUnapplied(ids))
 }
 
 func describeTrail(entries []deploy.TrailEntry) string {
 	var text strings.Builder
 	for _, e := range entries {
 		outcome := "complete"
-		if e.Finished.IsZero() {
+		switch {
+		case e.Withdrawn:
+			outcome = "withdrawn"
+		case e.Finished.IsZero():
 			outcome = "unfinished"
-		} else if !e.Complete {
+		case !e.Complete:
 			outcome = "incomplete"
 		}
 		fmt.Fprintf(&text, "%s  %-10s  labels: %d", e.ID, outcome, e.Labels)

@@ -22,6 +22,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -38,6 +39,7 @@ type recovering struct {
 	copies, heads, lost []string
 	erasures            []string
 	stolen, revive, dry bool
+	unwitnessed, cancel bool
 
 	folder  *deploy.Folder
 	cluster *local.Cluster // nil unless the nodes are on this machine
@@ -49,7 +51,9 @@ func (a *app) recoverCommand() *cobra.Command {
 		Use: "recover --dir D", Short: "Leave a log that has halted, died or lost its key, for a new one", Args: cobra.NoArgs,
 		Long: `Fill a new log from the files of the stopped logs before it, and publish the notice that sends phones there.
 
-This cannot be undone. Updates after the chosen head are lost, and the phones that saw them are told.
+Leave the witnesses running. They tell it what was erased since the files were copied, and it closes
+the old logs there. Until the notice is recorded, --cancel opens those logs again. After that this
+cannot be undone. Updates after the chosen head are lost, and the phones that saw them are told.
 If it is interrupted, or waits for the recovery keys to sign, run it again.
 
 In a cluster on this machine it also stops the old nodes, signs with the keys that "up" made, and takes
@@ -61,11 +65,14 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.copies, "copy", nil, "`LOG=FOLDER`: a stopped replica's data, or a backup of it; may be repeated (default those under D)")
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
-	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that did not complete or that an earlier recovery lacked, and is still wanted; may be repeated")
+	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that the command has asked about, and that is to be applied, or \"all\"; may be repeated")
+	flags.BoolVar(&r.unwitnessed, "without-witnesses", false, "go on although most witnesses are lost; a value comes back if no record of its erasure is found")
+	flags.BoolVar(&r.cancel, "cancel", false, "give up a recovery whose notice is not recorded, so that the old logs can run again")
 	flags.BoolVar(&r.revive, "revive", false, "keep moved values that the log before has erased, if their erasure is not in the trail")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "dry-run")
 	return a.dirFlag(cmd)
 }
 
@@ -103,12 +110,17 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	}
 	logs, shown := r.folder.Layout().Logs, r.progress("")
 	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.Step
+	job.Trail = r.folder.Trail(job.Operator)
+	if r.cancel {
+		shown.Done()
+		return r.reopen(ctx, job)
+	}
 	if r.dry {
 		run, err := r.preview(ctx, job)
-		if shown.Done(); err != nil && (run == nil || len(run.Erased) == 0) { // the real run erases those before it fails
+		if shown.Done(); err != nil {
 			return adviseOnCopies(err)
 		}
-		return cmp.Or(r.print(run, "%s", run), err)
+		return r.print(run, "%s", run)
 	}
 	if err := os.MkdirAll(r.path(""), 0o700); err != nil {
 		return err
@@ -122,7 +134,21 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	if shown.Done(); err != nil {
 		return adviseOnCopies(err)
 	}
-	return r.publish(ctx, job, outcome)
+	if err := r.publish(ctx, job, outcome); err != nil {
+		return err
+	}
+	return job.CheckApplied(recovery.AnyRepeat) // an erasure may have turned up since an earlier run recorded the notice
+}
+
+func (r *recovering) reopen(ctx context.Context, job *recovery.Recovery) (err error) {
+	if job.Target, err = findLog(r.folder, r.to); err != nil {
+		return err
+	}
+	opened, err := job.Cancel(ctx)
+	if err != nil {
+		return err
+	}
+	return r.print(map[string]any{"opened": opened}, "These logs can run again: %s. If log %s was filled, replace it before any move.", strings.Join(opened, ", "), r.to)
 }
 
 func adviseOnCopies(err error) error {
@@ -135,7 +161,8 @@ func adviseOnCopies(err error) error {
 // parse reads the flags, before anything is stopped.
 func (r *recovering) parse() (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
-		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
+		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed,
+		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}
 	// A log that the folder lacks is named by its ID.
@@ -175,16 +202,6 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		return nil, err
 	}
 	job.Shipped, job.Earlier = shipped.Notice, shipped.Earlier
-	trail, err := r.folder.IndexErasures()
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range r.erasures {
-		if !trail.Has(id) {
-			return nil, api.Errorf(api.Invalid, "the trail has no erasure %q: correct the ID, or put its file in erasures/", id)
-		}
-	}
-	job.Trail = trail
 	return job, nil
 }
 
@@ -205,7 +222,6 @@ func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (*recover
 	if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
 		return nil, err
 	}
-	job.Stopped = true
 	outcome, err := r.fillFromCopies(ctx, job)
 	// A refusal changes nothing, and neither does a failure once the notice is out.
 	published := err != nil && job.Target != nil && (&deploy.Recovery{Notice: job.Shipped}).LeadsTo(job.Target)
@@ -270,6 +286,12 @@ func (r *recovering) checkLocal(ctx context.Context) (adding bool, _ error) {
 // gatherCopies completes the job's copies from the bundles. A folder with no store in it is no copy,
 // and no node can start on the others until the locks are closed.
 func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
+	if r.cluster != nil {
+		job.Stopped = map[string]host.Disk{}
+		for _, n := range erasures.Keepers(r.folder.Layout()) {
+			job.Stopped[n.Name] = host.ReadOnlyDir{Dir: host.Dir(deploy.Data(deploy.Bundle(r.folder.Dir, n.Name)))}
+		}
+	}
 	for _, log := range r.folder.Layout().Logs {
 		if log.Name == job.Target.Name {
 			break

@@ -3,9 +3,12 @@ package cli_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/erasures"
 )
 
 // copyReplicas backs up the old log's replicas, and returns the arguments that recover from those copies.
@@ -19,25 +22,48 @@ func (d *recoveryDrill) copyReplicas(log string) []string {
 	return args
 }
 
-func TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied(t *testing.T) {
+func TestAnErasureOutlastsTheLossOfItsTrail(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.run(0, "update", "--device=cli", "leaver", "personal")
 	fromBackup := d.copyReplicas("old")
-	d.run(0, "erase", "leaver")
-	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
+	d.run(0, "erase", "leaver", "--reference=TICKET-7")
+	d.must(os.RemoveAll(d.path("erasures")))
+	d.says(0, "TICKET-7", "erasures", "leaver")
 	d.kill("old-")
-	d.run(0, fromBackup...)
-	d.run(0, "erasures")
-	d.says(1, "the trail has no erasure", append(fromBackup, "--erasure=20270101T000000.000Z-ELSEWHERE")...)
-
-	d.must(os.Rename(d.path("elsewhere"), d.path("erasures")))
-	d.says(3, "may be served again", "erasures", "leaver")
-	d.run(0, "erasures", "account-0")
-	d.says(1, "needs the same copies", "recover")
-	d.says(0, `would be erased: "leaver".`, append(fromBackup, "--dry-run")...)
-	d.run(0, fromBackup...)
-	d.run(0, "erasures")
+	d.each("old-", func(_ *local.Cluster, node string) error { return os.RemoveAll(d.data(node)) })
+	d.says(1, "the trail has no erasure", append(fromBackup, "--erasure=20270101T000000.000Z-NOWHERE0")...)
+	d.says(3, "--without-witnesses", fromBackup...)
+	d.run(0, append(fromBackup, "--without-witnesses")...)
 	d.phone("reader", "").sees("leaver", "erased").sees("account-0", "imported key 0")
+	d.says(1, "no recovery to cancel", "recover", "--cancel")
+}
+
+// recoverBeforeATrailIsBrought recovers from a backup, without an erasure that only a folder records, as release 0.5.0 left it.
+func (d *recoveryDrill) recoverBeforeATrailIsBrought() {
+	d.run(0, "update", "--device=cli", "leaver", "personal")
+	fromBackup := d.copyReplicas("old")
+	d.run(0, "erase", "leaver")
+	d.run(0, "down")
+	d.each("", func(_ *local.Cluster, node string) error {
+		return os.RemoveAll(filepath.Join(d.data(node), erasures.FileName))
+	})
+	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
+	d.run(0, fromBackup...)
+	d.run(0, "erasures")
+	d.must(os.Rename(d.path("elsewhere"), d.path("erasures/brought")))
+}
+
+func TestATrailThatIsBroughtAfterARecoveryIsNamedUntilItIsWithdrawn(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.recoverBeforeATrailIsBrought()
+	d.says(3, "may be served", "erasures", "--share")
+	d.must(os.RemoveAll(d.path("erasures")))
+	id := strings.Fields(d.run(3, "erasures", "leaver"))[0]
+	d.run(0, "erasures", "account-0")
+	d.says(3, "may be served: "+id, "recover")
+	d.says(1, "is not the ID", "erasures", "--withdraw=leaver")
+	d.says(0, "withdrawn", "erasures", "--withdraw="+id)
+	d.run(0, "recover")
 }
 
 func TestARecoveryIsRefusedAtOnceInAFolderThatCouldNotShipIt(t *testing.T) {
@@ -63,21 +89,4 @@ func TestARecoveryEndsFromAFolderWhoseTokenKeyWasDropped(t *testing.T) {
 	d.kill("old-")
 	d.must(os.WriteFile(d.path("config/keys.json"), keys, 0o600))
 	d.says(0, "has taken over", "recover")
-}
-
-func TestALateTrailThatStopsLeavesASealedLogRunning(t *testing.T) {
-	d := startRecoveryDrill(t)
-	d.run(0, "update", "--device=cli", "leaver", "personal")
-	for _, step := range [][]string{{"start"}, {"wait"}, {"seal", "--now"}} {
-		d.run(0, append([]string{"migrate"}, step...)...)
-	}
-	fromBackup := append(d.copyReplicas("new"), "--to=log3")
-	d.run(0, "erase", "leaver")
-	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
-	d.kill("new-")
-	d.run(0, fromBackup...)
-	d.run(0, "update", "--device=another", "leaver", "later")
-	d.must(os.Rename(d.path("elsewhere"), d.path("erasures")))
-	d.says(1, "later ones that would go with it", fromBackup...)
-	d.run(0, "erase", "leaver")
 }

@@ -22,8 +22,6 @@ type dryRecovery struct {
 	Running      []string `json:"would_stop"`
 	Signatures   int      `json:"signatures_needed"`
 	Irreversible []string `json:"irreversible"`
-	// Erased has the labels that the target holds already, with a value that the trail covers.
-	Erased []string `json:"would_erase,omitempty"`
 }
 
 func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryRecovery, error) {
@@ -36,13 +34,13 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		fmt.Sprintf("The %s log is filled from those heads, and can never be filled from others.", r.to),
 		"A phone that has followed the notice never asks the earlier logs again.",
 	}}
-	trail, err := r.folder.Erasures()
-	if err != nil {
+	trail := r.folder.Trail(job.Operator)
+	if _, err := trail.Gather(ctx, nil, false); err != nil {
 		return nil, err
 	}
-	for _, e := range slices.DeleteFunc(trail, func(e deploy.TrailEntry) bool { return e.Complete }) {
+	for _, e := range slices.DeleteFunc(trail.List(nil), func(e deploy.TrailEntry) bool { return e.Complete || e.Withdrawn }) {
 		fate := "What a log took of it stays erased."
-		if slices.Contains(job.Erasures, e.ID) {
+		if job.Wants(e.ID) {
 			fate = "It is applied to every value that is copied. Repeat it afterwards, for labels that had moved."
 		}
 		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete. %s", e.ID, fate))
@@ -57,11 +55,7 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		return run, err
 	}
 	defer closeAll(r.gatherCopies(job))
-	forecast, err := job.Preview(ctx, running)
-	for _, label := range forecast.Erased {
-		run.Erased = append(run.Erased, printable(label))
-	}
-	if run.Ends = forecast.Ends; err != nil || !running {
+	if run.Ends, err = job.Preview(ctx, running); err != nil || !running {
 		return run, err
 	}
 	return run, r.folder.TryAsPhone(ctx, job.Target)
@@ -117,9 +111,6 @@ func (r *dryRecovery) String() string {
 		if len(end.Copies) > 0 {
 			fmt.Fprintf(out, "  That head is of %s. The copies are %s.\n", end.Time.Format(time.RFC3339), strings.Join(end.Copies, ", "))
 		}
-	}
-	if len(r.Erased) > 0 {
-		fmt.Fprintf(out, "These labels of the %s log would be erased: %s.\n", r.Target, strings.Join(r.Erased, ", "))
 	}
 	if r.Signatures == 0 {
 		fmt.Fprintln(out, "The app has no recovery keys, so only a new release would move phones.")

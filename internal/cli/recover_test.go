@@ -521,10 +521,11 @@ func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 	defer folder.Close()
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
+	operator := move.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}
 	job := recovery.Recovery{
-		Operator: move.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}, Target: folder.Layout().Log("new"),
+		Operator: operator, Unwitnessed: true, Target: folder.Layout().Log("new"),
 		Copies: map[string][]recovery.Copy{"old": {{Disk: host.Dir(d.data("old-a-1"))}, {Disk: host.Dir(d.data("old-a-2"))}}},
-		Trail:  new(deploy.TrailIndex), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
+		Trail:  folder.Trail(operator), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
 		Progress: func(step string, done, _ uint64) {
 			if strings.HasPrefix(step, "copying") && done > drillAccounts/2 {
 				interrupt()
@@ -561,7 +562,9 @@ func TestANoticeNeedsTheOfflineKeysOrTheApp(t *testing.T) {
 	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml"))) // so the command takes the nodes to be on other machines
 	d.says(1, "old-seq-1 is running", "recover", "--lost=old")
 	d.must(os.Rename(d.path("hidden.toml"), d.path("local.toml")))
-	d.kill("old-")
+	for _, nodes := range []string{"old-seq-", "old-a-"} { // the manual leaves the witnesses running
+		d.kill(nodes)
+	}
 	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml")))
 	defer os.Rename(d.path("hidden.toml"), d.path("local.toml")) // for the nodes to be stopped
 

@@ -246,14 +246,6 @@ func (o Operator) countErasures(ctx context.Context, log *layout.Log, sealed kt.
 	return count, failure
 }
 
-// ConfirmErasures fails unless every replica and lookup server of a log heeds those up to a size, and all that are recorded for it.
-func (o Operator) ConfirmErasures(ctx context.Context, log *layout.Log, size kt.Size) error {
-	if err := o.confirmErasure(ctx, log, &LogErasure{Size: size}); err != nil {
-		return fmt.Errorf("log %q: %w", log.Name, err)
-	}
-	return nil
-}
-
 // confirmErasure asks every replica and lookup server of a log, and notes what each said.
 func (o Operator) confirmErasure(ctx context.Context, log *layout.Log, report *LogErasure) error {
 	replicas := layout.Names(slices.Concat(log.Replicas(), log.Lookups))

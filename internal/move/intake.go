@@ -3,6 +3,7 @@ package move
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -67,8 +68,11 @@ func (in *Intake) admit(ctx context.Context, items []protocol.Item) (_ []*layout
 	h := in.Operator.Host
 	for in.room <= 0 || h.Uptime() >= in.expires {
 		underWay := in.underWay.Load()
-		in.logs = slices.DeleteFunc(in.Operator.standing(), func(log *layout.Log) bool { return in.isLeft(ctx, log) })
+		silence := in.findLogs(ctx)
 		room, outage, full := in.survey(ctx)
+		if silence != "" {
+			room, outage = 0, cmp.Or(outage, silence)
+		}
 		in.room, in.expires = int64(room)-underWay, h.Uptime()+surveyLife
 		if obstacle := cmp.Or(outage, full); obstacle != "" {
 			in.Waiting(obstacle)
@@ -91,13 +95,20 @@ func (in *Intake) admit(ctx context.Context, items []protocol.Item) (_ []*layout
 	return in.logs, n, versions, nil
 }
 
-// isLeft asks the later logs too, since the folder may be a colleague's from before the recovery.
-func (in *Intake) isLeft(ctx context.Context, log *layout.Log) bool {
-	if slices.ContainsFunc(in.Left, func(end chain.End) bool { return end.Log == log.ID() }) {
-		return true
-	}
-	ending, _ := in.Operator.Ending(ctx, log, in.Operator.Layout().After(log.Name)) // a log that has only been added may be down
-	return ending == Abandoned
+// findLogs leaves out the logs that a recovery has left. It asks the later logs too, since the folder may be a colleague's
+// from before the recovery. If one is silent, it may have taken over, and findLogs returns that as an obstacle.
+func (in *Intake) findLogs(ctx context.Context) (silence string) {
+	in.logs = slices.DeleteFunc(in.Operator.standing(), func(log *layout.Log) bool {
+		if slices.ContainsFunc(in.Left, func(end chain.End) bool { return end.Log == log.ID() }) {
+			return true
+		}
+		ending, err := in.Operator.Ending(ctx, log, in.Operator.Layout().After(log.Name))
+		if ending == Unended && err != nil {
+			silence = fmt.Sprintf("a later log may have taken over from %q, so start it or take it out of the cluster file: %v", log.Name, err)
+		}
+		return ending == Abandoned
+	})
+	return silence
 }
 
 // survey looks at the first log that is not sealed, and at the next if labels are moving there.

@@ -4,12 +4,16 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
+
+// keepErasures holds the directory's records of erasures, so that every backup of this replica has them.
+func (r *Replica) keepErasures(ctx context.Context) error { return erasures.Keep(ctx, r.env, r.Ready) }
 
 // readErasures brings a sealed log's store up to date with the erasures that later logs record.
 func (r *Replica) readErasures(ctx context.Context) error {

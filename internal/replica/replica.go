@@ -119,6 +119,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Used.HandleFrom(mux, r.admitUsed)
 	protocol.ProveSeal.Handle(mux, r.proveSeal)
 	protocol.Leaves.Handle(mux, r.serveLeaves)
+	protocol.ListLabels.Handle(mux, r.serveListLabels)
 	protocol.HashLabels.Handle(mux, r.serveHashLabels)
 	protocol.ConfirmErasures.Handle(mux, r.serveConfirmErasures)
 }
@@ -128,7 +129,7 @@ func (r *Replica) Router() *route.Router { return r.router }
 
 // Run follows the log until ctx ends or the disk fails.
 func (r *Replica) Run(ctx context.Context) error {
-	err := host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor)
+	err := host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor, r.keepErasures)
 	if ctx.Err() != nil {
 		return nil
 	}

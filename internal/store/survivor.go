@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -50,6 +51,31 @@ func (v *Survivor) Adopt(head *epoch.Head) error {
 		return nil
 	}
 	return v.store.acceptHead(head)
+}
+
+// Complete is for copies of one log that stopped after they had synced an epoch, and before its head. If together they hold
+// the whole epoch, and it gives the log tree that root, each takes its head, which has no signature. Nothing is written.
+func Complete(copies []*Survivor, root kt.Hash) error {
+	for _, v := range copies {
+		t := v.store.tip.Load()
+		if t.settled() {
+			continue
+		}
+		head := &epoch.Head{Header: *t.last, States: slices.Clone(t.head.States), Root: root}
+		for _, other := range copies {
+			if other.store.Chain() == v.store.Chain() {
+				copy(head.States[other.Range().First:], other.store.States())
+			}
+		}
+		log := kt.ReadLogFrontier(v.Log(), t.head.Size())
+		if log.Append(entryOf(head)); log.Root() != root {
+			continue
+		}
+		if err := v.Adopt(head); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Log returns the log tree. Check Err after using it.

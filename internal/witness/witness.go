@@ -16,6 +16,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/audit"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -58,7 +59,8 @@ func Run(ctx context.Context, env *role.Env) error {
 	protocol.Reserve.Handle(env.Mux, w.reserve)
 	protocol.SetClosure.Handle(env.Mux, w.setClosure)
 	w.observe()
-	if err := host.All(ctx, env.Host, w.follow, w.report, w.watchDisk); ctx.Err() == nil {
+	keepErasures := func(ctx context.Context) error { return erasures.Keep(ctx, env, nil) }
+	if err := host.All(ctx, env.Host, w.follow, w.report, w.watchDisk, keepErasures); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -65,12 +65,13 @@ func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error
 	place := func(name string) int {
 		return slices.IndexFunc(before.Logs, func(l *layout.Log) bool { return l.Name == name })
 	}
-	passedOver := func(e TrailEntry) bool { // it did not ask this log, and did ask a later one
+	passedOver := false
+	err = f.readTrail(func(e *TrailEntry) error { // it did not ask this log, and did ask a later one
 		i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return place(l.Log) >= place(log.Name) })
-		return i >= 0 && e.Logs[i].Log != log.Name
-	}
-	trail, err := f.Erasures()
-	if err != nil || !slices.ContainsFunc(trail, passedOver) {
+		passedOver = passedOver || i >= 0 && e.Logs[i].Log != log.Name
+		return nil
+	})
+	if err != nil || !passedOver {
 		return err
 	}
 	return f.operator().NoteMissed(context.Background(), log)

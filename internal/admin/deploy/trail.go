@@ -23,7 +23,7 @@ import (
 
 // The audit trail of erasures is a folder with a file for each. A label appears there only as a
 // keyed fingerprint, and the key lies outside the folder, so the folder can go to an auditor.
-// The key comes from config/, so every operator has the same, and their trails can be put together.
+// The key comes from config/, so every operator has the same. Replicas and witnesses keep every entry too: see Trail.
 const (
 	trailFolder     = "erasures"
 	trailKeyFiles   = "erasures*.key" // up to release 0.4.0, each folder drew a key of its own
@@ -44,6 +44,8 @@ type TrailEntry struct {
 	Labels   int               `json:"labels"`
 	Unknown  int               `json:"unknown"` // labels that no log which answered has ever had
 	Logs     []move.LogErasure `json:"logs"`
+	// Withdrawn is only in a listing, and says that the operator has given the erasure up.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 
 	KeyID        []byte   `json:"key_id,omitempty"`
 	Fingerprints [][]byte `json:"fingerprints,omitempty"` // sorted, so their order tells nothing
@@ -60,13 +62,13 @@ type TrailPart struct {
 	Labels []int `json:"labels"` // places among the fingerprints, in order
 }
 
-// StartErasure records that some labels are about to be erased.
-func (f *Folder) StartErasure(labels [][]byte, reference string) (*TrailEntry, error) {
+// startErasure records that some labels are about to be erased.
+func (f *Folder) startErasure(labels [][]byte, reference string, now time.Time) (*TrailEntry, error) {
 	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now().UTC()
+	now = now.UTC()
 	e := &TrailEntry{
 		Version: trailVersion, ID: now.Format("20060102T150405.000Z-") + rand.Text()[:8],
 		Reference: reference, Started: now, Labels: len(labels), KeyID: key.id(),
@@ -83,9 +85,9 @@ func (f *Folder) StartErasure(labels [][]byte, reference string) (*TrailEntry, e
 	return e, f.saveTrailEntry(e)
 }
 
-// FinishErasure adds the outcome to an erasure's record.
-func (f *Folder) FinishErasure(e *TrailEntry, erasure move.Erasure, complete bool) error {
-	e.Finished, e.Complete, e.Logs = time.Now().UTC(), complete, erasure.Logs
+// finishErasure adds the outcome to an erasure's record.
+func (f *Folder) finishErasure(e *TrailEntry, erasure move.Erasure, complete bool, now time.Time) error {
+	e.Finished, e.Complete, e.Logs = now.UTC(), complete, erasure.Logs
 	for _, known := range erasure.Known {
 		if !known {
 			e.Unknown++
@@ -132,56 +134,39 @@ func (e *TrailEntry) Summary() TrailEntry {
 	return summary
 }
 
-// Erasures returns the summary of each erasure made from this folder, oldest first.
-func (f *Folder) Erasures() ([]TrailEntry, error) {
-	return f.readTrail(func(*TrailEntry) (bool, error) { return true, nil })
-}
-
-// ErasuresOf is like Erasures, for those that named a label.
-func (f *Folder) ErasuresOf(label []byte) ([]TrailEntry, error) {
-	return f.readKeyedTrail("matched", func(key trailKey, e *TrailEntry) bool {
-		fingerprint := key.fingerprint(label)
-		return slices.ContainsFunc(e.Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) })
-	})
-}
-
-// readKeyedTrail is readTrail for a purpose that needs the key which each entry was made with.
-func (f *Folder) readKeyedTrail(purpose string, wanted func(trailKey, *TrailEntry) bool) ([]TrailEntry, error) {
+// readKeyedTrail is readTrail, with the key that each entry was made with.
+func (f *Folder) readKeyedTrail(visit func(trailKey, *TrailEntry)) error {
 	keys, err := f.trailKeys()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return f.readTrail(func(e *TrailEntry) (bool, error) {
+	return f.readTrail(func(e *TrailEntry) error {
 		key := keys[string(e.KeyID)]
 		if key == nil {
-			return false, fmt.Errorf("its labels cannot be %s without the erasures.key of the folder that made it: copy that file to %s, "+
-				"under any name like %s. If it is lost, move this entry out of the trail, which gives it up", purpose, f.Dir, trailKeyFiles)
+			return fmt.Errorf("its labels cannot be matched without the erasures.key of the folder that made it: copy that file to %s, "+
+				"under any name like %s. If it is lost, move this entry out of the trail, which gives it up", f.Dir, trailKeyFiles)
 		}
-		return wanted(key, e), nil
+		visit(key, e)
+		return nil
 	})
 }
 
-func (f *Folder) readTrail(wanted func(*TrailEntry) (bool, error)) ([]TrailEntry, error) {
+// readTrail shows visit each entry in the folder.
+func (f *Folder) readTrail(visit func(*TrailEntry) error) error {
 	paths, _, err := trailFiles(filepath.Join(f.Dir, trailFolder))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	slices.SortStableFunc(paths, func(a, b string) int { return strings.Compare(filepath.Base(a), filepath.Base(b)) })
-	entries := []TrailEntry{}
 	for _, path := range paths {
 		e, err := readTrailEntry(path)
-		keep := false
 		if err == nil {
-			keep, err = wanted(e)
+			err = visit(e)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		if keep {
-			entries = append(entries, e.Summary())
+			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return entries, nil
+	return nil
 }
 
 // trailFiles looks in subfolders too, since `cp -r` puts a second trail in one. Others are the files that are no entry, draft or key.

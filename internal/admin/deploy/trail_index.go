@@ -3,108 +3,153 @@ package deploy
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"path/filepath"
+	"maps"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt"
 )
 
-// TrailIndex finds labels in the audit trail of erasures.
+// TrailIndex finds labels in the records of erasures.
 type TrailIndex struct {
-	keys    []trailKey // those that some entry was made with
-	all     []*TrailEntry
-	entries map[[fingerprintSize]byte][]mention
+	keys      []trailKey // those that some entry was made with
+	byID      map[string]*TrailEntry
+	entries   map[[fingerprintSize]byte][]mention
+	withdrawn map[string]bool // by ID
+	bases     []recovery.Basis
+}
+
+// sourced is a record, with whether a thief may have made it. After a theft that is so of any which the folder lacks.
+type sourced struct {
+	*trailRecord
+	suspect bool
 }
 
 // mention is an erasure that named a label.
 type mention struct {
 	*TrailEntry
-	place int // of the label's fingerprint
+	place   int // of the label's fingerprint
+	suspect bool
 }
 
-// IndexErasures reads the whole audit trail. It fails at a file that may hide entries, such as a packed trail.
-func (f *Folder) IndexErasures() (*TrailIndex, error) {
-	if _, others, _ := trailFiles(filepath.Join(f.Dir, trailFolder)); len(others) > 0 { // the reading reports any error
-		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", others[0])
+// indexRecords passes over the first record of an erasure, if it has the second, which holds the outcome.
+func indexRecords(records []sourced) TrailIndex {
+	type part struct {
+		id    string
+		first int
 	}
-	x := &TrailIndex{entries: map[[fingerprintSize]byte][]mention{}}
-	_, err := f.readKeyedTrail("kept erased", func(key trailKey, e *TrailEntry) bool {
-		if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, key) }) {
-			x.keys = append(x.keys, key)
+	finished := map[part]bool{}
+	for _, r := range records {
+		if r.Entry != nil && !r.Entry.Finished.IsZero() {
+			finished[part{r.Entry.ID, r.Part}] = true
 		}
-		summary := e.Summary()
-		summary.Sooner, x.all = e.Sooner, append(x.all, &summary)
-		for place, fingerprint := range e.Fingerprints {
-			var short [fingerprintSize]byte
-			if copy(short[:], fingerprint); place == 0 || !bytes.Equal(fingerprint, e.Fingerprints[place-1]) {
-				x.entries[short] = append(x.entries[short], mention{&summary, place})
-			}
+	}
+	x := TrailIndex{byID: map[string]*TrailEntry{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]bool{}}
+	for _, r := range records {
+		switch {
+		case r.Basis != nil:
+			x.bases = append(x.bases, *r.Basis)
+		case r.Withdrawn != "" && !r.suspect:
+			x.withdrawn[r.Withdrawn] = true
+		case r.Entry != nil && (!r.Entry.Finished.IsZero() || !finished[part{r.Entry.ID, r.Part}]):
+			x.add(r)
 		}
-		return false
-	})
-	return x, err
+	}
+	return x
 }
 
-func (x *TrailIndex) naming(label []byte) (entries []mention) {
+func (x *TrailIndex) add(r sourced) {
+	if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, r.Key) }) {
+		x.keys = append(x.keys, r.Key)
+	}
+	e := r.Entry
+	if x.byID[e.ID] == nil || !e.Finished.IsZero() {
+		x.byID[e.ID] = e
+	}
+	for i, fingerprint := range e.Fingerprints {
+		var short [fingerprintSize]byte
+		if copy(short[:], fingerprint); i == 0 || !bytes.Equal(fingerprint, e.Fingerprints[i-1]) {
+			x.entries[short] = append(x.entries[short], mention{e, r.Part + i, r.suspect})
+		}
+	}
+}
+
+func (x *TrailIndex) mentions(label []byte) (entries []mention) {
 	for _, key := range x.keys {
 		entries = append(entries, x.entries[[fingerprintSize]byte(key.fingerprint(label))]...)
 	}
 	return entries
 }
 
-// Has reports whether an ID is that of an erasure.
-func (x *TrailIndex) Has(id string) bool {
-	return slices.ContainsFunc(x.all, func(e *TrailEntry) bool { return e.ID == id })
+// naming returns the erasures that named a label, and have not been withdrawn.
+func (x *TrailIndex) naming(label []byte) []mention {
+	return slices.DeleteFunc(x.mentions(label), func(e mention) bool { return x.withdrawn[e.ID] })
 }
 
-// Completed reports whether an ID is that of an erasure which every server confirmed.
-func (x *TrailIndex) Completed(id string) bool {
-	return slices.ContainsFunc(x.all, func(e *TrailEntry) bool { return e.ID == id && e.Complete })
-}
+// IDs returns the ID of every erasure, oldest first.
+func (x *TrailIndex) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
 
-// Naming returns the IDs of the erasures that named a label.
-func (x *TrailIndex) Naming(label []byte) (ids []string) {
-	for _, e := range x.naming(label) {
-		ids = append(ids, e.ID)
-	}
-	return ids
-}
-
-// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
-func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
-	for _, e := range x.all {
-		if !e.takenBy(log, size) {
-			ids = append(ids, e.ID)
+// List returns the summary of each erasure that named a label, oldest first. With no label, it returns them all.
+func (x *TrailIndex) List(label []byte) []TrailEntry {
+	list, mentions := []TrailEntry{}, x.mentions(label)
+	for _, id := range x.IDs() {
+		if label == nil || slices.ContainsFunc(mentions, func(e mention) bool { return e.ID == id }) {
+			summary := x.byID[id].Summary()
+			summary.Withdrawn = x.withdrawn[id]
+			list = append(list, summary)
 		}
 	}
-	return ids
+	return list
 }
 
-// Preceding returns those of them that were sent to a log which has since been left, and whose labels have not all been erased again.
-// Only a repeat that completed counts, since any other may have missed a log to which the values have moved.
-// One that was killed names no log, and counts unless it is known to have begun after those had stopped.
-func (x *TrailIndex) Preceding(log string, size kt.Size, left []string, leftBy kt.Timestamp) (ids []string) {
-	precedes := func(e *TrailEntry) bool {
-		if e.Finished.IsZero() {
-			return leftBy == 0 || kt.Timestamp(e.Started.UnixMilli()) < leftBy
-		}
-		return !e.takenBy(log, size) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(left, l.Log) })
-	}
-	for _, mentions := range x.entries {
-		for _, e := range mentions {
-			repeats := func(m mention) bool {
-				return m.Complete && (m.takenBy(log, size) || m.Started.After(e.Started) && !precedes(m.TrailEntry))
-			}
-			if precedes(e.TrailEntry) && !slices.ContainsFunc(mentions, repeats) {
-				ids = append(ids, e.ID)
+// Names reports whether some erasure named a label.
+func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
+
+// Bases implements recovery.Trail.
+func (x *TrailIndex) Bases() []recovery.Basis { return x.bases }
+
+// Missed implements recovery.Trail.
+func (x *TrailIndex) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []string) {
+	for i, fill := range fills {
+		for _, mentions := range x.entries {
+			for _, e := range mentions {
+				_, had := slices.BinarySearch(fill.Erasures, e.ID)
+				repeated := func(m mention) bool {
+					return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.TrailEntry, fills[i:])
+				}
+				if !had && !x.withdrawn[e.ID] && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
+					ids = append(ids, e.ID)
+				}
 			}
 		}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.
+// One that was killed names no log, so its time decides.
+func (e *TrailEntry) precedes(fill recovery.Basis) bool {
+	if e.Finished.IsZero() {
+		return fill.Ended == 0 || kt.Timestamp(e.Started.UnixMilli()) < fill.Ended
+	}
+	return !e.follows(fill) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
+}
+
+// follows reports whether the log that a fill wrote to took an erasure after the last copy.
+func (e *TrailEntry) follows(fill recovery.Basis) bool {
+	return fill.FilledBy > 0 && e.takenBy(fill.Log, fill.FilledBy)
+}
+
+// repeats reports whether an erasure has destroyed the copies that the first of some fills made without an earlier erasure.
+// One that did not complete counts only if its newest log took it, since the copies may have moved there.
+func (e *TrailEntry) repeats(earlier *TrailEntry, fills []recovery.Basis) bool {
+	if slices.ContainsFunc(fills, e.follows) {
+		return e.Logs[len(e.Logs)-1].Failure == ""
+	}
+	return e.Complete && e.Started.After(earlier.Started) && !e.precedes(fills[0])
 }
 
 // Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
@@ -117,7 +162,7 @@ func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added f
 func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {
 	for _, e := range x.naming(label) {
 		if e.covers(log, entry, kt.Timestamp(added.UnixMilli())) {
-			ids, reached = append(ids, e.ID), reached || e.Complete || e.takenBy(log, 0)
+			ids, reached = append(ids, e.ID), reached || !e.suspect && (e.Complete || e.takenBy(log, 0))
 		}
 	}
 	return ids, reached

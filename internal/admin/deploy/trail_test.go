@@ -1,16 +1,29 @@
 package deploy
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
+
+// offline returns a folder's trail in a directory that has no keeper.
+func offline(f *Folder) (*Trail, error) {
+	trail := f.Trail(move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
+	_, err := trail.Gather(context.Background(), nil, false)
+	return trail, err
+}
 
 // Up to release 0.4.0 each folder drew its own key, and an entry had no time of a log's.
 func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
@@ -24,7 +37,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 		if err := f.saveTrailEntry(e); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := f.IndexErasures(); err == nil || !strings.Contains(err.Error(), "erasures.key") {
+		if _, err := offline(f); err == nil || !strings.Contains(err.Error(), "erasures.key") {
 			t.Errorf("without its key, an entry gave %v", err)
 		}
 		name := map[string]string{"alice": "erasures.key", "bob": "erasures-colleague.key"}[label]
@@ -32,8 +45,8 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	must(f.StartErasure([][]byte{[]byte("carol")}, ""))
-	trail := must(f.IndexErasures())
+	must(f.startErasure([][]byte{[]byte("carol")}, "", time.Now()))
+	trail := must(offline(f))
 	for _, c := range []struct {
 		label   string
 		entry   kt.Position
@@ -62,7 +75,7 @@ func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 	f := open(t, deployed(t))
 	for label, to := range map[string]string{"alice": "erasures/erasures", "bob": "elsewhere"} {
-		name := must(f.StartErasure([][]byte{[]byte(label)}, "")).ID + ".json"
+		name := must(f.startErasure([][]byte{[]byte(label)}, "", time.Now())).ID + ".json"
 		if err := errors.Join(os.Mkdir(filepath.Join(f.Dir, to), 0o700), os.Rename(filepath.Join(f.Dir, "erasures", name), filepath.Join(f.Dir, to, name))); err != nil {
 			t.Fatal(err)
 		}
@@ -70,12 +83,54 @@ func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 	if err := errors.Join(os.Symlink("../elsewhere", filepath.Join(f.Dir, "erasures/bob")), os.WriteFile(filepath.Join(f.Dir, "erasures/killed.json.new"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if trail := must(f.IndexErasures()); len(trail.Naming([]byte("alice"))) != 1 || len(trail.Naming([]byte("bob"))) != 1 {
-		t.Errorf("the trail has only %v", must(f.Erasures()))
+	if trail := must(offline(f)); !trail.Names([]byte("alice")) || !trail.Names([]byte("bob")) {
+		t.Errorf("the trail has only %v", trail.IDs())
 	}
 	if err := os.WriteFile(filepath.Join(f.Dir, "erasures/ada.tar"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	_, err := f.IndexErasures()
+	_, err := offline(f)
 	wantError(t, err, "ada.tar is not the record")
+}
+
+// Each label is named three times, so that the mentions of one lie across the cut between two records.
+func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
+	f, now := open(t, deployed(t)), time.Now()
+	var labels [][]byte
+	erasure := move.Erasure{Logs: []move.LogErasure{{Log: "old", Size: 9, Time: 90}}, Emptied: map[string][]protocol.Moment{}}
+	for i := range 3 * labelsPerRecord {
+		size := kt.Size(7 + i/3%3)
+		labels = append(labels, fmt.Append(nil, i/3))
+		erasure.Emptied["old"] = append(erasure.Emptied["old"], protocol.Moment{Size: size, Time: kt.Timestamp(10 * size)})
+	}
+	if err := f.finishErasure(must(f.startErasure(labels, "", now)), erasure, true, now); err != nil {
+		t.Fatal(err)
+	}
+	trail := must(offline(f))
+	for i, at := range erasure.Emptied["old"] {
+		covers := func(size kt.Size) bool {
+			return trail.Covers("old", labels[i], size.Last(), func() time.Time { return time.UnixMilli(int64(10 * size)) })
+		}
+		if !covers(at.Size) || covers(at.Size+1) {
+			t.Fatalf("the erasure of label %s does not end at size %d", labels[i], at.Size)
+		}
+	}
+	if records, listed := len(trail.gathered.Records()), len(trail.List(nil)); records != 3 || listed != 1 {
+		t.Errorf("it has %d records, and is listed %d times", records, listed)
+	}
+}
+
+func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
+	f := open(t, deployed(t))
+	must(f.startErasure([][]byte{[]byte("alice")}, "TICKET-1234", time.Now()))
+	c, sealed := must(f.trailCipher()), must(offline(f)).gathered.Records()[0]
+	if bytes.Contains(sealed, []byte("TICKET")) || must(c.open(sealed)).Entry.Reference != "TICKET-1234" {
+		t.Fatalf("the record is %q", sealed)
+	}
+	for i := range sealed {
+		changed := bytes.Clone(sealed)
+		if changed[i]++; must(c.open(changed)) != nil || must(c.open(sealed[:i])) != nil {
+			t.Fatalf("the record opens after a change or a cut at byte %d", i)
+		}
+	}
 }

@@ -42,9 +42,7 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	r.must(letGo("old"))
 
 	// Its disk turns up, after an erasure by release 0.4.0, which left no word for it.
-	entry, err := r.StartErasure([][]byte{[]byte("alice")}, "")
-	r.must(err)
-	r.must(r.FinishErasure(entry, move.Erasure{Logs: []move.LogErasure{{Log: "new", Size: 1}}}, true))
+	r.must(deploy.Save(filepath.Join(r.Dir, "erasures", "earlier.json"), []byte(`{"version": 1, "complete": true, "logs": [{"log": "new", "tree_size": 1}]}`)))
 	old.Cells = cells
 	r.must(letGo())
 	if record, err := o.Read(t.Context(), "new", protocol.ErasuresLabel(r.Layout().Logs[0].ID(), 0)); !bytes.Equal(record, protocol.MissedErasures) {

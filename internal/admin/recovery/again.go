@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,18 +46,6 @@ func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool
 		}
 	}
 	givenUp := func(log string) bool { return slices.Contains(p.abandoned, log) && !filled.hasRead(log) }
-	unseen := func(id string) bool { return !slices.Contains(filled.premises.erasures, id) }
-	late := running && slices.ContainsFunc(r.Trail.Outside(r.Target.Name, p.notice.FilledBy), unseen)
-	if late && recorded != nil { // what has failed since is for its operator to repeat
-		var err error
-		if late, err = r.checkLate(ctx, slices.ContainsFunc(r.Erasures, unseen)); err != nil {
-			return p, err
-		}
-	}
-	if late {
-		p.close()
-		return r.planErasures(ctx, p, filled, givenUp)
-	}
 	return p, r.findTrees(ctx, &p.trees, p.notice, p.source, givenUp)
 }
 
@@ -77,49 +66,16 @@ func (r *Recovery) checkSeal(ctx context.Context, notice *chain.Notice) error {
 	return err
 }
 
-// checkUnrecorded sees to what can change until the target records the notice: its URLs, and what the old logs hold.
+// checkUnrecorded sees to what can change until the target records the notice: its URLs, the trail, and what the old logs hold.
 func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progress) error {
 	p.notice.Successor = move.AsSuccessor(r.Target)
 	if err := r.checkStopped(ctx, p.abandoned...); err != nil {
 		return fmt.Errorf("%w. Whatever it has saved since log %q was filled is lost if you then go on. To keep that, recover to a log after it", err, r.Target.Name)
 	}
-	return r.checkCopiesAgain(ctx, p, filled)
-}
-
-// planErasures reads the same ends again, for erasures that came into the trail after the fill.
-func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *progress, givenUp func(log string) bool) (*plan, error) {
-	same := *r
-	same.Stolen, same.Heads, same.Lost = false, map[string]Head{}, nil  // the notice has settled any theft
-	same.Erasures = slices.Concat(r.Erasures, filled.premises.erasures) // the fill has settled those
-	same.Revive = true
-	if shipped, err := chain.ParseNotice(r.Shipped); err == nil && successorOf(shipped) == r.Target.ID() && len(r.Earlier) > 0 {
-		same.Shipped = r.Earlier[len(r.Earlier)-1] // which the fill went by, and a copy may be too early to hold
+	if err := r.checkCopiesAgain(ctx, p, filled); err != nil {
+		return err
 	}
-	for _, end := range settled.notice.Ends {
-		switch log := r.Layout().LogWithID(end.Log); {
-		case log == nil:
-			same.Lost = append(same.Lost, fmt.Sprintf("%x", end.Log))
-		case givenUp(log.Name):
-			same.Lost = append(same.Lost, log.Name)
-		case filled.hasRead(log.Name):
-			same.Heads[log.Name] = Head{end.Size, end.Root}
-		}
-	}
-	p, err := same.plan(ctx)
-	if err == nil {
-		err = same.readFilling(ctx, p)
-	}
-	if err == nil {
-		err = same.findUnreachable(ctx, p, filled)
-	}
-	if errors.Is(err, ErrNoCopy) {
-		return p, fmt.Errorf("the trail has erasures that came after log %q was filled, and applying them needs the same copies. "+
-			"If those are gone, erase the labels again: %v", r.Target.Name, err)
-	} else if err != nil {
-		return p, err
-	}
-	p.notice, p.abandoned, p.tookOver = settled.notice, settled.abandoned, settled.tookOver
-	return p, nil
+	return cmp.Or(r.checkWitnesses(ctx, p), r.CheckApplied(AnyRepeat))
 }
 
 // checkCopiesAgain refuses copies that have turned up once the target is full, if they would have given a later head with more updates.
@@ -130,7 +86,7 @@ func (r *Recovery) checkCopiesAgain(ctx context.Context, p *plan, filled *progre
 		if len(copies) == 0 || !filled.hasRead(log.Name) && (end.Size > 0 || copies[0].Found) {
 			continue
 		}
-		s := r.openCopies(log)
+		s := r.openCopies(log, end.Root)
 		p.sources = append(p.sources, s)
 		if err := s.checkOpened(true); err != nil && !copies[0].Found { // one that is only found was seen to by the fill
 			return err

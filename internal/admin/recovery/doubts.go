@@ -152,15 +152,35 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 			return err
 		}
 	}
+	return r.recordDoubts(ctx, commitments, p)
+}
+
+// recordDoubts writes the list, which can be written only once. An earlier run's may be longer, since an erased copy is no longer listed.
+func (r *Recovery) recordDoubts(ctx context.Context, commitments []kt.Hash, p *progress) error {
 	var records []protocol.Item
 	chain.EncodeDoubts(r.Target.ID(), commitments, func(label, record []byte) {
 		records = append(records, protocol.Item{Label: label, Value: chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()})
 	})
-	var differs error
-	err = r.putAll(ctx, protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
-		if result.Outcome != protocol.Saved {
-			differs = api.Errorf(api.Invalid, "an earlier run has listed others: give its copies again, or recover to a log after %q", r.Target.Name)
-		}
+	differs := false
+	err := r.putAll(ctx, protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
+		differs = differs || result.Outcome != protocol.Saved
 	})
-	return cmp.Or(err, differs)
+	if err != nil || !differs {
+		return err
+	}
+	stored, err := r.Doubts(ctx, r.Target, r.Target)
+	if err != nil {
+		return err
+	}
+	byLabel := map[string][]byte{}
+	for _, item := range stored.Records {
+		value, _ := chain.ParseValue(item.Value) // Doubts has made the envelope
+		byLabel[string(item.Label)] = value.Bytes
+	}
+	for _, commitment := range commitments {
+		if listed, _ := chain.Doubted(r.Target.ID(), commitment, func(label []byte) ([]byte, bool) { return byLabel[string(label)], true }); !listed {
+			return api.Errorf(api.Invalid, "an earlier run has listed others: give its copies again, or recover to a log after %q", r.Target.Name)
+		}
+	}
+	return nil
 }

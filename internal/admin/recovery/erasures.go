@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
@@ -19,50 +20,85 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Trail is the operators' record of erasures. It is asked because a copy may be older than an erasure.
+// Trail is the directory's record of erasures. It is asked because a copy may be older than an erasure.
 type Trail interface {
-	// Naming returns the IDs of the erasures that named a label.
-	Naming(label []byte) []string
+	// Gather reads the operator's folder, the running replicas and witnesses, and the folders of some stopped ones. It reports
+	// whether those that answered hold every erasure that succeeded. After a theft it trusts only the operator's folder.
+	Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error)
+	// IDs returns the ID of every erasure, in order.
+	IDs() []string
+	// Names reports whether some erasure named a label.
+	Names(label []byte) bool
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
-	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
-	Outside(log string, size kt.Size) []string
-	// Preceding returns those of them that were meant for a log which has since been left, and that have not been repeated.
-	Preceding(log string, size kt.Size, left []string, leftBy kt.Timestamp) []string
+	// Note records what a fill goes by, and gives every running replica and witness all that was gathered.
+	Note(context.Context, Basis) error
+	// Bases returns all that has been noted.
+	Bases() []Basis
+	// Missed returns the IDs of the erasures that one of some fills lacked, unless all their labels have been erased again.
+	Missed(fills []Basis, repeats Repeats) []string
+}
+
+// AllErasures stands among Recovery.Erasures for every one that has not been withdrawn.
+const AllErasures = "all"
+
+// gatherTrail reads the trail, from the copies too, and reports whether it is sure to be whole.
+func (r *Recovery) gatherTrail(ctx context.Context) (whole bool, _ error) {
+	var folders []host.Disk
+	for _, log := range r.earlier() {
+		for _, c := range r.Copies[log.Name] {
+			if c.Busy == nil {
+				folders = append(folders, c.Disk)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Stopped)) {
+		folders = append(folders, r.Stopped[name])
+	}
+	whole, err := r.Trail.Gather(ctx, folders, r.Stolen)
+	if err != nil {
+		return false, err
+	}
+	known := r.Trail.IDs()
+	for _, id := range r.Erasures {
+		if _, found := slices.BinarySearch(known, id); !found && id != AllErasures {
+			return false, api.Errorf(api.Invalid, "the trail has no erasure %q: correct the ID, or put its file in erasures/", id)
+		}
+	}
+	return whole, nil
 }
 
 // leaver is a label that the trail names.
 type leaver struct {
 	label   []byte
 	arrived time.Time // in the source, and so later than all its versions in the logs before
-	late    bool      // the operator has said that its copy is to go, for an erasure that an earlier fill lacked
-	value   []byte    // its last, if that opens and is still to be copied
 }
-
-func (r *Recovery) names(label []byte) bool { return len(r.Trail.Naming(label)) > 0 }
 
 func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Record, version kt.Version) bool {
 	entry := record.Position(version)
 	for _, later := range s.later {
-		if at, erased := later.erasedAt[string(label)]; erased && !r.names(label) && v.timeOf(entry).Before(at) {
+		if at, erased := later.erasedAt[string(label)]; erased && !r.Trail.Names(label) && v.timeOf(entry).Before(at) {
 			return true
 		}
 	}
-	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) }) || version == 0 && r.doomed(s, label, record)
+	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
 }
 
 // unasked returns the erasures on whose word alone a version would be destroyed, if all of them failed and the operator has named none.
 func (r *Recovery) unasked(log string, label []byte, entry kt.Position, added time.Time) []string {
 	ids, reached := r.Trail.Attempts(log, label, entry, added)
-	if reached || slices.ContainsFunc(ids, r.wanted) {
+	if reached || slices.ContainsFunc(ids, r.Wants) {
 		return nil
 	}
 	return ids
 }
 
-func (r *Recovery) wanted(erasure string) bool { return slices.Contains(r.Erasures, erasure) }
+// Wants reports whether the operator has said that an erasure is to be applied.
+func (r *Recovery) Wants(erasure string) bool {
+	return slices.Contains(r.Erasures, erasure) || slices.Contains(r.Erasures, AllErasures)
+}
 
 // atStake returns a label's last value as of the end: the one that is copied, and by which a sealed log's past goes too.
 func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Record) (last kt.Version, found bool) {
@@ -82,30 +118,10 @@ func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Re
 
 // noteLeaver adds a label that the trail names to some findings, with what only the operator can decide about it.
 func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, record *store.Record) {
-	l := leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0)), late: r.doomed(s, label, record)}
-	last, found := r.atStake(s, v, label, record)
-	if found {
-		_, value, _ := record.Value(last)
-		l.value = bytes.Clone(value)
-	}
-	if found && (last > 0 || !l.late) {
+	if last, found := r.atStake(s, v, label, record); found {
 		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
 	}
-	if !r.erased(s, v, label, record, 0) { // even if it is not the last, a sealed log or the target may have that version
-		f.unapplied = append(f.unapplied, r.lateFor(s, label, record)...)
-	}
-	f.leavers = append(f.leavers, l)
-}
-
-// originals returns the values that the sources before one have for the trail's labels.
-func (p *plan) originals(s *source) map[string][]byte {
-	values := map[string][]byte{}
-	for _, earlier := range slices.Backward(p.sources[slices.Index(p.sources, s)+1:]) {
-		for _, l := range earlier.leavers {
-			values[string(l.label)] = l.value
-		}
-	}
-	return values
+	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0))})
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.
@@ -120,23 +136,23 @@ func (r *Recovery) settledByMove(label []byte, tombstone chain.Tombstone, moved 
 
 // checkAsked leaves those to the operator, since no file says whether a failed erasure is still wanted.
 func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
-	problems := map[string]bool{}
-	ask := func(ids []string, why string) {
-		for _, id := range ids {
-			problems[fmt.Sprintf("erasure %s %s. To erase them, say --erasure %[1]s. To give up all of that erasure, move its file out of erasures/", id, why)] = true
-		}
-	}
-	const failed = "did not complete, and the recovery would destroy values that it named"
-	ask(p.unasked, failed)
+	ids := p.unasked
 	for _, s := range p.sources {
-		ask(s.unasked, failed)
-		ask(s.unapplied, fmt.Sprintf("may have been missed by an earlier recovery, and log %q has values of its labels. "+
-			"They are the ones that it erased, or else ones that were saved since, and the copies cannot tell which", s.log.Name))
+		ids = append(ids, s.unasked...)
 	}
-	if len(problems) == 0 {
+	if len(ids) == 0 {
 		return nil
 	}
-	return api.Errorf(api.Invalid, "%s", strings.Join(slices.Sorted(maps.Keys(problems)), "\n"))
+	why := "did not complete"
+	if r.Stolen {
+		why += " or may be the thief's"
+	}
+	var problems []string
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		problems = append(problems, fmt.Sprintf("erasure %s %s, and the recovery would destroy values that it named. "+
+			"To erase them, say --erasure %[1]s. To keep them, run 'keyferry erasures --withdraw %[1]s'", id, why))
+	}
+	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))
 }
 
 // checkTrail refuses to copy a moved value that the log before has erased, unless the trail says so. Either an erasure is missing from
@@ -162,8 +178,8 @@ func (r *Recovery) checkTrail(_ context.Context, p *plan) error {
 			labels = append(labels, fmt.Sprintf("%q", item.Label))
 		}
 		if len(labels) > 0 {
-			return api.Errorf(api.Invalid, "log %q has erased the values that the copy of %q has for %s, and the trail has no such erasure. Put every operator's trail in erasures/. "+
-				"If one is lost, erase those labels again, which exits with 3, and name that with --erasure. To serve the values again, say --revive",
+			return api.Errorf(api.Invalid, "log %q has erased the values that the copy of %q has for %s, and the trail has no such erasure. "+
+				"If an earlier release made it, put that operator's trail in erasures/. Otherwise erase those labels again, which exits with 3, and name that with --erasure. To serve the values again, say --revive",
 				before.log.Name, s.log.Name, strings.Join(labels, ", "))
 		}
 	}
@@ -207,7 +223,7 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (leavers []leaver) {
 	for _, s := range sources {
 		for _, l := range s.leavers {
-			if l.late || r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
+			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
 				leavers = append(leavers, l)
 			}
 		}

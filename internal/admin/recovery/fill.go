@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -34,11 +33,7 @@ var erasedMark = chain.Value{Kind: chain.KindErased}.Encode()
 
 func (r *Recovery) put(ctx context.Context, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
 	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: retry.Passing}
-	results, err := retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, r.Target.Name, intent, items) })
-	if intent == protocol.EraseCopy && api.Is(err, api.Invalid) {
-		err = fmt.Errorf("upgrade the replicas of log %q and repeat this command, since earlier ones cannot spare a value that is saved meanwhile: %w", r.Target.Name, err)
-	}
-	return results, err
+	return retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, r.Target.Name, intent, items) })
 }
 
 func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
@@ -190,7 +185,7 @@ func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.
 func (s *source) eachUser(visit func(survivor, []byte, *store.Record)) error {
 	for i, v := range s.holders {
 		err := v.Scan(epoch.Partition(i), s.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) {
-			if !chain.IsReserved(label) && (!s.void || !s.voids(label, record)) { // one that is only rejudged may be in doubt
+			if !chain.IsReserved(label) && !s.voids(label, record) {
 				visit(v, label, record)
 			}
 		})

@@ -23,6 +23,9 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	if err := r.checkSinceFill(ctx); err != nil {
+		return nil, err
+	}
 	item := protocol.RecordItem(chain.TopicRecovery, r.Target.ID(), encoded)
 	if _, err := r.put(ctx, protocol.Record, []protocol.Item{item}); err != nil {
 		return nil, err
@@ -34,6 +37,7 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if recorded == nil || !recorded.Says(notice) {
 		return nil, api.Errorf(api.Invalid, "log %q already records another notice", r.Target.Name)
 	}
+	r.closeForGood(ctx)
 	if err := gatherSignatures(recorded, append(earlier, notice)); err != nil {
 		return nil, err
 	}
@@ -41,6 +45,18 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 		return nil, err
 	}
 	return encoded, r.publisher().Publish(r.Archive, archive.File{Name: archive.NoticeName, Content: encoded})
+}
+
+// checkSinceFill refuses to record a notice if an erasure has been tried, or has turned up, since the fill read the trail.
+func (r *Recovery) checkSinceFill(ctx context.Context) error {
+	recorded, err := r.readNotice(ctx, chain.TopicRecovery)
+	if err != nil || recorded != nil {
+		return err
+	}
+	if _, err := r.gatherTrail(ctx); err != nil {
+		return err
+	}
+	return r.CheckApplied(AnyRepeat)
 }
 
 // gatherSignatures leaves a notice with one signature of each key that has signed its content in any of them.

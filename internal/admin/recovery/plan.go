@@ -26,9 +26,7 @@ type plan struct {
 	repeated  bool            // an earlier run has written to the target
 	trees     trees
 
-	tookOver    bool     // the target has recorded its notice
-	movedInto   bool     // the target had labels before the first run
-	unreachable []string // the IDs of late erasures that may have been meant for some of those
+	tookOver bool // the target has recorded its notice
 }
 
 func (p *plan) close() {
@@ -113,7 +111,7 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 	default:
 		return nil, api.Errorf(api.Invalid, "phones have been told that log %q ends at head %d:%x: choose that head or an earlier one", log.Name, told.Size, told.Root)
 	}
-	s := r.openCopies(log)
+	s := r.openCopies(log, append(r.witnessedRoots(ctx, log), head.Root)...)
 	s.later = slices.Clone(p.sources)
 	p.sources = append(p.sources, s)
 	if err := s.chooseEnd(head); err != nil {
@@ -126,15 +124,6 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 		if err := r.checkStopped(ctx, log.Name); err != nil {
 			return nil, err
 		}
-	}
-	if _, err := r.noteLateness(p, s); err != nil {
-		return nil, err
-	}
-	if err := r.check(ctx, s); err != nil {
-		return nil, err
-	}
-	if more, err := r.noteLateness(p, s); err != nil || !more {
-		return s, err
 	}
 	return s, r.check(ctx, s)
 }
@@ -161,12 +150,11 @@ func (r *Recovery) endStrangers(_ context.Context, p *plan) error {
 // the operator may overrule it, and its copies then count for nothing.
 func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 	for _, a := range p.past.attempts {
-		overruled, reread := false, true
+		overruled := false
 		for _, tried := range a.notice.Ends {
 			now, _ := p.notice.End(tried.Log)
 			log := r.Layout().LogWithID(tried.Log)
 			if now == tried || log == nil || p.source(log.Name) == nil {
-				reread = reread && now == tried
 				// The fill's copies stand in for a log that has since been lost. But that is also how a thief's log is discarded.
 				if s := p.source(a.target); r.Stolen && now.Size == 0 && tried.Size > 0 && s != nil && s.filling != nil && !s.tookOver {
 					return api.Errorf(api.Invalid, "log %q was filled with %s, so it may hold a thief's values. To drop it, say --lost %s. "+
@@ -182,14 +170,12 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 			overruled = true
 		}
 		s := p.source(a.target)
-		if s == nil || s.filling == nil || s.tookOver || s.void {
+		if !overruled || s == nil || s.filling == nil || s.tookOver || s.void {
 			continue
 		}
-		if overruled || reread && len(s.leavers) > 0 && s.rejudged == nil {
-			s.void, s.before, s.rejudged = overruled, p.source(s.log.Predecessor), p.originals(s)
-			if err := r.check(ctx, s); err != nil {
-				return err
-			}
+		s.void, s.before = true, p.source(s.log.Predecessor)
+		if err := r.check(ctx, s); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -22,19 +21,12 @@ type Ending struct {
 	Copies  []string  `json:"copies,omitempty"`
 }
 
-// Forecast is what a run would do.
-type Forecast struct {
-	Ends []Ending
-	// Erased has the labels that it would erase in the target. It does so even if it then fails for others, which have later values.
-	Erased [][]byte
-}
-
 // Preview makes the checks of Fill and changes nothing. It leaves out those that ask the target, unless that is running.
-func (r *Recovery) Preview(ctx context.Context, running bool) (f Forecast, _ error) {
+func (r *Recovery) Preview(ctx context.Context, running bool) (ends []Ending, _ error) {
 	_, p, err := r.prepare(ctx, running)
 	defer p.close()
 	if err != nil {
-		return f, err
+		return nil, err
 	}
 	for _, log := range r.earlier() {
 		end, _ := p.notice.End(log.ID())
@@ -46,15 +38,7 @@ func (r *Recovery) Preview(ctx context.Context, running bool) (f Forecast, _ err
 				e.Copies = append(e.Copies, v.name)
 			}
 		}
-		f.Ends = append(f.Ends, e)
+		ends = append(ends, e)
 	}
-	if running && p.heads != nil {
-		err = r.eachStale(ctx, p, func(alone []protocol.Item, _ func([]byte)) error {
-			for _, item := range alone {
-				f.Erased = append(f.Erased, item.Label)
-			}
-			return nil
-		})
-	}
-	return f, err
+	return ends, nil
 }

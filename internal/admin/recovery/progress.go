@@ -36,34 +36,6 @@ type progress struct {
 	sources  []sourceProgress
 	premises premises
 	reached  reached
-	outset   outset
-}
-
-// outset is the trail as it was before the first copy, which is all that a backup of the target is sure to reflect.
-type outset struct {
-	noted    bool
-	size     kt.Size // of the target, or zero if an earlier run had begun
-	time     kt.Timestamp
-	erasures []string
-	// movedInto says that the target had labels already.
-	movedInto bool
-}
-
-// Code implements wire.Message.
-func (o *outset) Code(c *wire.Codec) {
-	c.Bool(&o.noted)
-	wire.Uint(c, &o.size)
-	wire.Uint(c, &o.time)
-	wire.Slice(c, &o.erasures, func(id *string, c *wire.Codec) { wire.String(c, id) })
-	c.Bool(&o.movedInto)
-}
-
-// applied returns the erasures that the target reflects, now or in a copy from before the last write to it. Release 0.4.0 noted none.
-func (p *progress) applied(early bool) (erasures []string, known bool) {
-	if ended := p.Notice != nil && (p.outset.noted || len(p.premises.copies) > 0); ended && (!early || !p.outset.noted) {
-		return p.premises.erasures, true
-	}
-	return p.outset.erasures, p.outset.noted
 }
 
 // reached is the target's head that holds all which the progress counts. Earlier releases kept none.
@@ -77,7 +49,7 @@ func (h *reached) Code(c *wire.Codec) {
 
 // premises is what a fill went by, for a later run to compare. Releases up to 0.4.0 kept none, so it has a file of its own.
 type premises struct {
-	erasures []string // the IDs of those in the trail
+	erasures []string // the IDs of those in the trail, if release 0.5.0 made the fill; a Basis has them now
 	chosen   []string // the logs whose heads the operator gave
 	copies   []string // the last head of each
 }
@@ -135,16 +107,20 @@ func (p *progress) Code(c *wire.Codec) {
 	}
 }
 
+func progressFile(target *layout.Log, suffix, magic string) durable.File {
+	return durable.File{Name: fmt.Sprintf("%x.%s", target.ID(), suffix), Magic: magic}
+}
+
 func (p *progress) eachFile(target *layout.Log, do func(durable.File, wire.Message) error) error {
 	// The progress is saved last, since it is what says that the fill has ended.
 	for _, part := range []struct {
 		suffix, magic string
 		wire.Message
 	}{
-		{"outset", "keyferry recovery outset 1\n", &p.outset}, {"premises", "keyferry recovery premises 1\n", &p.premises},
+		{"premises", "keyferry recovery premises 1\n", &p.premises},
 		{"reached", "keyferry recovery head 1\n", &p.reached}, {"progress", "keyferry recovery 1\n", p},
 	} {
-		if err := do(durable.File{Name: fmt.Sprintf("%x.%s", target.ID(), part.suffix), Magic: part.magic}, part.Message); err != nil {
+		if err := do(progressFile(target, part.suffix, part.magic), part.Message); err != nil {
 			return err
 		}
 	}

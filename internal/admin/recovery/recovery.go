@@ -3,12 +3,12 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,8 +32,11 @@ type Recovery struct {
 	move.Operator
 	Target *layout.Log
 	Stolen bool
-	// Stopped says that the command has itself stopped every node of the earlier logs.
-	Stopped bool
+	// Unwitnessed is the operator's waiver: go on although an erasure may be unknown, or a log cannot be closed at its witnesses.
+	Unwitnessed bool
+	// Stopped is set only for a trial cluster, whose earlier logs the command has itself stopped.
+	// It has the data folder of every replica and witness, by name.
+	Stopped map[string]host.Disk
 
 	// Copies, Heads and Lost are by the names of logs. Nothing is read of a log that is lost, and one that
 	// the layout lacks is named by its ID.
@@ -44,7 +47,7 @@ type Recovery struct {
 	Shipped   []byte   // the latest notice that the operator's folder has published, if any
 	Earlier   [][]byte // those before it, oldest first
 	Trail     Trail
-	Erasures  []string                                     // the IDs of those in it that failed, and that the operator still wants
+	Erasures  []string                                     // the IDs of those in it that failed or may be a thief's, and that the operator wants
 	Revive    bool                                         // keep the moved values that the log before has erased, and that no erasure in it covers
 	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 
@@ -68,7 +71,7 @@ func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
 	if err != nil {
 		return nil, Refusal{err}
 	}
-	if plan.heads != nil {
+	if err = r.closeLogs(ctx, plan); err == nil && plan.heads != nil {
 		err = r.copyAll(ctx, plan, p)
 	}
 	if err == nil {
@@ -87,6 +90,13 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 	if err == nil && running {
 		err = r.checkProgress(ctx, p)
 	}
+	if err == nil && running && p.Notice == nil {
+		err = r.checkTarget(ctx)
+	}
+	whole := false
+	if err == nil {
+		whole, err = r.gatherTrail(ctx)
+	}
 	if err != nil {
 		return nil, new(plan), err
 	}
@@ -94,35 +104,23 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 		planned, err := r.planAgain(ctx, p, running)
 		return p, planned, err
 	}
-	if running {
-		if err := r.checkTarget(ctx); err != nil {
-			return nil, new(plan), err
-		}
-	}
 	p.premises.chosen = slices.Sorted(maps.Keys(r.Heads))
 	planned, err := r.plan(ctx)
 	if err == nil && running {
 		err = r.readFilling(ctx, planned)
 	}
-	if err == nil && running {
-		err = r.findUnreachable(ctx, planned, p)
+	if err == nil {
+		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole))
 	}
 	return p, planned, err
 }
 
 func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
-	if err := r.commitTo(ctx, plan.heads, p); err != nil {
+	if err := r.beginBasis(ctx, plan); err != nil {
 		return err
 	}
-	trail := r.Trail.Outside(r.Target.Name, math.MaxUint64)
-	if !p.outset.noted {
-		p.Abandoned, p.outset = plan.abandoned, outset{true, p.filledBy, kt.Timestamp(r.Host.Now().UnixMilli()), trail, plan.movedInto}
-		if plan.repeated || len(p.sources) > 0 { // by an earlier release, or its progress is lost
-			p.outset.size, p.outset.erasures = 0, p.premises.erasures
-		}
-		if err := r.saveProgress(ctx, p); err != nil {
-			return err
-		}
+	if err := r.commitTo(ctx, plan.heads, p); err != nil {
+		return err
 	}
 	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
 		return err
@@ -133,19 +131,6 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 			return fmt.Errorf("filling log %q from %q: %w", r.Target.Name, s.log.Name, err)
 		}
 	}
-	if err := r.eraseCopies(ctx, plan, p); err != nil {
-		return fmt.Errorf("erasing earlier copies: %w", err)
-	}
-	if p.Notice != nil { // it may have been signed already
-		err := r.saveProgress(ctx, p) // first, or a backup from before these erasures could pass for one that has them
-		// No silent server holds up a notice.
-		if err == nil && plan.tookOver {
-			err = r.confirmErasures(ctx, plan, p)
-		}
-		p.premises.erasures = trail
-		return err
-	}
-	p.premises.erasures = trail
 	if err := r.listDoubts(ctx, plan, p); err != nil {
 		return fmt.Errorf("listing the labels that are taken back: %w", err)
 	}
@@ -155,7 +140,7 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 		}
 	}
 	plan.notice.FilledBy, plan.notice.Diverged = p.filledBy, plan.notice.Diverged || p.Diverged > 0
-	return nil
+	return r.endBasis(ctx, p.filledBy)
 }
 
 // earlier returns the logs before the target, oldest first.
@@ -190,7 +175,7 @@ func (r *Recovery) checkStopped(ctx context.Context, logs ...string) error {
 	return host.Each(r.Host, len(sequencers), len(sequencers), func(i int) error {
 		n := sequencers[i]
 		if _, err := protocol.SequencerStatus.Call(ctx, r.Net, n.Name, &rpc.None{}, time.Second); err == nil {
-			return api.Errorf(api.Invalid, "%s is running: stop every node of log %q first", n.Name, n.Log)
+			return api.Errorf(api.Invalid, "%s is running: stop every node of log %q but its witnesses first", n.Name, n.Log)
 		}
 		return nil
 	})

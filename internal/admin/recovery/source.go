@@ -30,7 +30,7 @@ type Head struct {
 	Root kt.Hash
 }
 
-// survivor is a copy whose last head the log has signed.
+// survivor is a copy whose last head the log has signed, or has been vouched for.
 type survivor struct {
 	*store.Survivor
 	name string
@@ -52,7 +52,6 @@ type source struct {
 	busy      []error
 	later     []*source // that are read first
 	lineage   []kt.Hash // itself, and the logs before it
-	late      lateness
 
 	// check sets these.
 	findings
@@ -64,13 +63,12 @@ type source struct {
 	stolen     bool            // its key may have been, so nothing after its end is trusted
 	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value
 
-	void bool // a fill that the operator has overruled wrote to it
-	// rejudged has the originals of some of an unpublished fill's copies. Those are passed over, since the trail can judge only an original.
-	rejudged map[string][]byte
-	before   *source // for either, its predecessor
+	void   bool    // a fill that the operator has overruled wrote to it
+	before *source // if so, its predecessor
 }
 
-func (r *Recovery) openCopies(log *layout.Log) *source {
+// openCopies opens a log's copies. Vouched has roots that a witness, a notice or the operator gives for the log.
+func (r *Recovery) openCopies(log *layout.Log, vouched ...kt.Hash) *source {
 	s := &source{log: log}
 	for l := log; l != nil; l = r.Layout().Log(l.Predecessor) {
 		s.lineage = append(s.lineage, l.ID())
@@ -83,11 +81,19 @@ func (r *Recovery) openCopies(log *layout.Log) *source {
 		}
 	}
 	// A replica syncs an epoch before its head is signed, so it may have stopped with updates that only another can show to be saved.
+	var copies []*store.Survivor
 	for _, v := range s.survivors {
+		copies = append(copies, v.Survivor)
 		for _, other := range s.survivors {
 			if err := v.Adopt(other.Head()); err != nil {
 				s.problems = append(s.problems, fmt.Errorf("%s: %w", v.name, err))
 			}
+		}
+	}
+	// A head is synced only with the next epoch, so after a power cut no copy may have the last one.
+	for _, root := range vouched {
+		if err := store.Complete(copies, root); err != nil {
+			s.problems = append(s.problems, err)
 		}
 	}
 	slices.SortStableFunc(s.survivors, func(a, b survivor) int { return cmp.Compare(b.Head().Size(), a.Head().Size()) })
@@ -189,7 +195,7 @@ func (s *source) soundCopy(p epoch.Partition) (survivor, error) {
 // final returns the log's own final head, if that is the end.
 func (s *source) final() *epoch.Head {
 	for _, v := range s.survivors {
-		if v.Head().Final && v.Head().Root == s.end.Root {
+		if v.Head().Final && v.Head().Root == s.end.Root && len(v.Head().Signature) > 0 {
 			return v.Head()
 		}
 	}

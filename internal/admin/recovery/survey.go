@@ -31,13 +31,12 @@ type findings struct {
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
-	erasures  []protocol.Item      // its records of sealed logs' erasures
-	withheld  protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
-	erasedAt  map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
-	emptied   map[string]bool      // the labels whose values it has erased since they moved on
-	leavers   []leaver             // its labels that the audit trail names
-	unasked   []string             // the IDs of failed erasures that alone would destroy a value of its
-	unapplied []string             // those of late ones that may have been meant for one
+	erasures []protocol.Item      // its records of sealed logs' erasures
+	withheld protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
+	erasedAt map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
+	emptied  map[string]bool      // the labels whose values it has erased since they moved on
+	leavers  []leaver             // its labels that the audit trail names
+	unasked  []string             // the IDs of failed erasures that alone would destroy a value of its
 }
 
 func newFindings() *findings {
@@ -54,7 +53,7 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.doubts, more.doubts)
 	maps.Copy(f.erasedAt, more.erasedAt)
 	maps.Copy(f.emptied, more.emptied)
-	f.unasked, f.unapplied = append(f.unasked, more.unasked...), append(f.unapplied, more.unapplied...)
+	f.unasked = append(f.unasked, more.unasked...)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}
@@ -133,11 +132,11 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 					found.signUps[string(label)] = true
 				}
 			}
-			if !r.names(label) {
+			if !r.Trail.Names(label) {
 				return
 			}
 			r.noteLeaver(found, s, v, label, record)
-			if sealed && last > 0 && (r.erased(s, v, label, record, last-1) || r.doomed(s, label, record)) {
+			if sealed && last > 0 && r.erased(s, v, label, record, last-1) {
 				found.withheld = append(found.withheld, hash)
 			}
 		}
@@ -202,9 +201,7 @@ func recordItem(label []byte, record *store.Record) protocol.Item {
 // gets a first version only as a copy or as a sign-up that the log before sent on, and a second value only if it has moved.
 func (s *source) voids(label []byte, record *store.Record) bool {
 	copied := record.Count() == 1 || record.Count() == 2 && isErasure(record, 1)
-	original := s.rejudged[string(label)]
-	rejudged := original != nil && record.Count() == 1 && bytes.Equal(original, recordItem(label, record).Value)
-	return (s.void && copied || rejudged) && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
+	return s.void && copied && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
 }
 
 func isErasure(record *store.Record, v kt.Version) bool {

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"slices"
+	"time"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -17,13 +21,15 @@ import (
 
 // findUntrusted returns the full target's first versions that had not moved as of a stolen log's end, and are not what that log then had.
 func (r *Recovery) findUntrusted(ctx context.Context, plan *plan, s *source, p *progress) (items []protocol.Item, _ error) {
-	if !s.stolen || s.sealed() || !plan.movedInto && len(s.later) == 0 {
+	if !s.stolen || s.sealed() {
 		return nil, nil
 	}
-	labels, err := r.findChanged(ctx, s, p)
-	if err != nil {
+	changed, errChanged := r.findChanged(ctx, s, p)
+	signUps, errSignUps := r.findSignUps(ctx, plan.sources[slices.Index(plan.sources, s):], p.filledBy)
+	if err := cmp.Or(errChanged, errSignUps); err != nil {
 		return nil, err
 	}
+	labels := append(changed, signUps...)
 	first, err := r.Additions(ctx, r.Target, 0, labels...)
 	for i := range first {
 		if first[i].Value != nil && !bytes.Equal(first[i].Value, erasedMark) {
@@ -33,26 +39,25 @@ func (r *Recovery) findUntrusted(ctx context.Context, plan *plan, s *source, p *
 	return items, err
 }
 
-// findChanged returns the labels that a source gained after its end, and the unmoved ones that have another value in the target.
+// findChanged returns a source's unmoved labels that have another value in the target.
 // The fill has only counted those, so it makes each copy again, which changes nothing.
 func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (labels [][]byte, failure error) {
-	changed := map[string]bool{}
-	if err := r.scanBeyond(ctx, s, everyCopy, func(label []byte, _ kt.Version, _ []byte) { changed[string(label)] = true }); err != nil {
-		return nil, err
+	if p.Diverged == 0 {
+		return nil, nil
 	}
 	var copies []protocol.Item
 	compare := func() {
 		if failure == nil {
 			failure = r.putAll(ctx, protocol.Copy, copies, p, func(item protocol.Item, result protocol.PutResult) {
 				if result.Outcome == protocol.Differs {
-					changed[string(item.Label)] = true
+					labels = append(labels, item.Label)
 				}
 			})
 		}
 		copies = nil
 	}
 	err := s.eachUser(func(v survivor, label []byte, record *store.Record) {
-		if delete(changed, string(label)); p.Diverged == 0 || record.Tombstoned() {
+		if record.Tombstoned() {
 			return
 		}
 		if value := r.lastValue(s, v, label, record); v.Err() == nil {
@@ -63,8 +68,57 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 		}
 	})
 	compare()
-	for _, label := range slices.Sorted(maps.Keys(changed)) {
-		labels = append(labels, []byte(label))
-	}
 	return labels, cmp.Or(err, failure)
+}
+
+// findSignUps returns the target's labels that none of some sources had as of its end. No copy need show them, so it asks the target.
+// The fingerprints are keyed anew in each process, so a thief cannot choose a label that passes for another.
+func (r *Recovery) findSignUps(ctx context.Context, sources []*source, size kt.Size) (labels [][]byte, err error) {
+	var known []uint64
+	for _, s := range sources {
+		if err := s.eachUser(func(_ survivor, label []byte, _ *store.Record) { known = append(known, fingerprint(label)) }); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(known)
+	all := r.Target.PartitionBits.All()
+	for p := all.First; p < all.End && err == nil; p++ {
+		err = r.listLabels(ctx, protocol.Scan{Range: epoch.Range{First: p, End: p + 1}, To: epoch.EndRank, MinSize: size}, func(label []byte) {
+			if _, found := slices.BinarySearch(known, fingerprint(label)); !found {
+				labels = append(labels, bytes.Clone(label))
+			}
+		})
+		r.Progress("listing the labels of "+r.Target.Name, uint64(p+1), uint64(all.End))
+	}
+	return labels, err
+}
+
+const listLimit = 10 * time.Second
+
+// listLabels shows visit the target's labels in some ranks of one partition. It halves the ranks until they fit in a page.
+func (r *Recovery) listLabels(ctx context.Context, scan protocol.Scan, visit func(label []byte)) error {
+	var holders []string
+	for _, cell := range r.Target.Cells {
+		holders = append(holders, cell.Holder(scan.Range.First).Name)
+	}
+	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: func(err error) bool { return retry.Passing(err) && !protocol.ListLabels.Unknown(err) }}
+	page, err := retry.Do(ctx, r.Host, policy, func(int) (*protocol.Page, error) {
+		return protocol.ListLabels.CallAny(ctx, r.Net, new(rpc.Rotation), holders, &scan, listLimit)
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("after a theft, the replicas of log %q must list its labels, which needs this release: %w", r.Target.Name, err)
+	case page.More:
+		lower, upper := scan, scan
+		lower.To = scan.From + (scan.To-scan.From)/2
+		upper.From = lower.To
+		if err := r.listLabels(ctx, lower, visit); err != nil {
+			return err
+		}
+		return r.listLabels(ctx, upper, visit)
+	}
+	for _, item := range page.Items {
+		visit(item.Label)
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func (r *Recovery) findTrees(ctx context.Context, t *trees, notice *chain.Notice
 		}
 		s := opened(log.Name)
 		if s == nil {
-			s = r.openCopies(log)
+			s = r.openCopies(log, end.Root)
 			s.end, t.opened = end, append(t.opened, s)
 			if err := s.checkOpened(false); err != nil {
 				return err

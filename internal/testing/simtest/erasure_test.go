@@ -2,19 +2,24 @@ package simtest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -360,7 +365,8 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 }
 
 // TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
-// moment that an erasure has succeeded, no replica may show the value again.
+// moment that an erasure has succeeded, no replica may show the value again, and keepers that claim to have
+// every record have its record. The folder that it was made from is never read again.
 func TestErasureSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -384,11 +390,29 @@ func runErasureSeed(t *testing.T, seed uint64) {
 			}
 		})
 	}
+	folder, recorded := newFolder(t), map[string]bool{}
+	colleague := colleagueOf(t, folder)
+	checkKept := func() (whole bool) {
+		var keepers []string // those that a disaster spares
+		for _, n := range erasures.Keepers(c.Layout) {
+			if n.Role == layout.Witness && c.Chance(0.8) || c.Chance(0.1) {
+				keepers = append(keepers, n.Name)
+			}
+		}
+		return c.checkKept(colleague, keepers, maps.Clone(recorded))
+	}
+	load.every(2*time.Second, func() { checkKept() })
 	eraseSoon := func(labels []string) {
 		for _, label := range labels {
 			c.Operator.Host.Go(func() {
 				c.Sleep(c.Between(0, 15*time.Second))
-				c.persist(func() error { return second(c.erase(label)) })
+				c.persist(func() error {
+					entry, _, err := folder.Trail(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
+					if err == nil {
+						recorded[entry.ID] = true
+					}
+					return err
+				})
 				erased = append(erased, label)
 			})
 		}
@@ -403,8 +427,40 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	c.eventually(3*time.Minute, "all are erased", func() bool { return len(erased) == len(labels) })
 	c.awaitServing()
 	c.awaitPurged(time.Minute, labels...)
+	c.eventually(time.Minute, "some keepers have every record", checkKept)
 	load.stop()
 	c.oracle.checkHeads()
+}
+
+// checkKept asks only some keepers, and reports whether they claim to have every record. If so, they must have those of some erasures.
+func (c *cluster) checkKept(folder *deploy.Folder, keepers []string, missing map[string]bool) (whole bool) {
+	o := c.operator
+	o.Net = reaching{o.Net, keepers}
+	trail := folder.Trail(o)
+	whole, err := trail.Gather(ctx, nil, false)
+	c.must(err)
+	for _, e := range trail.List(nil) {
+		if e.Complete {
+			delete(missing, e.ID)
+		}
+	}
+	if whole && len(missing) > 0 {
+		c.fail("%v claim to have every record, and lack %v", keepers, missing)
+	}
+	return whole
+}
+
+// reaching is a network on which only some nodes answer.
+type reaching struct {
+	rpc.Network
+	nodes []string
+}
+
+func (n reaching) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if !slices.Contains(n.nodes, node) {
+		return nil, api.Errorf(api.Unavailable, "it is lost")
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
 }
 
 // A voting replica stops showing a value when it applies the erasure's epoch. A follower may not

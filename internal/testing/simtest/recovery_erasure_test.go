@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -81,34 +82,22 @@ func TestAnErasureWhileTheNoticeIsBeingSignedHolds(t *testing.T) {
 }
 
 // colleague returns the folder of an operator who has a copy of config/.
-func (r *rescue) colleague() *deploy.Folder {
-	dir := r.t.TempDir()
-	r.need(os.CopyFS(filepath.Join(dir, "config"), os.DirFS(filepath.Join(r.folder.Dir, "config"))))
+func (r *rescue) colleague() *deploy.Folder { return colleagueOf(r.t, r.folder) }
+
+func colleagueOf(t *testing.T, of *deploy.Folder) *deploy.Folder {
+	dir := t.TempDir()
+	errCopy := os.CopyFS(filepath.Join(dir, "config"), os.DirFS(filepath.Join(of.Dir, "config")))
 	folder, err := deploy.Open(dir)
-	r.need(err)
-	r.t.Cleanup(folder.Close)
+	if err := errors.Join(errCopy, err); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(folder.Close)
 	return folder
 }
 
+// gatherTrail puts another folder's trail in the operator's.
 func (r *rescue) gatherTrail(from *deploy.Folder) {
-	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(from.Dir, "erasures"))))
-}
-
-func TestATrailThatComesAfterTheFillIsApplied(t *testing.T) {
-	r := startRescue(t, 1)
-	colleague, sealed, stale := r.colleague(), r.sealWithSecrets(), r.backUp("new")
-	r.need(r.eraseFrom(colleague, "alice"))
-	r.stop("new")
-	signed := *r.fill(r.job(r.addLog(), stale)).Notice
-	r.gatherTrail(colleague)
-	r.refuses(r.job("third"), "needs the same copies")
-	r.fill(r.job("third", stale))
-	if !r.publish("third").Says(&signed) {
-		t.Error("the notice has to be signed again")
-	}
-	r.expect("alice", "erased")
-	r.expect("bob", secretOf("bob"))
-	r.checkOnlyAliceIsErased(sealed)
+	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures", filepath.Base(from.Dir)), os.DirFS(filepath.Join(from.Dir, "erasures"))))
 }
 
 func TestAnErasureInAnOverruledFillCoversOnlyWhatCameBeforeIt(t *testing.T) {
@@ -120,7 +109,7 @@ func TestAnErasureInAnOverruledFillCoversOnlyWhatCameBeforeIt(t *testing.T) {
 	r.erase("alice")
 	r.set("alice", "second")
 	latest := r.backUp("old")
-	r.need(r.eraseFrom(r.colleague(), "bob")) // so that only the filled log tells of it
+	r.eraseUnshared(r.colleague(), "bob") // so that only the filled log tells of it
 	r.stop("old")
 	r.recover(trusting(r.job(r.addLog(), latest, r.kill("new")), latest))
 	r.expect("alice", "second")
@@ -134,7 +123,7 @@ func TestEveryOperatorsErasuresOutlastARecovery(t *testing.T) {
 	r.set("bob", "his")
 	stale := r.backUp("old")
 	r.erase("alice")
-	r.need(r.eraseFrom(colleague, "bob"))
+	r.eraseUnshared(colleague, "bob")
 	r.stop("old")
 	r.gatherTrail(colleague)
 	r.recover(r.job("new", stale))
@@ -208,16 +197,11 @@ func (r *rescue) failToErase(label string, down ...string) string {
 // attemptToErase returns the ID of an erasure that must not complete.
 func (r *rescue) attemptToErase(label string) string {
 	r.t.Helper()
-	before, err := r.folder.Erasures()
-	r.need(err)
-	if r.eraseFrom(r.folder, label) == nil {
+	id, err := r.eraseOver(r.operator.Net, r.folder, label)
+	if err == nil {
 		r.t.Fatal("the erasure completed")
 	}
-	after, err := r.folder.Erasures()
-	r.need(err)
-	return slices.DeleteFunc(after, func(e deploy.TrailEntry) bool {
-		return slices.ContainsFunc(before, func(earlier deploy.TrailEntry) bool { return earlier.ID == e.ID })
-	})[0].ID
+	return id
 }
 
 // Alice has a secret in the sealed log. Each case fails to erase her, and returns that attempt and a recovery's copies.
@@ -266,7 +250,7 @@ func TestAFailedErasureDestroysNothingUnasked(t *testing.T) {
 					r.checkOnlyAliceIsErased(sealed)
 					return
 				}
-				r.need(os.Remove(filepath.Join(r.folder.Dir, "erasures", id+".json")))
+				r.withdraw(id)
 				r.recover(job())
 				r.expect("alice", c.kept)
 				r.rewind(sealed)
@@ -445,7 +429,7 @@ func TestAnErasureFailsIfTheLogsKnowASuccessorThatTheFolderLacks(t *testing.T) {
 	}
 }
 
-// Alice was erased after the new log's backup, from a folder whose trail is not at hand. Bob saved again before it.
+// Alice was erased after the new log's backup, by an earlier release whose trail is not at hand. Bob saved again before it.
 func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
 	for way, want := range map[string]string{"the trail is brought": "erased", "she is erased again": "erased", "it is given up": "personal"} {
 		t.Run(way, func(t *testing.T) {
@@ -455,10 +439,10 @@ func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
 			r.set("bob", "personal")
 			r.moveAll("old")
 			r.set("alice", "personal")
-			r.need(r.eraseFrom(colleague, "bob"))
+			r.eraseUnshared(colleague, "bob")
 			r.set("bob", "later")
 			stale := r.backUp("new")
-			r.need(r.eraseFrom(colleague, "alice"))
+			r.eraseUnshared(colleague, "alice")
 			r.stop("new")
 			last := r.kill("old")
 			job := r.job(r.addLog(), stale, last)
@@ -485,9 +469,9 @@ func TestAMovedMarkOfErasureIsNotTakenForAnErasedValue(t *testing.T) {
 	r := startRescue(t, 1)
 	colleague := r.colleague()
 	r.set("alice", "personal")
-	r.need(r.eraseFrom(colleague, "alice"))
+	r.eraseUnshared(colleague, "alice")
 	r.moveAll("old")
-	r.need(r.eraseFrom(colleague, "alice"))
+	r.eraseUnshared(colleague, "alice")
 	r.set("alice", "later")
 	next, last := r.kill("new"), r.kill("old")
 	r.recover(r.job(r.addLog(), next, last))

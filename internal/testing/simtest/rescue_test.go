@@ -2,8 +2,8 @@ package simtest
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -16,11 +16,13 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -30,6 +32,7 @@ import (
 // Each log has one sequencer, one replica and one mover.
 type rescue struct {
 	*cluster
+	shape   shape          // of each log that is added
 	folder  *deploy.Folder // has the trail of erasures
 	state   *sim.Disk
 	archive string
@@ -47,9 +50,18 @@ var (
 
 func startRescue(t *testing.T, seed uint64) *rescue { return startRescueOf(t, seed, lean) }
 
+// startWitnessedRescue gives every log some witnesses.
+func startWitnessedRescue(t *testing.T, seed uint64, witnesses int) *rescue {
+	s := lean
+	s.witnesses = witnesses
+	r := startRescueOf(t, seed, s)
+	r.shape = s
+	return r
+}
+
 func startRescueOf(t *testing.T, seed uint64, s shape) *rescue {
 	folder := newFolder(t)
-	r := &rescue{cluster: start(t, seed, s), folder: folder, state: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
+	r := &rescue{cluster: start(t, seed, s), shape: lean, folder: folder, state: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
 	r.addMover(r.Layout.Logs[1])
 	return r
 }
@@ -82,7 +94,7 @@ func (r *rescue) addMover(log *layout.Log) {
 	r.boot(log.Movers[0])
 }
 
-func (r *rescue) addLog() string { return r.addLogOf(lean) }
+func (r *rescue) addLog() string { return r.addLogOf(r.shape) }
 
 func (r *rescue) addLogOf(s shape) string {
 	log := r.layOut(len(r.Layout.Logs), s)
@@ -108,10 +120,13 @@ func (r *rescue) awaitLog(log string) {
 	})
 }
 
+// stop kills every node of some logs but their witnesses.
 func (r *rescue) stop(logs ...string) {
 	for _, log := range logs {
 		for _, m := range r.machines(r.nodesOf(log)) {
-			m.Kill()
+			if m.Role != layout.Witness {
+				m.Kill()
+			}
 		}
 	}
 }
@@ -129,8 +144,11 @@ func (r *rescue) dismiss(logs ...string) {
 	after := slices.Clone(r.Layout.Logs)
 	for i, log := range after {
 		if slices.Contains(logs, log.Name) {
+			for _, m := range r.machines(log.Witnesses) {
+				m.Kill()
+			}
 			bare := *log
-			bare.Sequencers, bare.Cells, bare.Movers = nil, nil, nil
+			bare.Sequencers, bare.Cells, bare.Movers, bare.Witnesses = nil, nil, nil, nil
 			after[i] = &bare
 		}
 	}
@@ -180,11 +198,10 @@ func copyIn(b backup, replica string) recovery.Copy {
 
 // job is one run of the command, which reads the folder anew.
 func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
-	trail, err := r.folder.IndexErasures()
-	r.need(err)
 	job := &recovery.Recovery{
 		Operator: r.operator, Target: r.Layout.Log(to), Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
-		Shipped: r.shipped, Earlier: r.earlier, Trail: trail, State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
+		Shipped: r.shipped, Earlier: r.earlier, Trail: r.folder.Trail(r.operator), Unwitnessed: r.shape.witnesses == 0,
+		State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
 		Placement: func(log string) (epoch.PlacementKey, error) { return epoch.PlacementKey(new(r.secrets[log])[:]), nil },
 	}
 	for _, b := range copies {
@@ -254,15 +271,55 @@ func (r *rescue) recover(job *recovery.Recovery) *chain.Notice {
 
 // eraseFrom does what the command does in an operator's folder.
 func (r *rescue) eraseFrom(folder *deploy.Folder, labels ...string) error {
-	entry, err := folder.StartErasure(asBytes(labels), "")
+	return second(r.eraseOver(r.operator.Net, folder, labels...))
+}
+
+func (r *rescue) eraseOver(net rpc.Network, folder *deploy.Folder, labels ...string) (id string, _ error) {
+	o := r.operator
+	o.Host, o.Net = skewedHost{o.Host, r.operatorSkew}, net
+	entry, _, err := folder.Trail(o).Erase(ctx, asBytes(labels), "", context.Cause)
+	if entry == nil {
+		r.t.Fatal(err)
+	}
+	return entry.ID, err
+}
+
+type skewedHost struct {
+	host.Host
+	skew time.Duration
+}
+
+func (h skewedHost) Now() time.Time { return h.Host.Now().Add(h.skew) }
+
+// eraseUnshared erases as release 0.5.0 did, which left its record only in the folder.
+func (r *rescue) eraseUnshared(folder *deploy.Folder, labels ...string) (id string) {
+	r.t.Helper()
+	id, err := r.eraseOver(unsharing{r.operator.Net}, folder, labels...)
+	r.need(errors.Join(err, os.Remove(filepath.Join(folder.Dir, "erasures", ".shared"))))
+	return id
+}
+
+type unsharing struct{ rpc.Network }
+
+func (n unsharing) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method == "keep-erasures" {
+		return nil, nil
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+func (r *rescue) withdraw(ids ...string) {
+	r.t.Helper()
+	r.need(r.folder.Trail(r.operator).Withdraw(ctx, ids...))
+}
+
+// unapplied returns the erasures for which `keyferry erasures` would exit with 3.
+func (r *rescue) unapplied() []string {
+	job := r.job("")
+	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	ids, err := job.Unapplied(recovery.CompleteRepeat)
 	r.need(err)
-	entry.Started = r.Now().Add(r.operatorSkew)
-	erasure, err := r.cluster.erase(labels...)
-	r.need(folder.FinishErasure(entry, erasure, err == nil))
-	entry.Finished = r.Now().Add(r.operatorSkew)
-	simulated, unwritten := json.Marshal(entry)
-	r.need(errors.Join(unwritten, deploy.Save(filepath.Join(folder.Dir, "erasures", entry.ID+".json"), simulated)))
-	return err
+	return ids
 }
 
 func (r *rescue) erase(label string) {

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +33,10 @@ import (
 // After each step, no replica serves an erased value, each label has its value as of the chosen heads, and
 // each phone that wakes is told of every value that it verified and that has been lost. A new phone is warned of
 // each value that a recovery has known to be replaced. Some erasures fail and are given up, and a sealed log must
-// then keep its values. Some are in a trail that is brought only after the notice. Some reach a sealed log only through a recovery.
+// then keep its values. Some reach a sealed log only through a recovery.
+//
+// A log has no witness, one or three. Operators' trails are lost, and witnesses are stopped, emptied and restored. A lost trail
+// is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -98,14 +102,15 @@ type saga struct {
 	versions []*version
 	users    []*user
 	robbed   bool
-	distant  *deploy.Folder // has the erasures that are yet to be brought
-	unheard  []string       // the IDs of erasures that only a sealed log failed to confirm, and that the operator still wants
+	distant  []*deploy.Folder // have the trails that the operator lacks
+	harmed   bool             // most witnesses of a dead log may have been stopped, emptied or restored
+	failed   []string         // the IDs of the erasures that no log took, and that the operator no longer wants
 }
 
 func runSaga(t *testing.T, seed uint64) {
 	// A recovery starts a task for each processor, and a seed must run alike on every machine.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(int(2 - seed%2)))
-	s := &saga{rescue: startRescue(t, seed), labels: []string{"ann", "bob", "cy", "di"}, logs: map[string]*logModel{}, current: map[string]*version{}}
+	s := &saga{rescue: startWitnessedRescue(t, seed, []int{0, 1, 3}[seed%3]), labels: []string{"ann", "bob", "cy", "di"}, logs: map[string]*logModel{}, current: map[string]*version{}}
 	for _, name := range logNames {
 		s.logs[name] = &logModel{moment: moment{held: map[string]*version{}, tookOver: name == "old"}}
 	}
@@ -119,6 +124,7 @@ func runSaga(t *testing.T, seed uint64) {
 		{"update", s.update}, {"update", s.update}, {"update", s.update}, {"update", s.update}, {"wake", s.wake}, {"wake", s.wake}, {"wake", s.wake},
 		{"erase", s.eraseOne}, {"fail to erase", s.failToEraseOne}, {"back up", s.backUpAll}, {"back up", s.backUpAll}, {"move half", s.moveHalf}, {"seal", s.seal},
 		{"restore", s.restoreSealed}, {"recover", s.recoverSomehow}, {"recover", s.recoverSomehow}, {"retire", s.retireOldest},
+		{"erase", s.eraseOne}, {"lose the trail", s.loseTrail}, {"harm a witness", s.harmWitness},
 	}
 	for range sagaSteps {
 		if s.charge+4 > len(logNames) || t.Failed() {
@@ -205,10 +211,8 @@ func (s *saga) eraseOne() {
 	if s.Chance(0.5) {
 		s.erase(label)
 	} else {
-		if s.distant == nil {
-			s.distant = s.colleague()
-		}
-		s.need(s.eraseFrom(s.distant, label))
+		s.distant = append(s.distant, s.colleague())
+		s.need(s.eraseFrom(s.distant[len(s.distant)-1], label))
 	}
 	s.noteErased(label)
 }
@@ -227,7 +231,7 @@ func (s *saga) eraseUnheard() {
 		sealed := func(l *layout.Log) bool { return m.From == s.replica(l.Name) }
 		return m.Method != protocol.ReadRecord.Name || m.Answer || !slices.ContainsFunc(s.standing(), sealed)
 	}
-	s.unheard = append(s.unheard, s.attemptToErase(label))
+	s.attemptToErase(label)
 	s.noteErased(label)
 	s.afterStep8 = func(abandoned []string) {
 		s.afterStep8 = nil
@@ -242,11 +246,79 @@ func (s *saga) eraseUnheard() {
 	}
 }
 
-func (s *saga) bringTrail() {
-	if s.distant != nil {
-		s.gatherTrail(s.distant)
+func (s *saga) loseTrail() {
+	elsewhere := s.colleague()
+	if os.Rename(filepath.Join(s.folder.Dir, "erasures"), filepath.Join(elsewhere.Dir, "erasures")) == nil {
+		s.distant = append(s.distant, elsewhere)
+	}
+}
+
+func (s *saga) bringTrails() {
+	for _, folder := range s.distant {
+		s.gatherTrail(folder)
 	}
 	s.distant = nil
+}
+
+// takeBack restarts a witness with an empty disk, or with a backup of its own.
+func (s *saga) takeBack(witness *sim.Machine) {
+	var disk sim.Snapshot
+	if backups := s.logs[witness.Log].backups; len(backups) > 0 && s.Chance(0.5) {
+		disk = pick(s.cluster, backups).disks[witness.Name]
+	}
+	restore(witness, disk)
+}
+
+func (s *saga) harmWitness() {
+	if witnesses := s.machines(s.Layout.Logs[s.charge].Witnesses); len(witnesses) > 0 {
+		s.takeBack(pick(s.cluster, witnesses))
+		s.Sleep(2 * refillTime)
+	}
+}
+
+// spreadDisaster harms the keepers that have outlived some dead logs.
+func (s *saga) spreadDisaster(dead []string) {
+	for _, name := range dead {
+		witnesses, harmed := s.machines(s.Layout.Log(name).Witnesses), 0
+		for _, m := range witnesses {
+			switch s.Rand.IntN(4) {
+			case 0:
+				continue
+			case 1:
+				m.Kill()
+			default:
+				s.takeBack(m)
+			}
+			harmed++
+		}
+		s.harmed = s.harmed || 2*harmed >= len(witnesses)
+	}
+	for _, log := range s.standing() {
+		s.rewind(s.logs[log.Name].backup)
+	}
+}
+
+// waiving gives the waiver if a recovery asks for it, and reports whether it did.
+func (s *saga) waiving(job *recovery.Recovery) bool {
+	job.Unwitnessed = false
+	_, err := s.givingUp(job).Preview(ctx, true)
+	job.Unwitnessed = err != nil && strings.Contains(err.Error(), waiver)
+	if job.Unwitnessed && !s.harmed && s.shape.witnesses > 0 {
+		s.t.Fatalf("the witnesses are sound, and yet %v", err)
+	}
+	return job.Unwitnessed
+}
+
+// eraseAgain follows the advice about trails that were brought after the notice.
+func (s *saga) eraseAgain() {
+	trail, unapplied := s.folder.Trail(s.operator), s.unapplied()
+	s.need(second(trail.Gather(ctx, nil, false)))
+	for _, label := range s.labels {
+		if slices.ContainsFunc(trail.List([]byte(label)), func(e deploy.TrailEntry) bool { return slices.Contains(unapplied, e.ID) }) {
+			s.erase(label)
+			s.noteErased(label)
+		}
+	}
 }
 
 func (s *saga) failToEraseOne() {
@@ -254,21 +326,20 @@ func (s *saga) failToEraseOne() {
 	for _, log := range s.Layout.Logs {
 		replicas = append(replicas, layout.Names(log.Replicas())...)
 	}
-	s.failToErase(pick(s.cluster, s.labels), replicas...)
+	s.failed = append(s.failed, s.failToErase(pick(s.cluster, s.labels), replicas...))
 }
 
-// givingUp moves out of the trail each failed erasure that a recovery asks about, unless it is wanted, and leaves the others there.
+// givingUp withdraws each failed erasure that a recovery asks about, unless it is wanted. After a theft it is asked about others too.
 func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 	if _, err := job.Preview(ctx, true); err != nil {
 		for _, asked := range regexp.MustCompile(`erasure (\S+) did not complete`).FindAllStringSubmatch(err.Error(), -1) {
-			if slices.Contains(s.unheard, asked[1]) {
-				job.Erasures = append(job.Erasures, asked[1])
+			if slices.Contains(s.failed, asked[1]) {
+				s.withdraw(asked[1])
 			} else {
-				s.need(os.Remove(filepath.Join(s.folder.Dir, "erasures", asked[1]+".json")))
+				job.Erasures = append(job.Erasures, asked[1])
 			}
 		}
 	}
-	job.Trail, job.Revive = s.job(job.Target.Name).Trail, s.distant != nil // whose trail is applied afterwards
 	return job
 }
 
@@ -326,10 +397,19 @@ func (s *saga) retireOldest() {
 // recoverSomehow loses the log in charge, and sometimes the next one too.
 func (s *saga) recoverSomehow() {
 	dead := []string{logNames[s.charge]}
-	target := s.next()
 	if s.Chance(0.3) {
-		dead, target = append(dead, target), s.addLog()
+		dead = append(dead, s.next())
 	}
+	target := logNames[s.charge+len(dead)]
+	addTarget := func() {
+		if s.Layout.Log(target) == nil {
+			s.addLog()
+		}
+	}
+	if s.Chance(0.3) {
+		addTarget()
+	}
+	s.Sleep(refillTime)
 	if len(s.standing()) > 0 && s.Chance(0.5) {
 		s.eraseUnheard()
 	}
@@ -341,18 +421,20 @@ func (s *saga) recoverSomehow() {
 	if backups := s.logs[dead[0]].backups; len(backups) > 0 && s.Chance(0.3) { // a restore forks it, and an erasure follows
 		s.eraseOnAFork(pick(s.cluster, backups), dead)
 	}
+	if s.harmed = false; s.Chance(0.5) {
+		s.spreadDisaster(dead)
+	}
+	addTarget()
 	var tried map[string]*moment
 	if s.Chance(0.3) { // a false start, which is never published
 		var job *recovery.Recovery
-		s.bringTrail()
-		job, tried = s.choose(target)
+		if job, tried = s.choose(target); s.waiving(job) {
+			s.bringTrails()
+		}
 		s.fill(s.givingUp(job))
 		s.logs[target].moment, s.logs[target].falseStart = s.now(target), true
 		s.stop(target)
 		target = s.addLog()
-	}
-	if s.Chance(0.4) {
-		s.bringTrail()
 	}
 	job, ends := s.choose(target)
 	job.Stolen = job.Stolen && (tried == nil || len(job.Lost) == 0) // or it asks whether the false start is a thief's
@@ -360,20 +442,18 @@ func (s *saga) recoverSomehow() {
 		job.Stolen = job.Stolen && (!s.logs[name].falseStart || end.disks == nil || s.logs[name].ended == nil || !losesAny(ends))
 	}
 	s.t.Logf("  to %s, with %v lost and the heads of %v", target, job.Lost, slices.Sorted(maps.Keys(job.Heads)))
-	s.recover(s.givingUp(job))
-	if s.distant != nil {
-		s.t.Log("  and a trail is brought")
-		s.bringTrail()
-		again := s.job(target)
-		again.Copies = maps.Clone(job.Copies)
-		for _, name := range slices.Sorted(maps.Keys(again.Copies)) {
-			if s.Chance(0.5) { // with the last disks, which have erased the values
-				again.Copies[name] = append(slices.Clip(again.Copies[name]), s.copyOf(s.logs[name].backup))
-			}
-		}
-		s.fill(s.givingUp(again))
-		s.Sleep(6 * time.Second) // for the sealed logs to read their erasures
+	waived := s.waiving(job)
+	if waived && s.Chance(0.5) {
+		s.bringTrails()
 	}
+	late := waived && len(s.distant) > 0
+	s.recover(s.givingUp(job))
+	if late {
+		s.t.Log("  and trails are brought")
+		s.bringTrails()
+		s.eraseAgain()
+	}
+	s.checkUnapplied()
 	s.noteListed(job, ends, tried != nil)
 	if filled := &s.logs[s.Layout.Log(target).Predecessor].moment; tried != nil && !overrules(ends, tried) {
 		filled.held = overlay(filled.held, tried)
@@ -432,11 +512,12 @@ func overrules(ends, tried map[string]*moment) bool {
 }
 
 func (s *saga) eraseOnAFork(root moment, dead []string) {
-	if len(dead) > 1 || len(s.logs[s.next()].held) > 0 || !root.tookOver {
+	if len(dead) > 1 || len(s.logs[logNames[s.charge+1]].held) > 0 || !root.tookOver {
 		return
 	}
 	s.rewind(root.backup)
 	s.eraseOne()
+	s.Sleep(refillTime)
 	s.stop(dead...)
 }
 

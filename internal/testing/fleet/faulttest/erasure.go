@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -67,13 +66,8 @@ func (as *accounts) draw() *account {
 func (as *accounts) erase(ctx context.Context, a *account) error {
 	as.askAll(ctx, a)
 	r := as.begin(check.Erase, operator, a.label)
-	entry, err := as.Site.StartErasure([][]byte{a.label}, "")
-	if err != nil {
-		return err
-	}
-	erasure, err := as.Site.Operator.Erase(ctx, a.label)
+	_, _, err := as.Site.Trail(as.Site.Operator).Erase(ctx, [][]byte{a.label}, "", context.Cause)
 	as.end(r, err)
-	err = errors.Join(err, as.Site.FinishErasure(entry, erasure, err == nil))
 	as.askAll(ctx, a)
 	return err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
-	"errors"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,7 +47,7 @@ func (o *faultTest) playRecovery(ctx context.Context, d *drill.Drill) error {
 		})
 		t.die(cell)
 		t.sleep(2 * outage)
-		t.die(slices.DeleteFunc(o.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Log != o.old.Name }))
+		t.die(slices.DeleteFunc(o.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Log != o.old.Name || n.Role == layout.Witness }))
 		t.step(func() error {
 			return o.await(ctx, "the old log to stop", func() bool { return o.leaderState(ctx, o.old).Leader == "" })
 		})
@@ -76,15 +74,14 @@ func (t *trial) die(nodes []*layout.Node) {
 // recoverFrom does what keyferry recover does, and records the head that the notice names.
 func (t *trial) recoverFrom(cell []*layout.Node) error {
 	r, state := t.accounts.begin(check.Recover, operator, nil), filepath.Join(t.Dir, deploy.RecoveryDir)
-	erasures, err := t.Site.IndexErasures()
-	if err = errors.Join(err, os.MkdirAll(state, 0o700)); err != nil {
+	if err := os.MkdirAll(state, 0o700); err != nil {
 		return err
 	}
 	job := &recovery.Recovery{
-		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Trail: erasures,
+		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Trail: t.Site.Trail(t.Site.Operator),
 		State: host.Dir(state), Archive: t.accounts.archiveDir(), Progress: func(string, uint64, uint64) {},
 	}
-	job.Erasures = erasures.Outside(t.new.Name, math.MaxUint64) // the operator gives up none of those that the faults cut short
+	job.Erasures = []string{recovery.AllErasures} // the operator gives up none of those that the faults cut short
 	for _, n := range cell {
 		job.Copies[t.old.Name] = append(job.Copies[t.old.Name], recovery.Copy{Name: n.Name, Disk: host.Dir(t.data(n.Name))})
 	}

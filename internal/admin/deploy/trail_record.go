@@ -1,0 +1,92 @@
+package deploy
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/admin/recovery"
+)
+
+// trailRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal or a basis.
+type trailRecord struct {
+	Version int `json:"version"`
+	// Entry has some of an erasure's labels, and Part is the place of the first among them all.
+	// An erasure is recorded once before it begins, and again with its outcome.
+	Entry *TrailEntry `json:"entry,omitempty"`
+	Part  int         `json:"part,omitempty"`
+	Key   trailKey    `json:"key,omitempty"` // of the entry's fingerprints, since its folder may be lost
+
+	Withdrawn string          `json:"withdrawn,omitempty"` // the ID of an erasure that the operator has given up
+	Basis     *recovery.Basis `json:"basis,omitempty"`
+}
+
+// labelsPerRecord keeps a record to about 100 kB.
+const labelsPerRecord = 4096
+
+// records cuts an entry into records.
+func (e *TrailEntry) records(key trailKey) (records []trailRecord) {
+	for first, end := 0, 0; first < len(e.Fingerprints) || len(records) == 0; first = end {
+		end = min(first+labelsPerRecord, len(e.Fingerprints))
+		for end < len(e.Fingerprints) && bytes.Equal(e.Fingerprints[end], e.Fingerprints[end-1]) {
+			end++ // Sooner has only the first place of a label that was named twice
+		}
+		part := e.Summary()
+		part.Fingerprints = e.Fingerprints[first:end]
+		for _, sooner := range e.Sooner {
+			from, _ := slices.BinarySearch(sooner.Labels, first)
+			if to, _ := slices.BinarySearch(sooner.Labels, end); to > from {
+				sooner.Labels = sooner.Labels[from:to]
+				part.Sooner = append(part.Sooner, sooner)
+			}
+		}
+		records = append(records, trailRecord{Version: trailVersion, Entry: &part, Part: first, Key: key})
+	}
+	return records
+}
+
+// trailCipher encrypts records with AES-GCM. The nonce is a keyed hash of the record, so every folder
+// makes the same bytes of one record, and the keepers hold it once.
+type trailCipher struct {
+	cipher.AEAD
+	nonces trailKey
+}
+
+func (f *Folder) trailCipher() (*trailCipher, error) {
+	own, err := f.trailKey()
+	if err != nil {
+		return nil, err
+	}
+	key := Options{Seed: own}.draw("records")
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCM(block)
+	return &trailCipher{aead, own}, err
+}
+
+func (c *trailCipher) seal(record trailRecord) ([]byte, error) {
+	plain, err := json.Marshal(record)
+	nonce := slices.Clip(c.nonces.sum("nonce ", plain)[:c.NonceSize()])
+	return c.Seal(nonce, nonce, plain, nil), err
+}
+
+// open returns nil for bytes that no operator of this directory made. A keeper may be dishonest, and must not stop a recovery.
+func (c *trailCipher) open(sealed []byte) (*trailRecord, error) {
+	var plain []byte
+	if len(sealed) > c.NonceSize() {
+		plain, _ = c.Open(nil, sealed[:c.NonceSize()], sealed[c.NonceSize():], nil)
+	}
+	if plain == nil {
+		return nil, nil
+	}
+	record := new(trailRecord)
+	if err := json.Unmarshal(plain, record); err != nil || record.Version != trailVersion {
+		return nil, fmt.Errorf("a record of an erasure has format version %d, and this keyferry reads version %d", record.Version, trailVersion)
+	}
+	return record, nil
+}

@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A fill applies the erasures that the trail has when it begins, and no others. Another can still turn up: the operator
+// waived the witnesses, an earlier release left it in a colleague's folder, or it was tried while the log was dead.
+// The fill's copies are younger than such an erasure, so it does not cover them, and the operator must erase its labels again.
+
+// Basis is what a fill went by. The trail keeps one from before the first copy, and another with the last two fields.
+type Basis struct {
+	Log         string       `json:"log"`
+	ID          kt.Hash      `json:"id"` // of that log, since one that is replaced may leave its name to the next
+	Began       kt.Timestamp `json:"began,omitempty"`
+	Abandoned   []string     `json:"abandoned,omitempty"`
+	Erasures    []string     `json:"erasures,omitempty"` // their IDs, in order
+	Unwitnessed bool         `json:"unwitnessed,omitempty"`
+
+	Ended    kt.Timestamp `json:"ended,omitempty"`
+	FilledBy kt.Size      `json:"filled_by,omitempty"`
+}
+
+func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMilli()) }
+
+// beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
+func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
+	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Abandoned: p.abandoned, Erasures: r.Trail.IDs(), Unwitnessed: r.Unwitnessed}
+	if p.repeated {
+		earlier, _, err := r.basisOf(r.Target, false)
+		if err != nil {
+			return err
+		}
+		b.Erasures = intersect(b.Erasures, earlier.Erasures)
+	}
+	return r.Trail.Note(ctx, b)
+}
+
+func (r *Recovery) endBasis(ctx context.Context, filledBy kt.Size) error {
+	return r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Ended: r.now(), FilledBy: filledBy})
+}
+
+func intersect(ids, sorted []string) []string {
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, found := slices.BinarySearch(sorted, id); return !found })
+}
+
+// basisOf puts together what every run that filled a log has noted. Left says that a later recovery has left that log.
+func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _ error) {
+	all = Basis{Log: log.Name, ID: log.ID()}
+	for _, b := range r.Trail.Bases() {
+		if b.ID != all.ID {
+			continue
+		}
+		if all.Ended, all.FilledBy = max(all.Ended, b.Ended), max(all.FilledBy, b.FilledBy); b.Began == 0 {
+			continue
+		}
+		if found {
+			b.Erasures = intersect(all.Erasures, b.Erasures)
+		}
+		all.Erasures, all.Abandoned, all.Unwitnessed, found = b.Erasures, append(all.Abandoned, b.Abandoned...), all.Unwitnessed || b.Unwitnessed, true
+	}
+	if found {
+		return all, true, nil
+	}
+	return r.basisInFolder(log, left)
+}
+
+// outset is the file in which release 0.5.0 listed the trail before its first copy.
+type outset struct{ erasures []string }
+
+// Code implements wire.Message.
+func (o *outset) Code(c *wire.Codec) {
+	c.Bool(new(bool))
+	wire.Uint(c, new(kt.Size))
+	wire.Uint(c, new(kt.Timestamp))
+	wire.Slice(c, &o.erasures, func(id *string, c *wire.Codec) { wire.String(c, id) })
+	c.Bool(new(bool))
+}
+
+// basisInFolder reads what release 0.5.0 noted of a fill. That release could apply further erasures afterwards,
+// which do not count once the log is left, since it may have been recovered from a backup that lacks them.
+func (r *Recovery) basisInFolder(log *layout.Log, left bool) (b Basis, found bool, _ error) {
+	var first outset
+	p, err := r.loadProgress(log)
+	if err == nil {
+		err = progressFile(log, "outset", "keyferry recovery outset 1\n").Load(r.State, &first)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return b, false, err
+	}
+	b = Basis{Log: log.Name, ID: log.ID(), Abandoned: p.Abandoned, Erasures: first.erasures}
+	if p.Notice != nil {
+		if b.FilledBy = p.Notice.FilledBy; !left {
+			b.Erasures = p.premises.erasures
+		}
+	}
+	slices.Sort(b.Erasures)
+	return b, err == nil, nil
+}
+
+// fills returns the basis of each log that a recovery has filled, oldest first. If an earlier release filled one from another
+// folder, nothing says what it had. A later recovery then takes it to have had no erasure.
+func (r *Recovery) fills() (fills []Basis, _ error) {
+	logs := r.Layout().Logs
+	for i, log := range slices.Backward(logs) {
+		b, found, err := r.basisOf(log, len(fills) > 0)
+		if err != nil {
+			return nil, err
+		}
+		for _, encoded := range append(slices.Clip(r.Earlier), r.Shipped) {
+			if n, err := chain.ParseNotice(encoded); err == nil && !found && len(fills) > 0 && successorOf(n) == log.ID() {
+				b.FilledBy, found = n.FilledBy, true
+				for _, earlier := range logs[:i] {
+					b.Abandoned = append(b.Abandoned, earlier.Name)
+				}
+			}
+		}
+		if found {
+			fills = slices.Insert(fills, 0, b)
+		}
+	}
+	return fills, nil
+}
+
+// Repeats says which later erasures of its labels make up for one that a fill lacked.
+type Repeats bool
+
+const (
+	// AnyRepeat counts one that the filled log took. None can complete while a dead log is in the cluster file.
+	AnyRepeat Repeats = false
+	// CompleteRepeat counts only one that every server confirmed, those of the sealed logs included.
+	CompleteRepeat Repeats = true
+)
+
+// Unapplied returns the IDs of the erasures that a recovery lacked, and that have not been repeated. The trail must have been gathered.
+func (r *Recovery) Unapplied(repeats Repeats) ([]string, error) {
+	fills, err := r.fills()
+	return r.Trail.Missed(fills, repeats), err
+}
+
+// CheckApplied fails if there are any.
+func (r *Recovery) CheckApplied(repeats Repeats) error {
+	ids, err := r.Unapplied(repeats)
+	return cmp.Or(err, ErrUnapplied(ids))
+}
+
+// ErrUnapplied returns the refusal for some of them, or nil if there are none.
+func ErrUnapplied(ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return api.Errorf(api.Unfinished, "these erasures have not reached the copies that a recovery made, so their values may be served: %s.\n"+
+		"Run 'keyferry erase' for their labels again. While a dead log is in the cluster file that exits with 3, which is enough for the notice, and it must be repeated once that log is out. "+
+		"To give an erasure up, run 'keyferry erasures --withdraw ID'", strings.Join(ids, ", "))
+}

@@ -1,0 +1,175 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/erasures"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/witness"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A dead log's witnesses give a recovery what no copy can: the erasures made since the copy, the root of the last epoch,
+// and the promise that the log signs nothing more. Only the operator may do without them.
+
+const (
+	witnessLimit = 3 * time.Second
+	waiver       = "--without-witnesses"
+)
+
+// askWitnesses returns what each of a log's witnesses says, or nil for one that is silent or of an earlier release.
+func (r *Recovery) askWitnesses(log *layout.Log, ask func(witness string) (*protocol.WitnessState, error)) []*protocol.WitnessState {
+	states := make([]*protocol.WitnessState, len(log.Witnesses))
+	_ = host.Each(r.Host, len(states), len(states), func(i int) error { // no job fails
+		if state, err := ask(log.Witnesses[i].Name); err == nil && state.Incarnation != 0 {
+			states[i] = state
+		}
+		return nil
+	})
+	return states
+}
+
+// witnessed returns what each of a log's witnesses holds, or nil. In a trial cluster it reads their folders.
+func (r *Recovery) witnessed(ctx context.Context, log *layout.Log) []*protocol.WitnessState {
+	if r.Stopped == nil {
+		return r.askWitnesses(log, func(name string) (*protocol.WitnessState, error) {
+			return protocol.WitnessStatus.Call(ctx, r.Net, name, &rpc.None{}, witnessLimit)
+		})
+	}
+	states := make([]*protocol.WitnessState, len(log.Witnesses))
+	for i, n := range log.Witnesses {
+		if state, err := witness.Check(r.Stopped[n.Name]); err == nil && state.Latest().Size > 0 {
+			states[i] = &state
+		}
+	}
+	return states
+}
+
+// witnessedRoots returns the roots of the last heads that a log's witnesses know it to have signed, or to have been about to sign.
+func (r *Recovery) witnessedRoots(ctx context.Context, log *layout.Log) (roots []kt.Hash) {
+	for _, state := range r.witnessed(ctx, log) {
+		if state != nil {
+			roots = append(roots, state.Head.Root, state.Voted.Root)
+		}
+	}
+	return roots
+}
+
+func (r *Recovery) setClosure(ctx context.Context, log *layout.Log, closure protocol.Closure) []*protocol.WitnessState {
+	return r.askWitnesses(log, func(name string) (*protocol.WitnessState, error) {
+		return protocol.SetClosure.Call(ctx, r.Net, name, &closure, witnessLimit)
+	})
+}
+
+// lackingMajority returns the witnesses that have no state, unless most have one.
+func lackingMajority(log *layout.Log, states []*protocol.WitnessState) (names []string) {
+	for i, state := range states {
+		if state == nil {
+			names = append(names, log.Witnesses[i].Name)
+		}
+	}
+	if 2*len(names) < len(states) {
+		return nil
+	}
+	return names
+}
+
+// needWitnesses fails unless most witnesses of each abandoned log answer. The operator may waive that, or say that the log is lost.
+// Once the target is full, the waiver under which it was filled still holds.
+func (r *Recovery) needWitnesses(p *plan, ask func(*layout.Log) []*protocol.WitnessState) error {
+	waived := r.Unwitnessed || p.heads == nil && slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Unwitnessed })
+	for _, log := range r.earlier() {
+		if !slices.Contains(p.abandoned, log.Name) {
+			continue
+		}
+		end, _ := p.notice.End(log.ID())
+		if silent := lackingMajority(log, ask(log)); len(silent) > 0 && !waived && end.Size > 0 && !r.isLost(log.Name) {
+			return api.Errorf(api.Unavailable, "a recovery needs most witnesses of log %q, and these are down, lost or of an earlier release: %s. Start them. "+
+				"If you cannot, put every operator's erasures/ in this folder, see that no node of that log starts again, and say %s", log.Name, strings.Join(silent, ", "), waiver)
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) checkWitnesses(ctx context.Context, p *plan) error {
+	return r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.witnessed(ctx, log) })
+}
+
+// checkWhole refuses to copy values while an erasure of one may be missing from the trail.
+// A trial cluster is one folder, all of which has been read.
+func (r *Recovery) checkWhole(p *plan, whole bool) error {
+	if r.Unwitnessed || r.Stopped != nil {
+		return nil
+	}
+	const advice = "put every operator's erasures/ in this folder, and say " + waiver
+	for _, s := range p.sources {
+		if !whole {
+			return api.Errorf(api.Unavailable, "the record of erasures may be incomplete, so the copy of log %q could bring an erased value back. "+
+				"No running replica is sure to have all of it, and neither are most witnesses: each that answered has restarted since the log died. To go on, %s", s.log.Name, advice)
+		}
+		if !slices.ContainsFunc(r.Copies[s.log.Name], keepsErasures) {
+			return api.Errorf(api.Invalid, "the copies of log %q were made by release 0.5.0 or earlier, which kept erasures only in operators' folders. "+
+				"Give a later copy, or %s", s.log.Name, advice)
+		}
+	}
+	return nil
+}
+
+func keepsErasures(c Copy) bool {
+	if c.Busy != nil {
+		return false
+	}
+	names, _ := c.Disk.List()
+	return slices.Contains(names, erasures.FileName)
+}
+
+// closeLogs closes the abandoned logs at their witnesses, so that they save nothing which the target would lack. It comes after
+// every check and before the first write, and Cancel undoes it. A trial cluster's witnesses are stopped with their log.
+func (r *Recovery) closeLogs(ctx context.Context, p *plan) error {
+	if r.Stopped != nil || p.tookOver {
+		return nil
+	}
+	return r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.setClosure(ctx, log, protocol.Closed) })
+}
+
+// closeForGood is for a notice that has been recorded. A witness that misses it stays closed all the same, since Cancel refuses.
+func (r *Recovery) closeForGood(ctx context.Context) {
+	for _, log := range r.earlier() {
+		r.setClosure(ctx, log, protocol.ClosedForGood)
+	}
+}
+
+// Cancel opens the logs before the target again at their witnesses, and returns their names. It leaves out any that a seal or a notice has ended.
+func (r *Recovery) Cancel(ctx context.Context) (opened []string, _ error) {
+	notices, err := r.published()
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range r.earlier() {
+		ending, err := r.Ending(ctx, log, r.Layout().After(log.Name))
+		if ending != move.Unended || slices.ContainsFunc(notices, func(n *chain.Notice) bool { _, ended := n.End(log.ID()); return ended }) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("%w. It may have recorded a notice, so start it, or replace it in the cluster file", err)
+		}
+		// If a notice is recorded from now on, its publisher closes the log for good, which outranks this.
+		if silent := lackingMajority(log, r.setClosure(ctx, log, protocol.Open)); len(silent) > 0 {
+			return nil, api.Errorf(api.Unavailable, "log %q stays closed until most of its witnesses answer: start %s", log.Name, strings.Join(silent, ", "))
+		}
+		opened = append(opened, log.Name)
+	}
+	if len(opened) == 0 {
+		return nil, api.Errorf(api.Invalid, "log %q has taken over, so there is no recovery to cancel", r.Target.Name)
+	}
+	return opened, nil
+}

@@ -1,0 +1,48 @@
+package erasures
+
+import (
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+var keeperRoles = []layout.Role{layout.Replica, layout.Witness}
+
+// The calls that a keeper answers. Keepers only pull from each other, and only an operator pushes.
+var (
+	// compareCall tells where the keeper's set differs from the caller's.
+	compareCall = rpc.Method[summary, comparison]{Name: "compare-erasures", Callers: keeperRoles, Foreign: true}
+	// fetchCall returns the first few of some records.
+	fetchCall = rpc.Method[digestList, recordList]{Name: "fetch-erasures", Callers: keeperRoles, Foreign: true}
+	// keepCall succeeds once the keeper has synced some records.
+	keepCall = rpc.Method[recordList, rpc.None]{Name: "keep-erasures"}
+)
+
+// comparison is a keeper's answer to compareCall.
+type comparison struct {
+	Standing
+	buckets uint64     // a bit for each that differs
+	digests digestList // all that the keeper has in those buckets
+}
+
+// Code implements wire.Message.
+func (m *comparison) Code(c *wire.Codec) {
+	c.Bool(&m.Refilled)
+	c.Bool(&m.Serving)
+	wire.Uint(c, &m.buckets)
+	m.digests.Code(c)
+}
+
+type digestList []digest
+
+// Code implements wire.Message.
+func (l *digestList) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]digest)(l), func(d *digest, c *wire.Codec) { c.Fixed(d[:]) })
+}
+
+type recordList [][]byte
+
+// Code implements wire.Message.
+func (l *recordList) Code(c *wire.Codec) {
+	wire.Slice(c, (*[][]byte)(l), func(record *[]byte, c *wire.Codec) { c.Bytes(record) })
+}

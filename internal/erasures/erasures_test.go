@@ -1,0 +1,126 @@
+package erasures
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sim"
+)
+
+// twoLogs has the replicas a, b and the follower f with the witnesses 1 to 3, and then the replica c with the witnesses 4 and 5.
+func twoLogs() *layout.Cluster {
+	nodes := func(log string, job layout.Role, names ...string) (all []*layout.Node) {
+		for _, name := range names {
+			all = append(all, &layout.Node{Identity: layout.Identity{Name: name, Role: job, Log: log}})
+		}
+		return all
+	}
+	return &layout.Cluster{Logs: []*layout.Log{{
+		Name: "old", Witnesses: nodes("old", layout.Witness, "1", "2", "3"),
+		Cells: []*layout.Cell{{Name: "v", Replicas: nodes("old", layout.Replica, "a", "b")}, {Upstream: "v", Replicas: nodes("old", layout.Replica, "f")}},
+	}, {
+		Name: "new", Witnesses: nodes("new", layout.Witness, "4", "5"), Cells: []*layout.Cell{{Replicas: nodes("new", layout.Replica, "c")}},
+	}}}
+}
+
+func answering(s Standing, names string) Answers {
+	answers := Answers{}
+	for _, name := range names {
+		answers[string(name)] = s
+	}
+	return answers
+}
+
+func TestWhoMustHaveARecord(t *testing.T) {
+	for stored, missing := range map[string]string{"abfc1245": "", "abc12345": "f", "abfc145": "23", "abfc1234": "5", "": "abf123c45"} {
+		if got := strings.Join(answering(Standing{}, stored).Missing(twoLogs()), ""); got != missing {
+			t.Errorf("with %q, %q are missing, want %q", stored, got, missing)
+		}
+	}
+}
+
+func TestWhoHasEveryRecord(t *testing.T) {
+	refilled, serving := Standing{Refilled: true}, Standing{Serving: true}
+	for _, c := range []struct {
+		Standing
+		names string
+		whole bool
+	}{
+		{refilled, "a", true}, {refilled, "c", true}, {refilled, "13", true}, {refilled, "45", true}, {refilled, "14", false}, {refilled, "", false},
+		{serving, "abc", true}, {serving, "abf", false}, {serving, "bfc", false}, {Standing{}, "abfc12345", false},
+	} {
+		if got := answering(c.Standing, c.names).Whole(twoLogs()); got != c.whole {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func recordsIn(t *testing.T, disk *sim.Disk) [][]byte {
+	read := new(Set)
+	if err := read.AddFolder(disk); err != nil {
+		t.Fatal(err)
+	}
+	return read.Records()
+}
+
+func TestAPowerCutLosesNoRecordThatWasAdded(t *testing.T) {
+	disk := sim.NewDisk(1)
+	var added [][]byte
+	for i := range 200 {
+		disk.FailFrom(sim.Write|sim.Sync, i%7)
+		record := fmt.Append(nil, "record ", i)
+		if set, err := open(disk); err == nil && set.Add(record) == nil {
+			added = append(added, record)
+		}
+		disk.Mend()
+		disk.PowerCut()
+	}
+	kept := recordsIn(t, disk)
+	for _, record := range added {
+		if _, found := slices.BinarySearchFunc(kept, record, bytes.Compare); !found {
+			t.Errorf("%s is lost", record)
+		}
+	}
+	if len(added) == 0 || len(added) == 200 {
+		t.Errorf("%d additions of 200 succeeded", len(added))
+	}
+}
+
+func TestKeepersMendEachOther(t *testing.T) {
+	w, ctx := sim.New(t, 1), context.Background()
+	w.Layout = twoLogs()
+	for _, n := range Keepers(w.Layout) {
+		w.Add(n.Identity).Start(func(ctx context.Context, env *role.Env) error { return Keep(ctx, env, func() bool { return true }) })
+	}
+	w.Sleep(time.Second)
+	all, peers := new(Set), Peers{w.Operator.Host, w.Operator.Net}
+	for i := range byte(12) { // more than a page
+		if err := all.Add(bytes.Repeat([]byte{i}, pageBytes/10)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	peers.Send(ctx, all, []string{"a"})
+	w.Sleep(time.Minute)
+	w.Machine("b").Disk.FlipBit(FileName, 8000)
+	if len(recordsIn(t, w.Machine("b").Disk)) != 11 || len(peers.Pull(ctx, new(Set), []string{"b"})) > 0 {
+		t.Error("a damaged line costs more than its record, or goes unnoticed")
+	}
+	emptied := w.Machine("4")
+	emptied.Kill()
+	emptied.Disk.Wipe()
+	emptied.Restart()
+	w.Sleep(10 * time.Second)
+	for _, n := range Keepers(w.Layout) {
+		held := new(Set)
+		if answers := peers.Pull(ctx, held, []string{n.Name}); !answers[n.Name].Refilled || !slices.EqualFunc(held.Records(), all.Records(), bytes.Equal) {
+			t.Errorf("%s has %d records, and says %+v", n.Name, len(held.Records()), answers)
+		}
+	}
+}

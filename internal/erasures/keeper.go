@@ -1,0 +1,94 @@
+package erasures
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// The pause between a keeper's rounds doubles from the first to the last.
+const firstPause, lastPause = 250 * time.Millisecond, 4 * time.Second
+
+type keeper struct {
+	env      *role.Env
+	set      *Set
+	serving  func() bool
+	refilled atomic.Bool
+}
+
+// Keep holds the set in the node's folder until ctx ends. A replica's serving reports whether it has caught up with its log, and a witness's is nil.
+func Keep(ctx context.Context, env *role.Env, serving func() bool) error {
+	set, err := open(env.Disk)
+	if err != nil {
+		return err
+	}
+	defer set.file.Close()
+	k := &keeper{env: env, set: set, serving: serving}
+	compareCall.Handle(env.Mux, k.serveCompare)
+	fetchCall.Handle(env.Mux, k.serveFetch)
+	keepCall.Handle(env.Mux, func(_ context.Context, records *recordList) (*rpc.None, error) {
+		return &rpc.None{}, set.Add(*records...)
+	})
+	gauge := promauto.With(env.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "keyferry_erasures_refilled", Help: "1 once this replica or witness has copied every record of an erasure since it started.",
+	})
+	for round, pause := 0, firstPause; ; round, pause = round+1, min(2*pause, lastPause) {
+		if k.pull(ctx, round); k.refilled.Load() {
+			gauge.Set(1)
+		} else {
+			gauge.Set(0)
+		}
+		if err := host.Sleep(ctx, env.Host, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// pull copies from every other keeper until this one is refilled. After that it copies from one keeper in each round,
+// which brings a witness the records that were confirmed without it.
+func (k *keeper) pull(ctx context.Context, round int) {
+	cluster, peers := k.env.Layout(), Peers{k.env.Host, k.env.Net}
+	names := layout.Names(Keepers(cluster))
+	own := slices.Index(names, k.env.Self.Name)
+	if own < 0 { // it has left the cluster file, so erasures no longer wait for it
+		k.refilled.Store(false)
+		return
+	}
+	others := slices.Concat(names[own+1:], names[:own])
+	if !k.refilled.Load() {
+		answers := peers.Pull(ctx, k.set, others)
+		answers[k.env.Self.Name] = k.standing()
+		k.refilled.Store(answers.Whole(cluster))
+	} else if len(others) > 0 {
+		peers.Pull(ctx, k.set, []string{others[round%len(others)]})
+	}
+}
+
+func (k *keeper) standing() Standing {
+	return Standing{Refilled: k.refilled.Load(), Serving: k.serving != nil && k.serving()}
+}
+
+func (k *keeper) serveCompare(_ context.Context, theirs *summary) (*comparison, error) {
+	answer := &comparison{Standing: k.standing()} // read first, so that the digests include all that it claims
+	answer.buckets, answer.digests = k.set.differences(theirs)
+	return answer, nil
+}
+
+func (k *keeper) serveFetch(_ context.Context, wanted *digestList) (*recordList, error) {
+	page, err := k.set.page(*wanted)
+	if errors.Is(err, durable.ErrDamaged) {
+		k.refilled.Store(false)
+	}
+	return (*recordList)(&page), err
+}

@@ -1,0 +1,7 @@
+package protocol
+
+import "keyferry.example/keyferry/internal/transport/rpc"
+
+// ListLabels returns users' labels that have no tombstone, without their values. A recovery after a theft
+// uses it to find the labels that the trusted head did not have.
+var ListLabels = rpc.Method[Scan, Page]{Name: "list-labels"}
