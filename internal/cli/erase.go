@@ -162,7 +162,11 @@ type erasuresJSON struct {
 }
 
 func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, label []byte) error {
-	whole, err := trail.Gather(ctx, nil, false)
+	read := trail.Browse
+	if label != nil {
+		read = func(ctx context.Context) (bool, error) { return trail.Gather(ctx, nil, false) }
+	}
+	whole, err := read(ctx)
 	if err != nil {
 		return err
 	}
@@ -190,10 +194,10 @@ func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
 	return job.Unapplied(recovery.CompleteRepeat)
 }
 
-// checkApplied fails if there are any.
+// checkApplied fails if a recovery lacked an erasure that has not been repeated.
 func checkApplied(ctx context.Context, f *deploy.Folder) error {
 	trail := f.Trail(operator(f))
-	if _, err := trail.Gather(ctx, nil, false); err != nil {
+	if _, err := trail.Browse(ctx); err != nil {
 		return err
 	}
 	ids, err := unapplied(f, trail)

@@ -17,14 +17,25 @@ type TrailIndex struct {
 	keys      []trailKey // those that some entry was made with
 	byID      map[string]*TrailEntry
 	entries   map[[fingerprintSize]byte][]mention
-	withdrawn map[string]bool // by ID
+	withdrawn map[string]withdrawal // by ID
 	bases     []recovery.Basis
 }
 
-// sourced is a record, with whether a thief may have made it. After a theft that is so of any which the folder lacks.
+// withdrawal says who has given an erasure up. A thief's withdrawal stays in the set for good, so only this folder's own
+// lets a recovery copy the value. Any other makes the recovery ask.
+type withdrawal int
+
+const (
+	stillWanted withdrawal = iota
+	withdrawnElsewhere
+	withdrawnHere
+)
+
+// sourced is a record, with where it came from.
 type sourced struct {
 	*trailRecord
-	suspect bool
+	own     bool // the folder has it
+	suspect bool // a thief may have made it, which after a theft is so of any that the folder lacks
 }
 
 // mention is an erasure that named a label.
@@ -46,13 +57,15 @@ func indexRecords(records []sourced) TrailIndex {
 			finished[part{r.Entry.ID, r.Part}] = true
 		}
 	}
-	x := TrailIndex{byID: map[string]*TrailEntry{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]bool{}}
+	x := TrailIndex{byID: map[string]*TrailEntry{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
 	for _, r := range records {
 		switch {
 		case r.Basis != nil:
 			x.bases = append(x.bases, *r.Basis)
+		case r.Withdrawn != "" && r.own:
+			x.withdrawn[r.Withdrawn] = withdrawnHere
 		case r.Withdrawn != "" && !r.suspect:
-			x.withdrawn[r.Withdrawn] = true
+			x.withdrawn[r.Withdrawn] = max(x.withdrawn[r.Withdrawn], withdrawnElsewhere)
 		case r.Entry != nil && (!r.Entry.Finished.IsZero() || !finished[part{r.Entry.ID, r.Part}]):
 			x.add(r)
 		}
@@ -83,9 +96,9 @@ func (x *TrailIndex) mentions(label []byte) (entries []mention) {
 	return entries
 }
 
-// naming returns the erasures that named a label, and have not been withdrawn.
+// naming returns the erasures that named a label, and that this folder has not withdrawn.
 func (x *TrailIndex) naming(label []byte) []mention {
-	return slices.DeleteFunc(x.mentions(label), func(e mention) bool { return x.withdrawn[e.ID] })
+	return slices.DeleteFunc(x.mentions(label), func(e mention) bool { return x.withdrawn[e.ID] == withdrawnHere })
 }
 
 // IDs returns the ID of every erasure, oldest first.
@@ -97,7 +110,7 @@ func (x *TrailIndex) List(label []byte) []TrailEntry {
 	for _, id := range x.IDs() {
 		if label == nil || slices.ContainsFunc(mentions, func(e mention) bool { return e.ID == id }) {
 			summary := x.byID[id].Summary()
-			summary.Withdrawn = x.withdrawn[id]
+			summary.Withdrawn = x.withdrawn[id] != stillWanted
 			list = append(list, summary)
 		}
 	}
@@ -119,7 +132,7 @@ func (x *TrailIndex) Missed(fills []recovery.Basis, repeats recovery.Repeats) (i
 				repeated := func(m mention) bool {
 					return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.TrailEntry, fills[i:])
 				}
-				if !had && !x.withdrawn[e.ID] && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
+				if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
 					ids = append(ids, e.ID)
 				}
 			}
@@ -162,7 +175,8 @@ func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added f
 func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {
 	for _, e := range x.naming(label) {
 		if e.covers(log, entry, kt.Timestamp(added.UnixMilli())) {
-			ids, reached = append(ids, e.ID), reached || !e.suspect && (e.Complete || e.takenBy(log, 0))
+			undisputed := !e.suspect && x.withdrawn[e.ID] == stillWanted
+			ids, reached = append(ids, e.ID), reached || undisputed && (e.Complete || e.takenBy(log, 0))
 		}
 	}
 	return ids, reached

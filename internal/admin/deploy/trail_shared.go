@@ -126,10 +126,17 @@ func (t *Trail) own() (*erasures.Set, error) {
 		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", others[0])
 	}
 	var records []trailRecord
-	err := t.folder.readKeyedTrail(func(key trailKey, e *TrailEntry) { records = append(records, e.records(key)...) })
-	notes, errNotes := fs.Glob(os.DirFS(t.path(notesFolder)), "*.note")
+	if err := t.folder.readKeyedTrail(func(key trailKey, e *TrailEntry) { records = append(records, e.records(key)...) }); err != nil {
+		return nil, err
+	}
+	return t.withNotes(records)
+}
+
+// withNotes returns the set of some records and of the folder's notes.
+func (t *Trail) withNotes(records []trailRecord) (*erasures.Set, error) {
+	notes, err := fs.Glob(os.DirFS(t.path(notesFolder)), "*.note")
 	set := new(erasures.Set)
-	if err := cmp.Or(err, errNotes, t.folder.sealInto(set, records...)); err != nil {
+	if err := cmp.Or(err, t.folder.sealInto(set, records...)); err != nil {
 		return nil, err
 	}
 	for _, name := range notes {
@@ -155,6 +162,33 @@ func (t *Trail) Gather(ctx context.Context, folders []host.Disk, stolen bool) (w
 	if t.gathered, err = t.own(); err != nil {
 		return false, err
 	}
+	return t.addOthers(ctx, folders, stolen)
+}
+
+// Browse is Gather for a listing, which matches no label. So it needs no entry's key, and passes over files that are no entry.
+func (t *Trail) Browse(ctx context.Context) (whole bool, err error) {
+	keys, err := t.folder.trailKeys()
+	if err != nil {
+		return false, err
+	}
+	var records []trailRecord
+	err = t.folder.readTrail(func(e *TrailEntry) error {
+		records = append(records, e.records(keys[string(e.KeyID)])...)
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	browsed := t.folder.Trail(t.operator) // which keeps a record that lacks its key from ever being shared
+	if browsed.gathered, err = t.withNotes(records); err == nil {
+		whole, err = browsed.addOthers(ctx, nil, false)
+	}
+	t.TrailIndex = browsed.TrailIndex
+	return whole, err
+}
+
+// addOthers adds the keepers' records to the folder's, which are all that has been gathered so far, and indexes them.
+func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error) {
 	own := map[string]bool{}
 	for _, sealed := range t.gathered.Records() {
 		own[string(sealed)] = true
@@ -174,7 +208,7 @@ func (t *Trail) Gather(ctx context.Context, folders []host.Disk, stolen bool) (w
 		if err != nil {
 			return false, err
 		} else if record != nil {
-			records = append(records, sourced{record, stolen && !own[string(sealed)]})
+			records = append(records, sourced{record, own[string(sealed)], stolen && !own[string(sealed)]})
 		}
 	}
 	t.TrailIndex = indexRecords(records)

@@ -134,3 +134,18 @@ func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
 		}
 	}
 }
+
+// A listing is also what stands before each move.
+func TestATrailIsListedThoughAKeyIsLostAndAStrayFileLiesThere(t *testing.T) {
+	f := open(t, deployed(t))
+	keyless := &TrailEntry{Version: trailVersion, ID: "earlier", Reference: "TICKET-1", KeyID: []byte("lost")}
+	if err := errors.Join(f.saveTrailEntry(keyless), os.WriteFile(filepath.Join(f.Dir, "erasures/README"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	trail, err := offline(f)
+	wantError(t, err, "README is not the record")
+	must(trail.Browse(t.Context()))
+	if list := trail.List(nil); len(list) != 1 || list[0].Reference != keyless.Reference {
+		t.Errorf("the listing is %+v", list)
+	}
+}

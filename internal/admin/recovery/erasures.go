@@ -143,7 +143,7 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	why := "did not complete"
+	why := "did not complete or was withdrawn from another folder"
 	if r.Stolen {
 		why += " or may be the thief's"
 	}

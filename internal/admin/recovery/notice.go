@@ -37,7 +37,9 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if recorded == nil || !recorded.Says(notice) {
 		return nil, api.Errorf(api.Invalid, "log %q already records another notice", r.Target.Name)
 	}
-	r.closeForGood(ctx)
+	if err := r.closeForGood(ctx); err != nil {
+		return nil, err
+	}
 	if err := gatherSignatures(recorded, append(earlier, notice)); err != nil {
 		return nil, err
 	}

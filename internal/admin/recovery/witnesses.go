@@ -88,10 +88,7 @@ func lackingMajority(log *layout.Log, states []*protocol.WitnessState) (names []
 // Once the target is full, the waiver under which it was filled still holds.
 func (r *Recovery) needWitnesses(p *plan, ask func(*layout.Log) []*protocol.WitnessState) error {
 	waived := r.Unwitnessed || p.heads == nil && slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Unwitnessed })
-	for _, log := range r.earlier() {
-		if !slices.Contains(p.abandoned, log.Name) {
-			continue
-		}
+	for _, log := range r.among(p.abandoned) {
 		end, _ := p.notice.End(log.ID())
 		if silent := lackingMajority(log, ask(log)); len(silent) > 0 && !waived && end.Size > 0 && !r.isLost(log.Name) {
 			return api.Errorf(api.Unavailable, "a recovery needs most witnesses of log %q, and these are down, lost or of an earlier release: %s. Start them. "+
@@ -103,6 +100,28 @@ func (r *Recovery) needWitnesses(p *plan, ask func(*layout.Log) []*protocol.Witn
 
 func (r *Recovery) checkWitnesses(ctx context.Context, p *plan) error {
 	return r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.witnessed(ctx, log) })
+}
+
+// checkStillClosed refuses to finish a fill on trust once a log has been opened again, since it may have saved updates meanwhile.
+// The operator must name its latest copies, which checkCopiesAgain compares, or else give those updates up.
+func (r *Recovery) checkStillClosed(ctx context.Context, p *plan) error {
+	for _, log := range r.among(p.abandoned) {
+		end, _ := p.notice.End(log.ID())
+		if _, chosen := r.Heads[log.Name]; chosen || r.Stopped != nil || len(r.Copies[log.Name]) > 0 || end.Size == 0 {
+			continue
+		}
+		open := slices.DeleteFunc(r.witnessed(ctx, log), func(s *protocol.WitnessState) bool { return s == nil || s.Closure != protocol.Open })
+		if 2*len(open) > len(log.Witnesses) {
+			return api.Errorf(api.Invalid, "log %q is open at its witnesses, so it may have saved updates since %q was filled. Name its latest copies with --copy. "+
+				"To give any such updates up, say %s", log.Name, r.Target.Name, r.describe(end))
+		}
+	}
+	return nil
+}
+
+// among returns those logs before the target that have one of some names.
+func (r *Recovery) among(names []string) []*layout.Log {
+	return slices.DeleteFunc(slices.Clone(r.earlier()), func(log *layout.Log) bool { return !slices.Contains(names, log.Name) })
 }
 
 // checkWhole refuses to copy values while an erasure of one may be missing from the trail.
@@ -143,10 +162,13 @@ func (r *Recovery) closeLogs(ctx context.Context, p *plan) error {
 }
 
 // closeForGood is for a notice that has been recorded. A witness that misses it stays closed all the same, since Cancel refuses.
-func (r *Recovery) closeForGood(ctx context.Context) {
-	for _, log := range r.earlier() {
+// A sealed log that goes on serving is left open.
+func (r *Recovery) closeForGood(ctx context.Context) error {
+	filled, err := r.loadProgress(r.Target)
+	for _, log := range r.among(filled.Abandoned) {
 		r.setClosure(ctx, log, protocol.ClosedForGood)
 	}
+	return err
 }
 
 // Cancel opens the logs before the target again at their witnesses, and returns their names. It leaves out any that a seal or a notice has ended.

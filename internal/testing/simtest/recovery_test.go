@@ -41,8 +41,7 @@ func TestACopyThatWillNotOpenStopsARecovery(t *testing.T) {
 		job.Copies["old"] = append(job.Copies["old"], bad)
 		r.refuses(job, "cannot be read")
 	}
-	forecast, err := r.job("new", stale, latest).Preview(ctx, true)
-	ends := forecast
+	ends, err := r.job("new", stale, latest).Preview(ctx, true)
 	if r.need(err); ends[0].Time.After(r.Now()) || ends[0].Time.Before(r.Now().Add(-5*r.Layout.Logs[0].Period)) {
 		t.Errorf("at %v the head is said to be of %v", r.Now(), ends[0].Time)
 	}

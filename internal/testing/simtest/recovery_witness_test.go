@@ -189,6 +189,26 @@ func TestAThiefNeitherErasesNorRevivesAValueThroughARecovery(t *testing.T) {
 	r.recover(stolen(r.job("new", trusted), trusted))
 	r.expect("alice", "hers")
 	r.expect("bob", "erased")
+
+	// The thief's records are still in the set when a second recovery, which declares no theft, reads the same copy.
+	r.stop("new")
+	again := losing(r.job(r.addLog(), trusted), "new")
+	r.refuses(again, "--erasure "+genuine)
+	r.recover(wanting(again, genuine))
+	r.expect("alice", "hers")
+	r.expect("bob", "erased")
+}
+
+func TestARecoveryLeavesASealedLogOpenAtItsWitnesses(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	r.sealWithSecrets()
+	last := r.kill("new")
+	r.need(fillAndPublish(ctx, r.job(r.addLog(), last)))
+	for witness, want := range map[string]protocol.Closure{"old-witness-1": protocol.Open, "new-witness-1": protocol.ClosedForGood} {
+		if got := status(r.cluster, protocol.WitnessStatus, witness).Closure; got != want {
+			t.Errorf("%s has closure %d, want %d", witness, got, want)
+		}
+	}
 }
 
 func TestAFillIsRepeatedFromAnotherFolderAfterAFlaggedLabelIsErased(t *testing.T) {
@@ -276,13 +296,16 @@ func TestARecoveryClosesItsLogAfterEveryCheckAndUntilItIsCancelled(t *testing.T)
 		t.Fatal("a refusal or a dry run has closed the log")
 	}
 	last := r.kill("old")
-	if r.fill(wanting(r.job("new", last), id)); r.saves("old") {
+	end := r.fill(wanting(r.job("new", last), id)).Notice.Ends[0]
+	if last.head = (recovery.Head{Size: end.Size, Root: end.Root}); r.saves("old") {
 		t.Fatal("the abandoned log saves updates")
 	}
 	if r.need(second(r.job("new").Cancel(ctx))); !r.saves("old") {
 		t.Fatal("the log stays closed")
 	}
-	r.need(fillAndPublish(ctx, r.job("new")))
+	r.refuses(r.job("new"), "may have saved updates since")
+	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}), "recover to a log after it")
+	r.need(fillAndPublish(ctx, trusting(r.job("new"), last)))
 	if _, err := r.job("new").Cancel(ctx); err == nil || r.saves("old") {
 		t.Errorf("the log is open after the notice: %v", err)
 	}
