@@ -19,6 +19,7 @@ type TrailIndex struct {
 	entries   map[[fingerprintSize]byte][]mention
 	withdrawn map[string]withdrawal // by ID
 	bases     []recovery.Basis
+	suspects  []string // the IDs of the entries that a thief may have made
 }
 
 // withdrawal says who has given an erasure up. A thief's withdrawal stays in the set for good, so only this folder's own
@@ -45,15 +46,24 @@ type mention struct {
 	suspect bool
 }
 
-// indexRecords passes over the first record of an erasure, if it has the second, which holds the outcome.
+// indexRecords passes over the first record of an erasure, if it has the second, which holds the outcome, and trusts that.
 func indexRecords(records []sourced) TrailIndex {
 	type part struct {
 		id    string
 		first int
 	}
-	finished := map[part]bool{}
+	suspects, finished := map[string]bool{}, map[part]bool{}
 	for _, r := range records {
-		if r.Entry != nil && !r.Entry.Finished.IsZero() {
+		for _, id := range r.Suspects {
+			suspects[id] = true
+		}
+	}
+	for i, r := range records {
+		if r.Entry == nil {
+			continue
+		}
+		records[i].suspect = r.suspect || !r.own && suspects[r.Entry.ID]
+		if !r.Entry.Finished.IsZero() && !records[i].suspect {
 			finished[part{r.Entry.ID, r.Part}] = true
 		}
 	}
@@ -78,6 +88,9 @@ func (x *TrailIndex) add(r sourced) {
 		x.keys = append(x.keys, r.Key)
 	}
 	e := r.Entry
+	if r.suspect {
+		x.suspects = append(x.suspects, e.ID)
+	}
 	if x.byID[e.ID] == nil || !e.Finished.IsZero() {
 		x.byID[e.ID] = e
 	}

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 )
 
-// trailRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal or a basis.
+// trailRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, or a basis with its suspects.
 type trailRecord struct {
 	Version int `json:"version"`
 	// Entry has some of an erasure's labels, and Part is the place of the first among them all.
@@ -22,6 +22,9 @@ type trailRecord struct {
 
 	Withdrawn string          `json:"withdrawn,omitempty"` // the ID of an erasure that the operator has given up
 	Basis     *recovery.Basis `json:"basis,omitempty"`
+	// Suspects has the IDs of the erasures that a recovery from a theft found only outside its folder.
+	// A thief can date a record as he likes, so every later recovery asks about these too.
+	Suspects []string `json:"suspects,omitempty"`
 }
 
 // labelsPerRecord keeps a record to about 100 kB.
@@ -29,8 +32,8 @@ const labelsPerRecord = 4096
 
 // records cuts an entry into records.
 func (e *TrailEntry) records(key trailKey) (records []trailRecord) {
-	for first, end := 0, 0; first < len(e.Fingerprints) || len(records) == 0; first = end {
-		end = min(first+labelsPerRecord, len(e.Fingerprints))
+	for first := 0; first < len(e.Fingerprints) || len(records) == 0; {
+		end := min(first+labelsPerRecord, len(e.Fingerprints))
 		for end < len(e.Fingerprints) && bytes.Equal(e.Fingerprints[end], e.Fingerprints[end-1]) {
 			end++ // Sooner has only the first place of a label that was named twice
 		}
@@ -44,6 +47,7 @@ func (e *TrailEntry) records(key trailKey) (records []trailRecord) {
 			}
 		}
 		records = append(records, trailRecord{Version: trailVersion, Entry: &part, Part: first, Key: key})
+		first = end
 	}
 	return records
 }

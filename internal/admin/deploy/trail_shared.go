@@ -228,7 +228,7 @@ func (t *Trail) note(record trailRecord) error {
 
 // Note implements recovery.Trail.
 func (t *Trail) Note(ctx context.Context, b recovery.Basis) error {
-	if err := t.note(trailRecord{Basis: &b}); err != nil {
+	if err := t.note(trailRecord{Basis: &b, Suspects: slices.Compact(slices.Sorted(slices.Values(t.suspects)))}); err != nil {
 		return err
 	}
 	t.bases = append(t.bases, b)

@@ -108,6 +108,30 @@ func TestALateTrailIsSettledByErasingItsLabelsAgain(t *testing.T) {
 	}
 }
 
+// The repeated erasure went with the log that took it. What is read next is older, or has dropped the value.
+func TestTheRepeatOfALateErasureOutlastsAFurtherRecovery(t *testing.T) {
+	for _, copied := range []string{"before the repeat", "after it"} {
+		t.Run(copied, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			next := l.addLog()
+			l.migrate("third", move.Pace{})
+			sealed := l.backUp("third")
+			l.erase("alice")
+			l.Sleep(purgeTime)
+			given := l.backUp("third")
+			if l.stop(next); copied == "before the repeat" {
+				given = sealed
+			}
+			l.recover(losing(l.job(l.addLog(), given), next))
+			l.expect("alice", "erased")
+			l.rewind(sealed)
+			l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "bob") })
+			l.checkWithheld("alice")
+		})
+	}
+}
+
 func TestALateTrailThatIsWithdrawnDestroysNothing(t *testing.T) {
 	l := startLateTrail(t)
 	l.recoverAndThenBring()
@@ -164,6 +188,15 @@ func TestAFurtherRecoveryWaitsForWhatAnEarlierFillLacked(t *testing.T) {
 	}
 }
 
+func (r *rescue) editEntry(folder *deploy.Folder, id string, edit func(*deploy.TrailEntry)) {
+	path, entry := filepath.Join(folder.Dir, "erasures", id+".json"), new(deploy.TrailEntry)
+	text, err := os.ReadFile(path)
+	r.need(errors.Join(err, json.Unmarshal(text, entry)))
+	edit(entry)
+	text, err = json.Marshal(entry)
+	r.need(errors.Join(err, deploy.Save(path, text)))
+}
+
 func TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout(t *testing.T) {
 	for name, lose := range map[string]func(*deploy.TrailEntry){
 		"killed": func(e *deploy.TrailEntry) { e.Logs, e.Finished = nil, time.Time{} },
@@ -173,13 +206,7 @@ func TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := startLateTrail(t)
-			path, entry := filepath.Join(l.from.Dir, "erasures", l.id+".json"), new(deploy.TrailEntry)
-			text, err := os.ReadFile(path)
-			l.need(errors.Join(err, json.Unmarshal(text, entry)))
-			lose(entry)
-			entry.Complete = false
-			text, err = json.Marshal(entry)
-			l.need(errors.Join(err, deploy.Save(path, text)))
+			l.editEntry(l.from, l.id, func(e *deploy.TrailEntry) { lose(e); e.Complete = false })
 			l.recoverAndThenBring()
 			l.failToErase("bob", "third-a-1") // which is later, and so no concern of that recovery
 			l.checkUnapplied(l.id)

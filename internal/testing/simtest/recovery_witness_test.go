@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
@@ -197,6 +198,23 @@ func TestAThiefNeitherErasesNorRevivesAValueThroughARecovery(t *testing.T) {
 	r.recover(wanting(again, genuine))
 	r.expect("alice", "hers")
 	r.expect("bob", "erased")
+}
+
+// The thief's record covers nothing that the first recovery copies, and all that the next log will ever hold.
+func TestAThiefsErasureIsStillAskedAboutInALaterRecovery(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	thief := r.colleague()
+	forged := r.eraseUnshared(thief, "alice")
+	r.editEntry(thief, forged, func(e *deploy.TrailEntry) { e.Logs[1].Time = 1 << 62 })
+	r.need(thief.Trail(r.operator).Share(ctx))
+	r.set("alice", "hers")
+	trusted := r.kill("old")
+	r.recover(stolen(r.job("new", trusted), trusted))
+	last := r.kill("new")
+	r.refuses(r.job(r.addLog(), last), "--withdraw "+forged)
+	r.withdraw(forged)
+	r.recover(r.job("third", last))
+	r.expect("alice", "hers")
 }
 
 func TestARecoveryLeavesASealedLogOpenAtItsWitnesses(t *testing.T) {
