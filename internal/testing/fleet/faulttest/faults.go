@@ -94,9 +94,14 @@ func find(name string) fault {
 	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
 }
 
-// blackout takes the witnesses too, so each running log needs the operator's word. That word is true, since no disk has gone back.
 func (t *trial) blackout() {
 	t.kill(layout.Names(t.Site.Layout().Nodes())...)
+	t.startVouched()
+}
+
+// startVouched starts every node after a fault that took the witnesses too, and gives the operator's word
+// to each log that asks. Every node must have its latest disk, so that the word is true.
+func (t *trial) startVouched() {
 	t.start()
 	for _, log := range []*layout.Log{t.old, t.new} {
 		started := time.Now().UnixMilli()

@@ -41,6 +41,7 @@ func (t *trial) rewindCell() {
 		t.start(layout.Names(t.old.Replicas())...)
 		t.sleep(outage / 2)
 	})
+	t.startVouched()
 }
 
 // rewindLog takes all of the old log back to before the move, but for its witnesses. They return last.
@@ -54,6 +55,7 @@ func (t *trial) rewindLog() {
 			t.sleep(outage + outage/2)
 		})
 	})
+	t.startVouched()
 }
 
 // restoreErased gives every replica of the sealed log a disk from before an erasure, and starts
