@@ -33,6 +33,7 @@ answers the restored log includes a seat that holds more than E. A witness whose
 
 **When most witnesses restart,** their seats can never answer, and a witness of every name stands in. Each old seat has then either taken the new head or been succeeded by another process.
 It can mislead a restored log only if it still runs beside its successor. So the assumption is that fewer than half of the witnesses run twice.
+On the operator's word, witnesses of most names are enough. That word is then the assumption that none runs twice.
 
 **A head of exactly E** may have been signed and lost. The restored log computes the same root, or gets no reservation. But a phone may hold
 that head, with tombstones in it. So if any witness has reserved it, the leader grants no lease until it is signed again.
@@ -86,6 +87,9 @@ The larger cost is in availability. Updates stop while most witnesses are down, 
 
 - The first sketch ended a change of the panel with the epoch that awaited its head. A witness usually restarts while one does. A backup may hold that epoch, so the old seats would have learnt nothing that exposes it.
 - We took it that a witness which is behind can always follow the replicas. After a cold start they have no lease, the lease waited for the head, and the head for that witness.
+- The operator's word first skipped the hand-over altogether. One seed of 3,000 forked the log, number 4402994 of `TestWitnessSeeds`. It renamed the only witness, which kept running, and vouched truthfully.
+  It then restored the log with its earlier list of witnesses, and the forgotten one cleared it. `init` refuses that change, but two quick changes to three witnesses have the same effect.
+  Now the word only lets a successor of the same name hand over in its predecessor's place. If most names have gone, `status` asks for them to be put back.
 - The operator's word first outlived a witness's objection, so it took effect as soon as that witness fell silent.
 - `TestWitnessSeeds` first passed 60 seeds with reservations taken out. It seldom cut off most witnesses and restored everything else. It now fails 2 of 60 that way, and 11 of 60 if a restarted witness keeps its seat.
 
@@ -93,7 +97,7 @@ The larger cost is in availability. Updates stop while most witnesses are down, 
 
 Twelve changes that each take out one part of the rule are each caught by a test. They are the reservation itself, the incarnation, the hand-over, its last head, the wait for a lease, the padding after a reseed,
 the runs of padding, the longer limit on calls, the hour, the call that needs no lease, the change of leader, and the cancelled word.
-`TestNoEarlierStateIsClearedOnceTheLogHasSignedPastIt` checks the second argument above against every earlier state of 3,000 random histories, in which one witness is cloned at each start.
+`TestNoEarlierStateIsClearedOnceTheLogHasSignedPastIt` checks the second argument above against every earlier state of 3,000 random histories, half with a witness that is cloned at each start, and half with an operator who vouches.
 
 ## What is left
 

@@ -92,13 +92,13 @@ func (p poll) decide(now *state.Snapshot, vouched bool) (consent bool, change *s
 	if len(seats) == 0 && len(panel.Seats) == 0 {
 		return true, nil
 	}
-	handOver, fresh := &state.Appoint{Seats: seats}, &state.Appoint{Seats: seats, Vouched: true}
+	handOver, succeed := &state.Appoint{Seats: seats}, &state.Appoint{Seats: seats, Vouched: true}
 	// A first panel waits for the slower witnesses. One that it left out could be seated only with all the others' help.
 	switch possible := panel.After(handOver).Consents(willing); {
 	case possible && !slices.Equal(seats, panel.Seats) && (p.complete || len(panel.Seats) > 0):
 		return false, handOver
-	case !possible && vouched && p.complete && p.objection(now) == nil && (len(seats) == 0 || panel.After(fresh).Consents(willing)):
-		return false, fresh
+	case !possible && vouched && p.complete && p.objection(now) == nil && panel.After(succeed).Consents(willing):
+		return false, succeed
 	}
 	return panel.Consents(p.seats(func(a answer) bool { return a.holds(p.wanted) })), nil
 }
@@ -108,14 +108,26 @@ func (p poll) obstacle(now *state.Snapshot, log string) error {
 	if err := p.objection(now); err != nil {
 		return err
 	}
-	unwilling := strings.Join(p.names(func(a answer) bool { return !a.willing }), ", ")
+	listed := p.names(func(answer) bool { return true })
+	former := now.Panel.After(&state.Appoint{}).Outgoing
+	var dropped []string
+	for _, seat := range former {
+		if !slices.Contains(listed, seat.Name) {
+			dropped = append(dropped, seat.Name)
+		}
+	}
+	if len(dropped) > 0 && !isMajority(len(former)-len(dropped), len(former)) {
+		return fmt.Errorf("too many witnesses left before they had handed over: put %s back in the cluster file, with an empty data folder if need be",
+			strings.Join(dropped, ", "))
+	}
+	lacking := strings.Join(p.names(func(a answer) bool { return !a.holds(p.wanted) }), ", ")
 	switch _, change := p.decide(now, true); {
 	case change == nil || !change.Vouched:
-		return fmt.Errorf("too few witnesses have reserved head %d: bring back %s, with an empty data folder if need be", now.Frontier.Size+1, unwilling)
-	case unwilling == "":
+		return fmt.Errorf("too few witnesses have reserved head %d: bring back %s, with an empty data folder if need be", now.Frontier.Size+1, lacking)
+	case lacking == "":
 		return fmt.Errorf("%w; unless another copy of it runs, %s", errUnwitnessed, vouchAdvice(now, log))
 	}
-	return fmt.Errorf("%w; bring back %s, or else, unless another copy of the log runs, %s", errUnwitnessed, unwilling, vouchAdvice(now, log))
+	return fmt.Errorf("%w; bring back %s, or else, unless another copy of the log runs, %s", errUnwitnessed, lacking, vouchAdvice(now, log))
 }
 
 // objection returns what the operator's word cannot overrule: a witness that knows better.

@@ -49,7 +49,7 @@ func TestWhatTheWitnessesAllow(t *testing.T) {
 		{"h--", false, "wait", "start 1, 2"},
 		{"h--", true, "wait", "<nil>"},
 		{"hr-", false, "wait", "start 2"},
-		{"hr-", true, "seat afresh", "<nil>"},
+		{"hr-", true, "hand over on that word", "<nil>"},
 		{"hrr", false, "hand over", "keyferry vouch log 0"},
 		{"rrr", true, "hand over", "<nil>"},
 		{"rr-", false, "wait", "keyferry vouch log 0"},
@@ -62,7 +62,7 @@ func TestWhatTheWitnessesAllow(t *testing.T) {
 		case consent:
 			warm = "sign"
 		case change != nil && change.Vouched:
-			warm = "seat afresh"
+			warm = "hand over on that word"
 		case change != nil:
 			warm = "hand over"
 		}

@@ -55,13 +55,12 @@ func (p Panel) Seating(names []string, willing []Seat) []Seat {
 // After returns the panel after an appointment, without its Until. An appointment during a hand-over
 // replaces the incoming seats, which have yet to consent to anything alone.
 func (p Panel) After(m *Appoint) Panel {
-	next := Panel{Reserving: true, Seats: m.Seats}
-	switch {
-	case m.Vouched:
-	case len(p.Outgoing) > 0:
-		next.Outgoing = p.Outgoing
-	default:
-		next.Outgoing = p.Seats
+	next := Panel{Reserving: true, Seats: m.Seats, Outgoing: slices.Clone(p.Outgoing)}
+	if len(p.Outgoing) == 0 {
+		next.Outgoing = slices.Clone(p.Seats)
+	}
+	for i := 0; m.Vouched && i < len(next.Outgoing); i++ {
+		next.Outgoing[i] = find(slices.Concat(m.Seats, next.Outgoing), next.Outgoing[i].Name)
 	}
 	return next
 }
@@ -122,7 +121,8 @@ func (*StartReserving) apply(s *State) Outcome {
 // Appoint changes the panel's seats.
 type Appoint struct {
 	Seats []Seat
-	// Vouched is the operator's word that the present seats serve no other copy of the log. It skips the hand-over.
+	// Vouched is the operator's word that no witness still runs beside its successor. Each successor then hands
+	// over in its predecessor's place. A witness that has only left the list has none, and may still be running.
 	Vouched bool
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 // Each seed is a history of epochs and appointments, in which any witnesses miss any reservation. Witnesses restart, and
-// are replaced by others while they keep running. Every run of witness "a" lasts for ever, as if it were cloned at each start.
+// are replaced by others while they keep running. In even seeds every run of witness "a" lasts for ever, as if it were
+// cloned at each start. In odd ones nothing is cloned, and so the operator may vouch.
 func TestNoEarlierStateIsClearedOnceTheLogHasSignedPastIt(t *testing.T) {
 	passed := 0
 	for seed := range uint64(3000) {
@@ -35,12 +36,12 @@ func TestNoEarlierStateIsClearedOnceTheLogHasSignedPastIt(t *testing.T) {
 			random.Shuffle(len(running), func(i, j int) { running[i], running[j] = running[j], running[i] })
 			switch reached := oneOfEachName(running); random.IntN(6) {
 			case 0:
-				if running[0].Name == "a" {
+				if running[0].Name == "a" && seed%2 == 0 {
 					running = append(running, running[0])
 				}
 				running[0].Incarnation = 10 + step
 			case 1:
-				s.Apply(&state.Appoint{Seats: reached[:3]})
+				s.Apply(&state.Appoint{Seats: reached[:3], Vouched: seed%2 == 1 && step%2 == 0})
 			case 2:
 				if end := (state.End{Position: s.Open()}); s.Padding() {
 					s.Apply(&end)

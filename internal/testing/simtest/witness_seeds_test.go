@@ -3,6 +3,7 @@ package simtest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +41,8 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 			sealed = err == nil
 		}
 	})
-	trouble := c.troubleWitnesses()
+	ever := slices.Clone(c.Layout.Log("old").Witnesses)
+	trouble := c.troubleWitnesses(func(added *layout.Node) { ever = append(ever, added) })
 	c.Sleep(c.Between(0, 25*time.Second))
 
 	restores, listed := map[*sim.Machine]func(){}, c.Layout.Log("old").Witnesses
@@ -79,6 +81,10 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 	c.Net.Heal()
 	c.Sleep(10 * time.Second)
 	if intact {
+		if strings.Contains(c.logState("old").Waiting, "back in the cluster file") {
+			c.changeOld(func(l *layout.Log) { l.Witnesses = ever })
+			c.reviveAll()
+		}
 		c.eventually(3*time.Minute, "the old log is sealed", func() bool { return !c.oracle.checkNoHalt() || sealed })
 	}
 	operator.stop()
@@ -86,7 +92,7 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 }
 
 // troubleWitnesses keeps harming the old log's witnesses, any number of them at once.
-func (c *cluster) troubleWitnesses() *crowd {
+func (c *cluster) troubleWitnesses(note func(added *layout.Node)) *crowd {
 	n, added := &nemesis{crowd: &crowd{cluster: c}}, 0
 	harms := []func(*sim.Machine) (undo func()){
 		func(m *sim.Machine) func() { m.PowerCut(); return n.reviver(m) },
@@ -99,7 +105,7 @@ func (c *cluster) troubleWitnesses() *crowd {
 		n.cutPowerBetweenWrites,
 		func(m *sim.Machine) func() {
 			added++
-			c.replaceWitness(slices.Index(layout.Names(c.Layout.Log("old").Witnesses), m.Name), fmt.Sprint("added-", added))
+			note(c.replaceWitness(slices.Index(layout.Names(c.Layout.Log("old").Witnesses), m.Name), fmt.Sprint("added-", added)))
 			return harmless
 		},
 	}

@@ -281,13 +281,14 @@ func TestARestartedWitnessCountsOnlyOnceBothOthersKnow(t *testing.T) {
 }
 
 // replaceWitness gives one of the old log's witnesses' places to a new one. The one that it replaces keeps running.
-func (c *cluster) replaceWitness(place int, name string) {
+func (c *cluster) replaceWitness(place int, name string) *layout.Node {
 	added := &layout.Node{Identity: layout.Identity{Name: name, Role: layout.Witness, Log: "old"}}
 	c.changeOld(func(l *layout.Log) {
 		l.Witnesses = slices.Clone(l.Witnesses)
 		l.Witnesses[place] = added
 	})
 	c.boot(added)
+	return added
 }
 
 func TestReplacedWitnessesDoNotClearABackupThatStillListsThem(t *testing.T) {
@@ -308,6 +309,18 @@ func TestReplacedWitnessesDoNotClearABackupThatStillListsThem(t *testing.T) {
 	c.changeOld(func(l *layout.Log) { l.Witnesses = listed })
 	c.reviveAll()
 	c.expectStandstill(label)
+}
+
+// The witness that left still runs, and would clear a backup from before the change.
+func TestTheOperatorsWordDoesNotStandInForWitnessesThatLeftTheList(t *testing.T) {
+	c, label, _ := startWitnessed(t, 1, 1)
+	first := c.Layout.Log("old").Witnesses[0]
+	second := c.replaceWitness(0, "second")
+	c.Sleep(5 * time.Second)
+	c.vouchFor("old")
+	c.expectNoHead("put old-witness-1 back in the cluster file")
+	c.changeOld(func(l *layout.Log) { l.Witnesses = []*layout.Node{first, second} })
+	c.saveAndWait(label, 0)
 }
 
 func TestALeaderThatIsCutOffFromTheWitnessesHandsOver(t *testing.T) {
