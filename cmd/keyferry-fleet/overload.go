@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -31,11 +32,11 @@ func (a *app) overloadDrillCommand() *cobra.Command {
 	for name, what := range map[string]string{"lookups": "2,000", "updates": "100", "syncs": "0.2", "monitors": "42"} {
 		flags.Lookup(name).Usage = name + " a second in the base load (default " + what + ", and less on under 6 cores)"
 	}
-	cmd.PreRunE = func(*cobra.Command, []string) error {
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if flags.Changed("triggers") && !flags.Changed("pairs") {
 			o.Pairs = 0
 		}
-		return o.Check()
+		return cmp.Or(cobra.NoArgs(cmd, args), o.Check())
 	}
 	return cmd
 }

@@ -36,12 +36,13 @@ type Strike struct {
 	Drained float64 `json:"drained_s"`
 
 	// Before, During and After describe the base load, and Surge the trigger's own operations.
-	Before      *Summary          `json:"before"`
-	During      *Summary          `json:"during"`
-	After       *Summary          `json:"after"`
-	Surge       *Summary          `json:"surge"`
-	Causes      map[string]uint64 `json:"miss_causes,omitempty"`
-	SurgeCauses map[string]uint64 `json:"surge_miss_causes,omitempty"`
+	Before          *Summary          `json:"before"`
+	During          *Summary          `json:"during"`
+	After           *Summary          `json:"after"`
+	Surge           *Summary          `json:"surge"`
+	BystanderCauses map[string]uint64 `json:"bystander_miss_causes,omitempty"`
+	Causes          map[string]uint64 `json:"miss_causes,omitempty"`
+	SurgeCauses     map[string]uint64 `json:"surge_miss_causes,omitempty"`
 
 	// Shares, Refusals and Warnings are by the nodes' log and role.
 	Shares    map[string]Share  `json:"shares"`
@@ -115,6 +116,7 @@ func (s *Strike) String() string {
 			line(name, "%d: %s", counts[cause], cause)
 		}
 	}
+	commonest("MISSED", s.BystanderCauses)
 	commonest("missed", s.Causes)
 	commonest("in surge", s.SurgeCauses)
 	commonest("counted", s.Refusals)

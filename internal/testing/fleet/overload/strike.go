@@ -158,15 +158,15 @@ func (s *strike) describe(row *measure.Strike, watched time.Time) {
 	after := s.ended.Add(time.Second)
 	row.At, row.Length = tenths(s.began.Sub(s.Record.Start)), tenths(s.ended.Sub(s.began))
 	row.Before, row.During, row.After = between(s.Record, s.calm, s.disturbed), between(s.Record, s.began, after), between(s.Record, after, watched)
-	row.Surge, row.Causes = between(s.aside, s.began, after), map[string]uint64{}
+	row.Surge, row.Causes, row.BystanderCauses = between(s.aside, s.began, after), map[string]uint64{}, map[string]uint64{}
 	s.aside.Note(func(run *measure.Run) { row.SurgeCauses = run.Misses })
 	for _, miss := range s.takeMisses() {
-		kind := miss.Kind.String()
 		if s.outage.isBystander(&miss) {
-			kind = "bystander"
 			row.BystandersMissed++
+			row.BystanderCauses["bystander: "+miss.Missed]++
+		} else {
+			row.Causes[miss.Kind.String()+": "+miss.Missed]++
 		}
-		row.Causes[kind+": "+miss.Missed]++
 	}
 	row.Shares = s.nodes.busy([2]time.Time{s.calm, s.disturbed}, [2]time.Time{s.began, s.ended}, [2]time.Time{s.ended, watched})
 }
