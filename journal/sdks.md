@@ -34,6 +34,11 @@ The last step was the surprise. Go's linker leaves runs of zeros out of the data
 those headers are close to random. The zeros cost gzip nothing. Undoing it makes the file 1 MB longer and the download 150 KB shorter.
 It is 50 lines that rewrite one section, and they stop the build if a segment has a form that they do not know.
 
+The tarball later grew back to 1,992,602 bytes. `crypto/ecdsa` chooses its curve at run time, so the linker keeps P-224, P-384 and
+P-521, which no key of ours can select. The build now replaces those functions' bodies with a trap, which gave 1,926,973 bytes. A call
+to one would stop the program, so it could never pass a bad signature. Verifying ECDSA with our own code would drop `math/big` too,
+but we prefer the standard library's verifier.
+
 We used a build tag of our own, and not `js`, to leave `net/http` out. A Go program that already built `client.Open` for a browser
 keeps working. The rules of the HTTP interface stayed in `api`, above a `Sender` that knows nothing of them.
 

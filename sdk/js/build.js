@@ -1,7 +1,7 @@
 // Builds the Go client into dist/, beside the part of Go's runtime that is written in JavaScript.
 import { execFileSync } from "node:child_process";
 import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { joinSegments } from "./segments.js";
+import { shrink } from "./shrink.js";
 
 // The older garbage collector makes the download 12 kB smaller.
 const env = { ...process.env, GOOS: "js", GOARCH: "wasm", GOEXPERIMENT: "nosimd,nogreenteagc" };
@@ -15,9 +15,11 @@ const inlined = ["math/bits", "encoding/binary", "filippo.io/edwards25519/field"
 // Slices on the stack and open-coded defers add 9 kB.
 const small = "-gcflags=all=-l -d=variablemakethreshold=0,noopendefer=1";
 const flags = [small, ...inlined.map((pattern) => `-gcflags=${pattern}=`)];
-const bare = ["-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid="]; // so that every checkout gives the same size
+const bare = ["-trimpath", "-buildvcs=false", "-ldflags=-w -buildid="]; // so that every checkout gives the same size
 go("build", "-tags=nohttp", ...bare, ...flags, "-o", "dist/keyferry.wasm", "../wasm");
-writeFileSync("dist/keyferry.wasm", joinSegments(readFileSync("dist/keyferry.wasm")));
+// crypto/ecdsa links every NIST curve, but the protocol's only one is P-256.
+const otherCurves = /^crypto_internal_fips140_.*p(224|384|521)/i;
+writeFileSync("dist/keyferry.wasm", shrink(readFileSync("dist/keyferry.wasm"), otherCurves));
 
 // Go's script sets Go, fs and process on globalThis. Inside this function, that is an object of our own.
 // Go's timers outlast the calls that set them, so they must not keep Node running. Bridge.call does that.
