@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/token"
 )
 
 // These are the links by which a backlog of monitoring once took a lookup server from everyone else.
@@ -51,5 +53,44 @@ func TestFullOfMonitoringAServerPutsOffItsBatchesAndAnswersTheRest(t *testing.T)
 				t.Errorf("over %s, %s got %v", name, q.Op, err)
 			}
 		}
+	}
+}
+
+func TestAQueuedLookupTakesLittleMemoryUntilItStarts(t *testing.T) {
+	r := newRig(t, 4<<20, mirror)
+	read := must(r.openPipe(new(connection), string(api.OpSearch), func() {}))
+	search, queued := r.searchPayload("q"), int64(0)
+	for _, err := read(search); err == nil; _, err = read(search) {
+		queued++
+	}
+	if running := r.scheduler.Memory() / admission.RequestCost; queued < 4*running || r.scheduler.Held() > r.scheduler.Memory()/2 {
+		t.Errorf("one token's %d lookups wait in %d bytes, where %d could run", queued, r.scheduler.Held(), running)
+	}
+}
+
+func TestAPipelinesLaterTokensAreVerifiedBehindTheGate(t *testing.T) {
+	r := newRig(t, 4<<20, mirror).piped(false)
+	forged := token.NewMinter([32]byte{2}, token.Policy{Audience: "keyferry"}).Lookup(time.Hour, 0)
+	with := func(token string) []byte {
+		return (&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil)
+	}
+	read := must(r.openPipe(new(connection), string(api.OpSearch), func() {}))
+	if _, err := read(with(forged)); !api.Is(err, api.Unauthenticated) {
+		t.Errorf("a stranger's forged token got %v as it was read", err)
+	}
+	must(read(r.searchPayload("q")))
+	if _, err := read(with(forged)); err != nil {
+		t.Errorf("a later token was verified as it was read: %v", err)
+	}
+	pipe := r.dialPipe(greeting, frame(request, 1, r.searchPayload("q")))
+	must(next(pipe))
+	for token, want := range map[string]string{forged: "unauthenticated", "": "unauthenticated", r.minter.Owner([]byte("alice"), time.Hour): "alice"} {
+		must(pipe.Write(frame(request, 1, with(token))))
+		if got := must(next(pipe)); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	if calls := r.calls.Load(); calls != 2 {
+		t.Errorf("the backend had %d calls", calls)
 	}
 }

@@ -65,10 +65,10 @@ type exchange struct {
 type exchangeKey struct{}
 
 // newExchange takes over a ticket.
-func newExchange(r *route, ticket *admission.Ticket) *exchange {
-	x, ok := r.exchanges.Get().(*exchange)
+func newExchange(r *route, home *sync.Pool, ticket *admission.Ticket) *exchange {
+	x, ok := home.Get().(*exchange)
 	if !ok {
-		x = &exchange{home: &r.exchanges}
+		x = &exchange{home: home}
 	}
 	x.ticket, x.request.Op = ticket, r.op
 	return x
@@ -131,7 +131,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) (err error) {
 	if err != nil {
 		return err
 	}
-	x := newExchange(r, g.scheduler.Open(class, pass.Account()))
+	x := newExchange(r, &r.exchanges, g.scheduler.Open(class, pass.Account()))
 	x.request.Closing, x.request.Short = closing, c.Request.Header.HasAcceptEncoding(api.ShortEncoding)
 	c.SetUserValue(exchangeKey{}, x)
 	if err := x.read(c, pass); err != nil {

@@ -66,6 +66,7 @@ type Gateway struct {
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
 	strangers   *admission.Account // of the pipelines that have shown no token
+	newcomers   *admission.Account // of the piped requests whose tokens have yet to be verified
 	early       *admission.Account // of the connections that come while the backend is loading
 	ctx         context.Context    // of the backend's calls
 	drained     context.Context    // ends when the pipes have nothing left to answer
@@ -77,6 +78,8 @@ type route struct {
 	opMetrics
 	// In a pool for all operations, every search would come to hold the buffers of a batch.
 	exchanges sync.Pool
+	// unbuffered has the exchanges of pipelines, which borrow buffers only once their work starts.
+	unbuffered sync.Pool
 }
 
 // New returns a gateway that is not serving yet.

@@ -20,6 +20,8 @@ const (
 	dismissalDelay = 100 * time.Millisecond
 	// pipeUnsent is how far a caller may fall behind with its replies before its requests wait.
 	pipeUnsent = 256 << 10
+	// queuedCost is the memory of a request that waits at the gate, apart from its bytes. It has no stack and no buffers.
+	queuedCost = 1 << 10
 	// strangersRate, for each core, gives the requests with no token a quarter of the server before they fall behind others.
 	strangersRate = 2500
 )
@@ -31,6 +33,7 @@ func (g *Gateway) acceptPipes() {
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
 	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0)
+	g.newcomers = admission.NewAccount(g.strangers.Rate(), 0)
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, func(conn net.Conn) error {
 		ctx, cancel := context.WithCancel(g.ctx)
@@ -85,7 +88,7 @@ func (g *Gateway) openPipe(pipe *connection, hello string, end func()) (rpc.Cler
 		if refusal := dismissal.Load(); refusal != nil { // a server that is loading has no time for their tokens
 			return nil, g.countRefusal(r.op, refusal)
 		}
-		x := newExchange(r, nil)
+		x := newExchange(r, &r.unbuffered, nil)
 		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
 		if err == nil {
 			err = x.piped.admit(&q, len(request), &payer)
@@ -109,6 +112,8 @@ type piped struct {
 	dismiss     func(*api.Error) // refuses the rest alike, and ends the pipeline
 	began       time.Time
 	pass        *token.Pass
+	token       []byte
+	unverified  bool // its token is to be verified before the backend sees it
 	class       admission.Class
 	call        rpc.Call
 	place       admission.Place // at the gate
@@ -126,10 +131,16 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account)
 	case q.Op.Public():
 		// One connection can ask for thousands of heads. So together these count as one token's lookups.
 		p.class = max(p.class, admission.Lookup)
-	default:
+	case *payer == p.strangers:
 		if p.pass, err = p.config.Verifier().Verify(q.Token, p.began); err != nil {
 			return err
 		}
+	default:
+		// A signature costs more than a lookup. Checked here, a crowd's new tokens would hold up every request behind them.
+		p.pass = p.config.Verifier().Recall(q.Token, p.began)
+		p.token, p.unverified = q.Token, p.pass == nil
+	}
+	if p.pass != nil {
 		*payer = p.pass.Account()
 	}
 	p.request = api.Request{
@@ -145,7 +156,24 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account)
 			p.class = admission.Monitor
 		}
 	}
+	if p.unverified {
+		return p.reserve(p.newcomers, bytes)
+	}
 	return p.reserve(*payer, bytes)
+}
+
+// verify checks a new token once its request has passed the gate, and moves the request to the token's account.
+func (p *piped) verify() (err error) {
+	now, held := time.Now(), p.ticket.Held()
+	if p.pass, err = p.config.Verifier().Verify(p.token, now); err != nil {
+		return err
+	}
+	if err := p.charge(p.pass, now); err != nil {
+		return err
+	}
+	p.ticket.Close()
+	p.ticket = p.scheduler.Open(p.class, p.pass.Account())
+	return p.ticket.Grow(held)
 }
 
 // reserve counts the request against the server's backlog, and its token's rate and memory.
@@ -162,7 +190,16 @@ func (p *piped) reserve(account *admission.Account, bytes int) error {
 		return err
 	}
 	p.ticket = p.scheduler.Open(p.class, account)
-	return p.ticket.Hold(admission.RequestCost + bytes)
+	return p.ticket.Hold(admission.RequestCost - p.deferred() + bytes)
+}
+
+// deferred returns the memory that the request takes only once it has passed the gate. So a stall can queue
+// lookups for as long as their patience lasts. Other work waits mostly behind the gate, and is best refused as it is read.
+func (p *piped) deferred() int {
+	if p.class == admission.Lookup {
+		return admission.RequestCost - queuedCost
+	}
+	return 0
 }
 
 // Slow implements rpc.Work.
@@ -180,23 +217,38 @@ func (p *piped) Wake() { p.call.Start(p) }
 // Do implements rpc.Work.
 func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	defer p.Close()
-	reply, err := p.ask(ctx)
+	buffers := newExchange(p.route, &p.exchanges, nil)
+	defer buffers.Close()
+	reply, err := p.ask(ctx, buffers.out)
 	if err != nil {
 		call.Refuse(p.refuse(err))
 		return
 	}
-	p.out = reply.Body
-	flags, body := api.PipedReply(&p.compact, reply, p.terse)
+	buffers.out = reply.Body
+	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
 	p.flags[0] = flags
 	p.count(len(p.flags)+len(body), time.Since(p.began))
 	call.Answer(p.flags[:], body)
 }
 
-func (p *piped) ask(ctx context.Context) (api.Reply, error) {
+func (p *piped) ask(ctx context.Context, out []byte) (api.Reply, error) {
 	if err := p.scheduler.Leave(&p.place); err != nil {
 		return api.Reply{}, err
 	}
-	reply, err := p.config.Backend(p.ticket.Context(ctx), &p.request, p.pass, p.out)
+	if p.unverified {
+		if err := p.verify(); err != nil {
+			return api.Reply{}, err
+		}
+	}
+	if more := p.deferred(); more > 0 {
+		// The replies that the caller has not read must fit too, or its queue would turn into more of them than its memory allows.
+		unread := int(p.call.Unsent())
+		if err := p.ticket.Grow(more + unread); err != nil {
+			return api.Reply{}, err
+		}
+		p.ticket.Force(-unread)
+	}
+	reply, err := p.config.Backend(p.ticket.Context(ctx), &p.request, p.pass, out)
 	if err == nil && p.refusable(reply) {
 		err = p.checkUnsent(time.Now())
 	}

@@ -118,6 +118,9 @@ func (c *conversation) dispatch(f frame, p *packet) error {
 	return nil
 }
 
+// Unsent returns the bytes of replies that the caller has yet to take from the call's connection.
+func (call Call) Unsent() int64 { return call.on.unsent.Load() }
+
 // Start gives the call's work a goroutine.
 func (call Call) Start(work Work) { call.on.dispatcher.assign(job{call, work}) }
 
