@@ -32,13 +32,13 @@ func (r *Recovery) Suspects(label []byte, digest kt.Hash) bool {
 	return marked && (digest == kt.Hash{} || digest != m.Last && !slices.Contains(m.Trusted, digest))
 }
 
-// Mark marks a label, given the digest of its last verified value. It does nothing for a zero digest. If an earlier
-// notice has left the label uncompared with another value, no copy can clear it.
+// Mark marks a label, given the digest of its last verified value. It does nothing for a zero digest. No copy can clear
+// the mark if an earlier notice has left the label uncompared with another value, or if that notice's mark suspects this one.
 func (s *State) Mark(label string, last kt.Hash, met bool) {
 	if last == (kt.Hash{}) {
 		return
 	}
-	if earlier := s.Recovery.Marks[label]; earlier.Uncompared() && earlier.Last != last {
+	if earlier := s.Recovery.Marks[label]; earlier.Uncompared() && earlier.Last != last || s.Recovery.Suspects([]byte(label), last) {
 		last, met = unkept, false
 	}
 	setMark(s, label, Mark{Last: last, Met: met})
