@@ -27,7 +27,8 @@ func (c *Client) Acknowledge(ctx context.Context, result Acknowledgeable) error 
 }
 
 func (r Report) acknowledge(s *state.State) {
-	if r.through.Set {
+	// A report that the app has rebuilt has lost its serial, so it acknowledges nothing.
+	if r.through.Set || r.Logs != nil || r.Owned != nil || r.Changes != nil {
 		s.Acknowledge(r.through.Value)
 		return
 	}

@@ -143,3 +143,20 @@ func TestAReplaceOfAnotherAnswerThanTheFirstCallsConflicts(t *testing.T) {
 		})
 	}
 }
+
+// An app may pass a report through JSON on the way to its user interface. That must not make it the zero Report.
+func TestARebuiltReportEndsNoRepeat(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "a stolen key")
+		d.set("alice", "revoked")
+		p.own("alice")
+		report, err := p.Monitor(ctx)
+		check(t, err)
+		for _, rebuilt := range []client.Report{{Logs: report.Logs}, {Owned: report.Owned}, {Changes: report.Changes}} {
+			check(t, p.Acknowledge(ctx, rebuilt))
+		}
+		p.restart()
+		expectConflict(t, p.try("a stolen key"), "revoked")
+	})
+}
