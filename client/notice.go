@@ -170,7 +170,7 @@ func guarded[T any](ctx context.Context, d *device, within freshness, call func(
 			return result, nil
 		}
 		within = pollRoutinely
-		if errors.As(err, new(*RefusedError)) || errors.As(err, new(*MisbehaviorError)) || ctx.Err() != nil {
+		if errors.As(err, new(*RefusedError)) || errors.As(err, new(*MisbehaviorError)) || errors.Is(err, ErrUnsupported) || ctx.Err() != nil {
 			within = pollAfterFailure
 		}
 		if notice = d.board.poll(ctx, within); notice == nil || notice.Number <= followed || ctx.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/client"
 )
@@ -78,5 +79,21 @@ func TestALogThatCannotShowItsConfirmationCausesOnlyARefusal(t *testing.T) {
 		expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
 		d.logs[0].down = false
 		p.expect("alice", "true", 1)
+	})
+}
+
+// A thief with the signing key can make such a seal, and a recovery is the operator's answer.
+func TestAnUnconfirmedSealSendsThePhoneToLookForARecovery(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "true")
+		p := d.phone(withRecoveryKey)
+		d.sealUnannounced()
+		if _, err := p.Lookup(ctx, []byte("alice")); !errors.Is(err, client.ErrUnconfirmed) {
+			t.Fatalf("got %v", err)
+		}
+		d.postNotice(*d.abandon(), offlineKey)
+		d.logs[0].down, d.logs[1].down = false, false // the thief keeps them running
+		time.Sleep(time.Minute)
+		p.expect("alice", "true", 0)
 	})
 }
