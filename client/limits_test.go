@@ -3,28 +3,34 @@ package client_test
 // What no device can get right, and what holds in its place. journal/bugs/what-no-client-can-tell.md has the proofs.
 
 import (
-	"errors"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
-func TestAnOlderCopyOfTheStateIsRefused(t *testing.T) {
-	knownbug.Expect(t, "the older copy opens")
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "first")
-		older := maps.Clone(p.disk.records)
-		p.update("alice", "second")
-		p.disk.records = older
-		if _, err := client.New(p.options()); err == nil {
-			t.Error("the older copy opens")
-		}
-	})
+// An app that is restored whole also has its old outbox, so it sends a value again that has since been revoked.
+func TestAnOlderCopyOfTheStateRevivesNoKey(t *testing.T) {
+	for name, sent := range map[string]bool{"copied before the call": false, "copied during it": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				if p.update("alice", "first"); sent {
+					p.lose("a stolen key", false)
+				}
+				older := maps.Clone(p.disk.records)
+				p.update("alice", "a stolen key")
+				p.update("alice", "revoked")
+				p.disk.records = older
+				p.restart()
+				expectConflict(t, p.try("a stolen key"), "revoked")
+				d.expectWritten("alice", "first", "a stolen key", "revoked")
+			})
+		})
+	}
 }
 
 func TestAnOlderCopyOfTheStateFindsEachVersionAgain(t *testing.T) {
@@ -42,10 +48,8 @@ func TestAnOlderCopyOfTheStateFindsEachVersionAgain(t *testing.T) {
 	})
 }
 
-func TestASealedLogCannotServeAValueThatItLeftWithNoTombstone(t *testing.T) {
-	knownbug.Expect(t, "the old value is served")
-	run(t, func(t *testing.T, d *directory) {
-		d.set("alice", "old")
+func TestAValueThatASealedLogLeftPassesOnlyWhileItIsFreshAndAlarmsItsOwner(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
 		d.sealWithoutMoving()
 		d.set("alice", "new")
 		d.pass(time.Minute, 1)
@@ -58,9 +62,12 @@ func TestASealedLogCannotServeAValueThatItLeftWithNoTombstone(t *testing.T) {
 			}
 			return reply, err
 		}
-		if answer, _ := p.Lookup(ctx, []byte("alice")); string(answer.Value) == "old" {
-			t.Error("the old value is served")
+		if answer := p.expect("alice", "true", 0); !answer.Time().Equal(d.logs[0].Now()) {
+			t.Errorf("the answer is as of %v, and the seal is from %v", answer.Time(), d.logs[0].Now())
 		}
+		owner.alarmed(client.LieNoTombstone)
+		d.pass(staleFor, 1)
+		p.expect("alice", "new", 1)
 	})
 }
 
@@ -81,18 +88,21 @@ func TestAHeadFromBeforeASealPassesOnlyWhileItIsFresh(t *testing.T) {
 	})
 }
 
-func TestMonitorSucceedsWhileAnAnnouncedSuccessorIsDown(t *testing.T) {
-	knownbug.Expect(t, "it is refused by log 1")
+// Only the successor can show that the old log has dropped a seal, so success would hide that lie.
+func TestMonitorIsRefusedWhileAnAnnouncedSuccessorIsDown(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "first")
 		d.declare()
 		d.announce()
+		d.set("alice", "forged")
 		d.logs[1].down = true
-		_, err := p.Monitor(ctx)
-		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {
-			t.Fatal("it is refused by log", refusal.Log.Index)
+		report, err := p.Monitor(ctx)
+		if refusal := expectRefusal(t, err); refusal.Log.Index != 1 || !slices.Equal(valuesOf(report), []string{"forged"}) {
+			t.Fatalf("it is refused by %v, and reports %q", refusal.Log, valuesOf(report))
 		}
-		check(t, err)
+		p.overwrite("alice", "revoked")
+		d.logs[1].down = false
+		p.monitor("forged")
 	})
 }

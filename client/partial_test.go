@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // answeringInPart refuses all but the first items of one kind in each batch, as a server does that is short of memory.
@@ -71,12 +72,31 @@ func TestASleeperClosesAnArchivedLogThatIsSlowButServes(t *testing.T) {
 		d.migrate()
 		d.retire(0)
 		d.logs[0].down = false
-		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-			if url[0] == '0' && (request.Op != api.OpHead || url != "0/b") { // each waits for a peer that is paused
-				time.Sleep(10 * time.Second)
-			}
-			return deliver()
-		}
+		p.network = slowlyFromTheFirstLog
 		expectWatched(t, p.monitor(), "mine", 1)
 	})
+}
+
+func TestALookupLeavesNoHistoryUnverifiedInAnArchivedLogThatIsSlowButServes(t *testing.T) {
+	knownbug.Expect(t, "log 0 is history unverified")
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.migrate()
+		d.retire(0)
+		d.logs[0].down = false
+		p.network = slowlyFromTheFirstLog
+		p.expect("bob", "", 1)
+		if report := p.monitor(); !report.Closed(0) {
+			t.Errorf("log 0 is %v", report.Logs[0].History)
+		}
+	})
+}
+
+// slowlyFromTheFirstLog has each of that log's replicas wait for a peer that is paused. One can still show its head at once.
+func slowlyFromTheFirstLog(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+	if url[0] == '0' && (request.Op != api.OpHead || url != "0/b") {
+		time.Sleep(10 * time.Second)
+	}
+	return deliver()
 }

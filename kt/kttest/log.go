@@ -262,3 +262,6 @@ func (l *Log) At(size kt.Size) *Log {
 	f.entries, f.tree, f.changes = slices.Clip(f.entries[:size]), last.tree, slices.Clip(f.changes[:last.changes])
 	return f
 }
+
+// SigningKey returns the key that signs the log's heads.
+func (l *Log) SigningKey() *kt.SigningKey { return l.keys.signer }

@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -26,14 +28,26 @@ type addressBook struct {
 	readAt  clock.Moment    // when the last reading began
 	reading chan struct{}   // closed when that has ended; nil before the first
 
-	theft    uint64            // the number of the latest notice that has told of one
-	endorser *kt.Configuration // the log that it leads to
+	theft      uint64            // the number of the latest notice that has told of one
+	endorser   *kt.Configuration // the log that it leads to
+	unendorsed bool              // the list that was last read lacks that log's endorsement
 }
 
 func (b *addressBook) latest() (*addresses.List, []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.list, b.file
+}
+
+// advise adds the way on to a log's silence, if the device has had to ignore a list that may have the log's new address.
+func (b *addressBook) advise(refusal error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.unendorsed || !Unheard(refusal) {
+		return refusal
+	}
+	return fmt.Errorf("%w; %w, so if the log has a new address, its operator must run `keyferry init` and publish archive/, "+
+		"or the app needs a current public.json", refusal, addresses.ErrUnendorsed)
 }
 
 // Addresses returns the latest list as it was signed, or nil.
@@ -48,6 +62,7 @@ func (n *Network) AdoptAddresses(file []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	list, err := addresses.Open(file, n.options.AddressKey, b.endorser)
+	b.unendorsed = errors.Is(err, addresses.ErrUnendorsed)
 	if err != nil || list.Revision < n.options.AddressRevision || b.list != nil && list.Revision <= b.list.Revision {
 		return
 	}

@@ -447,7 +447,7 @@ func (d *Delivery) Retry(ctx context.Context, refusal *api.Error) error {
 }
 
 func (d *Delivery) refused() error {
-	return d.log.Refused(cmp.Or(d.last.RetryAfter, d.backoff), d.last)
+	return d.log.Refused(cmp.Or(d.last.RetryAfter, d.backoff), d.book.advise(d.last))
 }
 
 // launch asks one more replica, and returns the uptime at which to ask yet another.

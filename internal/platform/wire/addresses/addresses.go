@@ -71,6 +71,9 @@ func (l *List) Sign(key ed25519.PrivateKey, logs map[kt.Hash]*kt.SigningKey) ([]
 	return json.Marshal(e)
 }
 
+// ErrUnendorsed reports a list that has the directory's signature, but lacks the endorsement that was required.
+var ErrUnendorsed = errors.New("the list of addresses lacks the recovered log's endorsement")
+
 // Open is the inverse of Sign. It requires the endorsement of a log, unless that is nil.
 func Open(content []byte, key ed25519.PublicKey, endorser *kt.Configuration) (*List, error) {
 	var e envelope
@@ -83,7 +86,7 @@ func Open(content []byte, key ed25519.PublicKey, endorser *kt.Configuration) (*L
 	if endorser != nil {
 		id := endorser.Hash()
 		if err := endorser.VerifyEndorsement(signed(e.List), e.Endorsements[hex.EncodeToString(id[:])]); err != nil {
-			return nil, err
+			return nil, ErrUnendorsed
 		}
 	}
 	l := new(List)
