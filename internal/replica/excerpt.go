@@ -11,7 +11,24 @@ import (
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
+
+// serveLookupServers answers the calls for what a lookup server lacks. A full replica refuses them as it reads them.
+func (r *Replica) serveLookupServers(mux *rpc.Mux) {
+	protocol.ReadExcerpt.Screen(mux, func(q *protocol.ExcerptRequest) error { return r.env.Scheduler.Screen(excerptClass(q)) })
+	protocol.ReadExcerpt.Handle(mux, r.serveExcerpt)
+	cell.WholePaths.Screen(mux, func(*cell.PathQueries) error { return r.env.Scheduler.Screen(admission.Monitor) })
+	cell.WholePaths.Handle(mux, r.serveWholePaths)
+}
+
+// excerptClass puts monitoring after updates, and has it refused while its caller still listens.
+func excerptClass(request *protocol.ExcerptRequest) admission.Class {
+	if request.Monitoring {
+		return admission.Monitor
+	}
+	return admission.Peer
+}
 
 // serveExcerpt implements protocol.ReadExcerpt. It opens the label as a proof would, so it shows no erased value.
 func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.ExcerptRequest) (*protocol.Excerpt, error) {
@@ -26,17 +43,16 @@ func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.ExcerptReq
 	if !r.holdings.holds(v, &q) {
 		return nil, read.ErrNotHeld
 	}
-	s := session{holdings: r.holdings}
-	class := admission.Peer
-	if request.Monitoring { // it goes after updates, and is refused while its caller still listens
-		class = admission.Monitor
-	}
-	q.Turn = r.env.Scheduler.Turn(ctx, class)
+	q.Turn = r.env.Scheduler.Turn(ctx, excerptClass(request))
 	defer q.Turn.End()
+	if err := q.Turn.Begin(); err != nil { // before the record is loaded, which is half of the work
+		return nil, err
+	}
+	s := session{holdings: r.holdings}
 	defer s.Close()
 	readers, err := s.Open(ctx, &q, v, cmp.Or(q.Least, v.Size()))
 	if err == nil {
-		err = q.Turn.Begin()
+		err = q.Turn.Begin() // Open ends the turn if it waits
 	}
 	if err != nil {
 		return nil, err

@@ -107,8 +107,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 func (r *Replica) handle(mux *rpc.Mux) {
 	r.follower.Relay(mux)
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
-	protocol.ReadExcerpt.Handle(mux, r.serveExcerpt)
-	cell.WholePaths.Handle(mux, r.serveWholePaths)
+	r.serveLookupServers(mux)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)
