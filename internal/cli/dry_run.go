@@ -58,9 +58,6 @@ func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace)
 		if obstacle := report.Obstacle(from, to); obstacle != "" {
 			return api.Errorf(api.Unavailable, "no label can move now: %s", obstacle)
 		}
-		if p.Declared {
-			return report.CheckLeases(from)
-		}
 		return nil
 	})
 	if err != nil {
