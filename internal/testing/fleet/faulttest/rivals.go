@@ -146,10 +146,16 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 			r.found(record, &answer)
 		}
 		if err == nil {
-			r.base = answer
+			err = r.adopt(ctx, answer)
 		}
 		return err
 	})
+}
+
+// adopt makes an answer the base. The device keeps it through a restart only once it is acknowledged.
+func (r *rival) adopt(ctx context.Context, answer client.Answer) error {
+	r.base = answer
+	return r.device.Acknowledge(context.WithoutCancel(ctx), answer)
 }
 
 // catchUp monitors, and then takes the current version for the base. Only Own does that for Update.
@@ -161,8 +167,8 @@ func (r *rival) catchUp(ctx context.Context) error {
 		record := r.begin(check.Lookup, r.name, r.label)
 		current, err := r.device.Own(ctx, r.label)
 		if err == nil {
-			r.base = current
 			r.found(record, &current)
+			err = r.adopt(ctx, current)
 		}
 		return err
 	})
