@@ -44,3 +44,19 @@ A piped request that found the gate full got a goroutine, a channel and a timer,
 
 The target is 80%, so this is still a miss. By arithmetic the rest is the cost of reading and refusing four requests for each answer. The second row is no better, and may be worse: the capacity that it is
 divided by varied from 37,000 to 49,000 a second between runs. On a busy machine the same comparison gave 56 to 93% for both versions, and showed nothing.
+
+## The small collapses, before and after
+
+Four scripts repeat the links of the collapse on eight cores each. These are three alternate runs of 6f6d00aa and 6f85e207 on a machine with nothing else, which had all four going at once.
+The later commit has the pools of memory and [the callers' bounds](bounded-calls.md), and not yet the refusal as a call is read. The host took much of the first run of 0.5.0.
+
+| Load | Figure | 0.5.0 | After |
+| --- | --- | --- | --- |
+| Heads stall for 25 s under 1,000 updates a second | Lookups missed, of 4,600 | 2,179, 2,429, 2,493 | 0, 0, 0 |
+| 600 owners a second monitor in one slow range | Updates' p99, s | 11.8, 2.6, 3.8 | 1.1, 1.1, 1.1 |
+| 8,000 more owners monitor at once | Later monitors finished, of 5,000 | 2,227, 2,534, 2,515 | All, each time |
+| | Median update, s | 1.3, 1.3, 1.2 | 0.7, 0.7, 0.7 |
+| The same with lookup servers of 256 MiB | Median update, s | 1.1, 0.7, 0.7 | 0.7, 0.7, 0.7 |
+
+The first row's misses were all refusals for memory. This machine is faster than the one that the scripts were sized on, so in the other rows 0.5.0 was slow but did not stop.
+They therefore show less than we had hoped, and only a run at full size can show that the collapse has gone.
