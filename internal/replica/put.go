@@ -61,7 +61,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 	switch intent {
 	case protocol.Create:
 		return query.CheckValue(item.Value, chain.KindUser)
-	case protocol.Copy, protocol.EraseCopy:
+	case protocol.Copy:
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
@@ -77,7 +77,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.precompute(ctx, puts.Items)
 	}
 	var least kt.Size
-	if puts.Intent.Erases() || puts.Intent == protocol.Seal { // an old head could settle these wrongly
+	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
 		v, err := w.follower.Freshest(ctx)
 		if err != nil {
 			return nil, err
@@ -85,7 +85,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		least = v.Size()
 	}
 	cleared := puts.Intent == protocol.Copy
-	if puts.Intent.Erases() {
+	if puts.Intent == protocol.Erase {
 		var err error
 		if cleared, err = w.filled(ctx); err != nil {
 			return nil, err
@@ -97,7 +97,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared}
 	}
 	v, err := w.drive(ctx, changes, least)
-	if err == nil && puts.Intent.Erases() {
+	if err == nil && puts.Intent == protocol.Erase {
 		v, err = w.awaitApplied(ctx, v)
 	}
 	if err != nil {
@@ -105,10 +105,10 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	for i, c := range changes {
 		// What an unmoved label has here was copied after the previous log erased it.
-		if c.notMoved && !puts.Intent.Erases() {
+		if c.notMoved && puts.Intent != protocol.Erase {
 			results[i].Outcome = protocol.Refused
 		}
-		if puts.Intent.Erases() && !v.Head.Final {
+		if puts.Intent == protocol.Erase && !v.Head.Final {
 			if results[i].Emptied, err = w.emptied(v, c.hash); err != nil {
 				return nil, err
 			}
@@ -168,7 +168,7 @@ func (p put) rule(s *standing) *write.Draft {
 	switch p.intent {
 	case protocol.Tombstone:
 		return p.tombstone(s)
-	case protocol.Erase, protocol.EraseCopy:
+	case protocol.Erase:
 		return p.erase(s)
 	default:
 		return p.create(s)
@@ -235,11 +235,7 @@ func (p put) erase(s *standing) *write.Draft {
 	marker := chain.Value{Kind: chain.KindErased}.Encode()
 	_, value, _ := s.Value(last)
 	closed := s.Tombstoned() || bytes.Equal(value, marker)
-	switch only := p.intent == protocol.EraseCopy; {
-	case only && !s.opens(0):
-		return p.end(s, protocol.Saved)
-	case only && (last > 0 || !bytes.Equal(value, p.value)):
-		return p.end(s, protocol.Differs)
+	switch {
 	case closed && last == 0:
 		return p.end(s, protocol.Saved)
 	case s.head.Final: // even if this replica has dropped the values, since the record that told it to may be lost

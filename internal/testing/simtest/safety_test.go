@@ -55,7 +55,7 @@ func TestEachRoleMakesOnlyItsOwnWrites(t *testing.T) {
 		{"old-a-1", "new-a-1", nil},
 		{"new-a-1", "old-a-1", nil},
 	} {
-		for intent := range protocol.EraseCopy + 1 {
+		for intent := range protocol.Precompute + 1 {
 			for _, here := range []bool{false, true} {
 				_, err := protocol.Put.Call(ctx, c.Machine(call.from).Env().Net, call.to, &protocol.Puts{Intent: intent, Here: here}, time.Second)
 				if api.Is(err, api.Forbidden) == slices.Contains(call.may, intent) {

@@ -118,13 +118,7 @@ const (
 	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
 	// the result for a Copy or a Tombstone that is soon to come. Value is unused.
 	Precompute
-	// EraseCopy is an Erase that Differs unless Value is the label's only version, or the first is gone already.
-	// It is an intent of its own so that a replica of 0.4.0 refuses it, as api.Invalid.
-	EraseCopy
 )
-
-// Erases reports whether the intent destroys values.
-func (i Intent) Erases() bool { return i == Erase || i == EraseCopy }
 
 // MaxPuts bounds the items in one Put.
 const MaxPuts = 4096
@@ -188,7 +182,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.Here)
 	codeOpenings(c, p.Items)
-	c.Require(p.Intent <= EraseCopy && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= Precompute && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.
