@@ -15,8 +15,15 @@ var (
 	// fetchCall returns the first few of some records.
 	fetchCall = rpc.Method[digestList, recordList]{Name: "fetch-erasures", Callers: keeperRoles, Foreign: true}
 	// keepCall succeeds once the keeper has synced some records.
-	keepCall = rpc.Method[recordList, rpc.None]{Name: "keep-erasures"}
+	keepCall = rpc.Method[recordList, Standing]{Name: "keep-erasures"}
 )
+
+// Code implements wire.Message.
+func (s *Standing) Code(c *wire.Codec) {
+	c.Bool(&s.Refilled)
+	c.Bool(&s.Serving)
+	c.Fixed(s.incarnation[:])
+}
 
 // comparison is a keeper's answer to compareCall.
 type comparison struct {
@@ -27,8 +34,7 @@ type comparison struct {
 
 // Code implements wire.Message.
 func (m *comparison) Code(c *wire.Codec) {
-	c.Bool(&m.Refilled)
-	c.Bool(&m.Serving)
+	m.Standing.Code(c)
 	wire.Uint(c, &m.buckets)
 	m.digests.Code(c)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func answering(s Standing, names string) Answers {
 
 func TestWhoMustHaveARecord(t *testing.T) {
 	for stored, missing := range map[string]string{"abfc1245": "", "abc12345": "f", "abfc145": "23", "abfc1234": "5", "": "abf123c45"} {
-		if got := strings.Join(answering(Standing{}, stored).Missing(twoLogs()), ""); got != missing {
+		if got := strings.Join(answering(Standing{}, stored).missing(twoLogs()), ""); got != missing {
 			t.Errorf("with %q, %q are missing, want %q", stored, got, missing)
 		}
 	}
@@ -93,13 +94,46 @@ func TestAPowerCutLosesNoRecordThatWasAdded(t *testing.T) {
 	}
 }
 
-func TestKeepersMendEachOther(t *testing.T) {
-	w, ctx := sim.New(t, 1), context.Background()
+func startKeepers(t *testing.T) *sim.World {
+	w := sim.New(t, 1)
 	w.Layout = twoLogs()
 	for _, n := range Keepers(w.Layout) {
 		w.Add(n.Identity).Start(func(ctx context.Context, env *role.Env) error { return Keep(ctx, env, func() bool { return true }) })
 	}
 	w.Sleep(time.Second)
+	return w
+}
+
+func empty(m *sim.Machine) {
+	m.Kill()
+	m.Disk.Wipe()
+	m.Restart()
+}
+
+// The first replica answers, is emptied, and refills from its peers before any of them has the record.
+func TestAKeeperThatIsEmptiedAfterItsAnswerConfirmsNothing(t *testing.T) {
+	w, ctx := startKeepers(t), context.Background()
+	set, peers := new(Set), Peers{w.Operator.Host, w.Operator.Net}
+	if err := set.Add([]byte("record")); err != nil {
+		t.Fatal(err)
+	}
+	slowly := func(ctx context.Context, from *Set, keepers []string) Answers {
+		answers := peers.Send(ctx, from, []string{"a"})
+		empty(w.Machine("a"))
+		w.Sleep(100 * time.Millisecond)
+		maps.Copy(answers, peers.Send(ctx, from, slices.DeleteFunc(slices.Clone(keepers), func(name string) bool { return name == "a" })))
+		return answers
+	}
+	if missing := Confirm(ctx, w.Layout, set, slowly); !slices.Equal(missing, []string{"a"}) {
+		t.Errorf("%v are missing, want only the emptied replica", missing)
+	}
+	if missing := Confirm(ctx, w.Layout, set, peers.Send); len(missing) > 0 {
+		t.Errorf("with no fault, %v are missing", missing)
+	}
+}
+
+func TestKeepersMendEachOther(t *testing.T) {
+	w, ctx := startKeepers(t), context.Background()
 	all, peers := new(Set), Peers{w.Operator.Host, w.Operator.Net}
 	for i := range byte(12) { // more than a page
 		if err := all.Add(bytes.Repeat([]byte{i}, pageBytes/10)); err != nil {
@@ -112,10 +146,7 @@ func TestKeepersMendEachOther(t *testing.T) {
 	if len(recordsIn(t, w.Machine("b").Disk)) != 11 || len(peers.Pull(ctx, new(Set), []string{"b"})) > 0 {
 		t.Error("a damaged line costs more than its record, or goes unnoticed")
 	}
-	emptied := w.Machine("4")
-	emptied.Kill()
-	emptied.Disk.Wipe()
-	emptied.Restart()
+	empty(w.Machine("4"))
 	w.Sleep(10 * time.Second)
 	for _, n := range Keepers(w.Layout) {
 		held := new(Set)

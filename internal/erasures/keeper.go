@@ -2,6 +2,7 @@ package erasures
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -14,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // The pause between a keeper's rounds doubles from the first to the last.
@@ -25,6 +25,8 @@ type keeper struct {
 	set      *Set
 	serving  func() bool
 	refilled atomic.Bool
+
+	incarnation [8]byte
 }
 
 // Keep holds the set in the node's folder until ctx ends. A replica's serving reports whether it has caught up with its log, and a witness's is nil.
@@ -35,10 +37,11 @@ func Keep(ctx context.Context, env *role.Env, serving func() bool) error {
 	}
 	defer set.file.Close()
 	k := &keeper{env: env, set: set, serving: serving}
+	_, _ = rand.Read(k.incarnation[:]) // never fails
 	compareCall.Handle(env.Mux, k.serveCompare)
 	fetchCall.Handle(env.Mux, k.serveFetch)
-	keepCall.Handle(env.Mux, func(_ context.Context, records *recordList) (*rpc.None, error) {
-		return &rpc.None{}, set.Add(*records...)
+	keepCall.Handle(env.Mux, func(_ context.Context, records *recordList) (*Standing, error) {
+		return new(k.standing()), set.Add(*records...)
 	})
 	gauge := promauto.With(env.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "keyferry_erasures_refilled", Help: "1 once this replica or witness has copied every record of an erasure since it started.",
@@ -76,7 +79,7 @@ func (k *keeper) pull(ctx context.Context, round int) {
 }
 
 func (k *keeper) standing() Standing {
-	return Standing{Refilled: k.refilled.Load(), Serving: k.serving != nil && k.serving()}
+	return Standing{Refilled: k.refilled.Load(), Serving: k.serving != nil && k.serving(), incarnation: k.incarnation}
 }
 
 func (k *keeper) serveCompare(_ context.Context, theirs *summary) (*comparison, error) {

@@ -1,10 +1,14 @@
 package erasures
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -39,14 +43,33 @@ func (p Peers) Push(ctx context.Context, from *Set, keepers []string) Answers {
 		if err != nil {
 			return nil, err
 		}
-		return theirs, p.send(ctx, from, keeper, from.beyond(theirs))
+		_, err = p.send(ctx, from, keeper, from.beyond(theirs))
+		return theirs, err
 	}))
 }
 
 // Send is Push for a few new records. It does not ask what the keepers have, so its cost does not grow with their sets.
 func (p Peers) Send(ctx context.Context, from *Set, keepers []string) Answers {
 	_, all := from.differences(new(summary))
-	return answersOf(keepers, p.each(keepers, func(keeper string) (*comparison, error) { return new(comparison), p.send(ctx, from, keeper, all) }))
+	return answersOf(keepers, p.each(keepers, func(keeper string) (*comparison, error) {
+		standing, err := p.send(ctx, from, keeper, all)
+		return &comparison{Standing: standing}, err
+	}))
+}
+
+// Give is Peers.Push or Peers.Send.
+type Give func(ctx context.Context, from *Set, keepers []string) Answers
+
+// Confirm gives a set to every keeper, and returns the names of those that keep it from being confirmed.
+//
+// A keeper that is emptied after its answer could refill from a peer which the set has yet to reach. So Confirm gives
+// the set twice, and counts only the keepers that did not restart in between. Those all held it at one moment.
+func Confirm(ctx context.Context, cluster *layout.Cluster, from *Set, give Give) (missing []string) {
+	keepers := layout.Names(Keepers(cluster))
+	first := give(ctx, from, keepers)
+	second := give(ctx, from, slices.DeleteFunc(keepers, func(name string) bool { _, answered := first[name]; return !answered }))
+	maps.DeleteFunc(second, func(name string, s Standing) bool { return s.incarnation != first[name].incarnation })
+	return second.missing(cluster)
 }
 
 // each calls the keepers side by side. It returns nil for one that failed.
@@ -93,16 +116,18 @@ func (p Peers) fetch(ctx context.Context, into *Set, keeper string, wanted diges
 	return nil
 }
 
-func (p Peers) send(ctx context.Context, from *Set, keeper string, digests []digest) error {
+// send returns the keeper's standing at the first page.
+func (p Peers) send(ctx context.Context, from *Set, keeper string, digests []digest) (first Standing, _ error) {
 	for len(digests) > 0 {
 		page, err := from.page(digests)
-		if err == nil {
-			_, err = keepCall.Call(ctx, p.Net, keeper, (*recordList)(&page), pageLimit)
-		}
 		if err != nil {
-			return err
+			return first, err
 		}
-		digests = digests[len(page):]
+		standing, err := keepCall.Call(ctx, p.Net, keeper, (*recordList)(&page), pageLimit)
+		if err != nil {
+			return first, err
+		}
+		first, digests = cmp.Or(first, *standing), digests[len(page):]
 	}
-	return nil
+	return first, nil
 }

@@ -6,8 +6,8 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 )
 
-// A record is confirmed once Answers.Missing names nobody. Answers.Whole is the matching rule for readers:
-// keepers that satisfy it hold every confirmed record between them.
+// A record is confirmed once every replica and most witnesses of each log have held it at one moment: see Confirm.
+// Answers.Whole is the matching rule for readers: keepers that satisfy it hold every confirmed record between them.
 
 // Standing is what a keeper says of itself.
 type Standing struct {
@@ -16,13 +16,15 @@ type Standing struct {
 	Refilled bool
 	// Serving says that the keeper is a replica which has caught up with its log.
 	Serving bool
+
+	incarnation [8]byte // drawn at each start
 }
 
 // Answers has the standing of each keeper that did all that it was asked, by name.
 type Answers map[string]Standing
 
-// Missing returns the keepers whose silence leaves a record unconfirmed. Every replica must have it, and most witnesses of each log.
-func (a Answers) Missing(cluster *layout.Cluster) (names []string) {
+// missing returns the keepers whose silence leaves a record unconfirmed. Every replica must have it, and most witnesses of each log.
+func (a Answers) missing(cluster *layout.Cluster) (names []string) {
 	for _, log := range cluster.Logs {
 		names = append(names, a.silent(log.Replicas())...)
 		if silent := a.silent(log.Witnesses); 2*len(silent) >= len(log.Witnesses) {

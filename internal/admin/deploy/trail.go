@@ -153,11 +153,11 @@ func (f *Folder) readKeyedTrail(visit func(trailKey, *TrailEntry)) error {
 
 // readTrail shows visit each entry in the folder.
 func (f *Folder) readTrail(visit func(*TrailEntry) error) error {
-	paths, _, err := trailFiles(filepath.Join(f.Dir, trailFolder))
-	if err != nil {
+	var files trailFiles
+	if err := files.add(filepath.Join(f.Dir, trailFolder)); err != nil {
 		return err
 	}
-	for _, path := range paths {
+	for _, path := range files.entries {
 		e, err := readTrailEntry(path)
 		if err == nil {
 			err = visit(e)
@@ -169,31 +169,35 @@ func (f *Folder) readTrail(visit func(*TrailEntry) error) error {
 	return nil
 }
 
-// trailFiles looks in subfolders too, since `cp -r` puts a second trail in one. Others are the files that are no entry, draft or key.
-func trailFiles(dir string) (entries, others []string, _ error) {
+// trailFiles has the paths of a trail's files. Others are those that are no entry, note, draft or key.
+type trailFiles struct{ entries, notes, others []string }
+
+// add looks in subfolders too, since that is where other operators' trails are put.
+func (t *trailFiles) add(dir string) error {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
+		return err
 	}
 	for _, file := range files {
 		name, path := file.Name(), filepath.Join(dir, file.Name())
 		switch info, err := os.Stat(path); {
-		case strings.HasPrefix(name, "."), name == "lost+found", strings.HasSuffix(name, ".json.new"), strings.HasSuffix(name, ".key"):
+		case strings.HasPrefix(name, ".") && name != notesFolder, name == "lost+found", strings.HasSuffix(name, ".key"):
+		case strings.HasSuffix(name, ".json.new"), strings.HasSuffix(name, ".note.new"):
 		case err != nil:
-			return nil, nil, err
+			return err
 		case info.IsDir():
-			more, moreOthers, err := trailFiles(path)
-			if err != nil {
-				return nil, nil, err
+			if err := t.add(path); err != nil {
+				return err
 			}
-			entries, others = append(entries, more...), append(others, moreOthers...)
 		case strings.HasSuffix(name, ".json"):
-			entries = append(entries, path)
+			t.entries = append(t.entries, path)
+		case strings.HasSuffix(name, ".note"):
+			t.notes = append(t.notes, path)
 		default:
-			others = append(others, path)
+			t.others = append(t.others, path)
 		}
 	}
-	return entries, others, nil
+	return nil
 }
 
 func readTrailEntry(path string) (*TrailEntry, error) {

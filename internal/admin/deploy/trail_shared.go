@@ -6,8 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -61,7 +59,7 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 		return nil, move.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
 	}
 	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
-	_ = t.sendEntry(ctx, entry, 0)
+	t.offer(ctx, entry)
 	erasure, failure := t.operator.Erase(ctx, labels...)
 	if failure == nil {
 		failure = check(ctx)
@@ -70,34 +68,39 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 		return entry, erasure, errors.Join(failure, fmt.Errorf("the audit trail lacks the outcome: %w", err))
 	}
 	if failure != nil {
-		return entry, erasure, cmp.Or(failure, t.sendEntry(ctx, entry, 0))
+		t.offer(ctx, entry)
+		return entry, erasure, failure
 	}
 	if _, err := os.Stat(t.path(sharedMark)); err != nil {
 		_ = t.Share(ctx) // a damaged entry of another erasure must not fail this one, and the next tries again
 	}
-	return entry, erasure, t.sendEntry(ctx, entry, keeperPatience)
+	set, err := t.setOf(entry)
+	if err == nil {
+		err = t.confirm(ctx, set, t.peers().Send)
+	}
+	return entry, erasure, err
 }
 
-func (t *Trail) sendEntry(ctx context.Context, e *TrailEntry, patience time.Duration) error {
+func (t *Trail) setOf(e *TrailEntry) (*erasures.Set, error) {
 	key, err := t.folder.trailKey()
 	set := new(erasures.Set)
-	if err := cmp.Or(err, t.folder.sealInto(set, e.records(key)...)); err != nil {
-		return err
-	}
-	return t.confirm(ctx, set, t.peers().Send, patience)
+	return set, cmp.Or(err, t.folder.sealInto(set, e.records(key)...))
 }
 
+// offer gives an entry to the keepers that answer.
+func (t *Trail) offer(ctx context.Context, e *TrailEntry) {
+	if set, err := t.setOf(e); err == nil {
+		t.peers().Send(ctx, set, t.keepers())
+	}
+}
+
+func (t *Trail) keepers() []string { return layout.Names(erasures.Keepers(t.operator.Layout())) }
+
 // confirm gives a set to the keepers, and fails unless enough of them have it.
-func (t *Trail) confirm(ctx context.Context, set *erasures.Set, give func(context.Context, *erasures.Set, []string) erasures.Answers, patience time.Duration) error {
-	cluster, answers := t.operator.Layout(), erasures.Answers{}
-	policy := retry.Policy{Pause: patience / 10, Patience: patience, If: func(error) bool { return patience > 0 }}
+func (t *Trail) confirm(ctx context.Context, set *erasures.Set, give erasures.Give) error {
+	policy := retry.Policy{Pause: keeperPatience / 10, Patience: keeperPatience, If: func(error) bool { return true }}
 	return retry.Run(ctx, t.operator.Host, policy, func(int) error {
-		// Replicas go first, because a witness that is emptied just after its answer refills from them.
-		for _, role := range []layout.Role{layout.Replica, layout.Witness} {
-			left := slices.DeleteFunc(cluster.Nodes(), func(n *layout.Node) bool { _, done := answers[n.Name]; return done || n.Role != role })
-			maps.Copy(answers, give(ctx, set, layout.Names(left)))
-		}
-		if missing := answers.Missing(cluster); len(missing) > 0 {
+		if missing := erasures.Confirm(ctx, t.operator.Layout(), set, give); len(missing) > 0 {
 			return api.Errorf(api.Unfinished, "these nodes have not stored the record of erasures, which a recovery would need: %s. Each must be up, and run this release", strings.Join(missing, ", "))
 		}
 		return nil
@@ -108,7 +111,7 @@ func (t *Trail) confirm(ctx context.Context, set *erasures.Set, give func(contex
 func (t *Trail) Share(ctx context.Context) error {
 	own, err := t.own()
 	if err == nil {
-		err = t.confirm(ctx, own, t.peers().Push, keeperPatience)
+		err = t.confirm(ctx, own, t.peers().Push)
 	}
 	if err != nil {
 		return err
@@ -122,8 +125,8 @@ func (t *Trail) path(names ...string) string {
 
 // own returns the folder's records. It fails at a file that may hide entries, such as a packed trail.
 func (t *Trail) own() (*erasures.Set, error) {
-	if _, others, _ := trailFiles(t.path()); len(others) > 0 { // the reading reports any error
-		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", others[0])
+	if files := new(trailFiles); files.add(t.path()) == nil && len(files.others) > 0 { // the reading reports any error
+		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", files.others[0])
 	}
 	var records []trailRecord
 	if err := t.folder.readKeyedTrail(func(key trailKey, e *TrailEntry) { records = append(records, e.records(key)...) }); err != nil {
@@ -134,13 +137,12 @@ func (t *Trail) own() (*erasures.Set, error) {
 
 // withNotes returns the set of some records and of the folder's notes.
 func (t *Trail) withNotes(records []trailRecord) (*erasures.Set, error) {
-	notes, err := fs.Glob(os.DirFS(t.path(notesFolder)), "*.note")
-	set := new(erasures.Set)
-	if err := cmp.Or(err, t.folder.sealInto(set, records...)); err != nil {
+	files, set := new(trailFiles), new(erasures.Set)
+	if err := cmp.Or(files.add(t.path()), t.folder.sealInto(set, records...)); err != nil {
 		return nil, err
 	}
-	for _, name := range notes {
-		sealed, err := os.ReadFile(t.path(notesFolder, name))
+	for _, path := range files.notes {
+		sealed, err := os.ReadFile(path)
 		if err := cmp.Or(err, set.Add(sealed)); err != nil {
 			return nil, err
 		}
@@ -233,7 +235,7 @@ func (t *Trail) Note(ctx context.Context, b recovery.Basis) error {
 	}
 	t.bases = append(t.bases, b)
 	// The dead log's keepers are silent, and any other that misses this copies it from those that did not.
-	t.peers().Push(ctx, t.gathered, layout.Names(erasures.Keepers(t.operator.Layout())))
+	t.peers().Push(ctx, t.gathered, t.keepers())
 	return ctx.Err()
 }
 
@@ -249,6 +251,6 @@ func (t *Trail) Withdraw(ctx context.Context, ids ...string) error {
 			return err
 		}
 	}
-	t.peers().Push(ctx, t.gathered, layout.Names(erasures.Keepers(t.operator.Layout())))
+	t.peers().Push(ctx, t.gathered, t.keepers())
 	return ctx.Err()
 }

@@ -367,6 +367,7 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 // TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
 // moment that an erasure has succeeded, no replica may show the value again, and keepers that claim to have
 // every record have its record. The folder that it was made from is never read again.
+// Any number of witnesses are emptied, restored and replaced meanwhile.
 func TestErasureSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -389,6 +390,10 @@ func runErasureSeed(t *testing.T, seed uint64) {
 				c.fail("%s serves the erased value of %s", replica.Name, label)
 			}
 		})
+	}
+	trouble := &crowd{cluster: c}
+	if len(c.Layout.Log("old").Witnesses) > 0 {
+		trouble = c.troubleWitnesses(func(*layout.Node) {})
 	}
 	folder, recorded := newFolder(t), map[string]bool{}
 	colleague := colleagueOf(t, folder)
@@ -424,6 +429,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	})
 	c.Sleep(time.Minute)
 	nemesis.stop()
+	trouble.stop()
 	c.eventually(3*time.Minute, "all are erased", func() bool { return len(erased) == len(labels) })
 	c.awaitServing()
 	c.awaitPurged(time.Minute, labels...)

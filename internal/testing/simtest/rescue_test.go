@@ -16,10 +16,12 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -303,7 +305,7 @@ type unsharing struct{ rpc.Network }
 
 func (n unsharing) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
 	if method == "keep-erasures" {
-		return nil, nil
+		return wire.Append(nil, new(erasures.Standing)), nil
 	}
 	return n.Network.Call(ctx, node, method, request, limit)
 }
