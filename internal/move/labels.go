@@ -79,6 +79,12 @@ func (o Operator) Additions(ctx context.Context, log *layout.Log, version kt.Ver
 
 const questionsAtOnce = 16
 
+// HasLabels reports whether a running log has any user's label at its leader's latest head.
+func (o Operator) HasLabels(ctx context.Context, log *layout.Log) (bool, error) {
+	state, err := o.moveState(ctx, log)
+	return err == nil && state.Census.Labels > 0, err
+}
+
 // HeadAt describes a log's head of some size, or fails with api.Behind if it has none yet.
 func (o Operator) HeadAt(ctx context.Context, log *layout.Log, size kt.Size) (*protocol.PastHead, error) {
 	return insist(ctx, o, func() (*protocol.PastHead, error) {

@@ -27,6 +27,9 @@ type Basis struct {
 	Abandoned   []string     `json:"abandoned,omitempty"`
 	Erasures    []string     `json:"erasures,omitempty"` // their IDs, in order
 	Unwitnessed bool         `json:"unwitnessed,omitempty"`
+	// Read names the logs that the fill copied from. Dropped names the lost logs from which no value has reached its log.
+	Read    []string `json:"read,omitempty"`
+	Dropped []string `json:"dropped,omitempty"`
 
 	Ended    kt.Timestamp `json:"ended,omitempty"`
 	FilledBy kt.Size      `json:"filled_by,omitempty"`
@@ -37,14 +40,35 @@ func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMil
 // beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
 func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
 	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Abandoned: p.abandoned, Erasures: r.Trail.IDs(), Unwitnessed: r.Unwitnessed}
+	for _, s := range p.sources {
+		b.Read = append(b.Read, s.log.Name)
+	}
+	var err error
 	if p.repeated {
-		earlier, _, err := r.basisOf(r.Target, false)
-		if err != nil {
-			return err
-		}
+		var earlier Basis
+		earlier, _, err = r.basisOf(r.Target, false)
 		b.Erasures = intersect(b.Erasures, earlier.Erasures)
+	} else {
+		b.Dropped, err = r.dropped(ctx, p.notice)
+	}
+	if err != nil {
+		return err
 	}
 	return r.Trail.Note(ctx, b)
+}
+
+// dropped returns the lost logs that come just before a target which nothing has moved to.
+func (r *Recovery) dropped(ctx context.Context, notice *chain.Notice) (names []string, _ error) {
+	for _, log := range slices.Backward(r.earlier()) {
+		if end, _ := notice.End(log.ID()); end.Size > 0 {
+			break
+		}
+		names = append(names, log.Name)
+	}
+	if moved, err := r.HasLabels(ctx, r.Target); moved || err != nil {
+		return nil, err
+	}
+	return names, nil
 }
 
 func (r *Recovery) endBasis(ctx context.Context, filledBy kt.Size) error {
@@ -68,6 +92,7 @@ func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _
 		if found {
 			b.Erasures = intersect(all.Erasures, b.Erasures)
 		}
+		all.Read, all.Dropped = append(all.Read, b.Read...), append(all.Dropped, b.Dropped...)
 		all.Erasures, all.Abandoned, all.Unwitnessed, found = b.Erasures, append(all.Abandoned, b.Abandoned...), all.Unwitnessed || b.Unwitnessed, true
 	}
 	if found {
@@ -109,11 +134,14 @@ func (r *Recovery) basisInFolder(log *layout.Log, left bool) (b Basis, found boo
 	return b, err == nil, nil
 }
 
-// fills returns the basis of each log that a recovery has filled, oldest first. If an earlier release filled one from another
-// folder, nothing says what it had. A later recovery then takes it to have had no erasure.
+// fills returns the basis of each fill whose copies may still be served, oldest first. If a basis is lost, or an earlier release
+// left it in another folder, a later recovery takes that fill to have had no erasure.
 func (r *Recovery) fills() (fills []Basis, _ error) {
 	logs := r.Layout().Logs
 	for i, log := range slices.Backward(logs) {
+		if isDropped(log.Name, fills) {
+			continue
+		}
 		b, found, err := r.basisOf(log, len(fills) > 0)
 		if err != nil {
 			return nil, err
@@ -131,6 +159,14 @@ func (r *Recovery) fills() (fills []Basis, _ error) {
 		}
 	}
 	return fills, nil
+}
+
+// isDropped reports whether one of some later fills has dropped a log, and none has since read any of the logs that went with it.
+func isDropped(log string, later []Basis) bool {
+	read := func(name string) bool {
+		return slices.ContainsFunc(later, func(b Basis) bool { return slices.Contains(b.Read, name) })
+	}
+	return slices.ContainsFunc(later, func(b Basis) bool { return slices.Contains(b.Dropped, log) && !slices.ContainsFunc(b.Dropped, read) })
 }
 
 // Repeats says which later erasures of its labels make up for one that a fill lacked.

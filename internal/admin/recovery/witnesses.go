@@ -92,7 +92,7 @@ func (r *Recovery) needWitnesses(p *plan, ask func(*layout.Log) []*protocol.Witn
 		end, _ := p.notice.End(log.ID())
 		if silent := lackingMajority(log, ask(log)); len(silent) > 0 && !waived && end.Size > 0 && !r.isLost(log.Name) {
 			return api.Errorf(api.Unavailable, "a recovery needs most witnesses of log %q, and these are down, lost or of an earlier release: %s. Start them. "+
-				"If you cannot, put every operator's erasures/ in this folder, see that no node of that log starts again, and say %s", log.Name, strings.Join(silent, ", "), waiver)
+				"If you cannot, copy every operator's erasures/ into this folder's, see that no node of that log starts again, and say %s", log.Name, strings.Join(silent, ", "), waiver)
 		}
 	}
 	return nil
@@ -130,7 +130,7 @@ func (r *Recovery) checkWhole(p *plan, whole bool) error {
 	if r.Unwitnessed || r.Stopped != nil {
 		return nil
 	}
-	const advice = "put every operator's erasures/ in this folder, and say " + waiver
+	const advice = "copy every operator's erasures/ into this folder's, and say " + waiver
 	for _, s := range p.sources {
 		if !whole {
 			return api.Errorf(api.Unavailable, "the record of erasures may be incomplete, so the copy of log %q could bring an erased value back. "+

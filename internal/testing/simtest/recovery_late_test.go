@@ -3,6 +3,7 @@ package simtest
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 )
@@ -82,6 +84,40 @@ func TestALateTrailIsNoticedInAnyFolder(t *testing.T) {
 	l.checkUnapplied()
 	l.folder, l.state, l.shipped = l.from, sim.NewDisk(2), nil
 	l.checkUnapplied(l.id)
+}
+
+// Every keeper is lost. Only the folder that made the first recovery knows which erasures that had.
+func TestATrailThatIsBroughtTellsWhatAnEarlierFillHad(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	r.erase("alice")
+	r.recover(r.job("new", r.kill("old")))
+	first, last := r.folder, r.kill("new")
+	delete(last.disks["new-a-1"], erasures.FileName)
+	r.folder = r.colleague()
+	r.gatherTrail(first)
+	r.recover(r.job(r.addLog(), last))
+	r.expect("alice", "erased")
+}
+
+// The second fill has the erasure, and reads the same copy as the first. If a copy of the first fill turns up after all, that counts again.
+func TestALostFillThatNothingHasMovedFromHoldsNothingUp(t *testing.T) {
+	for _, turnsUp := range []bool{false, true} {
+		t.Run(fmt.Sprint("it turns up: ", turnsUp), func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			filled := l.kill("third")
+			next := l.addLog()
+			if l.fill(losing(l.job(next, l.stale), "third")); turnsUp {
+				l.stop(next)
+				l.refusesNotice(losing(trusting(l.job(l.addLog(), filled), filled), next), l.id)
+				return
+			}
+			l.publish(next)
+			l.expect("alice", "erased")
+			l.checkUnapplied()
+		})
+	}
 }
 
 // A run that is repeated leaves the first run's copies as they are.

@@ -253,11 +253,13 @@ func (s *saga) loseTrail() {
 	}
 }
 
+// bringTrails may bring a failed erasure that no keeper heard of, and so that an earlier fill lacked. The operator gives it up.
 func (s *saga) bringTrails() {
 	for _, folder := range s.distant {
 		s.gatherTrail(folder)
 	}
 	s.distant = nil
+	s.withdraw(slices.DeleteFunc(s.unapplied(), func(id string) bool { return !slices.Contains(s.failed, id) })...)
 }
 
 // takeBack restarts a witness with an empty disk, or with a backup of its own.
