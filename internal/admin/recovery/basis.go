@@ -24,8 +24,8 @@ type Basis struct {
 	Log         string       `json:"log"`
 	ID          kt.Hash      `json:"id"` // of that log, since one that is replaced may leave its name to the next
 	Began       kt.Timestamp `json:"began,omitempty"`
-	Abandoned   []string     `json:"abandoned,omitempty"`
-	Erasures    []string     `json:"erasures,omitempty"` // their IDs, in order
+	Abandoned   []string     `json:"abandoned,omitempty"` // none if the fill reads no log, and so can bring nothing back
+	Erasures    []string     `json:"erasures,omitempty"`  // their IDs, in order
 	Unwitnessed bool         `json:"unwitnessed,omitempty"`
 	// Read names the logs that the fill copied from. Dropped names the lost logs from which no value has reached its log.
 	Read    []string `json:"read,omitempty"`
@@ -39,9 +39,9 @@ func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMil
 
 // beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
 func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
-	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Abandoned: p.abandoned, Erasures: r.Trail.IDs(), Unwitnessed: r.Unwitnessed}
+	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.IDs(), Unwitnessed: r.Unwitnessed}
 	for _, s := range p.sources {
-		b.Read = append(b.Read, s.log.Name)
+		b.Read, b.Abandoned = append(b.Read, s.log.Name), p.abandoned
 	}
 	var err error
 	if p.repeated {

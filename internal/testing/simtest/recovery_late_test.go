@@ -120,6 +120,18 @@ func TestALostFillThatNothingHasMovedFromHoldsNothingUp(t *testing.T) {
 	}
 }
 
+func TestAFillThatCopiedNothingLackedNoErasure(t *testing.T) {
+	r := startRescue(t, 1)
+	colleague := r.colleague()
+	r.set("alice", "personal")
+	r.eraseUnshared(colleague, "alice")
+	r.stop("old")
+	r.recover(losing(r.job("new"), "old"))
+	r.gatherTrail(colleague)
+	r.checkUnapplied()
+	r.expect("alice", "absent")
+}
+
 // A run that is repeated leaves the first run's copies as they are.
 func TestARepeatedFillDoesNotCountALateTrailAsApplied(t *testing.T) {
 	l := startLateTrail(t)

@@ -311,13 +311,13 @@ func (s *saga) waiving(job *recovery.Recovery) bool {
 	return job.Unwitnessed
 }
 
-// eraseAgain follows the advice about trails that were brought after the notice.
-func (s *saga) eraseAgain() {
+// eraseAgain follows the advice about trails that were brought after the fill.
+func (s *saga) eraseAgain(erase func(label string)) {
 	trail, unapplied := s.folder.Trail(s.operator), s.unapplied()
 	s.need(second(trail.Gather(ctx, nil, false)))
 	for _, label := range s.labels {
 		if slices.ContainsFunc(trail.List([]byte(label)), func(e deploy.TrailEntry) bool { return slices.Contains(unapplied, e.ID) }) {
-			s.erase(label)
+			erase(label)
 			s.noteErased(label)
 		}
 	}
@@ -449,11 +449,15 @@ func (s *saga) recoverSomehow() {
 		s.bringTrails()
 	}
 	late := waived && len(s.distant) > 0
-	s.recover(s.givingUp(job))
-	if late {
+	s.fill(s.givingUp(job))
+	if late && job.CheckApplied(recovery.AnyRepeat) != nil { // only a lost trail says what an earlier fill had
+		s.bringTrails()
+		s.eraseAgain(func(label string) { s.attemptToErase(label) })
+	}
+	if s.publish(target); late {
 		s.t.Log("  and trails are brought")
 		s.bringTrails()
-		s.eraseAgain()
+		s.eraseAgain(s.erase)
 	}
 	s.checkUnapplied()
 	s.noteListed(job, ends, tried != nil)
