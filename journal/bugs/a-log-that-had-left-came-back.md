@@ -28,3 +28,5 @@ The end of `TestASealedLogThatIsLostCanLeaveTheClusterFile` shows it. One by 0.4
 
 **What is left.** An import goes on if a later log is silent and the folder has no notice, since a log that was only just added may well be down. So it takes an outdated folder, the dead log up and the recovered one down, all at once.
 A phone that has not heard the notice can still save an update in an abandoned log that runs. It is told of the loss.
+
+**Since then.** [Erasures outlast the operator's folder](../erasures-outlast-the-folder.md) takes up what this entry left open.

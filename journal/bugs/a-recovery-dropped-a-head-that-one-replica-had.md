@@ -15,3 +15,5 @@
 **Cost.** None to speak of.
 
 **What cannot be known.** Heads are synced only with the next epoch. If every replica loses power as the sequencers are lost, the last signature may be only on phones, and the copies cannot show that the epoch was ever confirmed. The manual says so.
+
+**Since then.** [Erasures outlast the operator's folder](../erasures-outlast-the-folder.md) takes up what this entry left open.

@@ -31,3 +31,5 @@ The fix above brought this to `--stolen`. Other recoveries had it before.
 **Likely fix.** Accept a list that the target already has, if it holds every commitment of the new one.
 
 **Test.** `TestAFillIsRepeatedFromAnotherFolderAfterAFlaggedLabelIsErased` is expected to fail.
+
+**Since then.** [Erasures outlast the operator's folder](../erasures-outlast-the-folder.md) takes up what this entry left open.

@@ -56,3 +56,5 @@ Applying a trail with no copies needs a scan of the running log, and cannot tell
 **What is left.** Nothing acts on a file that is merely put in the folder, or never brought. A fill by release 0.4.0 kept no list, and another operator's folder lacks it. There only a further recovery notices a late trail.
 
 **The review** of ea62151e and f0e0a78a is in [an entry of its own](a-late-trail-was-counted-as-applied.md).
+
+**Since then.** [Erasures outlast the operator's folder](../erasures-outlast-the-folder.md) takes up what this entry left open.
