@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -18,10 +17,13 @@ type Merger struct {
 // Add takes one shard's report, or an earlier merger's.
 func (m *Merger) Add(r *Report) error {
 	switch {
-	case r.Raw == nil || slices.Contains(r.Raw.Seconds, nil):
+	case r.Raw == nil:
 		return fmt.Errorf("it has no measurements to merge: %s", cmp.Or(r.Error, "it is not from a run with --shard"))
 	case r.Error != "":
 		m.failures = append(m.failures, fmt.Errorf("shard %v: %s", r.Raw.Merged, r.Error))
+	}
+	if len(r.Raw.Merged) == 1 {
+		r.Raw.ByShard = map[int]Summary{r.Raw.Merged[0]: r.Summary}
 	}
 	if m.run == nil {
 		m.run = r.Raw

@@ -59,6 +59,7 @@ type Report struct {
 
 	Machines map[string]float64 `json:"machine_cores,omitempty"`
 	Nodes    map[string]Node    `json:"nodes,omitempty"`
+	ByShard  map[int]Summary    `json:"by_shard,omitempty"`
 	Timeline []Point            `json:"timeline"`
 	// Raw is what merging needs. Only the report of a sharded run has it.
 	Raw *Run `json:"raw,omitempty"`
@@ -122,7 +123,7 @@ type Point struct {
 // Report summarises the run.
 func (r *Run) Report() *Report {
 	report := &Report{
-		Setup: r.Setup, ShardsMerged: len(r.Merged),
+		Setup: r.Setup, ShardsMerged: len(r.Merged), ByShard: r.ByShard,
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
 		Summary: *r.summary(all), MissCauses: r.Misses,
 		CheckTook:      seconds(r.CheckTook),

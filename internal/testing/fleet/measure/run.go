@@ -35,8 +35,10 @@ type Fault struct {
 // Run is all that one or more generators recorded.
 type Run struct {
 	Setup
-	Merged  []int     `json:"merged"` // the shards that it includes
-	Seconds []*Second `json:"seconds"`
+	Merged  []int   `json:"merged"` // the shards that it includes
+	Seconds Seconds `json:"seconds"`
+	// ByShard is each shard's own summary, once a Merger has taken its report.
+	ByShard map[int]Summary `json:"by_shard,omitempty"`
 	// WarmUp is what was scheduled before time zero.
 	WarmUp Second `json:"warm_up"`
 	// Length is how long operations were being scheduled.
@@ -91,6 +93,7 @@ func (r *Run) Merge(other *Run) error {
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)
+	r.ByShard = union(r.ByShard, other.ByShard)
 	r.Nodes = union(r.Nodes, other.Nodes)
 	r.DiskBytes += other.DiskBytes
 	r.Move = max(r.Move, other.Move)
@@ -99,8 +102,8 @@ func (r *Run) Merge(other *Run) error {
 	return nil
 }
 
-func union[V any](a, b map[string]V) map[string]V {
-	both := map[string]V{}
+func union[K comparable, V any](a, b map[K]V) map[K]V {
+	both := map[K]V{}
 	maps.Copy(both, a)
 	maps.Copy(both, b)
 	return both
