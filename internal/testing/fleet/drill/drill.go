@@ -66,18 +66,24 @@ type Drill struct {
 }
 
 // Run runs a scenario, and then checks the labels. It may return both a report and an error.
-func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*measure.Report, error) {
+// If interrupt ends before the load has begun, so does the run. Later it ends only the scenario, and the checks are still made.
+func Run(interrupt context.Context, scenario *Scenario, setting Setting, c Config) (*measure.Report, error) {
 	if err := c.Mix.Check(); err != nil {
 		return nil, err
 	}
 	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
 	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed}
+	ctx, abort := context.WithCancel(context.WithoutCancel(interrupt))
+	defer abort()
+	outlast := context.AfterFunc(interrupt, abort)
+	defer outlast()
 	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
-		return (&Drill{Session: s, Config: c, Past: plan.Timeline}).run(ctx, scenario)
+		return (&Drill{Session: s, Config: c, Past: plan.Timeline}).run(ctx, interrupt, outlast, scenario)
 	})
 }
 
-func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
+// run calls outlast as the load begins, after which the end of interrupt no longer ends ctx.
+func (d *Drill) run(ctx, interrupt context.Context, outlast func() bool, scenario *Scenario) error {
 	traffic, err := d.prepareLoad(ctx)
 	if err != nil {
 		return err
@@ -106,24 +112,34 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if err := d.Begin(ctx); err != nil {
 		return err
 	}
+	outlast()
+	return d.playAndCheck(ctx, interrupt, scenario)
+}
+
+// playAndCheck checks the labels however the scenario has ended, since a run that went wrong is the likeliest to have lost one.
+func (d *Drill) playAndCheck(ctx, interrupt context.Context, scenario *Scenario) error {
 	defer Background(ctx, collectEarly)()
-	drain := Background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
-	err = d.Measure(ctx, func() error {
-		err := d.together(ctx, func() error { return scenario.Play(ctx, d) })
+	drain := Background(ctx, func(stop context.Context) { d.Traffic.Run(ctx, stop, d.WarmUp) })
+	err := d.Measure(ctx, func() error {
+		err := d.together(ctx, interrupt, func() error { return scenario.Play(interrupt, d) })
 		if err != nil || scenario.Finish == nil {
 			return err
 		}
-		return scenario.Finish(ctx)
+		return scenario.Finish(interrupt)
 	})
+	if err != nil {
+		err = fmt.Errorf("the drill stopped at %.0f s: %w", d.Elapsed().Seconds(), err)
+		d.Say("%v; the checks follow once the operations in flight have ended", err)
+	}
 	drain()
-	if err != nil || scenario.Abandons {
+	if scenario.Abandons {
 		return err
 	}
 	var unwritten float64
-	if d.moved {
+	if !d.moveBegan.IsZero() {
 		unwritten = d.CheckShare
 	}
-	return d.Audit(ctx, d.Phones, traffic.Labels(unwritten))
+	return errors.Join(err, d.Audit(ctx, d.Phones, d.Traffic.Labels(unwritten)))
 }
 
 func (d *Drill) prepareDevices(ctx context.Context, scenario *Scenario) error {

@@ -23,7 +23,7 @@ func playingLabel(shard int) []byte { return fmt.Append(nil, "keyferry-fleet sha
 
 // together calls play, and returns once every other shard has finished playing too.
 // So no shard takes its load away while another is being measured.
-func (d *Drill) together(ctx context.Context, play func() error) error {
+func (d *Drill) together(ctx, interrupt context.Context, play func() error) error {
 	if d.Shard.Count == 1 {
 		return play()
 	}
@@ -49,7 +49,7 @@ func (d *Drill) together(ctx context.Context, play func() error) error {
 	if err != nil {
 		return err
 	}
-	return d.awaitShards(ctx, phone)
+	return d.awaitShards(interrupt, phone)
 }
 
 func (d *Drill) awaitShards(ctx context.Context, phone *client.Client) error {

@@ -42,6 +42,10 @@ func (s *Session) MoveAt(ctx context.Context, pace move.Pace) error {
 
 // AwaitMove waits until every label has its tombstone, and records how long that took.
 func (s *Session) AwaitMove(ctx context.Context) error {
+	if s.moved {
+		return nil
+	}
+	defer s.recordMove()
 	limit := s.StallLimit + s.Site.Layout().Logs[0].IdleLease
 	for state := s.Watch.State(); state.Marks.Fenced < epoch.EndRank || state.Census.Live > 0; state = s.Watch.State() {
 		err := s.Watch.Until(ctx, limit, func(now *protocol.ReplicaState) bool {
@@ -53,13 +57,18 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 			return err
 		}
 	}
+	s.moved = true
+	return nil
+}
+
+// recordMove records the move's period so far. Only a move that has ended is given a time.
+func (s *Session) recordMove() {
 	s.Record.Note(func(run *measure.Run) {
-		if !s.moved {
-			s.moved, run.Move = true, time.Since(s.moveBegan)
-			run.Moving = measure.Span{From: s.Elapsed() - run.Move, To: s.Elapsed()}
+		run.Moving = measure.Span{From: s.moveBegan.Sub(s.Record.Start), To: s.Elapsed()}
+		if s.moved {
+			run.Move = run.Moving.To - run.Moving.From
 		}
 	})
-	return nil
 }
 
 // Seal seals the old log, if this shard leads. Every shard waits for the final head.

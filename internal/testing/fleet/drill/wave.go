@@ -54,8 +54,8 @@ type wave struct {
 	process *site.Child
 
 	// These change only while the recorder is held.
-	proved, closed, failed int
-	refusal                string // the last
+	closed, failed int
+	refusal        string // the last
 }
 
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
@@ -158,7 +158,7 @@ func (w *wave) describe(last *measure.Wave) (text string) {
 	w.Record.Note(func(run *measure.Run) {
 		now, period := &run.Wave, waveProgressPeriod.Seconds()
 		text = fmt.Sprintf("%d proved, %d closed (%.0f/s), %d failed; their process uses %.1f cores",
-			w.proved, now.Closed, float64(now.Closed-last.Closed)/period, w.failed, (now.OwnCPU-last.OwnCPU).Seconds()/period)
+			now.Proved, now.Closed, float64(now.Closed-last.Closed)/period, w.failed, (now.OwnCPU-last.OwnCPU).Seconds()/period)
 		if now.Repeats > last.Repeats {
 			text += fmt.Sprintf("; %d calls repeated, the last after: %s", now.Repeats-last.Repeats, w.refusal)
 		}
@@ -174,6 +174,7 @@ func (w *wave) wake(ctx context.Context) error {
 	if err := w.process.Encode(final); err != nil {
 		return err
 	}
+	defer context.AfterFunc(ctx, w.process.HangUp)()
 	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), w.describe(last)) })()
 	defer func() {
 		w.Record.Note(func(run *measure.Run) { run.Waving = measure.Span{From: began, To: w.Elapsed()} })
@@ -181,7 +182,7 @@ func (w *wave) wake(ctx context.Context) error {
 	for w.closed+w.failed < len(w.devices) {
 		var o outcome
 		if err := w.process.Decode(&o); err != nil {
-			return fmt.Errorf("the sleepers' process has ended: %w", err)
+			return cmp.Or(ctx.Err(), fmt.Errorf("the sleepers' process has ended: %w", err))
 		}
 		w.take(&o, final)
 	}
@@ -206,7 +207,7 @@ func (w *wave) take(o *outcome, final kt.SignedRoot) {
 		case o.Failure != "":
 			w.failed++
 		case o.Report == nil:
-			w.proved, run.WaveProof = w.proved+1, max(run.WaveProof, o.After)
+			run.Wave.Proved, run.WaveProof = run.Wave.Proved+1, max(run.WaveProof, o.After)
 		default:
 			w.closed, run.WaveClosed = w.closed+1, max(run.WaveClosed, o.After)
 			run.Wave.Close(o.Bytes, len(o.Report.Changes))

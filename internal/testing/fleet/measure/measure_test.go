@@ -107,6 +107,31 @@ func TestAMergeNamesShardsThatFailedOrAreMissing(t *testing.T) {
 	}
 }
 
+func TestOnlyAWaveThatEndedHasATime(t *testing.T) {
+	for name, c := range map[string]struct {
+		shards        int
+		second        Wave
+		proof, closed float64
+	}{
+		"all closed":         {2, Wave{Sleepers: 5, Proved: 5, Closed: 5}, 3, 120},
+		"one did not close":  {2, Wave{Sleepers: 5, Proved: 5, Closed: 4}, 3, 0},
+		"one has no proof":   {2, Wave{Sleepers: 5, Proved: 4, Closed: 4}, 0, 0},
+		"a shard is missing": {3, Wave{Sleepers: 5, Proved: 5, Closed: 5}, 0, 0},
+	} {
+		var m Merger
+		for shard, wave := range []Wave{{Sleepers: 5, Proved: 5, Closed: 5}, c.second} {
+			r := recorder(shard, c.shards, time.Second)
+			r.Note(func(run *Run) { run.Wave, run.WaveProof, run.WaveClosed = wave, 3*time.Second, 2*time.Minute })
+			if err := m.Add(r.Report()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, _ := m.Report(nil); got.WaveProof != c.proof || got.WaveClosed != c.closed || len(got.ByShard) != 2 {
+			t.Errorf("%s:\n%v", name, got)
+		}
+	}
+}
+
 func TestTheMoveAndTheWaveEachHaveTheirOwnCores(t *testing.T) {
 	r := recorder(0, 1, 30*time.Second)
 	r.Note(func(run *Run) {

@@ -36,10 +36,12 @@ func (m *Merger) Add(r *Report) error {
 // one Add. A shard that failed or is missing gives an error beside the report.
 func (m *Merger) Report(faults []Fault) (*Report, error) {
 	m.run.Faults = append(m.run.Faults, faults...)
+	report := m.run.Report()
 	if missing := m.run.Shards - len(m.run.Merged); missing > 0 {
+		report.WaveProof, report.WaveClosed, report.SleeperCPU = 0, 0, 0 // their sleepers may never have finished
 		m.failures = append(m.failures, fmt.Errorf("%d of the %d shards are missing", missing, m.run.Shards))
 	}
-	return m.run.Report(), errors.Join(m.failures...)
+	return report, errors.Join(m.failures...)
 }
 
 // ParseFault reads FROM:TO:TARGET, with the times in seconds. A target of LOG-leader has its write

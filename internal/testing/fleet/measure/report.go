@@ -129,13 +129,14 @@ func (r *Run) Report() *Report {
 		CheckTook:      seconds(r.CheckTook),
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
-		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
-		SleeperBytes: ratio(float64(r.Wave.Bytes), float64(r.Wave.Closed)),
-		Wave:         r.Wave.report(r.WaveClosed),
-		InMove:       r.period(r.Moving.covers), InWave: r.period(r.Waving.covers),
+		Move:           seconds(r.Move),
+		SleeperBytes:   ratio(float64(r.Wave.Bytes), float64(r.Wave.Closed)),
+		Wave:           r.Wave.report(r.WaveClosed),
+		InMove:         r.period(r.Moving.covers), InWave: r.period(r.Waving.covers),
 		BeforeMove: r.period(func(i int) bool { return time.Duration(i+1)*time.Second <= r.Moving.From }),
 	}
 	r.reportServers(report)
+	r.reportWaveTimes(report)
 	report.Overload = overload(r.Strikes)
 	if report.InWave != nil {
 		r.reportWaveCost(report)

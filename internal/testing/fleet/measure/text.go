@@ -87,6 +87,8 @@ func (r *Report) printEvents(line printLine) {
 	r.InMove.print(line, "")
 	if r.WaveClosed > 0 {
 		line("wave", "proven in %.1f s, closed in %.1f s, at %.2f ms of the servers each", r.WaveProof, r.WaveClosed, r.SleeperCPU)
+	} else if r.Wave != nil {
+		line("wave", "did not end; %d sleepers had the final head", r.Wave.Proved)
 	}
 	r.InWave.print(line, "")
 	if r.Wave != nil {

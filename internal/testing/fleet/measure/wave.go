@@ -10,6 +10,7 @@ import (
 // Wave is what became of the sleepers.
 type Wave struct {
 	Sleepers uint64 `json:"sleepers"`
+	Proved   uint64 `json:"proved"`
 	Closed   uint64 `json:"closed"`
 	// Prepared is how long it took to give them their state.
 	Prepared time.Duration `json:"prepared"`
@@ -41,6 +42,7 @@ func (w *Wave) Close(bytes uint64, changes int) {
 
 func (w *Wave) merge(other *Wave) {
 	w.Sleepers += other.Sleepers
+	w.Proved += other.Proved
 	w.Closed += other.Closed
 	w.Prepared = max(w.Prepared, other.Prepared)
 	w.Changes += other.Changes
@@ -55,6 +57,7 @@ func (w *Wave) merge(other *Wave) {
 // WaveReport describes a wave. Its bytes are those of the replies' bodies.
 type WaveReport struct {
 	Sleepers          uint64  `json:"sleepers"`
+	Proved            uint64  `json:"proved"`
 	Closed            uint64  `json:"closed"`
 	Prepared          float64 `json:"prepared_s"`
 	ChangesPerSleeper float64 `json:"changes_per_sleeper"`
@@ -77,12 +80,22 @@ func (w *Wave) report(length time.Duration) *WaveReport {
 		return nil
 	}
 	return &WaveReport{
-		Sleepers: w.Sleepers, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
+		Sleepers: w.Sleepers, Proved: w.Proved, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
 		FinalFrontier: bits.OnesCount64(w.FinalSize),
 		PhoneCPU:      ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
 		P50:               w.Sizes.Millis(0.5), P99: w.Sizes.Millis(0.99), Max: w.Sizes.Millis(1),
+	}
+}
+
+// reportWaveTimes gives a time only for a step that every sleeper has finished.
+func (r *Run) reportWaveTimes(report *Report) {
+	if r.Wave.Proved == r.Wave.Sleepers {
+		report.WaveProof = seconds(r.WaveProof)
+	}
+	if r.Wave.Closed == r.Wave.Sleepers {
+		report.WaveClosed = seconds(r.WaveClosed)
 	}
 }
 
@@ -96,7 +109,9 @@ func (r *Run) reportWaveCost(report *Report) {
 		load += min(cores*length, used[kind])
 	}
 	report.Wave.ServerCPU, report.Wave.LoadCPU = ratio(total(used), 1), ratio(load, 1)
-	report.SleeperCPU = ratio(1000*(total(used)-load), float64(r.Wave.Closed))
+	if r.Wave.Closed == r.Wave.Sleepers {
+		report.SleeperCPU = ratio(1000*(total(used)-load), float64(r.Wave.Closed))
+	}
 }
 
 func (w *WaveReport) String() string {

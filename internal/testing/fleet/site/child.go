@@ -56,9 +56,12 @@ func StartChild(ctx context.Context, role string, start func(*exec.Cmd) error) (
 	return &Child{newTalk(out, in), process, in}, start(process)
 }
 
-// Stop ends the process, as the end of the parent would.
+// HangUp has the process end, as the end of the parent would.
+func (c *Child) HangUp() { c.in.Close() }
+
+// Stop hangs up, and waits for the process to end.
 func (c *Child) Stop() error {
-	c.in.Close()
+	c.HangUp()
 	return c.process.Wait()
 }
 
