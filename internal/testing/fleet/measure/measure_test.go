@@ -51,6 +51,22 @@ func TestAQuickRefusalCountsAsATimeOut(t *testing.T) {
 	}
 }
 
+func TestMissedVersionsAreThoseOfDevicesThatFinished(t *testing.T) {
+	r := recorder(0, 1, 4*time.Second)
+	for i, versions := range []int{0, 2, 2, 100} {
+		s := sample(Monitor, time.Duration(i)*time.Second, 0)
+		s.Versions = versions
+		r.Add(s)
+	}
+	refused := sample(Monitor, 0, 0)
+	refused.Missed = "overloaded"
+	r.Add(refused)
+	r.Add(sample(Lookup, 0, 0))
+	if got, want := r.Report().MissedVersions, (VersionsReport{Mean: 26, P50: 2, P99: 100, Max: 100, Customer: 6.48}); got != want {
+		t.Error(got)
+	}
+}
+
 func TestShardsMergeIntoTheReportOfOneGenerator(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	whole := recorder(0, 1, 20*time.Second)

@@ -52,6 +52,7 @@ type Sample struct {
 	Searches  [2]uint64 // that a lookup sent to the old log and to the new
 	// Followed and Closed say that a device which monitored has its label in a later log, and has closed the first.
 	Followed, Closed bool
+	Versions         int    // that a device which monitored had missed
 	SavedIn          string // the log that saved an update
 }
 
@@ -79,6 +80,9 @@ func (r *Recorder) Add(s *Sample) {
 	second.Searches[1] += s.Searches[1]
 	if s.TwoLogs() {
 		second.TwoLogs++
+	}
+	if s.Kind == Monitor && s.Missed == "" {
+		second.Versions.add(s.Versions)
 	}
 	if s.Followed {
 		second.Followed++

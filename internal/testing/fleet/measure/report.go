@@ -94,6 +94,8 @@ type Summary struct {
 	MonitorP99      float64 `json:"monitor_p99_ms"`
 	LagP99          float64 `json:"generator_lag_p99_ms"`
 	Dropped         uint64  `json:"generator_dropped"`
+
+	MissedVersions VersionsReport `json:"monitor_missed_versions"`
 }
 
 // FaultReport describes one fault's period.
@@ -205,7 +207,7 @@ func (s *Second) summary(length time.Duration) *Summary {
 		Syncs: s.Ops[Sync].Waits.Count(), SyncP99: s.Ops[Sync].Waits.Millis(0.99),
 		Monitors: monitors.Waits.Count(), MonitorsMissed: monitors.Missed, MonitorP99: monitors.Waits.Millis(0.99),
 		MonitorsMoved: s.Followed, MonitorsClosed: s.Closed, BytesPerMonitor: ratio(float64(monitors.Bytes), float64(monitors.Waits.Count())),
-		LagP99: s.Lag.Millis(0.99), Dropped: s.Dropped,
+		LagP99: s.Lag.Millis(0.99), Dropped: s.Dropped, MissedVersions: s.Versions.report(),
 	}
 }
 

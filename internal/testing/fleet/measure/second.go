@@ -69,6 +69,8 @@ type Second struct {
 	// Followed and Closed count the samples that say so.
 	Followed uint64 `json:"followed,omitempty"`
 	Closed   uint64 `json:"closed,omitempty"`
+	// Versions covers the calls of Monitor that were answered.
+	Versions Versions `json:"versions,omitzero"`
 	Progress
 }
 
@@ -97,6 +99,7 @@ func (s *Second) merge(other *Second) {
 	s.Use.merge(other.Use)
 	s.Followed += other.Followed
 	s.Closed += other.Closed
+	s.Versions.merge(other.Versions)
 	s.Progress.merge(other.Progress)
 	for log, saves := range other.Saves {
 		s.save(log, saves)

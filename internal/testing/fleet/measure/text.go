@@ -42,6 +42,7 @@ func (r *Report) printTraffic(line printLine) {
 		r.Updates, r.UpdateP50, r.UpdateP99, r.MidMove, r.MidMoveP99)
 	line("syncs", "%d, p99 %.0f ms", r.Syncs, r.SyncP99)
 	line("monitors", "%d, p99 %.0f ms, %.0f kB each; %d had moved, and %d closed the old log", r.Monitors, r.MonitorP99, r.BytesPerMonitor/1000, r.MonitorsMoved, r.MonitorsClosed)
+	line("", "%v", r.MissedVersions)
 	line("head age", "p99 %.0f ms", r.HeadAgeP99)
 	line("missed", "%d (%d lookups, %d updates, %d monitors)", r.Missed, r.LookupsMissed, r.UpdatesMissed, r.MonitorsMissed)
 	for _, cause := range causes(r.MissCauses) {

@@ -123,7 +123,7 @@ func (o *Observer) Monitor(ctx context.Context, p Phone, scheduled time.Time) (r
 		c.judged(owned.Label, o.Ledger.Current(&owned, 0))
 		c.Followed = owned.Log.Index > 0
 	}
-	c.Closed = report.Closed(0)
+	c.Closed, c.Versions = report.Closed(0), len(report.Changes)
 	c.record()
 	return report, err
 }
