@@ -20,7 +20,7 @@ func (a *app) bareCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&path, "spec", "", "the `file` that describes the cluster")
 	flags.StringVar(&setting.Dir, "dir", "", "the `folder` for this machine's keys")
-	flags.Float64Var(&c.Rate, "rate", 200_000, "exchanges a second, by all shards together")
+	flags.Float64Var(&c.Rate, "rate", 0, "exchanges a second, by all shards together (default 200,000 times the spec's scale)")
 	flags.IntVar(&c.Bytes, "bytes", 4000, "the length of each reply: give a drill's bytes_per_lookup")
 	flags.DurationVar(&c.Length, "for", 20*time.Second, "how long to measure")
 	flags.DurationVar(&c.WarmUp, "warm", 2*time.Second, "how long the rate climbs from nothing before that")
@@ -31,6 +31,9 @@ func (a *app) bareCommand() *cobra.Command {
 		spec, err := site.ReadSpec(path)
 		if err != nil {
 			return err
+		}
+		if !flags.Changed("rate") {
+			c.Rate = load.Usual(spec.Scale).Lookups
 		}
 		machine, err := spec.Prepare(setting.Dir, site.NoMachine)
 		if err != nil {

@@ -82,7 +82,7 @@ func run(ctx context.Context, args []string, out, log io.Writer) int {
 
 func (a *app) rootCommand() *cobra.Command {
 	root := group("keyferry-fleet", "Simulated phones, faults and checks for Keyferry",
-		a.drillCommands(), a.replayCommand(), a.benchCommands(), a.machineCommands(), a.bareCommand(), a.mergeCommand(), a.checkCommand())
+		a.drillCommands(), a.replayCommand(), a.benchCommands(), a.machineCommands(), a.barrierCommands(), a.bareCommand(), a.mergeCommand(), a.checkCommand())
 	root.Long = root.Short + "\n\nExit codes: 0 done, 1 error, 2 usage, 4 a promise was broken."
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print one JSON object and nothing else")

@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -205,7 +204,7 @@ func (s *Spec) shape(l *LogSpec) local.Shape {
 func (p *placement) deal(s *Spec, nodes []*deploy.NodeSpec, g Group, public bool) {
 	for i, n := range nodes {
 		machine := g.Machines[0] + i*(g.Machines[1]-g.Machines[0]+1)/len(nodes)
-		host := strings.ReplaceAll(s.Host, "{}", strconv.Itoa(machine))
+		host := s.host(machine)
 		address := func() string {
 			p.ports[host]++
 			return net.JoinHostPort(host, strconv.Itoa(s.FirstPort+p.ports[host]-1))

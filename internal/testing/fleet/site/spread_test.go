@@ -3,6 +3,7 @@ package site
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -48,6 +49,33 @@ func TestMachinesAgreeWithoutTalking(t *testing.T) {
 	}
 	if url := first.measured.Node("old-b-2").URL(); url != "https://machine10:7002" {
 		t.Errorf("old-b-2 is at %s", url)
+	}
+}
+
+// A log signs only with most of its witnesses, so no one machine may hold most of them.
+func TestEverySpecSurvivesTheLossOfAWitnessMachine(t *testing.T) {
+	paths, _ := filepath.Glob("../../../../deploy/fleet/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("no specs")
+	}
+	for _, path := range paths {
+		spec, err := ReadSpec(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		placed := spec.place()
+		for _, log := range placed.Logs {
+			machines := map[int]bool{}
+			for _, witness := range log.Witnesses {
+				machines[placed.machines[witness.Name]] = true
+			}
+			if len(log.Witnesses) != 3 || len(machines) != 3 {
+				t.Errorf("%s: log %s has %d witnesses on %d machines", path, log.Name, len(log.Witnesses), len(machines))
+			}
+		}
+		if machines := spec.Machines(); slices.Max(machines) != len(machines)-1 || len(spec.Generators()) < 2 {
+			t.Errorf("%s has machines %v, and generators %v", path, machines, spec.Generators())
+		}
 	}
 }
 

@@ -1,0 +1,144 @@
+#!/usr/bin/env bash
+# Takes one machine through a whole drill on many. Start it on every machine of the spec within five minutes,
+# with the same arguments but for the index. See "Many machines" in cmd/keyferry-fleet/README.md.
+set -euo pipefail
+
+if (($# < 5)); then
+	echo "usage: $0 SPEC INDEX DATA-FOLDER RESULTS-FOLDER DRILL [FLAG...]" >&2
+	exit 2
+fi
+given=$1 index=$2 data=$3 results=$4
+shift 4
+drill=("$@")
+fleet=${KEYFERRY_FLEET:-$(dirname "$0")/../../bin/keyferry-fleet}
+cluster=(--spec "$results/spec.toml" --dir "$data/cluster")
+self=(--spec "$given" --index "$index")
+status=0
+linger=1m # how long the other machines may take to notice that the run has ended
+
+machine() { "$fleet" machine "$@" "${cluster[@]}" --index "$index"; }
+
+begin() {
+	step=$1
+	echo "$(date -u +%T) machine $index: $step" >&2
+}
+
+# await waits until the other machines have finished this step too, and prints the time when the last one did.
+await() { "$fleet" barrier await "$step" "${self[@]}" --settings "${drill[*]}" "$@"; }
+
+# prepare starts this generator's shard of a load, and returns once the shard asks for its start time.
+prepare() {
+	mkfifo "$data/$1.start"
+	"$fleet" "$@" "${cluster[@]}" --shard "$shard" --start-at - --json \
+		<>"$data/$1.start" >"$data/$1-$index.json" 2>"$results/$1.log" &
+	load=$!
+	echo "$load" >"$results/$1.pid"
+	until grep -qs '^prepared, and waiting' "$results/$1.log"; do
+		kill -0 "$load" 2>/dev/null || { tail -n 5 "$results/$1.log" >&2 && return 1; }
+		sleep 1
+	done
+}
+
+# measure starts the prepared load on all generators at once, and merges their reports on the first.
+# A server only waits for the end, and nobody waits for it, so a fault may take it away.
+measure() {
+	begin "$1-start"
+	start=$(await --generators --lead 10s)
+	echo "$start" >"$results/$1.started"
+	measuring=yes linger=1m
+	begin "$1"
+	if [[ -z $shard ]]; then
+		await --generators --patience 24h >/dev/null
+		return
+	fi
+	echo "$start" 1<>"$data/$1.start"
+	wait "$load" || note $?
+	rm "$results/$1.pid"
+	"$fleet" barrier hand-in "$data/$1-$index.json" "${self[@]}" --patience 2m || note $?
+	await --generators >/dev/null || note $?
+	if [[ $shard == 0/* ]]; then
+		"$fleet" merge "$data/reports/$1"-*.json --json >"$results/$1.json" || note $?
+	fi
+}
+
+# note keeps the highest exit code, so that no lesser failure hides a broken promise.
+note() { status=$(($1 > status ? $1 : status)); }
+
+# stop_nodes also keeps the end of each node's log.
+stop_nodes() {
+	machine stop >/dev/null
+	find "$data/cluster" -name node.log | while read -r log; do
+		tail -c 500000 "$log" | gzip >"$results/$(basename "$(dirname "$log")").log.gz"
+	done
+}
+
+# A failure before the load ends the run on every machine. Once the load has begun, the other machines carry on,
+# and a server whose script ends early leaves its nodes running.
+leave() {
+	note $?
+	set +e
+	if [[ -z ${measuring-} ]]; then
+		await --failed --patience 5s 2>/dev/null
+		[[ -d $data/cluster ]] && stop_nodes
+	fi
+	step=leave
+	if [[ $shard == 0/* ]]; then # the barrier stays until the others have heard how the run ended
+		await --patience "$linger" >/dev/null
+	else
+		await --patience 2s &>/dev/null
+	fi
+	jobs -p | xargs -r kill 2>/dev/null
+	wait
+	exit "$status"
+}
+
+if [[ -e $data/cluster || -e $results/spec.toml ]]; then
+	echo "$data or $results holds an earlier run: remove both, or name other folders" >&2
+	exit 1
+fi
+shard=$("$fleet" barrier shard "${self[@]}")
+mkdir -p "$data/reports" "$results"
+if [[ $shard == 0/* ]]; then
+	"$fleet" barrier serve "$data/reports" "${self[@]}" &
+fi
+begin check
+trap leave EXIT
+trap 'exit 1' INT TERM
+trap '' HUP
+"$fleet" drill "${drill[@]}" --help | grep -- --shard >/dev/null || { echo "there is no such drill or flag: ${drill[*]}" >&2 && exit 2; }
+# Phones hold the last day's heads, so the past must end now.
+now=$(await --patience 5m)
+sed "s/^past_end *=.*/past_end = $now/" "$given" >"$results/spec.toml"
+
+begin build
+linger=15m
+machine build >/dev/null
+await >/dev/null
+
+begin start
+nodes=$(machine start --wait=false)
+if grep -qv -e -lookup- <<<"$nodes"; then # lookup servers go on loading while the devices are made
+	machine start >/dev/null
+fi
+await >/dev/null
+
+begin prepare
+if [[ $shard ]]; then
+	prepare drill "${drill[@]}"
+	await >/dev/null
+	machine stop >/dev/null # every generator has made its devices, so none needs the mirror
+else
+	{ machine start || machine start || machine start; } >/dev/null # each waits five minutes
+	"$fleet" machine echo "${cluster[@]}" --index "$index" &>"$results/echo.log" &
+	await >/dev/null
+fi
+measure drill
+
+if [[ $shard ]]; then
+	bytes=$(grep -o '"bytes_per_lookup":[1-9][0-9]*' "$data/drill-$index.json" | sed -n '1s/.*://p') || true
+	prepare bare ${bytes:+--bytes "$bytes"} || note $?
+fi
+measure bare
+
+begin stop
+stop_nodes

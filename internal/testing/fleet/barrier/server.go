@@ -1,0 +1,69 @@
+package barrier
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"time"
+)
+
+const (
+	maxArrival = 1 << 20
+	// maxReport is enough for a shard's report of about nine hours.
+	maxReport = 64 << 20
+)
+
+var reportName = regexp.MustCompile(`^[a-z]{1,20}-[0-9]{1,6}\.json$`)
+
+// Server counts arrivals, and stores the reports that are handed in.
+type Server struct {
+	http.ServeMux
+	reports string
+
+	mu    sync.Mutex
+	state *state
+}
+
+// NewServer returns a server that stores reports in the given folder.
+func NewServer(reports string) *Server {
+	s := &Server{reports: reports, state: newState()}
+	s.Handle("POST /arrivals", handler(maxArrival, s.arrive))
+	s.Handle("POST /reports/{name}", handler(maxReport, s.store))
+	return s
+}
+
+func handler(limit int64, serve func(http.ResponseWriter, *http.Request) error) http.Handler {
+	return http.MaxBytesHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := serve(w, r); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		}
+	}), limit)
+}
+
+func (s *Server) arrive(w http.ResponseWriter, r *http.Request) error {
+	var a Arrival
+	if err := json.NewDecoder(r.Body).Decode(&a); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	answer := s.state.arrive(&a, time.Now())
+	s.mu.Unlock()
+	return json.NewEncoder(w).Encode(answer)
+}
+
+func (s *Server) store(_ http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	if !reportName.MatchString(name) {
+		return fmt.Errorf("a report has a name such as drill-7.json, not %.40q", name)
+	}
+	report, err := io.ReadAll(r.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(s.reports, name), report, 0o600)
+}

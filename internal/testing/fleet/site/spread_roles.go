@@ -1,0 +1,34 @@
+package site
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+func (s *Spec) host(machine int) string {
+	return strings.ReplaceAll(s.Host, "{}", strconv.Itoa(machine))
+}
+
+// Generators returns the machines that make the load, in the order of their shards. They are the mirror's machines.
+func (s *Spec) Generators() (machines []int) {
+	for machine := s.Mirror.Machines[0]; s.Mirror.Count > 0 && machine <= s.Mirror.Machines[1]; machine++ {
+		machines = append(machines, machine)
+	}
+	return machines
+}
+
+// Machines returns, in order, every machine that runs a node or makes load.
+func (s *Spec) Machines() []int {
+	machines := slices.AppendSeq(s.Generators(), maps.Values(s.place().machines))
+	slices.Sort(machines)
+	return slices.Compact(machines)
+}
+
+// BarrierAddress is where the machines wait for each other. It is on the first generator, which no fault strikes,
+// at the port before that of [Machine.Echo].
+func (s *Spec) BarrierAddress() string {
+	return net.JoinHostPort(s.host(s.Mirror.Machines[0]), strconv.Itoa(s.FirstPort-2))
+}
