@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
 )
 
 // delay has an update of alice end with its outcome unknown, and returns a function that delivers its request.
@@ -158,6 +159,43 @@ func TestACopyWithANewOpeningCostsAtMostOneConflict(t *testing.T) {
 				}
 				p.update("alice", "edited")
 				p.monitor()
+			})
+		})
+	}
+}
+
+// Anything on the way can refuse a nonce. The device then knows that one slot only by its bytes.
+func TestAForgedRefusalOfTheNonceHidesNoOtherValueOrVersion(t *testing.T) {
+	for name, written := range map[string][]string{
+		"other bytes in the slot": {"forged", "mine"},
+		"the same bytes after it": {"mine", "mine"},
+		"a forgery between them":  {"mine", "forged", "mine"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					switch update, _ := kt.ParseUpdateRequest(request.Body); {
+					case request.Op != api.OpUpdate || len(update.Values) == 0:
+						return deliver()
+					case update.Nonce != kt.Hash{}:
+						return nil, api.Errorf(api.Invalid, "malformed update request")
+					}
+					return nil, errLost
+				}
+				_ = p.try("mine")
+				for _, value := range written {
+					d.set("alice", value)
+				}
+				p.network = nil
+				d.migrate()
+				p.restart()
+				expectConflict(t, p.try("mine"), "mine")
+				if written[0] == "mine" {
+					written = written[1:]
+				}
+				p.monitor(written...)
 			})
 		})
 	}

@@ -97,3 +97,25 @@ func TestAnUnconfirmedSealSendsThePhoneToLookForARecovery(t *testing.T) {
 		p.expect("alice", "true", 0)
 	})
 }
+
+func TestEachDeviceReportsAnUnconfirmedSealOnce(t *testing.T) {
+	for name, end := range map[string]func(*directory){"from the log": func(*directory) {}, "from its archive": func(d *directory) { d.retire(0) }} {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, owner *phone) {
+				d.sealUnannounced()
+				end(d)
+				for _, p := range []*phone{owner, d.phone()} {
+					for _, want := range []int{1, 0} {
+						report, err := p.Monitor(ctx)
+						if !errors.Is(err, client.ErrUnconfirmed) || !report.Logs[0].Unconfirmed || len(report.Changes) != want ||
+							want > 0 && report.Changes[0].Caveat != client.CaveatSeal {
+							t.Fatalf("got %+v and %v, want %d caveats", report, err, want)
+						}
+						check(t, p.Acknowledge(ctx, report))
+						p.restart()
+					}
+				}
+			})
+		})
+	}
+}
