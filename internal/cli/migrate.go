@@ -83,8 +83,8 @@ func (a *app) migrateCommand() *cobra.Command {
 		}
 		return a.seal(ctx, operator(f), log, now)
 	})
-	// This saves a wait of up to a window. It is off because phones may then warn until their app has a pin. Use it for a
-	// log whose key is stolen, or in a drill. See journal/announcing-the-successor.md.
+	// This saves the wait for the new log's lookup servers. It is off because the seal sends every phone to them at once. Use
+	// it if one of them is down for good, or in a drill. See journal/no-key-on-an-unconfirmed-seal.md.
 	seal.Flags().BoolVar(&now, "now", false, "do not wait for the lookup servers")
 	return a.dirFlag(cmd)
 }

@@ -24,14 +24,18 @@ func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) 
 	if err != nil || f.Credentials().Identity.Role != layout.Operator {
 		return seals{unexamined: err}
 	}
-	var sealed []*layout.Log
+	var sealed, silent []*layout.Log
 	for _, log := range f.Layout().Logs {
 		recovered := slices.ContainsFunc(recovery.Ends(), func(end chain.End) bool { return end.Log == log.ID() })
-		if !recovered && (report.Log(log.Name).Sealed || len(log.Sequencers) == 0) {
+		switch shown := report.Log(log.Name); {
+		case recovered, f.Layout().Successor(log.Name) == nil:
+		case shown.TreeSize == 0: // a retired log may be stopped long before it leaves the cluster file
+			silent = append(silent, log)
+		case shown.Sealed, len(log.Sequencers) == 0:
 			sealed = append(sealed, log)
 		}
 	}
-	pins, err := f.UnconfirmedSeals(ctx, sealed)
+	pins, err := f.UnconfirmedSeals(ctx, sealed, silent)
 	return seals{pins, err}
 }
 

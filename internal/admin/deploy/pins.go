@@ -47,9 +47,10 @@ func (f *Folder) HasPin(pin Pin) bool {
 
 // UnconfirmedSeals returns a pin for each of some sealed logs that needs one, going by the proofs of its replicas, or of
 // its archive in the folder. The error names each log that showed neither, and the pins of the others still come with it.
-func (f *Folder) UnconfirmedSeals(ctx context.Context, sealed []*layout.Log) (pins []Pin, failure error) {
-	for _, log := range sealed {
-		switch final, confirmed, err := f.examineSeal(ctx, log); {
+// A silent log may be sealed too, so its archive is read, but its replicas are not waited for.
+func (f *Folder) UnconfirmedSeals(ctx context.Context, sealed, silent []*layout.Log) (pins []Pin, failure error) {
+	for _, log := range slices.Concat(silent, sealed) {
+		switch final, confirmed, err := f.examineSeal(ctx, log, slices.Contains(silent, log)); {
 		case err != nil:
 			failure = errors.Join(failure, fmt.Errorf("the seal of log %s could not be examined: %w", log.Name, err))
 		case !confirmed:
@@ -59,7 +60,7 @@ func (f *Folder) UnconfirmedSeals(ctx context.Context, sealed []*layout.Log) (pi
 	return pins, failure
 }
 
-func (f *Folder) examineSeal(ctx context.Context, log *layout.Log) (final kt.SignedRoot, confirmed bool, _ error) {
+func (f *Folder) examineSeal(ctx context.Context, log *layout.Log, silent bool) (final kt.SignedRoot, confirmed bool, _ error) {
 	dir := filepath.Join(f.Dir, ArchiveDir)
 	files, err := archive.Open(ctx, archive.FS(os.DirFS(dir)), log.Config())
 	if err == nil {
@@ -67,6 +68,9 @@ func (f *Folder) examineSeal(ctx context.Context, log *layout.Log) (final kt.Sig
 	}
 	if len(log.Cells) == 0 {
 		return final, false, fmt.Errorf("copy the published archive to %s: %w", dir, err)
+	}
+	if silent {
+		return final, false, fmt.Errorf("that log does not answer, and has no archive in %s", dir)
 	}
 	ctx, cancel := context.WithTimeout(ctx, examineLimit)
 	defer cancel()

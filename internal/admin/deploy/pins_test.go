@@ -53,12 +53,12 @@ func TestThePublicFileKeepsAPinForEachUnconfirmedSeal(t *testing.T) {
 	f, hasty, padded := open(t, dir), sealedAfter(1), sealedAfter(20)
 	retired := []*layout.Log{{Name: "hasty", Configuration: hasty.Config.Encode()}, {Name: "padded", Configuration: padded.Config.Encode()}}
 	writeArchiveIndex(t, dir, hasty)
-	_, err := f.UnconfirmedSeals(t.Context(), retired)
+	_, err := f.UnconfirmedSeals(t.Context(), retired, nil)
 	wantError(t, err, "the seal of log padded could not be examined")
 
 	writeArchiveIndex(t, dir, padded)
 	for range 2 {
-		if err := f.AddPins(must(f.UnconfirmedSeals(t.Context(), retired))); err != nil {
+		if err := f.AddPins(must(f.UnconfirmedSeals(t.Context(), nil, retired))); err != nil {
 			t.Fatal(err)
 		}
 	}
