@@ -82,13 +82,13 @@ func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	}, nil
 }
 
-// witnessService is ready once the witness holds a head, since until then it can vouch for nothing.
+// witnessService is ready once the witness holds a head and its seat. Until then, stopping the next witness would stop updates.
 func witnessService(env *role.Env) *service {
 	return &service{
 		run: func(ctx context.Context) error { return witness.Run(ctx, env) },
 		ready: func() bool {
 			seen, err := protocol.WitnessStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
-			return err == nil && seen.Head.Size > 0
+			return err == nil && seen.Head.Size > 0 && seen.Joined
 		},
 	}
 }

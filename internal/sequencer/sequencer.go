@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -96,6 +97,7 @@ func (s *sequencer) handle() {
 		s.contacts.note(caller, s.env.Host.Uptime())
 		return asLeader(ctx, s, (*leader).lease, q)
 	})
+	protocol.AwaitsSeat.HandleFrom(s.env.Mux, s.awaitsSeat)
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
 	timeCall.Handle(s.env.Mux, s.serveTime)
 	reachCall.Handle(s.env.Mux, func(ctx context.Context, q *rivalry) (*reach, error) {
@@ -151,6 +153,15 @@ func (s *sequencer) status() *protocol.SequencerState {
 		status.Voters = append(status.Voters, cell.Name)
 	}
 	return status
+}
+
+// awaitsSeat implements protocol.AwaitsSeat. A sequencer that has not caught up may not know that its log reserves.
+func (s *sequencer) awaitsSeat(_ context.Context, caller layout.Identity, incarnation *uint64) (*bool, error) {
+	now := s.machine.view()
+	if !now.warm && !now.Sealed() {
+		return nil, api.Errorf(api.Unavailable, "this sequencer has yet to see its log work")
+	}
+	return new(now.Panel.Reserving && !now.Sealed() && !now.Panel.Counts(state.Seat{Name: caller.Name, Incarnation: *incarnation})), nil
 }
 
 // keepTrimming drops the part of the Raft log that the voting cells hold, and with it any values

@@ -60,7 +60,7 @@ func Run(ctx context.Context, env *role.Env) error {
 	protocol.SetClosure.Handle(env.Mux, w.setClosure)
 	w.observe()
 	keepErasures := func(ctx context.Context) error { return erasures.Keep(ctx, env, nil) }
-	if err := host.All(ctx, env.Host, w.follow, w.report, w.watchDisk, keepErasures); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, w.join, w.follow, w.report, w.watchDisk, keepErasures); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -105,7 +105,7 @@ func (w *witness) change(ctx context.Context, apply func(protocol.WitnessState) 
 			close(w.broken)
 			return nil, w.failure
 		}
-	} else if next.Warm == held.Warm {
+	} else if next.Warm == held.Warm && next.Joined == held.Joined {
 		return held, nil
 	}
 	w.seen.Store(&next)
@@ -118,6 +118,38 @@ func (w *witness) watchDisk(ctx context.Context) error {
 		return err
 	}
 	return w.failure
+}
+
+// join sets Joined once this incarnation awaits no seat. It asks the sequencers in turn, since any one may be cut off.
+func (w *witness) join(ctx context.Context) error {
+	for turn := 0; ; turn++ {
+		if !w.awaitsSeat(ctx, turn) {
+			if _, err := w.change(ctx, joined); err == nil {
+				return nil
+			}
+		}
+		if err := host.Sleep(ctx, w.env.Host, w.env.Log().Period/looksPerPeriod); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitsSeat takes silence for a yes. A log reserves no heads if it has no sequencers, or has one of release 0.5.0.
+func (w *witness) awaitsSeat(ctx context.Context, turn int) bool {
+	sequencers := w.env.Log().Sequencers
+	if len(sequencers) == 0 {
+		return false
+	}
+	awaits, err := protocol.AwaitsSeat.Call(ctx, w.env.Net, sequencers[turn%len(sequencers)].Name, &w.seen.Load().Incarnation, callLimit)
+	if err != nil {
+		return !protocol.AwaitsSeat.Unknown(err)
+	}
+	return *awaits
+}
+
+func joined(held protocol.WitnessState) protocol.WitnessState {
+	held.Joined = true
+	return held
 }
 
 // follow keeps the latest head, until it meets a fork. The evidence is then never overwritten.

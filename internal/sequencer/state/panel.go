@@ -43,6 +43,11 @@ func (p Panel) Consents(witnesses []Seat) bool {
 	return p.Quorum(witnesses) || mostOf(p.Seats, witnesses) && !slices.ContainsFunc(p.Outgoing, absent)
 }
 
+// Counts reports whether a witness counts in every majority that the next head needs.
+func (p Panel) Counts(witness Seat) bool {
+	return slices.Contains(p.Seats, witness) && (len(p.Outgoing) == 0 || slices.Contains(p.Outgoing, witness))
+}
+
 // Seating returns a seat for each name: that of a witness which takes reservations, or else the one that the name has.
 func (p Panel) Seating(names []string, willing []Seat) []Seat {
 	seats := make([]Seat, len(names))

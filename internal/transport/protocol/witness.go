@@ -16,6 +16,9 @@ var WitnessStatus = rpc.Method[rpc.None, WitnessState]{Name: "witness-status", C
 // It has taken the reservation exactly if that state Holds the reservation's last checkpoint.
 var Reserve = rpc.Method[Reservation, WitnessState]{Name: "reserve", Callers: []layout.Role{layout.Sequencer}}
 
+// AwaitsSeat asks any sequencer whether the calling witness, in one incarnation, has yet to count towards the log's heads.
+var AwaitsSeat = rpc.Method[uint64, bool]{Name: "awaits-seat", Callers: []layout.Role{layout.Witness}}
+
 // SetClosure closes a dead log at one of its witnesses, or opens it again. It returns once that is on disk.
 var SetClosure = rpc.Method[Closure, WitnessState]{Name: "set-closure"}
 
@@ -62,6 +65,8 @@ type WitnessState struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Warm says that this incarnation has taken a reservation.
 	Warm bool `json:"warm,omitempty"`
+	// Joined says that this incarnation has been seated, or that its log had no use for a seat. Only readiness depends on it.
+	Joined bool `json:"joined,omitempty"`
 }
 
 // Latest returns the checkpoint that the next reservation must extend. A signed head takes the place of a
