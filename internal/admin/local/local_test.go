@@ -222,10 +222,12 @@ func TestFaultsAndRestartOnOtherPorts(t *testing.T) {
 	}
 	r.must(r.WaitReady(t.Context()))
 	for _, path := range []string{"/metrics", "/healthz", "/readyz"} {
-		response, err := http.Get("http://" + r.Node(follower).Metrics + path)
-		if r.must(err); response.Body.Close() != nil || response.StatusCode != http.StatusOK {
-			t.Errorf("%s: %s", path, response.Status)
-		}
+		r.eventually(path+" passes", func() bool { // on a busy machine, a lease of half a second can lapse between two looks
+			response, err := http.Get("http://" + r.Node(follower).Metrics + path)
+			r.must(err)
+			r.must(response.Body.Close())
+			return response.StatusCode == http.StatusOK
+		})
 	}
 
 	r.must(r.Down(t.Context()))
