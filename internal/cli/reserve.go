@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -30,7 +32,9 @@ func (a *app) reserve(ctx context.Context, f *deploy.Folder, args []string) erro
 		return usagef("there is no log called %q", args[0])
 	}
 	_, err := protocol.StartReserving.CallAny(ctx, f.Net(), new(rpc.Rotation), layout.Names(log.Sequencers), &rpc.None{}, 10*time.Second)
-	if err != nil {
+	if api.Is(err, api.Unavailable) || api.Is(err, api.NotLeader) { // which is all that a leader of 0.5.0 and its followers can say
+		return fmt.Errorf("every sequencer of log %s must be up and run this release, and `keyferry status` names those that do not: %w", log.Name, err)
+	} else if err != nil {
 		return err
 	}
 	return a.print(map[string]any{"log": log.Name, "witnesses": len(log.Witnesses)},

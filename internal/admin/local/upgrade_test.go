@@ -79,7 +79,8 @@ func execute(t *testing.T, program string, args ...string) {
 }
 
 // TestRollingUpgrade replaces every node, and then puts the earlier build back, in the middle of a move and after the seal.
-// No phone may see an error, with the patience that it has by default.
+// No phone may see an error, with the patience that it has by default. Some calls are made only as a node starts,
+// so it takes both orders to start each build's servers beside each build's sequencers.
 func TestRollingUpgrade(t *testing.T) {
 	if !*testUpgrade {
 		t.Skip("run it with make test-upgrade")
@@ -91,12 +92,21 @@ func TestRollingUpgrade(t *testing.T) {
 	r := startWith(t, earlier)
 	stop := r.keepBusy(16)
 	defer stop()
+	sequencersFirst, sequencersLast := r.orders()
 
 	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
-	r.roll(later, earlier)
+	if *upgradeFrom != "" {
+		said, err := exec.CommandContext(t.Context(), later, "reserve", "old", "--dir", r.Dir).CombinedOutput()
+		if err == nil || !strings.Contains(string(said), "run this release") {
+			t.Errorf("before the roll, reserve said %q (%v)", said, err)
+		}
+	}
+	r.roll(later, earlier, sequencersLast)
+	r.roll(earlier, later, sequencersLast)
+	r.roll(later, earlier, sequencersFirst)
 	r.operate(later)
-	r.roll(earlier, later)
+	r.roll(earlier, later, sequencersFirst)
 	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
 	}
@@ -105,14 +115,19 @@ func TestRollingUpgrade(t *testing.T) {
 	stop()
 
 	// The later build ends the log, and the earlier one must serve what that leaves.
-	r.roll(later, earlier)
+	r.roll(later, earlier, sequencersLast)
 	r.command(later, "migrate", "seal", "--now")
 	r.command(later, "erase", "erased-after-the-seal")
 	r.command(later, "monitor", "--device=closer")
-	r.roll(earlier, later)
+	r.roll(earlier, later, sequencersFirst)
 	for _, args := range [][]string{{"cohort", "freeze"}, {"receipt", "record"}, {"receipt", "verify"}, {"retire"}} {
 		r.command(earlier, args...)
 	}
+
+	// The upgrade ends with the step that has no way back.
+	r.roll(later, earlier, sequencersLast)
+	r.command(later, "reserve", "new")
+	r.command(later, "update", "--device=newcomer", "signed-up-after-the-upgrade", "key")
 
 	phone := r.phone()
 	for _, label := range erased {
@@ -149,8 +164,8 @@ func (r *rig) command(program string, args ...string) {
 	execute(r.T, program, append(args, "--dir", r.Dir)...)
 }
 
-// idleAccounts keep the move going for five minutes, which outlasts the rolls.
-const idleAccounts = 12_000
+// idleAccounts keep the move going for ten minutes, which outlasts the rolls.
+const idleAccounts = 24_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
@@ -179,12 +194,25 @@ func startWith(t *testing.T, program string) *rig {
 	return r
 }
 
+// orders returns every node's name, with each log's sequencers before its other nodes, and in the order that the manual advises.
+func (r *rig) orders() (sequencersFirst, sequencersLast []string) {
+	var sequencers, others []string
+	for _, n := range r.Layout().Nodes() {
+		if n.Role == layout.Sequencer {
+			sequencers = append(sequencers, n.Name)
+		} else {
+			others = append(others, n.Name)
+		}
+	}
+	return layout.Names(r.Layout().Nodes()), append(others, sequencers...)
+}
+
 // roll restarts each node with a program. A log's first sequencer and replica also lose their disks, and so
 // copy from the other build, whose commands must go on working too.
-func (r *rig) roll(program, other string) {
+func (r *rig) roll(program, other string, order []string) {
 	r.Program = program
 	version := string(must(exec.CommandContext(r.Context(), program, "version").Output()))
-	for _, name := range layout.Names(r.Layout().Nodes()) {
+	for _, name := range order {
 		r.must(r.Stop(r.Context(), name))
 		if strings.HasSuffix(name, "-seq-1") || strings.HasSuffix(name, "-a-1") {
 			r.must(r.Wipe(name))
