@@ -58,3 +58,9 @@ the steady edge whenever a flood is smaller than it. Favouring a token for its r
 The burst's updates also take about 15 s to drain, and the base load's updates wait among them.
 
 While a backlog of monitoring keeps a server fully busy, its lookups have a p99 of 110 to 230 ms on a third of a core, where the drill allows 100. We did not find out how much of that is the kernel's throttling.
+
+So `owners` misses no bystander, and still fails on recovery. With seed 52807 that took 25 s after the seal. Before the move, 198 owners were left after 75 s, and the base load's monitors had a p99 of 66 s.
+There the new log's lookup servers were full. Every owner asks them too, and the drill gives them only the least share.
+
+After the seal, `lookups` missed 127 bystanders, and it and `veterans` took 43 and 64 s to recover. Other programs were writing 300 MB a second to the same disk, and heads stalled for up to 12 s.
+Those two were not repeated. Each strike's row now says how long the machine waited for disks.

@@ -45,7 +45,8 @@ Memory is held by each node's own settings, and the drill fails a node whose ano
 | After the seal, `lookups` | 27 | 0.8 s |
 | After the seal, `restart-lookups` | 319 | not within 25 s |
 
-These runs came before the first three of those corrections were made. `journal/monitoring-backlog.md` has what the drill then found in the gateway.
+These runs came before the first three of those corrections were made. With the finished drill and seed 52807, `owners` before the move missed 23,178 bystanders, and had not recovered after 75 s.
+`journal/monitoring-backlog.md` has what the drill then found in the gateway.
 
 ## What it does not show
 

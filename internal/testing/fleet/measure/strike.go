@@ -50,6 +50,8 @@ type Strike struct {
 	Warnings  map[string]uint64 `json:"warnings,omitempty"`
 	Elections uint64            `json:"elections"`
 	Moved     uint64            `json:"labels_moved"`
+	// DiskWait is the part of the time in which some task of the whole machine waited for a disk.
+	DiskWait float64 `json:"machine_disk_wait_share"`
 }
 
 // Share is the processor time of each node of one kind, and how much of it the busiest node used.
@@ -98,7 +100,8 @@ func (s *Strike) String() string {
 	line := func(name, format string, args ...any) {
 		fmt.Fprintf(&b, "\n    %-8s %s", name, fmt.Sprintf(format, args...))
 	}
-	line("trigger", "%.1f s from %.0f s %v, drained %.1f s later; %d elections; %d labels moved", s.Length, s.At, s.Victims, s.Drained, s.Elections, s.Moved)
+	line("trigger", "%.1f s from %.0f s %v, drained %.1f s later; %d elections; %d labels moved; the machine waited for disks %.0f%% of the time",
+		s.Length, s.At, s.Victims, s.Drained, s.Elections, s.Moved, 100*s.DiskWait)
 	line("before", "%s", s.Before.describe())
 	line("during", "%s", s.During.describe())
 	line("after", "%s", s.After.describe())

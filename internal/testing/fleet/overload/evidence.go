@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -55,6 +57,19 @@ func (n *nodes) evidence(ctx context.Context) evidence {
 	}
 	asking.Wait()
 	return e
+}
+
+// diskWait returns for how long, since the machine started, some task has waited for a disk. It is zero if the kernel does not say.
+func diskWait() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	pressure, err := proc.PSIStatsForResource("io")
+	if err != nil || pressure.Some == nil {
+		return 0
+	}
+	return time.Duration(pressure.Some.Total) * time.Microsecond
 }
 
 func fetchMetrics(ctx context.Context, node *layout.Node) []byte {

@@ -165,7 +165,7 @@ func (n *nodes) casualties(since time.Time) (lines []string) {
 func (n *nodes) busy(before, during, after [2]time.Time) map[string]measure.Share {
 	shares, b, d, a := map[string]measure.Share{}, n.busiest(before), n.busiest(during), n.busiest(after)
 	for _, node := range n.site.Layout().Nodes() {
-		if k := kind(node); slices.Contains([]layout.Role{layout.Lookup, layout.Replica, layout.Sequencer, layout.Mover}, node.Role) {
+		if k := kind(node); slices.Contains([]layout.Role{layout.Lookup, layout.Replica, layout.Sequencer, layout.Mover, layout.Witness}, node.Role) {
 			shares[k] = measure.Share{Cores: n.cores[k], Before: b[k] / n.cores[k], During: d[k] / n.cores[k], After: a[k] / n.cores[k]}
 		}
 	}

@@ -72,6 +72,7 @@ func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
 	defer s.surges.Wait()
 	defer giveUp()
 	before, census := s.nodes.evidence(ctx), s.Watch.State().Census
+	started, waited := time.Now(), diskWait()
 	if err := s.disturb(surging); err != nil {
 		return nil, err
 	}
@@ -84,6 +85,7 @@ func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
 	s.surges.Wait()
 	s.describe(row, watched)
 	s.nodes.evidence(ctx).since(before, row)
+	row.DiskWait = (diskWait() - waited).Seconds() / time.Since(started).Seconds()
 	now := s.Watch.State().Census
 	row.Moved = (now.Labels - now.Live) - (census.Labels - census.Live)
 	row.Failures = slices.Concat(failures(row), s.nodes.casualties(s.calm))
