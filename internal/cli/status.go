@@ -25,7 +25,7 @@ func (a *app) statusCommand() *cobra.Command {
 It exits with 0 if every log can answer lookups and save updates, even with some nodes down.
 It exits with 3 if one cannot for now, or if the folder is too old to tell, and with 1 if one has halted.`,
 		RunE: a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
-			report, text := collect(ctx, f), new(strings.Builder)
+			report, text := status.Confirm(ctx, func() *status.Report { return collect(ctx, f) }), new(strings.Builder)
 			writeNodes(text, report.Nodes)
 			outdated := writeRevisions(text, f, report.Nodes)
 			for _, l := range report.Logs {

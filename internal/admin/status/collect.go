@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -77,6 +78,8 @@ type Node struct {
 	Error   string  `json:"error,omitempty"`   // why it counts as down
 	Waiting string  `json:"waiting,omitempty"` // what a replica waits for
 	Lag     kt.Size `json:"lag"`               // heads that a replica lacks
+
+	silent bool // it did not answer in time, so it may only be slow
 
 	// Those that it answered, or nil.
 	Usage     *deploy.Usage            `json:"usage,omitempty"`
@@ -176,7 +179,7 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	dial.Prepare(resolving, from.Address)
 	usage, err := deploy.Vitals.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	if err != nil {
-		n.Error = err.Error()
+		n.Error, n.silent = err.Error(), errors.Is(err, host.ErrTimeout)
 		return n
 	}
 	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data
