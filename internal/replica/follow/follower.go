@@ -75,7 +75,7 @@ type Follower struct {
 
 // New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
-	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env)}
+	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env, rosterFile)}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.Leases = lease.NewKeeper(env, f)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {

@@ -13,8 +13,18 @@ import (
 // A replica that starts cannot tell whether an earlier process still votes under its name. A head that rested on
 // such a vote would be missing from this disk. So before it earns its vote, it has the sequencers refuse that process.
 
+// rosterFile holds the last ID that the replica took.
+const rosterFile = "incarnation"
+
 // keepJoined has the sequencers take this process for the replica, and returns when they take another.
 func (f *Follower) keepJoined(ctx context.Context) error {
+	// A process that cannot open its store, as in another log's folder, changes no file and supersedes nobody.
+	if err := f.until(ctx, host.Forever, func() bool { return following(new(f.State())) }); err != nil {
+		return err
+	}
+	if err := f.roster.Load(); err != nil {
+		return err
+	}
 	votes := func() bool { return f.Place().Votes() && !f.State().Sealed }
 	for !f.roster.Stamp().Joined {
 		wait := time.Second // nothing signals a change of layout, or of the sequencers' release
@@ -39,7 +49,10 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 // leader is elected by a sequencer that has it. While a sequencer of release 0.5.0 may be the leader, the replica
 // votes without having joined, as it did under that release.
 func (f *Follower) tryJoin(ctx context.Context) bool {
-	f.roster.Claim()
+	if err := f.roster.Claim(ctx); err != nil {
+		f.env.Logger.Debug("not joining yet", "cause", err) // a full disk may still serve a sealed log, or be freed by a re-cut
+		return false
+	}
 	id := f.roster.Stamp().ID
 	if !f.roster.Announce(ctx) {
 		return false

@@ -85,7 +85,9 @@ func (n *Node[Result]) consultPeers(ctx context.Context, leap bool) (v verdict, 
 			return v, err
 		}
 	}
-	n.roster.Claim()
+	if err := n.roster.Claim(ctx); err != nil {
+		return v, err
+	}
 	standings, err := n.surveyPeers(ctx, n.peers, 0)
 	v.binding = leap || len(standings) == len(n.peers)
 	if err == nil && leap && len(standings) < len(n.peers) {

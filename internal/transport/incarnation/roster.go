@@ -17,14 +17,18 @@ import (
 // ErrSuperseded ends a process whose node has been started again elsewhere.
 var ErrSuperseded = errors.New("another process has since started as this node, so this one no longer counts")
 
+// errRolledBack ends a process that a start of release 0.5.0 has superseded. It is not ErrSuperseded, because the evidence may be
+// a late message from before the upgrade. Restarting is harmless, since a process of that release never exits in return.
+var errRolledBack = errors.New("a process of release 0.5.0 was heard starting as this node, so this one must start again")
+
 // maxWriters bounds the calls that wait for a Roster's disk.
 const maxWriters = 4096
 
 // Roster is a process's own ID, and the Table of what it knows.
 type Roster struct {
 	env     *role.Env
-	file    durable.File // has no name if the table is kept only in memory
-	writer  *host.Slots  // one, for whoever writes the file
+	file    durable.File
+	writer  *host.Slots // one, for whoever writes the file
 	changed host.Signal
 
 	mu     sync.Mutex
@@ -33,31 +37,46 @@ type Roster struct {
 	known  Table
 	// version counts the changes to known, and the file holds the first saved of them.
 	version, saved uint64
-	failure        error // of the disk
+	failure        error // of the last write to the file
 	doubles        map[string]double
 }
 
-// New returns a Roster in memory, for a process that no other relies on to refuse a predecessor.
-func New(env *role.Env) *Roster {
-	return &Roster{env: env, writer: host.NewSlots(env.Host, 1, maxWriters), doubles: map[string]double{}}
+// New returns a Roster that is kept in the named file, and has yet to Load it.
+func New(env *role.Env, name string) *Roster {
+	file := durable.File{Name: name, Magic: "keyferry incarnations 1\n"}
+	return &Roster{env: env, file: file, writer: host.NewSlots(env.Host, 1, maxWriters), doubles: map[string]double{}}
 }
 
-// Open returns a Roster that is kept in the named file, and starts answering the nodes that announce themselves.
-// A lost or damaged file counts as empty, since a process that joins learns the table from its peers.
+// Load reads the Roster's file. A lost or damaged file counts as empty, since a process that joins learns the table from its peers.
+func (r *Roster) Load() error {
+	var stored Table
+	err := r.file.Load(r.env.Disk, &stored)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		return nil
+	}
+	r.Learn(stored)
+	return err
+}
+
+// Open returns a sequencer's Roster, and starts answering the nodes that announce themselves.
 func Open(env *role.Env, name string) (*Roster, error) {
-	r := New(env)
-	r.file = durable.File{Name: name, Magic: "keyferry incarnations 1\n"}
-	err := r.file.Load(env.Disk, &r.known)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+	r := New(env, name)
+	if err := r.Load(); err != nil {
 		return nil, err
 	}
-	r.Claim()
+	r.chooseID()
 	announce.HandleFrom(env.Mux, r.answer)
 	return r, nil
 }
 
-// Claim gives a process that has not joined an ID above every other that is known of its node.
-func (r *Roster) Claim() {
+// Claim gives a process that has not joined an ID above every other that is known of its node, and stores it.
+// The process sends an ID only after that, so the next start from this disk outranks it whoever has heard of it.
+func (r *Roster) Claim(ctx context.Context) error {
+	r.chooseID()
+	return r.Sync(ctx)
+}
+
+func (r *Roster) chooseID() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	latest := r.known[r.env.Self.Name]
@@ -66,7 +85,7 @@ func (r *Roster) Claim() {
 	}
 	var nonce [8]byte
 	rand.Read(nonce[:])
-	// Safety does not rest on the clock. The clock outruns an earlier start that only a silent peer heard of.
+	// Safety does not rest on the clock. If the disk was lost, the clock outruns an earlier start that only a silent peer heard of.
 	now := uint64(max(r.env.Host.Now().UnixMilli(), 0))
 	r.own = ID{max(latest.Number+1, now), binary.BigEndian.Uint64(nonce[:]) | 1}
 	r.learn(Table{r.env.Self.Name: r.own})
@@ -119,7 +138,7 @@ func (r *Roster) LearnRollback(name string) {
 // Sync returns once all that the Roster knew at the call is on disk.
 func (r *Roster) Sync(ctx context.Context) error {
 	_, needed, saved := r.progress()
-	if saved >= needed || r.file.Name == "" {
+	if saved >= needed {
 		return nil
 	}
 	if err := r.writer.Take(ctx, host.Forever); err != nil {
@@ -138,7 +157,7 @@ func (r *Roster) Sync(ctx context.Context) error {
 		r.changed.Fire()
 		return r.failure
 	}
-	r.saved = version
+	r.saved, r.failure = version, nil
 	return nil
 }
 
@@ -148,12 +167,15 @@ func (r *Roster) progress() (known Table, version, saved uint64) {
 	return r.known, r.version, r.saved
 }
 
-// Err returns why the process must stop, which is ErrSuperseded or a failure of its disk, or else nil.
+// Err returns why the process must stop, which is a later start of its node or a failure of its disk, or else nil.
 func (r *Roster) Err() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.joined && r.known.Supersedes(r.env.Self.Name, r.own) {
-		return ErrSuperseded
+	switch name := r.env.Self.Name; {
+	case !r.joined || !r.known.Supersedes(name, r.own):
+		return r.failure
+	case r.known[name].Legacy():
+		return errRolledBack
 	}
-	return r.failure
+	return ErrSuperseded
 }

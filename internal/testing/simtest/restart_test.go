@@ -1,0 +1,74 @@
+package simtest
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/internal/transport/incarnation"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// A process that ends with incarnation.ErrSuperseded marks its folder, and stays down until the operator acts.
+// These tests check that a node which only ever runs as one process is spared that.
+
+// startUndoubled returns a log of five sequencers, and fails the test if any node is superseded.
+func startUndoubled(t *testing.T) *cluster {
+	c := start(t, 1, shape{logs: 1, sequencers: 5, cells: []int{1, 1, 1}, bits: 1})
+	for _, m := range c.nodesOf("old") {
+		restart := m.OnExit
+		m.OnExit = func(err error) {
+			if errors.Is(err, incarnation.ErrSuperseded) {
+				c.fail("%s was taken for doubled", m.Name)
+			}
+			restart(err)
+		}
+	}
+	return c
+}
+
+// restartAfterAHalfHeardStart starts a node with a fast clock while only one sequencer hears it. The node then
+// starts again with the right time, and joins through the other sequencers before that one is heard from.
+func (c *cluster) restartAfterAHalfHeardStart(name string, between func(*sim.Disk)) {
+	m, confidant := c.Machine(name), c.Machine("old-seq-5")
+	others := slices.DeleteFunc(c.nodesOf("old"), func(other *sim.Machine) bool { return other == m || other == confidant })
+	c.Net.Partition([]*sim.Machine{m, confidant}, others)
+	c.Net.Intercept = func(message sim.Message) bool { return message.To != m }
+	m.Skew = time.Hour
+	m.Restart()
+	c.Sleep(3 * time.Second)
+	m.PowerCut()
+	between(m.Disk)
+	c.Net.Heal()
+	c.Net.Isolate(confidant)
+	m.Skew, c.Net.Intercept = 0, nil
+	m.Restart()
+	c.Sleep(15 * time.Second)
+	c.Net.Heal()
+	c.Sleep(10 * time.Second)
+	c.saveAndWait("alice", 0)
+}
+
+func TestADeadStartWithAFastClockDoesNotSupersedeTheNext(t *testing.T) {
+	for _, name := range []string{"old-seq-1", "old-a-1"} {
+		t.Run(name, func(t *testing.T) { startUndoubled(t).restartAfterAHalfHeardStart(name, func(*sim.Disk) {}) })
+	}
+}
+
+func TestADeadStartWithAFastClockDoesNotSupersedeAnEmptyReplacement(t *testing.T) {
+	knownbug.Expect(t, "old-a-1 was taken for doubled")
+	startUndoubled(t).restartAfterAHalfHeardStart("old-a-1", (*sim.Disk).Wipe)
+}
+
+// A peer that was paused reads a survey from before the upgrade, which has no ID and so looks like a rollback.
+func TestALateSurveyOfAnEarlierReleaseCostsOnlyARestart(t *testing.T) {
+	c := startUndoubled(t)
+	c.must(second(c.Machine("old-seq-1").Env().Net.Call(ctx, "old-seq-2", "raft-survey", []byte{0}, time.Second)))
+	c.Sleep(10 * time.Second)
+	if !status(c, protocol.SequencerStatus, "old-seq-1").Warm {
+		t.Error("the sequencer has not rejoined")
+	}
+}
