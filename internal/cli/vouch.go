@@ -25,6 +25,7 @@ So does a running log, if one witness is down and most of the others' processes 
 
 "keyferry status" gives the size that the sequencers have. Compare it with the last size in your monitoring
 first: if the log has gone back, or another copy of it runs, vouching for it forks it and loses updates.
+Turn off any witness that was cloned or replaced, or it could later let a restored log start.
 Never run this from a start-up script.`,
 		RunE: a.with(currentFolder, a.vouch),
 	})

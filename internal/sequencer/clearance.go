@@ -42,6 +42,13 @@ func (c *clearance) vouchedFor(now *view) bool {
 	return size != nil && *size == now.Frontier.Size
 }
 
+// heed cancels the operator's word if a witness objects. Otherwise the word would prevail once that witness fell silent.
+func (c *clearance) heed(heard poll, now *view) {
+	if c.vouched.Load() != nil && heard.objection(&now.Snapshot) != nil {
+		c.vouched.Store(nil)
+	}
+}
+
 // await records what the leader is waiting for, and logs it if the remedy has changed.
 func (c *clearance) await(logger *slog.Logger, cause error) {
 	before := c.pending.Swap(&cause)
@@ -97,9 +104,7 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 		}
 		l.clearance.vouched.Store(&now.Frontier.Size)
 	}
-	if heard.objection(&now.Snapshot) != nil { // or the word would prevail once that witness fell silent
-		l.clearance.vouched.Store(nil)
-	}
+	l.clearance.heed(heard, now)
 	if now.Pending != nil && heard.reservedBeyond(&now.Snapshot) {
 		l.clearance.reserved.Store(uint64(now.Cursor().Epochs))
 	}

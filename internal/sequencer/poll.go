@@ -179,8 +179,9 @@ func errSilentWitnesses(names []string) error {
 	return fmt.Errorf("too few witnesses have answered: start %s", strings.Join(names, ", "))
 }
 
+// vouchAdvice names the witnesses too, since the word lets each of them hand over in its predecessor's place.
 func vouchAdvice(now *state.Snapshot, log string) string {
-	return fmt.Sprintf("run `keyferry vouch %s %d`", log, now.Frontier.Size)
+	return fmt.Sprintf("check that no witness runs twice, and run `keyferry vouch %s %d`", log, now.Frontier.Size)
 }
 
 // pollWitnesses asks each witness what it holds.

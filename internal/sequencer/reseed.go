@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -44,17 +45,27 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 	}
 	records := uint64(snapshot.Cursor().Epochs + snapshot.Cursor().Heads)
 	for _, disk := range disks {
-		if err := create(disk, wal.ID{Term: records * termsPerRecord, Index: records}, snapshot); err != nil {
+		if err := create(disk, wal.ID{Term: records*termsPerRecord + seedRank(snapshot), Index: records}, snapshot); err != nil {
 			return kt.SignedRoot{}, err
 		}
 	}
 	return snapshot.Head.Signed(), nil
 }
 
+// seedRank orders the snapshots that separate runs can make from the same replicas, if a witness loses its disk between them.
+// Raft takes two snapshots with one term and index to be equal. So the one that knows more gets the later term, and every
+// sequencer adopts it when it starts. Their seats need no order, since two differ only where one of them is vacant.
+func seedRank(snapshot *state.Snapshot) uint64 {
+	if !snapshot.Panel.Reserving {
+		return 0
+	}
+	return 1 + uint64(snapshot.Horizon()-snapshot.Cursor().Epochs)
+}
+
 // unusedSeed returns the snapshot in a folder that holds what Reseed writes and nothing more, or else nil.
 func unusedSeed(disk host.Disk) []byte {
 	held, err := wal.Read(disk)
-	if err != nil || held.Torn || len(held.Entries) > 0 || held.Term != held.Snapshot.Term || held.Term != held.Snapshot.Index*termsPerRecord {
+	if err != nil || held.Torn || len(held.Entries) > 0 || held.Term != held.Snapshot.Term || held.Term/termsPerRecord != held.Snapshot.Index {
 		return nil
 	}
 	return held.Snapshot.Data

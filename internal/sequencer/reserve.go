@@ -31,6 +31,7 @@ func (l *leader) reserve(ctx context.Context, now *view, entry kt.LogEntry) erro
 		}
 		l.askWitnesses(ctx, names)
 		poll := l.canvass.poll(names)
+		l.clearance.heed(poll, now)
 		consent, appoint := poll.decide(&now.Snapshot, l.clearance.vouchedFor(now))
 		if appoint != nil {
 			l.env.Logger.Info("seating witnesses", "seats", appoint.Seats, "vouched", appoint.Vouched)
