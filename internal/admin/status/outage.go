@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -54,6 +55,10 @@ func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes 
 		return "it is waiting: " + l.Waiting
 	case !l.Sealed && len(of.Sequencers) > 0 && countRunning(of.Sequencers, nodes) <= len(of.Sequencers)/2:
 		return cmp.Or(survey.Outage(of), "too few of its sequencers are running to save updates")
+	}
+	if down := awaitedSequencers(of.Sequencers, nodes); !l.Sealed && len(down) > 0 {
+		return fmt.Sprintf("its sequencers cannot start until they hear from %s. If that machine is gone for good, start the node on another, with an empty data folder",
+			strings.Join(down, ", "))
 	}
 	outage, last := o.Judge(ctx, of, survey, electionTime)
 	if outage != "" { // the list of nodes must show what the verdict rests on
@@ -116,6 +121,22 @@ func (n *Node) Waits() string {
 		return ""
 	}
 	return "waiting " + n.Replica.Waiting
+}
+
+// awaitedSequencers names the sequencers that are down, if too few have started for the rest to do without them.
+func awaitedSequencers(of []*layout.Node, nodes map[string]*Node) (down []string) {
+	started := 0
+	for _, n := range of {
+		if node := nodes[n.Name]; node.Usage == nil {
+			down = append(down, n.Name)
+		} else if node.Sequencer == nil || !node.Sequencer.Recovering {
+			started++
+		}
+	}
+	if 2*started > len(of) {
+		return nil
+	}
+	return down
 }
 
 // countRunning counts the nodes that answered.

@@ -72,11 +72,15 @@ func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 	for _, test := range []struct {
 		log                 Log
 		down, mute, unready string
+		recovering          string
 		stalled             bool
 		want                string
 	}{
 		{down: "s1 a0 b1"},
 		{down: "s1 s2", want: "sequencers"},
+		{down: "s1", recovering: "s2 s3", want: "hear from s1. If that machine is gone for good, start the node on another, with an empty"},
+		{down: "s1", recovering: "s2", want: "hear from s1"},
+		{recovering: "s2"},
 		{down: "a0 b0", want: "voting cells"},
 		{down: "a0", unready: "b0", want: "voting cells"},
 		{down: "c0 c1", mute: "a0", want: "earned their vote"},
@@ -96,6 +100,7 @@ func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 					continue
 				}
 				n.Usage = &deploy.Usage{Started: time.Now()}
+				n.Sequencer = &protocol.SequencerState{Recovering: strings.Contains(test.recovering, n.Name)}
 				n.Replica = &protocol.ReplicaState{Phase: protocol.Serving, Sealed: test.log.Sealed, Unready: strings.Contains(test.unready, n.Name)}
 				if n.Replica.Head.Size = 9; strings.Contains(test.mute, n.Name) {
 					n.Replica.Waiting = "to vote"
