@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -52,4 +53,22 @@ func TestAVoterCatchesUpFromTwoCellsThatEachLackAReplica(t *testing.T) {
 	c.Machine("old-b-2").PowerCut()
 	c.Machine("old-c-1").Resume()
 	c.awaitCaughtUpWithNoRepair("old-c-1", "a pause")
+}
+
+// Cell b has been copied afresh, so its journal is short. Cell a has the records, and is slow for a few seconds.
+func TestNoRepairStartsWhileTheOnlyLongJournalIsSlow(t *testing.T) {
+	knownbug.Expect(t, "old-c-1 repaired itself")
+	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 2})
+	c.Sleep(6 * time.Minute) // until no journal reaches back to the first epoch
+	c.Machine("old-c-1").Pause()
+	c.Sleep(40 * time.Second)
+	restore(c.Machine("old-b-1"), nil)
+	c.Sleep(10 * time.Second)
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" || m.From.Name != "old-a-1"
+	}
+	c.Machine("old-c-1").Resume()
+	c.Sleep(20 * time.Second)
+	c.Net.Intercept = nil
+	c.awaitCaughtUpWithNoRepair("old-c-1", "its one source was slow")
 }

@@ -90,7 +90,11 @@ func TestAClonedRegionForksNothing(t *testing.T) {
 				restartAll(third)
 				c.Sleep(5 * time.Second)
 				c.Net.Partition(slices.Concat(leading, originals), slices.Concat(third, clones))
-				c.Sleep(10 * time.Second)
+				before := c.oracle.last["old"]
+				// If the replica was not cloned, no side has both most sequencers and most cells.
+				if c.Sleep(10 * time.Second); variant != "the sequencers alone" && c.oracle.last["old"] < before+5 {
+					t.Errorf("the clones' side signed %d heads in the split", c.oracle.last["old"]-before)
+				}
 				c.Net.Heal()
 				load.stop()
 				c.finish()

@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -175,12 +176,38 @@ func TestASealedLogWithOldFilesShowsNoValueToADroppedKey(t *testing.T) {
 	}
 }
 
+func TestASealedServerWithOldFilesShowsNoTombstoneToADroppedKey(t *testing.T) {
+	knownbug.Expect(t, "a dropped key was shown that the label has moved")
+	const name = "old-c-1"
+	k := startKeyed(t, sim.New(t, 4), keyedShape)
+	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(k.confide(1)[0])}.Encode()}
+	k.migrate("old", move.Pace{})
+	k.dismissSequencers()
+	k.drop()
+	k.Net.Partition([]*sim.Machine{k.Machine(name)}, k.machines(k.Layout.Log("new").Replicas()))
+	k.restartWithOldFiles(name)
+	k.awaitServing()
+	if _, err := k.askWithKey(name, "leaked", search); err == nil {
+		t.Error("a dropped key was shown that the label has moved")
+	}
+}
+
 func TestASealedLogThatIsCutOffShowsAnErasedValueForOneLeaseAtMost(t *testing.T) {
+	eraseWhileCutOff(t, func(old *layout.Log) []*layout.Node { return slices.Concat(old.Replicas(), old.Lookups) })
+}
+
+// A lookup server's lease reads no erasures, so the replica that gives it past values must have a lease too.
+func TestALeasedLookupServerGetsNoErasedValueFromAReplicaThatIsCutOff(t *testing.T) {
+	eraseWhileCutOff(t, (*layout.Log).Replicas)
+}
+
+// eraseWhileCutOff erases a label while some of a sealed log's servers cannot reach the running log.
+func eraseWhileCutOff(t *testing.T, cutOff func(*layout.Log) []*layout.Node) {
 	c, labels := sealedWithSecrets(t, 5, keyedShape, 2)
 	old := c.Layout.Log("old")
 	servers := slices.Concat(old.Replicas(), old.Lookups)
 	c.Sleep(10 * time.Second)
-	c.Net.Partition(c.machines(servers), c.machines(c.Layout.Log("new").Replicas()))
+	c.Net.Partition(c.machines(cutOff(old)), c.machines(c.Layout.Log("new").Replicas()))
 	c.Operator.Host.Go(func() { c.erase(labels[0]) })
 	c.Sleep(old.IdleLease)
 	c.must(host.Each(c.Operator.Host, len(servers), len(servers), func(i int) error {

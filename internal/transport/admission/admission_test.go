@@ -659,7 +659,7 @@ func TestWorkWithNoTaskIsWokenInItsTurnOrRefused(t *testing.T) {
 	var flood, other outcome
 	edge := edgeToken()
 	c.run(t, c.offer(2500, time.Second, &flood, queued(edge)), c.offer(100, time.Second, &other, queued(edgeToken())))
-	if flood.refused == 0 || flood.answered < 1000 || flood.longest > 520*time.Millisecond || other.refused > 0 || other.longest > 50*time.Millisecond {
+	if flood.refused == 0 || flood.answered < 1000 || flood.longest > 510*time.Millisecond || other.refused > 0 || other.longest > 50*time.Millisecond {
 		t.Errorf("the flood came to %+v, and another token to %+v", flood, other)
 	}
 	if err := c.Backlogged(edge); err != nil {
