@@ -32,7 +32,7 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkWitnesses(l, after.Logs[i]))
+		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i]))
 		r.require(err == nil, logPlace(i), "%v", err)
 	}
 	for i, l := range r.spec.Logs {
@@ -108,6 +108,21 @@ func checkVoters(before, after *layout.Log) error {
 	}
 	return fmt.Errorf("this changes the voting cells %s of log %q at once: change one, let it catch up, then change the next",
 		strings.Join(slices.Sorted(maps.Keys(changed)), ", "), after.Name)
+}
+
+// checkOnlyVoter refuses to re-cut the only voting cell of a log that still signs. Its replicas may stop for the re-cut
+// at different epochs, and only the sequencers could then bring them level. If those were lost, the re-cut would never end.
+func checkOnlyVoter(before, after *layout.Log) error {
+	voting := after.VotingCells()
+	if len(voting) != 1 || len(after.Sequencers) == 0 {
+		return nil
+	}
+	was, is := before.Cell(voting[0].Name), voting[0]
+	if was == nil || slices.Equal(layout.Names(was.Replicas), layout.Names(is.Replicas)) {
+		return nil
+	}
+	return fmt.Errorf("this re-cuts %[1]q, the only voting cell of log %[2]q: instead add a cell with the new replicas and %[1]q as its upstream, "+
+		"and let it catch up; then, one revision at a time, remove that upstream, give %[1]q the new cell as its upstream, and delete %[1]q", is.Name, after.Name)
 }
 
 // checkCopyStays wants one cell to keep all its replicas. Nobody can copy from one that has been removed.

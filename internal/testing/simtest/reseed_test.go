@@ -15,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -229,23 +228,37 @@ func TestReseedingTakesBackAnEpochThatOnlyAFollowerHolds(t *testing.T) {
 	c.finish()
 }
 
-// One replica has stopped for the re-cut before the next epoch, which the other has taken for its own partitions.
-func TestReseedingEndsARecutOfTheOnlyCell(t *testing.T) {
-	knownbug.Expect(t, "stays copying, empty nothing")
-	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{2}, bits: 4})
-	c.accounts(50)
-	c.Net.Intercept = func(m sim.Message) bool {
-		var feed epoch.Feed
-		return m.Method != protocol.Pull.Name || !m.Answer || m.To.Name != "old-a-1" || wire.Parse(m.Body, &feed) != nil || len(feed.Epochs) == 0
+// A log's only voting cell cannot be re-cut, so these revisions replace it. The sequencers are lost just before
+// each in turn, while one replica of that cell lacks an epoch that the other has.
+func TestReseedingEndsTheReplacementOfTheOnlyCell(t *testing.T) {
+	revisions := []func(*layout.Log){
+		func(l *layout.Log) { l.Cells = append(l.Cells, cutCell(l, "b", "a", 3)) },
+		func(l *layout.Log) { l.Cells[1] = cutCell(l, "b", "", 3) },
+		func(l *layout.Log) { l.Cells[0] = cutCell(l, "a", "b", 2) },
+		func(l *layout.Log) { l.Cells = l.Cells[1:] },
 	}
-	c.Sleep(4 * time.Second)
-	c.loseSequencers("old")
-	c.Net.Intercept = nil
-	c.cutAs(1, 2, 3)
-	c.Sleep(10 * time.Second)
-	c.reseedAll("old")
-	c.awaitWhole()
-	_, err := c.save(c.newPhone(), "after the reseeding")
-	c.must(err)
-	c.finish()
+	for struck := range revisions {
+		t.Run(fmt.Sprint("revision ", struck), func(t *testing.T) {
+			c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{2}, bits: 4})
+			c.accounts(50)
+			for i, revise := range revisions {
+				if i == struck {
+					c.Net.Intercept = func(m sim.Message) bool {
+						var feed epoch.Feed
+						return m.Method != protocol.Pull.Name || !m.Answer || m.To.Name != "old-a-1" || wire.Parse(m.Body, &feed) != nil || len(feed.Epochs) == 0
+					}
+					c.Sleep(4 * time.Second)
+					c.loseSequencers("old")
+					c.Net.Intercept = nil
+				}
+				c.changeOld(revise)
+				if c.Sleep(10 * time.Second); i == struck {
+					c.reseedAll("old")
+				}
+				c.awaitWhole()
+				c.must(second(c.save(c.newPhone(), fmt.Sprint("after revision ", i))))
+			}
+			c.finish()
+		})
+	}
 }

@@ -1,0 +1,31 @@
+package deploy
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestTheOnlyVotingCellIsReplacedAndNotRecut(t *testing.T) {
+	const log = "[[log]]\nname = \"old\"\nsequencers = [{ name = \"seq\", address = \"s:1\" }]\n"
+	cell := func(name, upstream string, replicas int) string {
+		text := fmt.Sprintf("[[log.cell]]\nname = %q\nupstream = %q\n", name, upstream)
+		for i := range replicas {
+			text += fmt.Sprintf("[[log.cell.replicas]]\nname = \"%[1]s-%[2]d\"\naddress = \"%[1]s%[2]d:1\"\npublic = \"%[1]s%[2]d:2\"\n", name, i+1)
+		}
+		return text
+	}
+	dir := deployed(t, small, log+cell("a", "", 1))
+	revise := func(cells string) error { return initText(dir, Options{}, small, log+cells) }
+	wantError(t, revise(cell("a", "", 2)), "the only voting cell")
+	for i, step := range []struct{ allowed, thenRefused string }{
+		{cell("a", "", 1) + cell("b", "a", 2), cell("a", "", 2) + cell("b", "a", 2)},
+		{cell("a", "", 1) + cell("b", "", 2), cell("a", "b", 1) + cell("b", "", 3)},
+		{cell("a", "b", 1) + cell("b", "", 2), cell("a", "b", 1) + cell("b", "", 1)},
+		{cell("b", "", 2), cell("b", "", 3)},
+	} {
+		if err := revise(step.allowed); err != nil {
+			t.Fatalf("revision %d: %v", i+1, err)
+		}
+		wantError(t, revise(step.thenRefused), "voting cell")
+	}
+}
