@@ -81,6 +81,7 @@ func (f *ferry) drain(ctx context.Context, source string, scan protocol.Scan) er
 		if err != nil || len(page.Items) == 0 {
 			return err
 		}
+		f.weigher.sample(page.Items)
 		tombstone, err := f.copy(ctx, page.Items)
 		if err != nil {
 			return err

@@ -62,6 +62,8 @@ func (m *mover) look(ctx context.Context, logs pair, state *protocol.Move) outlo
 		room, obstacle = 0, trouble
 	} else if outage := survey.Outage(logs.from); outage != "" {
 		trouble = inLog(logs.from, outage)
+	} else if trouble = m.probeBoth(ctx, logs, survey); trouble != "" {
+		room, obstacle = 0, trouble
 	}
 	if room > 0 && m.seesFilling(ctx, logs.to) {
 		room, obstacle = 0, fmt.Sprintf("a recovery has filled log %q: stop both logs, and recover to a log after it", logs.to.Name)
@@ -82,5 +84,5 @@ func (m *mover) look(ctx context.Context, logs pair, state *protocol.Move) outlo
 		trouble = "as " + m.Self.Name + " sees it, " + trouble
 	}
 	share := min(float64(room)/float64(max(state.Census.Labels, 1)), 1)
-	return outlook{min(state.Marks.Swept+epoch.Rank(share*float64(epoch.EndRank)), epoch.EndRank), trouble}
+	return outlook{min(state.Marks.Swept+epoch.Rank(share*float64(epoch.EndRank)), m.weigher.limit(state, logs.from.Period)), trouble}
 }

@@ -32,6 +32,7 @@ type mover struct {
 	lanes     []*lane
 	scheduler scheduler
 	guard     guard
+	weigher   weigher
 
 	precomputing           *host.Slots
 	precomputationsStarted chan struct{} // closed once all that were asked for are under way

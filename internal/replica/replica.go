@@ -113,6 +113,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.ReadRecord.Handle(mux, r.serveReadRecord)
 	protocol.Frozen.Handle(mux, r.serveFrozen)
+	protocol.Echo.Handle(mux, func(_ context.Context, sent *[]byte) (*[]byte, error) { return sent, nil })
 	protocol.Include.HandleFrom(mux, r.admitInclude)
 	protocol.Left.HandleFrom(mux, r.admitLeft)
 	protocol.Used.HandleFrom(mux, r.admitUsed)

@@ -16,6 +16,8 @@ var (
 	Frozen = rpc.Method[Scan, Page]{Name: "frozen", Callers: movers}
 	// Include proves where the searches for some keys end in the latest head.
 	Include = rpc.Method[Keys, Inclusion]{Name: "include", Callers: movers, Foreign: true}
+	// Echo returns what it is sent, which shows a mover that large messages pass both ways. A replica of 0.5.0 lacks it.
+	Echo = rpc.Method[[]byte, []byte]{Name: "echo", Callers: movers, Foreign: true}
 	// Left asks the previous log whether each label has left it, by a tombstone or by the seal.
 	Left = rpc.Method[Labels, Flags]{Name: "left", Callers: replicas, Foreign: true}
 	// Used asks the next log whether each label has a version in it, or it is sealed, as of some instant during the call.
