@@ -391,9 +391,9 @@ func runErasureSeed(t *testing.T, seed uint64) {
 			}
 		})
 	}
-	trouble := &crowd{cluster: c}
-	if len(c.Layout.Log("old").Witnesses) > 0 {
-		trouble = c.troubleWitnesses(func(*layout.Node) {})
+	trouble, ever := &crowd{cluster: c}, slices.Clone(c.Layout.Log("old").Witnesses)
+	if len(ever) > 0 {
+		trouble = c.troubleWitnesses(func(added *layout.Node) { ever = append(ever, added) })
 	}
 	folder, recorded := newFolder(t), map[string]bool{}
 	colleague := colleagueOf(t, folder)
@@ -430,7 +430,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	c.Sleep(time.Minute)
 	nemesis.stop()
 	trouble.stop()
-	c.eventually(3*time.Minute, "all are erased", func() bool { return len(erased) == len(labels) })
+	c.eventually(3*time.Minute, "all are erased", func() bool { c.relistIfAsked(ever); return len(erased) == len(labels) })
 	c.awaitServing()
 	c.awaitPurged(time.Minute, labels...)
 	c.eventually(time.Minute, "some keepers have every record", checkKept)

@@ -81,14 +81,20 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 	c.Net.Heal()
 	c.Sleep(10 * time.Second)
 	if intact {
-		if strings.Contains(c.logState("old").Waiting, "back in the cluster file") {
-			c.changeOld(func(l *layout.Log) { l.Witnesses = ever })
-			c.reviveAll()
-		}
+		c.relistIfAsked(ever)
 		c.eventually(3*time.Minute, "the old log is sealed", func() bool { return !c.oracle.checkNoHalt() || sealed })
 	}
 	operator.stop()
 	load.stop()
+}
+
+// relistIfAsked lists every witness that the old log has had, if its leader asks for that. It does so after most
+// were renamed at once, which init would have refused.
+func (c *cluster) relistIfAsked(ever []*layout.Node) {
+	if strings.Contains(c.logState("old").Waiting, "back in the cluster file") {
+		c.changeOld(func(l *layout.Log) { l.Witnesses = ever })
+		c.reviveAll()
+	}
 }
 
 // troubleWitnesses keeps harming the old log's witnesses, any number of them at once.
