@@ -54,7 +54,7 @@ func (a answer) standing(now *state.Snapshot) protocol.Standing {
 		return protocol.Closing
 	case latest.Size > now.Horizon(), foreign && latest.Size <= now.Frontier.Size:
 		return protocol.Conflicting
-	case a.state.Incarnation == 0 || !slices.Contains(now.Panel.Seats, a.seat()):
+	case a.state.Incarnation == 0 || !now.Panel.Counts(a.seat()):
 		return protocol.Unseated
 	}
 	return protocol.Seated

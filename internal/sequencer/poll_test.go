@@ -71,3 +71,16 @@ func TestWhatTheWitnessesAllow(t *testing.T) {
 		}
 	}
 }
+
+// Status tells the operator to stop no other witness while one is unseated.
+func TestAWitnessIsSeatedOnlyOnceTheNextMayStop(t *testing.T) {
+	p, now := pollOf("hhr")
+	restarted, left := p.answers[2], []state.Seat{p.answers[1].seat(), p.answers[2].seat()}
+	_, change := p.decide(now, false)
+	for _, panel := range []state.Panel{now.Panel, now.Panel.After(change), {Reserving: true, Seats: change.Seats}} {
+		now.Panel = panel
+		if got := restarted.standing(now); (got == protocol.Seated) != panel.Consents(left) {
+			t.Errorf("it is %s in %+v", got, panel)
+		}
+	}
+}
