@@ -81,7 +81,7 @@ func TestAShardMayBeGivenUsedCells(t *testing.T) {
 		s.pack(horizonOf(kept))
 		for _, entry := range kept {
 			for node := 1; node < len(s.nodes); node++ {
-				want := rootOver(s.appendLeaves(nil, node, entry), bits.Len(uint(node))-1).Hash
+				want := s.appendLeaves(nil, node, entry).Root(bits.Len(uint(node)) - 1).Hash
 				if *s.hashAt(node, entry) != want {
 					t.Fatalf("keeping %v, node %d is wrong at entry %d", kept, node, entry)
 				}

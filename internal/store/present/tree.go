@@ -73,7 +73,7 @@ func (s *subtree) eachUnder(index int, entry stamp, visit func(bucket)) {
 // rootOf returns the value that a node, which may be below the buckets, has at a kept entry.
 func (s *subtree) rootOf(index int, entry stamp) (root epoch.Root) {
 	if level := bits.Len(uint(index)) - 1; level > s.levels {
-		s.eachUnder(index, entry, func(b bucket) { root = rootOver(b, s.depth+level) })
+		s.eachUnder(index, entry, func(b bucket) { root = b.Root(s.depth + level) })
 		return root
 	}
 	switch value, lone := *s.hashAt(index, entry), s.loneLeaf(index, entry); {
@@ -83,17 +83,6 @@ func (s *subtree) rootOf(index int, entry stamp) (root epoch.Root) {
 		return epoch.Root{Population: 2, Hash: value}
 	}
 	return epoch.Root{}
-}
-
-func rootOver(b bucket, depth int) epoch.Root {
-	switch len(b) {
-	case 0:
-		return epoch.Root{}
-	case 1:
-		return epoch.Root{Population: 1, Hash: b[0].Value(), Lone: b[0].Leaf}
-	}
-	halves := b.Split(depth)
-	return epoch.Join(rootOver(halves[0], depth+1), rootOver(halves[1], depth+1))
 }
 
 type watcher struct {

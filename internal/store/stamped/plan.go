@@ -54,11 +54,14 @@ func (p *Plan) Run() {
 	p.sums, p.stack, p.traced = p.sums[:0], p.stack[:0], p.traced[:0]
 }
 
-// firstWith returns the first of the entries that has a leaf. It has no branch to guess.
-func (p *Plan) firstWith(l *Leaf) Stamp {
+// firstWith returns the first of the entries that has a leaf.
+func (p *Plan) firstWith(l *Leaf) Stamp { return p.firstFrom(l.Added) }
+
+// firstFrom returns the first of the entries that is not before another. It has no branch to guess.
+func (p *Plan) firstFrom(entry Stamp) Stamp {
 	first := 0
 	for left := len(p.Entries); left > 1; left -= left / 2 {
-		first += left / 2 & int((int64(p.Entries[first+left/2-1])-int64(l.Added))>>63)
+		first += left / 2 & int((int64(p.Entries[first+left/2-1])-int64(entry))>>63)
 	}
 	return p.Entries[first]
 }
@@ -148,6 +151,31 @@ func (p *Plan) PushKnown(value *kt.Hash, manyLeaves bool) {
 	if *value != (kt.Hash{}) {
 		p.stack = append(p.stack, known)
 	}
+}
+
+// PushValue extends the series that starts at a mark with the value that its node has from an entry on.
+// Values come in order of entry, and must hold until Run. It drops any that none of the plan's entries has.
+func (p *Plan) PushValue(mark int, value *kt.Hash, from Stamp, manyLeaves bool) {
+	if from > p.Entries[len(p.Entries)-1] {
+		return
+	}
+	next := planned{hash: value, entry: p.Entries[0]}
+	if from > next.entry {
+		next.entry = p.firstFrom(from)
+	}
+	if manyLeaves {
+		next.height = 1
+	}
+	if last := len(p.stack) - 1; last >= mark && p.stack[last].entry == next.entry {
+		p.stack = p.stack[:last]
+	}
+	p.stack = append(p.stack, next)
+}
+
+// Latest returns the last value of the last series, which must not be empty. Run fills in the hash.
+func (p *Plan) Latest() (value *kt.Hash, manyLeaves bool) {
+	last := p.stack[len(p.stack)-1]
+	return last.hash, last.height > 0
 }
 
 // Mark returns where the next series will start.

@@ -5,6 +5,7 @@ package stamped
 import (
 	"math"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -28,6 +29,18 @@ func (b Leaves) Split(depth int) [2]Leaves {
 		middle -= l.Key.Bit(depth)
 	}
 	return [2]Leaves{b[:middle], b[middle:]}
+}
+
+// Root hashes the node, at a depth, that has these leaves.
+func (b Leaves) Root(depth int) epoch.Root {
+	switch len(b) {
+	case 0:
+		return epoch.Root{}
+	case 1:
+		return epoch.Root{Population: 1, Hash: b[0].Value(), Lone: b[0].Leaf}
+	}
+	halves := b.Split(depth)
+	return epoch.Join(halves[0].Root(depth+1), halves[1].Root(depth+1))
 }
 
 // Earliest returns the leaf that was added first, or nil, and the entry from which there are two.

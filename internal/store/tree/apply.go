@@ -1,0 +1,285 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+// leavesPerWorker is about as many as repay starting a task.
+const leavesPerWorker = 256
+
+// Apply adds the leaves of the epoch at Size, which must cover the tree's range. It passes over partitions that
+// were saved with that entry, and neither changes nor keeps the epoch.
+//
+// While the heap is over its budget, Apply first waits for Run to sweep. It does not wait if all fresh leaves are
+// unsettled, since no sweep could free those.
+func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
+	v := *t.view.Load()
+	if kt.Size(e.Position) != v.size || v.size == MaxSize || !e.Range.Covers(t.config.Range) {
+		return fmt.Errorf("epoch %d does not follow a tree of size %d, or lacks some of its partitions", e.Position, v.size)
+	}
+	err := t.changed.Until(ctx, t.host, host.Forever, func() bool {
+		return t.Err() != nil || t.freshBytes.Load() <= t.config.Budget || t.fullest().shard == nil
+	})
+	if err := cmp.Or(err, t.Err()); err != nil {
+		return err
+	}
+	own, leaves := e.Within(t.config.Range).Slices, 0
+	for i := range own {
+		leaves += len(own[i].Leaves)
+	}
+	err = host.Each(t.host, len(own), min(t.config.Workers, 1+leaves/leavesPerWorker), func(i int) error {
+		p := &t.partitions[i]
+		return p.blame(t.applyTo(p, stamp(e.Position), own[i].Leaves, v.horizon))
+	})
+	if err != nil {
+		return t.fail(err)
+	}
+	v.size++
+	if err := t.show(&v, stamp(e.Position)); err != nil {
+		return err
+	}
+	t.view.Store(&v)
+	return nil
+}
+
+func (t *Tree) applyTo(p *partition, entry stamp, leaves []kt.Leaf, h horizon) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if kt.Size(entry) < p.saved.size() || len(leaves) == 0 {
+		return nil
+	}
+	if p.pinned != nil {
+		h = p.pinned
+	}
+	return work(func(w *workspace) error {
+		w.cold, w.sorted = t.outgrowsCache(), append(w.sorted[:0], leaves...)
+		slices.SortFunc(w.sorted, func(a, b kt.Leaf) int { return compareKeys(&a.Key, &b.Key) })
+		if bits := t.config.Bits; bits.OfKey(&w.sorted[0].Key) != p.index || bits.OfKey(&w.sorted[len(leaves)-1].Key) != p.index {
+			return ErrBadLeaf
+		}
+		w.grown = 0
+		root, err := w.insert(p.root.Load(), entry, w.sorted, h)
+		if err == nil {
+			p.root.Store(root)
+			t.freshBytes.Add(w.grown)
+		}
+		return err
+	})
+}
+
+// workspace is the memory in which one task changes shards.
+type workspace struct {
+	cold  bool  // pages may have to come from the disk
+	grown int64 // the heap that insert has added to shards
+
+	plan    stamped.Plan
+	lines   lines
+	sorted  []kt.Leaf
+	leaves  stamped.Leaves
+	fresh   []freshLeaf
+	spots   []spot
+	pages   []int
+	page    page
+	values  [batch]series
+	encoded []byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// work runs a job under guard. The workspace of a failed job is dropped, since its plan may be half made.
+func work(job func(*workspace) error) error {
+	w := workspaces.Get().(*workspace)
+	err := guard(func() error { return job(w) })
+	if err == nil {
+		clear(w.spots[:cap(w.spots)]) // or they would keep a swept shard's heap
+		workspaces.Put(w)
+	}
+	return err
+}
+
+// batch is how many keys or nodes are worked on together. Their waits for memory overlap, and they stay in the cache.
+const batch = 16
+
+// insert adds an entry's leaves, which are in order of key, to the shards of a branch. It returns the branch's successor.
+func (w *workspace) insert(b *branch, entry stamp, leaves []kt.Leaf, h horizon) (_ *branch, err error) {
+	if len(leaves) == 0 {
+		return b, nil
+	}
+	next := *b
+	if b.shard != nil {
+		if err := w.insertInShard(b.shard, entry, leaves, h); err != nil {
+			return nil, err
+		}
+		next.values = slices.Clone(b.shard.series(1))
+		return &next, nil
+	}
+	right := sort.Search(len(leaves), func(i int) bool { return leaves[i].Key.Bit(depthOf(b.node)) == 1 })
+	for side, half := range [2][]kt.Leaf{leaves[:right], leaves[right:]} {
+		if next.children[side], err = w.insert(b.children[side], entry, half, h); err != nil {
+			return nil, err
+		}
+	}
+	hash, many := w.planParent(next.children[0].values, next.children[1].values)
+	w.plan.Run()
+	next.values = make(series, 0, len(b.values)+1).with(h, b.values...).with(h, stamped.Change{Hash: *hash, Entry: entry, Many: many})
+	return &next, nil
+}
+
+func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h horizon) error {
+	w.fresh, w.spots, w.pages = w.fresh[:0], w.spots[:0], w.pages[:0]
+	for i := range leaves {
+		page, bucket := s.place(&leaves[i].Key)
+		w.fresh = append(w.fresh, freshLeaf{Leaf: stamped.Leaf{Leaf: leaves[i], Added: entry}, bucket: uint8(bucket)})
+		w.spots = append(w.spots, spot{shard: s, page: page, bucket: bucket})
+		if i == 0 || page != w.spots[i-1].page {
+			if w.pages = append(w.pages, page); w.cold {
+				s.ask(page)
+			}
+		}
+	}
+	w.plan.Entries = append(w.plan.Entries[:0], entry)
+	for from, to := 0, 0; from < len(leaves); from = to {
+		to = w.endOfPage(min(from+batch, len(leaves)) - 1)
+		if err := w.hashPages(s, from, to); err != nil {
+			return err
+		}
+	}
+	before := s.freshBytes()
+	s.add(w.fresh)
+	w.rehash(s, w.pages, entry, h)
+	w.grown += s.freshBytes() - before
+	return nil
+}
+
+// endOfPage returns the index after the last new leaf that is in the same page as the i-th.
+func (w *workspace) endOfPage(i int) int {
+	for page := w.spots[i].page; i < len(w.spots) && w.spots[i].page == page; {
+		i++
+	}
+	return i
+}
+
+// hashPages gives some of w.fresh their hashes. They must be all the new leaves of at most a batch of pages.
+func (w *workspace) hashPages(s *shard, from, to int) error {
+	w.lines.touchBuckets(w.spots[from:to])
+	var planned [batch][pageBuckets + 1]*kt.Hash // each page's buckets, and then itself
+	for i, first := 0, from; first < to; i, first = i+1, w.endOfPage(first) {
+		added := w.fresh[first:w.endOfPage(first)]
+		w.page.open(s, w.spots[first].page)
+		if !w.pushChanged(added, 0, pageBuckets, s.pageDepth(), planned[i][:]) {
+			return ErrBadLeaf
+		}
+		for k := range added {
+			planned[i][pageBuckets], added[k].pageMany = w.plan.Latest()
+		}
+	}
+	w.plan.Run()
+	for i, first := 0, from; first < to; i++ {
+		for end := w.endOfPage(first); first < end; first++ {
+			l := &w.fresh[first]
+			l.bucketHash, l.pageHash = *planned[i][l.bucket], *planned[i][pageBuckets]
+		}
+	}
+	return nil
+}
+
+// pushChanged is page.push for a node, at a depth, that gains some leaves. It hashes their buckets again, and
+// notes where each of those hashes will be. It reports false if a key is repeated.
+func (w *workspace) pushChanged(added []freshLeaf, first, count, depth int, planned []*kt.Hash) bool {
+	switch {
+	case len(added) == 0:
+		w.page.push(&w.plan, first, count)
+		return true
+	case count > 1:
+		middle := sort.Search(len(added), func(i int) bool { return int(added[i].bucket) >= first+count/2 })
+		left := w.plan.Mark()
+		ok := w.pushChanged(added[:middle], first, count/2, depth+1, planned)
+		right := w.plan.Mark()
+		ok = ok && w.pushChanged(added[middle:], first+count/2, count/2, depth+1, planned)
+		w.plan.Join(left, right)
+		return ok
+	}
+	for i := range added {
+		w.page.fresh = append(w.page.fresh, &added[i])
+	}
+	if w.leaves = w.page.appendLeaves(w.leaves[:0], first, added[0].Added); !ascend(w.leaves) {
+		return false
+	}
+	w.plan.Push(w.leaves, depth)
+	for i := range added {
+		planned[first], added[i].bucketMany = w.plan.Latest()
+	}
+	return true
+}
+
+// rehash gives some pages, which ascend, the values of their last fresh leaves from an entry on, and hashes the
+// nodes above them. It writes over the list of pages.
+func (w *workspace) rehash(s *shard, pages []int, entry stamp, h horizon) {
+	nodes := pages
+	for i := range nodes {
+		nodes[i] += s.pages()
+	}
+	for range s.levels + 1 {
+		for some := range slices.Chunk(nodes, batch) {
+			w.rehashNodes(s, some, entry, h)
+		}
+		for i := range nodes {
+			nodes[i] /= 2
+		}
+		nodes = slices.Compact(nodes)
+	}
+}
+
+func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
+	w.lines.touchPairs(s, nodes)
+	var hashes [batch]*kt.Hash
+	for i, node := range nodes {
+		value := stamped.Change{Entry: entry}
+		if node >= s.pages() {
+			l := s.fresh.at(s.lastFresh(node - s.pages()))
+			hashes[i], value.Many = &l.pageHash, l.pageMany
+		} else {
+			hashes[i], value.Many = w.planParent(s.series(2*node), s.series(2*node+1))
+		}
+		w.values[i] = w.values[i][:0].with(h, s.series(node)...).with(h, value)
+	}
+	w.plan.Run()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, node := range nodes {
+		w.values[i][len(w.values[i])-1].Hash = *hashes[i]
+		s.replace(node, w.values[i], &w.encoded)
+	}
+}
+
+var noValue stamped.Change
+
+// planParent plans the latest value of a node that has a leaf, given its children's series.
+func (w *workspace) planParent(left, right series) (hash *kt.Hash, many bool) {
+	l, r := &noValue, &noValue
+	if len(left) > 0 {
+		l = &left[len(left)-1]
+	}
+	if len(right) > 0 {
+		r = &right[len(right)-1]
+	}
+	switch { // a lone leaf rises to take its parent's place
+	case len(right) == 0 && !l.Many:
+		return &l.Hash, false
+	case len(left) == 0 && !r.Many:
+		return &r.Hash, false
+	}
+	hash = w.plan.Sum()
+	w.plan.Parent(1, hash, &l.Hash, &r.Hash)
+	return hash, true
+}

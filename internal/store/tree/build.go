@@ -1,0 +1,130 @@
+package tree
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/bits"
+	"strings"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+// shape has the sizes at which pages and shards split, and at which a shard is crowded. It affects no answer.
+type shape struct {
+	pageLeaves  int // the most that a shard's pages have on average
+	shardLevels int // the most from a shard's root down to its pages
+	smallShard  int // leaves that cost about as much to rewrite as a file's syncs do
+}
+
+var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048}
+
+// levelsFor returns how far below a node with so many leaves its pages should be.
+func (s shape) levelsFor(node, leaves int) int {
+	return min(bits.Len(uint(max(leaves-1, 0)/s.pageLeaves)), deepestPage-depthOf(node))
+}
+
+// Source appends, in order of key, the leaves under a node. Nodes are numbered as an epoch.Top's are.
+// Build asks for the nodes of one depth from left to right, and is done with the leaves before it asks again.
+type Source func(to stamped.Leaves, node int) (stamped.Leaves, error)
+
+// Content is a partition as of a signed head. The zero value is a partition of a log with no entry.
+type Content struct {
+	Entries []kt.Position // kt.SearchEntries of the head
+	Leaves  int           // about how many there are, which decides the depth of the pages
+	Source  Source
+}
+
+// Build durably writes a partition that has no manifest yet. If it fails, the partition is absent or whole.
+// It uses the configuration's Bits and Pace.
+func Build(disk host.Disk, config Config, p epoch.Partition, content Content) error {
+	h, err := horizonOf(content.Entries)
+	if err != nil {
+		return err
+	}
+	if _, err := readManifest(disk, config.Bits, p); !errors.Is(err, ErrAbsent) {
+		return errors.Join(fmt.Errorf("partition %d of the tree must be removed before it is built again", p), err)
+	}
+	if content.Source == nil {
+		content.Source = func(to stamped.Leaves, _ int) (stamped.Leaves, error) { return to, nil }
+	}
+	b := builder{disk, config.withDefaults(), manifest{bits: config.Bits, partition: p, entries: h}}
+	node := 1<<config.Bits | int(p)
+	if err := b.hashShards(node, b.config.shape.levelsFor(node, content.Leaves), content.Source); err != nil {
+		return err
+	}
+	root, err := openShards(disk, p, node, b.shards, h)
+	if err != nil {
+		return err
+	}
+	root.close()
+	b.root = root.values
+	return b.write(disk)
+}
+
+// Remove durably removes a partition, which no open tree may hold. If it fails, the partition is absent or as it was.
+func Remove(disk host.Disk, p epoch.Partition) error {
+	if err := disk.Remove(manifestName(p)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := disk.Sync(); err != nil {
+		return err
+	}
+	names, err := disk.List()
+	if err != nil {
+		return err
+	}
+	return removeUnlisted(disk, p, names, nil)
+}
+
+// removeUnlisted removes a partition's files among some names, but for its manifest and those of some shards.
+func removeUnlisted(disk host.Disk, p epoch.Partition, names []string, shards []listing) (err error) {
+	listed, prefix := map[string]bool{}, manifestName(p)+"."
+	for i := range shards {
+		listed[hotName(p, shards[i].number)], listed[tailName(p, shards[i].number)] = true, true
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && !listed[name] {
+			err = errors.Join(err, disk.Remove(name))
+		}
+	}
+	return err
+}
+
+// builder makes a partition's next manifest, and the files that it lists.
+type builder struct {
+	disk   host.Disk
+	config Config
+	manifest
+}
+
+// hashShards adds the fewest shards that cover a node whose pages are so many levels below it.
+func (b *builder) hashShards(node, levels int, source Source) error {
+	split := max(levels-b.config.shape.shardLevels, 0)
+	for i := range 1 << split {
+		if err := b.addShard(node<<split|i, levels-split, func(w *hotWriter) error { return w.hash(source) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addShard durably writes a hot file and an empty tail, and lists them.
+func (b *builder) addShard(node, levels int, fill func(*hotWriter) error) error {
+	id := identity{number: b.nextFile, node: node, levels: levels, entries: b.entries}
+	b.nextFile++
+	if err := createTail(b.disk, tailName(b.partition, id.number), &id); err != nil {
+		return err
+	}
+	return checked.Replace(b.disk, hotName(b.partition, id.number), func(out *checked.Writer) error {
+		out.Pace = b.config.Pace
+		w := newHotWriter(id, out)
+		err := guard(func() error { return fill(w) })
+		b.shards = append(b.shards, w.listing)
+		return err
+	})
+}

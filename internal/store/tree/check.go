@@ -1,0 +1,83 @@
+package tree
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// Check reads every byte that counts in a partition's files, and computes every hash in them again from the
+// leaves. It may run beside any other use of the tree. Damage ends that use, as it does when a reader meets it.
+func (t *Tree) Check(index epoch.Partition) error {
+	p, root, hold, err := t.acquire(index)
+	if err != nil {
+		return err
+	}
+	defer hold.release()
+	_, err = readManifest(t.disk, t.config.Bits, index)
+	for s := range root.shards {
+		if err == nil {
+			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(t.config.Pace), w.checkTail(s)) })
+		}
+	}
+	if errors.Is(err, ErrBadLeaf) {
+		err = checked.Damaged("%v", err)
+	}
+	return t.failIfDamaged(p.blame(err))
+}
+
+// comparison is a sink that requires the bytes of an existing file.
+type comparison struct {
+	file      []byte
+	at, paced int
+	pace      checked.Pace
+	err       error
+}
+
+func (c *comparison) Offset() int64 { return int64(c.at) }
+func (c *comparison) Err() error    { return c.err }
+
+func (c *comparison) Add(b []byte) {
+	checked.Require(bytes.HasPrefix(c.file[c.at:], b), "a hot file does not follow from its leaves")
+	if c.at += len(b); c.at-c.paced >= checked.Stretch && c.err == nil {
+		c.err, c.paced = c.pace(c.at-c.paced), c.at
+	}
+}
+
+func (s *shard) checkHot(pace checked.Pace) error {
+	w := newHotWriter(s.identity, &comparison{file: s.mapped, pace: pace})
+	if err := w.hash(s.source(s.entries.size())); err != nil {
+		return err
+	}
+	checked.Require(w.leaves == s.leaves && w.length == int64(len(s.mapped)), "a hot file is not as its manifest says")
+	return nil
+}
+
+// checkTail inserts the tail's leaves into a second shard over the same hot file, and compares the two.
+func (w *workspace) checkTail(s *shard) error {
+	s.mu.RLock()
+	count := s.saved
+	s.mu.RUnlock()
+	read, made := &shard{hot: s.hot}, &shard{hot: s.hot}
+	if err := cmp.Or(checkListed(s.tail, "a tail", s.header(tailFormat), tailLength(count)), s.readTail(count, read.add)); err != nil {
+		return err
+	}
+	size := s.entries.size()
+	err := read.fresh.eachEntry(0, func(entry stamp, leaves []kt.Leaf) error {
+		for i := range leaves {
+			if kt.Size(entry) < size || nodeOf(&leaves[i].Key, s.depth()) != s.node || i > 0 && compareKeys(&leaves[i-1].Key, &leaves[i].Key) >= 0 {
+				return ErrBadLeaf
+			}
+		}
+		size = kt.Size(entry) + 1
+		return w.insertInShard(made, entry, leaves, horizon{entry})
+	})
+	for number := 1; number <= count && err == nil; number++ {
+		checked.Require(*read.fresh.at(number) == *made.fresh.at(number), "a tail does not follow from its leaves")
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+package tree
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// strike arranges a fault within so many operations of the disk.
+func (w *world) strike(within int) {
+	switch w.IntN(5) {
+	case 0, 1:
+		w.disk.Before(sim.Write|sim.Sync, w.IntN(within), func() {
+			w.disk.PowerCut()
+			w.disk.FailFrom(sim.AnyOp, 0) // the process is gone too
+		})
+	case 2:
+		w.disk.FailFrom(sim.AnyOp, w.IntN(within)) // as when the process is killed
+	case 3:
+		w.disk.FailOnce(sim.AnyOp, w.IntN(within))
+	case 4:
+		w.disk.Fill(w.IntN(100 * within))
+	}
+}
+
+// After any fault, in use or while opening, the tree has all that it called saved, and answers as the model does.
+func TestPowerCutsAndFailedWrites(t *testing.T) {
+	eachSeed(t, 40, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 120)
+		w.build(0, 0)
+		for round := 0; round < 30 && !w.finished(); round++ {
+			w.strike(40)
+			var err error
+			for err == nil && !w.finished() {
+				err = w.step()
+			}
+			if errors.Is(err, checked.ErrDamaged) || err != nil && w.tree.Err() == nil {
+				t.Fatalf("a fault gave %v, and the tree reports %v", err, w.tree.Err())
+			}
+			saved := w.tree.Saved()
+			w.close()
+			w.disk.Mend()
+			if w.strike(40); w.open() == nil {
+				saved = max(saved, w.tree.Saved())
+			}
+			w.restart(saved)
+		}
+		must(t, errors.Join(w.advance(120), w.compare(), w.tree.Save(), w.check()))
+	})
+}
+
+func TestAPartitionIsAbsentOrWhole(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 60)
+		w.config.shape.shardLevels = 6
+		w.build(60, 60)
+		for absent, round := false, 0; round < 20; round++ {
+			w.close()
+			w.strike(30)
+			var err error
+			if absent {
+				err = Build(w.disk, w.config, 0, w.content(0, 60))
+			} else {
+				err = Remove(w.disk, 0)
+			}
+			w.disk.Mend()
+			w.disk.PowerCut()
+			opened := w.open()
+			if err == nil && absent == errors.Is(opened, ErrAbsent) {
+				t.Fatalf("a power cut undid a step that had succeeded: %v", opened)
+			}
+			if absent = errors.Is(opened, ErrAbsent); !absent {
+				must(t, opened)
+				must(t, errors.Join(w.compare(), w.check()))
+			}
+		}
+	})
+}
+
+// used returns the files of a tree that has been swept and saved.
+func (w *world) used() (files sim.Snapshot, names []string) {
+	for w.build(0, 0); !w.finished(); {
+		must(w, w.step())
+	}
+	must(w, w.tree.Save())
+	files = w.disk.Snapshot()
+	return files, slices.Sorted(maps.Keys(files))
+}
+
+// A flipped bit gives no wrong answer, Check finds it wherever it is, and no sweep gives it a good checksum.
+func TestFlippedBits(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 50)
+		files, names := w.used()
+		for range 40 {
+			w.close()
+			w.disk.Restore(files)
+			name, early, sweeps := names[w.IntN(len(names))], w.IntN(3) == 0, w.IntN(3) == 0
+			bit := w.IntN(8 * len(files[name]))
+			if early {
+				w.disk.FlipBit(name, bit)
+			}
+			err := w.open()
+			if !early {
+				must(t, err)
+				w.disk.FlipBit(name, bit)
+			}
+			for i := 0; i < 3 && err == nil; i++ {
+				if err = w.compare(); sweeps {
+					err = cmp.Or(err, w.tree.Sweep())
+				}
+			}
+			if err == nil {
+				err = w.check()
+			}
+			replaced := sweeps && (w.disk.Snapshot()[name] == nil || !strings.Contains(name, "."))
+			if !errors.Is(err, checked.ErrDamaged) && (err != nil || !replaced) {
+				t.Fatalf("flipping bit %d of %s gave %v", bit, name, err)
+			}
+		}
+	})
+}
+
+func TestLostShortAndSwappedFiles(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 50)
+		files, names := w.used()
+		w.close()
+		for i, name := range names {
+			for harm, content := range [][]byte{nil, files[name][:w.IntN(len(files[name]))], files[names[(i+2)%len(names)]]} {
+				harmed := maps.Clone(files)
+				if harmed[name] = content; content == nil {
+					delete(harmed, name)
+				}
+				w.disk.Restore(harmed)
+				blamed, ok := errors.AsType[*PartitionError](w.open())
+				if !ok || !strings.HasPrefix(name, manifestName(blamed.Partition)) || !errors.Is(blamed, checked.ErrDamaged) && !errors.Is(blamed, ErrAbsent) {
+					t.Fatalf("harm %d to %s gave %v", harm, name, blamed)
+				}
+				if len(w.disk.Snapshot()) != len(harmed) {
+					t.Fatalf("harm %d to %s made Open remove a file", harm, name)
+				}
+			}
+		}
+	})
+}
+
+// Checksums cannot show a hash that was wrong when it was written. Check must.
+func TestCheckFindsWrongHashesUnderGoodChecksums(t *testing.T) {
+	for _, swept := range []bool{false, true} {
+		w := newWorld(t, 5, 120)
+		w.config.shape.pageLeaves = len(w.leaves) // so that the sweep copies hashes
+		w.build(0, 0)
+		must(t, errors.Join(w.advance(120), w.tree.Settle([]kt.Position{119})))
+		c := w.tree.fullest()
+		c.shard.fresh.at(c.shard.fresh.count).bucketHash[0]++
+		if !swept {
+			c.shard = nil
+		}
+		must(t, w.tree.save(c.partition, c.shard))
+		if err := w.check(); !errors.Is(err, checked.ErrDamaged) {
+			t.Errorf("with swept = %v, the check gave %v", swept, err)
+		}
+	}
+}

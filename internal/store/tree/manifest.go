@@ -1,0 +1,128 @@
+package tree
+
+// A manifest file is its format, a manifest in the encoding of package wire, and a checksum. Replacing it is the
+// only step that changes what a restart finds. Every byte that it lists has been synced before.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
+)
+
+const manifestFormat checked.Format = "KFTRMAN\x01"
+
+// ErrAbsent reports a partition that has no manifest. It was never built, or it was lost: it is not known to be empty.
+var ErrAbsent = errors.New("it has no manifest")
+
+func manifestName(p epoch.Partition) string { return fmt.Sprintf("tree-%04d", p) }
+
+func hotName(p epoch.Partition, number uint64) string {
+	return fmt.Sprintf("%s.%d.hot", manifestName(p), number)
+}
+
+func tailName(p epoch.Partition, number uint64) string {
+	return fmt.Sprintf("%s.%d.tail", manifestName(p), number)
+}
+
+type manifest struct {
+	bits      epoch.Bits
+	partition epoch.Partition
+	entries   horizon // the partition is as of the last
+	root      series  // at those entries
+	nextFile  uint64
+	shards    []listing // in order of key
+}
+
+// listing is what a manifest says of one shard.
+type listing struct {
+	identity
+	leaves int   // in the hot file
+	length int64 // of the hot file
+	fresh  int   // leaves of the tail that count. Any that follow are from a save that did not finish
+}
+
+// Code implements wire.Message.
+func (m *manifest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.bits)
+	wire.Uint(c, &m.partition)
+	m.entries.code(c)
+	wire.Slice(c, (*[]stamped.Change)(&m.root), func(value *stamped.Change, c *wire.Codec) {
+		c.Fixed(value.Hash[:])
+		wire.Uint(c, &value.Entry)
+		c.Bool(&value.Many)
+	})
+	wire.Uint(c, &m.nextFile)
+	wire.Slice(c, &m.shards, func(l *listing, c *wire.Codec) {
+		l.Code(c)
+		wire.Uint(c, &l.leaves)
+		wire.Uint(c, &l.length)
+		wire.Uint(c, &l.fresh)
+		c.Require(l.length > int64(l.offsetsSize()))
+	})
+}
+
+func (m *manifest) write(disk host.Disk) error {
+	return checked.Replace(disk, manifestName(m.partition), func(w *checked.Writer) error {
+		w.Add(checked.Seal(wire.Append([]byte(manifestFormat), m), 0, 0))
+		return nil
+	})
+}
+
+func readManifest(disk host.Disk, bits epoch.Bits, p epoch.Partition) (*manifest, error) {
+	name := manifestName(p)
+	file, err := disk.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrAbsent
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	whole, err := checked.ReadAll(file, name)
+	if err != nil {
+		return nil, err
+	}
+	body, ok := checked.Verify(whole, 0)
+	if !ok {
+		return nil, checked.Damaged("%s has a wrong checksum", name)
+	}
+	if err := manifestFormat.Check(name, body); err != nil {
+		return nil, err
+	}
+	m := new(manifest)
+	if wire.Parse(body[len(manifestFormat):], m) != nil || m.bits != bits || m.partition != p {
+		return nil, checked.Damaged("%s is not the manifest of this partition", name)
+	}
+	return m, nil
+}
+
+// openListed opens a file that a manifest lists, which must have a header and at least some length.
+func openListed(disk host.Disk, name string, header []byte, length int64) (host.File, error) {
+	file, err := disk.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, checked.Damaged("%s is missing", name)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := checkListed(file, name, header, length); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func checkListed(file host.File, name string, header []byte, length int64) error {
+	start := make([]byte, len(header))
+	if err := checked.Read(file, name, start, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(start, header) {
+		return checked.Damaged("%s is not the file that its manifest lists", name)
+	}
+	return checked.Read(file, name, start[:1], length-1)
+}

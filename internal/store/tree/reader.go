@@ -1,0 +1,282 @@
+package tree
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+// Reader reads a tree for one request at a time, and keeps its buffers for the next.
+type Reader struct {
+	tree *Tree
+
+	// These have an element for each path that is being read.
+	entries []stamp
+	known   []int // see kt.PathQuery
+
+	// These have an element for each key of the batch.
+	descents []descent
+	spots    []spot
+	trails   [batch]stamped.Trail
+
+	plan   stamped.Plan
+	lines  lines
+	page   page
+	leaves stamped.Leaves
+	paths  []kt.Path
+}
+
+// descent is the searches for one key, from its partition's root down, in entries that ascend.
+type descent struct {
+	key     *kt.SearchKey
+	entries []stamp
+	known   []int
+	paths   []kt.Path
+
+	root *branch
+	hold *hold
+}
+
+// NewReader returns a reader of the tree.
+func (t *Tree) NewReader() *Reader { return &Reader{tree: t} }
+
+var errPartial = errors.New("a tree that lacks some partitions has no paths from the root")
+
+// ReadPaths implements kt.PrefixReader, for kept entries of a tree that has all partitions.
+func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	v, bits := r.tree.view.Load(), r.tree.config.Bits
+	if r.tree.config.Range != bits.All() {
+		return errPartial
+	}
+	r.start()
+	from := 0 // the first query of the key at hand that goes on into its partition
+	for i := range queries {
+		q, top := &queries[i], v.top(queries[i].Entry)
+		if top == nil {
+			return ErrNotKept
+		}
+		r.entries, r.known = append(r.entries, stamp(q.Entry)), append(r.known, q.Known)
+		if skip := q.Known >= int(bits) && (i > from || top.Continues(bits.OfKey(&q.Key))); !skip && top.Descend(&q.Key, &paths[i]) {
+			from = i + 1 // trees only grow, so a key's paths that end in the top come before those that do not
+			continue
+		}
+		if i+1 < len(queries) && queries[i+1].Entry >= q.Entry && compareKeys(&queries[i+1].Key, &q.Key) == 0 {
+			continue
+		}
+		r.descents = append(r.descents, descent{key: &q.Key, entries: r.entries[from:], known: r.known[from:], paths: paths[from : i+1]})
+		from = i + 1
+	}
+	return r.finish(v)
+}
+
+// Paths appends to paths[i] the part of the search for a key, in entries[i], that lies below the root of the
+// key's partition. The entries must be kept, and must ascend.
+func (r *Reader) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
+	v := r.tree.view.Load()
+	if !slices.IsSorted(entries) || len(entries) == 0 {
+		return fmt.Errorf("entries %d do not ascend", entries)
+	}
+	r.start()
+	for _, entry := range entries {
+		if v.top(entry) == nil {
+			return ErrNotKept
+		}
+		r.entries, r.known = append(r.entries, stamp(entry)), append(r.known, 0)
+	}
+	r.paths = slices.Grow(r.paths[:0], len(entries))[:len(entries)]
+	r.descents = append(r.descents, descent{key: key, entries: r.entries, known: r.known, paths: r.paths})
+	if err := r.finish(v); err != nil {
+		return err
+	}
+	for i, whole := range r.paths {
+		paths[i] = kt.Path{Siblings: append(paths[i].Siblings, whole.Siblings[r.tree.config.Bits:]...), Leaf: whole.Leaf, HasLeaf: whole.HasLeaf}
+	}
+	return nil
+}
+
+// Find shows visit the leaf of each key that has one at a size, which may be any that the tree has reached.
+// The leaf holds only during the visit.
+func (r *Reader) Find(keys []kt.SearchKey, size kt.Size, visit func(i int, leaf *stamped.Leaf)) error {
+	if size == 0 || size > r.tree.Size() {
+		return ErrNotKept
+	}
+	r.start()
+	for i := range keys {
+		r.descents = append(r.descents, descent{key: &keys[i]})
+	}
+	done := 0
+	return r.eachBatch(func(some []descent) {
+		for i := range some {
+			r.page.open(r.spots[i].shard, r.spots[i].page)
+			r.leaves = r.page.appendLeaves(r.leaves[:0], r.spots[i].bucket, stamp(size.Last()))
+			for _, l := range r.leaves {
+				if compareKeys(&l.Key, some[i].key) == 0 {
+					visit(done+i, l)
+				}
+			}
+		}
+		done += len(some)
+	})
+}
+
+// ReadLevel implements kt.LevelReader.
+func (r *Reader) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
+	t, first := r.tree, under*len(nodes)
+	top := t.view.Load().top(entry)
+	if top == nil || t.config.Range != t.config.Bits.All() {
+		return false
+	}
+	for i := range nodes {
+		if depthOf(first) <= int(t.config.Bits) {
+			nodes[i] = top.Node(first + i).Hash
+		} else if subtree, err := t.Subtree(first+i, entry); err == nil {
+			nodes[i] = subtree.Hash
+		} else {
+			return false
+		}
+		if nodes[i] == (kt.Hash{}) { // a search may then end above the level
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Reader) start() { r.entries, r.known, r.descents = r.entries[:0], r.known[:0], r.descents[:0] }
+
+// finish completes the descents, whose entries a view keeps. It fails if Settle has let one go meanwhile.
+func (r *Reader) finish(v *view) error {
+	if err := r.eachBatch(r.descend); err != nil {
+		return err
+	}
+	if now := r.tree.view.Load(); now != v && !now.horizon.keepsAll(r.entries) {
+		return ErrNotKept
+	}
+	return r.tree.Err()
+}
+
+// eachBatch shows read the descents, a batch at a time, with their files held and r.spots set.
+func (r *Reader) eachBatch(read func([]descent)) error {
+	for some := range slices.Chunk(r.descents, batch) {
+		if err := guard(func() error { return r.readBatch(some, read) }); err != nil {
+			*r = Reader{tree: r.tree} // its plan may be half made
+			return r.tree.failIfDamaged(err)
+		}
+	}
+	return nil
+}
+
+func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
+	defer func() {
+		for i := range some {
+			some[i].hold.release()
+		}
+		clear(some) // or an idle reader would keep a swept shard's heap
+		clear(r.spots)
+	}()
+	r.spots = r.spots[:0]
+	for i := range some {
+		d := &some[i]
+		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
+			return err
+		}
+		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard}
+		if at.page, at.bucket = at.shard.place(d.key); r.tree.outgrowsCache() {
+			at.shard.ask(at.page)
+		}
+		if len(d.known) > 0 {
+			at.siblings = min(at.shard.levels, at.shard.pageDepth()-slices.Min(d.known))
+		}
+		r.spots = append(r.spots, at)
+	}
+	r.lines.touchBuckets(r.spots)
+	read(some)
+	return nil
+}
+
+func (r *Reader) descend(some []descent) {
+	for i := range some {
+		d, at := &some[i], &r.spots[i]
+		depth := at.shard.pageDepth()
+		for k := range d.paths {
+			siblings := d.paths[k].Siblings
+			d.paths[k].Siblings = slices.Grow(siblings, max(depth-len(siblings), 0))[:depth]
+		}
+		d.readAbovePage(at)
+		r.planPage(&r.trails[i], d, at)
+		r.trails[i].SetEnds(d.entries, d.paths, depth)
+	}
+	r.plan.Run()
+	for i := range some {
+		d := &some[i]
+		r.trails[i].SetSiblings(d.entries, d.paths)
+		for k := 0; k < len(d.paths) && len(d.paths[k].Siblings) == r.spots[i].shard.pageDepth()+bucketLevels; k++ {
+			d.raise(k)
+		}
+	}
+}
+
+// readAbovePage sets the siblings from the partition's root down to the key's page.
+func (d *descent) readAbovePage(at *spot) {
+	for b := d.root; b.shard == nil; {
+		side := d.key.Bit(depthOf(b.node))
+		d.setSiblings(depthOf(b.node), b.children[1-side].values)
+		b = b.children[side]
+	}
+	s := at.shard
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for level := range at.siblings {
+		d.setSiblings(s.pageDepth()-1-level, s.series((s.pages()+at.page)>>level^1))
+	}
+}
+
+func (d *descent) setSiblings(depth int, values series) {
+	for i := len(d.paths) - 1; i >= 0; i-- {
+		if depth < d.known[i] {
+			continue
+		}
+		if values = values.upTo(d.entries[i]); len(values) > 0 {
+			d.paths[i].Siblings[depth] = values[len(values)-1].Hash
+		} else {
+			d.paths[i].Siblings[depth] = kt.Hash{}
+		}
+	}
+}
+
+// planPage plans the trail through the key's page. It hashes the key's own bucket, and joins the other seven.
+func (r *Reader) planPage(trail *stamped.Trail, d *descent, at *spot) {
+	trail.Reset()
+	r.page.open(at.shard, at.page)
+	r.plan.Entries = d.entries
+	depth := at.shard.pageDepth()
+	for count := pageBuckets / 2; count > 0; count, depth = count/2, depth+1 {
+		r.page.push(&r.plan, at.bucket&^(count-1)^count, count)
+		r.plan.PopSibling(trail, depth)
+	}
+	r.leaves = r.page.appendLeaves(r.leaves[:0], at.bucket, d.entries[len(d.entries)-1])
+	r.plan.Trace(trail, r.leaves, d.key, depth)
+}
+
+// raise shortens the i-th path, which has ended at its bucket. A search ends at the highest node that has fewer
+// than two leaves, and that node may be above the bucket.
+func (d *descent) raise(i int) {
+	path := &d.paths[i]
+	for depth := len(path.Siblings); depth > depthOf(d.root.node); depth-- {
+		isSet := depth > d.known[i]
+		if !isSet || path.Siblings[depth-1] != (kt.Hash{}) {
+			if isSet && path.HasLeaf {
+				return
+			}
+			switch sibling := d.root.subtree(nodeOf(d.key, depth)^1, d.entries[i]); {
+			case sibling.Population > 1, sibling.Population == 1 && path.HasLeaf:
+				return
+			case sibling.Population == 1:
+				path.Leaf, path.HasLeaf = sibling.Lone, true
+			}
+		}
+		path.Siblings = path.Siblings[:depth-1]
+	}
+}

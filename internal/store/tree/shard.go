@@ -1,0 +1,230 @@
+package tree
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"unsafe"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/arena"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+// shard is a hot file, and what has changed since it was written.
+type shard struct {
+	// mu guards all but the files. The partition's writer takes it only to store what it has already computed.
+	mu sync.RWMutex
+	hot
+
+	fresh freshLeaves
+	// Both indexes are nil until there is a fresh leaf.
+	latest  []uint32    // by page: the number of its last fresh leaf, or zero
+	changed []arena.Ref // by slot: one more than the place of the node's whole series in values, or zero
+	values  arena.Arena // each: a uint32 count, and values as in a hot file
+
+	tail  host.File
+	saved int // how many of the fresh leaves the tail has
+}
+
+// freshLeaf is a leaf that no sweep has reached, with the values of its bucket and page after its entry.
+// It never changes, so it may be read without the shard's lock.
+type freshLeaf struct {
+	previous             uint32 // the number of the one before it in its page, or zero
+	bucketMany, pageMany bool
+	bucket               uint8 // its index in the page
+	stamped.Leaf
+	bucketHash, pageHash kt.Hash
+}
+
+// freshLeaves has a shard's fresh leaves, numbered from 1 in order of entry.
+type freshLeaves struct {
+	chunks []*[freshChunk]freshLeaf
+	count  int
+}
+
+const freshChunk = 128
+
+func (f *freshLeaves) at(number int) *freshLeaf {
+	return &f.chunks[uint(number-1)/freshChunk][uint(number-1)%freshChunk]
+}
+
+// below returns how many of the leaves a log of some size has.
+func (f *freshLeaves) below(size kt.Size) int {
+	return sort.Search(f.count, func(i int) bool { return kt.Size(f.at(i+1).Added) >= size })
+}
+
+// eachEntry shows visit the leaves that follow the first few, an entry at a time and in order of key.
+func (f *freshLeaves) eachEntry(skip int, visit func(entry stamp, leaves []kt.Leaf) error) error {
+	var leaves []kt.Leaf
+	for number := skip + 1; number <= f.count; number++ {
+		l := f.at(number)
+		if leaves = append(leaves, l.Leaf.Leaf); number == f.count || f.at(number+1).Added != l.Added {
+			if err := visit(l.Added, leaves); err != nil {
+				return err
+			}
+			leaves = leaves[:0]
+		}
+	}
+	return nil
+}
+
+// freshSoFar returns a list of the fresh leaves that stays as it is while more are added.
+func (s *shard) freshSoFar() freshLeaves {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.fresh
+}
+
+// add stores fresh leaves, and links each to its page.
+func (s *shard) add(leaves []freshLeaf) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range leaves {
+		if s.latest == nil {
+			s.latest, s.changed = make([]uint32, s.pages()), make([]arena.Ref, 2*s.pages())
+		}
+		if s.fresh.count%freshChunk == 0 {
+			s.fresh.chunks = append(s.fresh.chunks, new([freshChunk]freshLeaf))
+		}
+		s.fresh.count++
+		l := s.fresh.at(s.fresh.count)
+		*l = leaves[i]
+		page, bucket := s.place(&l.Key)
+		l.bucket, l.previous, s.latest[page] = uint8(bucket), s.latest[page], uint32(s.fresh.count)
+	}
+}
+
+// freshBytes returns the heap that a sweep would free. Only the partition's writer may call it.
+func (s *shard) freshBytes() int64 {
+	return int64(len(s.fresh.chunks))*int64(unsafe.Sizeof(*s.fresh.chunks[0])) + s.values.Bytes()
+}
+
+// lastFresh returns the number of a page's last fresh leaf, or zero.
+func (s *shard) lastFresh(page int) int {
+	if s.latest == nil {
+		return 0
+	}
+	return int(s.latest[page])
+}
+
+// changedAt returns the memory that starts with a node's series, or nil if the hot file has the series.
+func (s *shard) changedAt(slot int) []byte {
+	if s.changed == nil || s.changed[slot] == 0 {
+		return nil
+	}
+	return s.values.From(s.changed[slot] - 1)
+}
+
+// series returns the values of a page or a node above the pages. They hold until the shard's lock is released.
+func (s *shard) series(node int) series {
+	slot := s.slot(node)
+	if b := s.changedAt(slot); b != nil {
+		return inPlace[stamped.Change](b[4:][:le.Uint32(b)*valueSize])
+	}
+	return s.stored(slot)
+}
+
+// replace gives a node another series. The caller holds the lock, and lends room for the encoding.
+func (s *shard) replace(node int, values series, room *[]byte) {
+	slot := s.slot(node)
+	if b := s.changedAt(slot); b != nil {
+		s.values.Free(s.changed[slot]-1, 4+int(le.Uint32(b))*valueSize)
+	}
+	*room = appendValues(le.AppendUint32((*room)[:0], uint32(len(values))), values)
+	s.changed[slot] = s.values.Put(*room) + 1
+}
+
+// appendSeries is series for a caller that holds no lock. It appends the values that begin by an entry.
+func (s *shard) appendSeries(to series, node int, entry stamp) series {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return append(to, s.series(node).upTo(entry)...)
+}
+
+// page is a stored page with its fresh leaves. It holds for as long as the hot file is open.
+type page struct {
+	storedPage
+	fresh []*freshLeaf // in order of entry
+}
+
+// open sets p to one of a shard's pages. The caller holds no lock, so a wait for the disk stops no writer.
+func (p *page) open(s *shard, index int) {
+	p.storedPage, p.fresh = s.page(index), p.fresh[:0]
+	s.mu.RLock()
+	for number := s.lastFresh(index); number != 0; {
+		l := s.fresh.at(number)
+		p.fresh, number = append(p.fresh, l), int(l.previous)
+	}
+	s.mu.RUnlock()
+	slices.Reverse(p.fresh)
+}
+
+// appendLeaves appends, in order of key, the leaves that a bucket has at an entry.
+func (p *page) appendLeaves(to stamped.Leaves, bucket int, entry stamp) stamped.Leaves {
+	first, stored := len(to), p.leaves(bucket)
+	for i := range stored {
+		if stored[i].Added <= entry {
+			to = append(to, &stored[i])
+		}
+	}
+	sorted := len(to)
+	for _, l := range p.fresh {
+		if int(l.bucket) == bucket && l.Added <= entry {
+			to = append(to, &l.Leaf)
+		}
+	}
+	if len(to) > sorted {
+		slices.SortFunc(to[first:], func(a, b *stamped.Leaf) int { return compareKeys(&a.Key, &b.Key) })
+	}
+	return to
+}
+
+// push adds to a plan the series of the node over some buckets, whose number is a power of two. It hashes no leaf.
+func (p *page) push(plan *stamped.Plan, first, count int) {
+	left := plan.Mark()
+	if count > 1 {
+		p.push(plan, first, count/2)
+		right := plan.Mark()
+		p.push(plan, first+count/2, count/2)
+		plan.Join(left, right)
+		return
+	}
+	stored := p.values(first)
+	for i := range stored {
+		plan.PushValue(left, &stored[i].Hash, stored[i].Entry, stored[i].Many)
+	}
+	for _, l := range p.fresh {
+		if int(l.bucket) == first {
+			plan.PushValue(left, &l.bucketHash, l.Added, l.bucketMany)
+		}
+	}
+}
+
+// appendUnder appends, in order of key, the leaves that an entry has under one of the shard's nodes, at any
+// depth. They hold for as long as the hot file is open. The caller holds no lock, and lends a page.
+func (s *shard) appendUnder(to stamped.Leaves, node int, entry stamp, p *page) stamped.Leaves {
+	first, count, start := node, 1, len(to)
+	above := s.levels + bucketLevels - depthOf(node)
+	if above >= 0 {
+		first, count = node<<above, 1<<above
+	} else {
+		first >>= -above
+	}
+	for bucket := first; bucket < first+count; bucket++ {
+		if bucket == first || bucket%pageBuckets == 0 {
+			p.open(s, bucket/pageBuckets-s.pages())
+		}
+		to = p.appendLeaves(to, bucket%pageBuckets, entry)
+	}
+	under := to[start:]
+	for level := range -above {
+		under = under.Split(s.pageDepth() + bucketLevels + level)[node>>(-above-1-level)&1]
+	}
+	return append(to[:start], under...)
+}
+
+func (s *shard) close() {
+	_, _ = s.file.Close(), s.tail.Close() // all that counts in them has been synced
+}

@@ -1,0 +1,195 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// savePeriod is about the longest that Run leaves a partition unsaved.
+const savePeriod = 30 * time.Second
+
+// Run sweeps shards as they fall due, and saves the partitions in turn, until ctx ends or the tree fails.
+func (t *Tree) Run(ctx context.Context) error {
+	pause := savePeriod / time.Duration(len(t.partitions))
+	for turn, due := 0, t.host.Uptime()+pause; ; {
+		changed, now := t.changed.Next(), t.host.Uptime()
+		for due = max(due, now-savePeriod); due <= now; turn, due = (turn+1)%len(t.partitions), due+pause {
+			if err := t.save(&t.partitions[turn], nil); err != nil {
+				return err
+			}
+		}
+		var err error
+		if t.SweepIsDue() {
+			err = t.Sweep()
+		} else if err = t.host.Wait(ctx, changed, max(due-t.host.Uptime(), 0)); errors.Is(err, host.ErrTimeout) {
+			err = nil
+		}
+		if err := cmp.Or(err, t.Err(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+}
+
+// Save makes every settled entry durable, as before an orderly stop.
+func (t *Tree) Save() error {
+	return host.Each(t.host, len(t.partitions), t.config.Workers, func(i int) error { return t.save(&t.partitions[i], nil) })
+}
+
+// Sweep rewrites the shard that has grown by the greatest share, if any has settled fresh leaves.
+func (t *Tree) Sweep() error {
+	if c := t.fullest(); c.shard != nil {
+		return t.save(c.partition, c.shard)
+	}
+	return t.Err()
+}
+
+// SweepIsDue reports whether Run would sweep now.
+func (t *Tree) SweepIsDue() bool {
+	c := t.fullest()
+	return c.shard != nil && isDue(c.share, t.freshBytes.Load(), t.config.Budget)
+}
+
+// isDue decides whether to rewrite the fullest shard. It is due when the heap nears its budget. It is also due once
+// it has grown by a quarter, since a read goes through all the fresh leaves of its page.
+func isDue(share float64, freshBytes, budget int64) bool {
+	return freshBytes > budget-budget/8 || share > 0.25
+}
+
+// candidate is a shard with settled fresh leaves. Its share is what a sweep would free, over what it would write.
+type candidate struct {
+	partition *partition
+	shard     *shard
+	share     float64
+}
+
+// fullest returns the candidate with the greatest share, which has no shard if nothing can be swept.
+func (t *Tree) fullest() (best candidate) {
+	v := t.view.Load()
+	if v.size < v.horizon.size() {
+		return best
+	}
+	for i := range t.partitions {
+		for s := range t.partitions[i].root.Load().shards {
+			fresh := s.freshSoFar()
+			cost := float64(s.leaves + t.config.shape.smallShard)
+			if float64(fresh.count) <= best.share*cost {
+				continue
+			}
+			if share := float64(fresh.below(v.horizon.size())) / cost; share > best.share {
+				best = candidate{&t.partitions[i], s, share}
+			}
+		}
+	}
+	return best
+}
+
+// save gives a partition a manifest as of the settled size. It rewrites one shard, unless that is nil, and
+// extends the others' tails. A crash before the manifest is replaced leaves only litter, and so does one after.
+func (t *Tree) save(p *partition, swept *shard) error {
+	h, root := t.pin(p)
+	defer p.unpin()
+	if t.Err() != nil || h == nil || swept == nil && h.size() == p.savedSize() {
+		return t.Err()
+	}
+	return t.fail(p.blame(t.savePinned(p, h, root, swept)))
+}
+
+// pin has a partition keep the settled entries until unpin. It returns those, and a root that has them.
+// It returns no entries while the tree has yet to reach them, as after Open.
+func (t *Tree) pin(p *partition) (horizon, *branch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if v := t.view.Load(); v.size >= v.horizon.size() {
+		p.pinned = v.horizon
+	}
+	return p.pinned, p.root.Load()
+}
+
+func (p *partition) unpin() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pinned = nil
+}
+
+func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept *shard) error {
+	b := &builder{t.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, root: root.valuesAt(h), nextFile: p.nextFile}}
+	for s := range root.shards {
+		var err error
+		if s == swept {
+			err = t.rewrite(p, b, root.find(s.node))
+		} else if err = s.extendTail(h.size()); err == nil {
+			b.shards = append(b.shards, listing{s.identity, s.leaves, int64(len(s.mapped)), s.saved})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := b.write(t.disk); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	p.saved, p.nextFile = h, b.nextFile
+	p.mu.Unlock()
+	if swept == nil {
+		return nil
+	}
+	return errors.Join(t.disk.Remove(hotName(p.index, swept.number)), t.disk.Remove(tailName(p.index, swept.number)))
+}
+
+// rewrite writes the files that replace a branch's shard, and puts them to use. The old files stay on the disk.
+func (t *Tree) rewrite(p *partition, b *builder, old *branch) (err error) {
+	s, h, first := old.shard, b.entries, len(b.shards)
+	fresh := s.freshSoFar()
+	if levels := t.config.shape.levelsFor(s.node, s.leaves+fresh.below(h.size())); levels > s.levels {
+		err = b.hashShards(s.node, levels, s.source(h.size()))
+	} else {
+		err = b.addShard(s.node, s.levels, func(w *hotWriter) error { return w.copy(s) })
+	}
+	if err != nil {
+		return err
+	}
+	next, err := openShards(t.disk, p.index, s.node, b.shards[first:], h)
+	if err != nil {
+		return err
+	}
+	if err := t.install(p, old, next, h); err != nil {
+		next.close()
+		return err
+	}
+	p.retire([]*shard{s}, newHold(2))
+	t.changed.Fire()
+	return nil
+}
+
+// install puts a branch in place of a shard's. It first inserts the leaves that came after the branch's horizon.
+func (t *Tree) install(p *partition, old, next *branch, h horizon) error {
+	if !slices.Equal(next.values, old.valuesAt(h)) {
+		return checked.Damaged("a shard's leaves do not add up to its root")
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fresh := &old.shard.fresh
+	err := work(func(w *workspace) error {
+		w.cold = false
+		return fresh.eachEntry(fresh.below(h.size()), func(entry stamp, leaves []kt.Leaf) (err error) {
+			next, err = w.insert(next, entry, leaves, h)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	for s := range next.shards {
+		t.count(s, 1)
+	}
+	t.count(old.shard, -1)
+	p.root.Store(p.root.Load().with(next))
+	return nil
+}

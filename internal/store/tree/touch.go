@@ -1,0 +1,145 @@
+package tree
+
+import "unsafe"
+
+// Most of a path's time would go on waiting for memory, one address after another. So before a batch of keys is
+// read or inserted, its memory is touched in loops whose waits overlap. Nothing here affects a result.
+
+const (
+	lineBytes = 64
+	// usualHead is the length of a page's head in which few buckets have changed on the frontier.
+	usualHead = countsSize + 12*valueSize
+	// longestChase bounds the fresh leaves of one page that are touched.
+	longestChase = 8
+)
+
+// lines is memory that is about to be used, by one byte of each line of the processor's cache.
+type lines struct {
+	bytes []*byte
+	sum   byte // means nothing, but keeps the reads from being compiled away
+}
+
+func (l *lines) want(b []byte) {
+	for at := 0; at < len(b); at += lineBytes {
+		l.bytes = append(l.bytes, &b[at])
+	}
+	if len(b) > 1 {
+		l.bytes = append(l.bytes, &b[len(b)-1])
+	}
+}
+
+func wantWhole[T any](l *lines, value *T) {
+	l.want(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+}
+
+func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(value))) }
+
+// touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
+//
+//go:norace
+func (l *lines) touch() {
+	sum := l.sum
+	for _, b := range l.bytes {
+		sum += *b
+	}
+	clear(l.bytes)
+	l.bytes, l.sum = l.bytes[:0], sum
+}
+
+// wantSlot adds what says where a node's series is. The caller holds the shard's lock, or is its writer.
+func (l *lines) wantSlot(s *shard, node int) {
+	slot := s.slot(node)
+	if wantStart(l, &s.offsets[4*(s.pages()+slot)]); s.changed != nil {
+		wantStart(l, &s.changed[slot])
+	}
+}
+
+// wantSeries adds the series itself. One in the heap is taken to have a value more for each level above the pages.
+func (l *lines) wantSeries(s *shard, node int) {
+	slot := s.slot(node)
+	if b := s.changedAt(slot); b != nil {
+		l.want(b[:min(len(b), (3+min(s.levels-depthOf(node), 6))*valueSize)])
+	} else {
+		l.want(s.pieces(s.pages()+slot, 1))
+	}
+}
+
+// touchPairs touches the series of some nodes and of their siblings, for the shard's writer.
+func (l *lines) touchPairs(s *shard, nodes []int) {
+	for _, node := range nodes {
+		if node > 1 {
+			l.wantSeries(s, node)
+			l.wantSeries(s, node^1)
+			l.wantSlot(s, node/2)
+		}
+	}
+	l.touch()
+}
+
+// spot is a key's bucket, which is about to be used.
+type spot struct {
+	shard        *shard
+	page, bucket int
+	siblings     int // how many will be read, from the page's upwards
+
+	fresh freshLeaves
+	next  int // the number of the page's next fresh leaf to touch
+}
+
+// touchBuckets touches the spots' pages, buckets and siblings. Each round finds the addresses for the next.
+func (l *lines) touchBuckets(spots []spot) {
+	for _, round := range [...]func(*lines, *spot){(*lines).wantPlaces, (*lines).wantHead} {
+		for i := range spots {
+			l.locked(round, &spots[i])
+		}
+		l.touch()
+	}
+	for i := range spots {
+		page := spots[i].shard.page(spots[i].page)
+		l.want(page.bucket(spots[i].bucket))
+	}
+	for round := 0; round < longestChase && (round == 0 || len(l.bytes) > 0); round++ {
+		if round > 0 {
+			l.touch()
+		}
+		for i := range spots {
+			if at := &spots[i]; at.next != 0 {
+				l.wantFresh(at, int(at.fresh.at(at.next).previous))
+			}
+		}
+	}
+	l.touch()
+}
+
+func (l *lines) locked(round func(*lines, *spot), at *spot) {
+	at.shard.mu.RLock()
+	defer at.shard.mu.RUnlock()
+	round(l, at)
+}
+
+func (l *lines) wantPlaces(at *spot) {
+	s := at.shard
+	if wantStart(l, &s.offsets[4*at.page]); s.latest != nil {
+		wantStart(l, &s.latest[at.page])
+	}
+	for level := range at.siblings {
+		l.wantSlot(s, (s.pages()+at.page)>>level^1)
+	}
+}
+
+func (l *lines) wantHead(at *spot) {
+	s := at.shard
+	page := s.pieces(at.page, 1)
+	l.want(page[:min(len(page), usualHead)])
+	at.fresh = s.fresh
+	l.wantFresh(at, s.lastFresh(at.page))
+	for level := range at.siblings {
+		l.wantSeries(s, (s.pages()+at.page)>>level^1)
+	}
+}
+
+func (l *lines) wantFresh(at *spot, number int) {
+	if at.next = number; number != 0 {
+		wantWhole(l, at.fresh.at(number))
+	}
+}

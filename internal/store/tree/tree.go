@@ -1,0 +1,309 @@
+// Package tree stores some partitions of the prefix tree in mapped files, under a heap of a fixed size.
+//
+// A partition is cut into shards of up to about a million leaves. Each shard has one immutable hot file, with
+// its leaves in pages and the values of its nodes. Leaves that came later are fresh: they and the values that
+// they have changed are in the heap, and a tail file has a copy for a restart. The sweep keeps the heap within
+// its budget by rewriting hot files. One manifest for each partition names the files that count.
+//
+// Values are kept only for the entries that searches read, as Settle describes. README.md has the design.
+package tree
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+var (
+	// ErrNotKept refuses to read an entry that the tree has not reached, or that Settle has let go.
+	ErrNotKept = errors.New("the tree does not keep that entry")
+	// ErrClosed reports the use of a tree after Close.
+	ErrClosed = errors.New("the tree is closed")
+	// ErrBadLeaf reports a leaf that repeats a key, or that does not belong where it was given.
+	ErrBadLeaf = errors.New("a leaf is repeated or out of place")
+)
+
+// Config says what a tree holds, and what it may use.
+type Config struct {
+	Bits  epoch.Bits
+	Range epoch.Range
+	// Budget is the most heap, in bytes, for fresh leaves and the values that they have changed.
+	Budget int64
+	// Cache is how many bytes of hot files the system can keep in memory. While the files are larger, every
+	// read asks the disk for all its pages before it touches any, which costs a system call for each.
+	Cache int64
+	// Workers is how many cores Open and Apply may keep busy.
+	Workers int
+	// Pace, if set, is told of each stretch of a hot file that is written or checked. No lock is then held.
+	Pace checked.Pace
+
+	shape shape // tests make it small
+}
+
+func (c Config) withDefaults() Config {
+	if c.shape = cmp.Or(c.shape, usualShape); c.Pace == nil {
+		c.Pace = checked.Unpaced
+	}
+	return c
+}
+
+// Tree is an open tree. One task at a time may call Apply and Settle, and one other may call Run, Sweep and
+// Save. Any task may read. Damage or a failed write ends the tree's use, and Err then reports it.
+type Tree struct {
+	host       host.Host
+	disk       host.Disk
+	config     Config
+	partitions []partition
+
+	view       atomic.Pointer[view]
+	freshBytes atomic.Int64
+	hotBytes   atomic.Int64
+	failure    atomic.Pointer[error]
+	changed    host.Signal // after each Settle, sweep and failure
+}
+
+// view says what can be read. It never changes.
+type view struct {
+	size    kt.Size // that every partition has reached
+	horizon horizon
+	entries []stamp      // those below the size that the horizon keeps
+	tops    []*epoch.Top // of those entries; partitions outside the range are empty in them
+}
+
+// top returns nil unless the entry can be read.
+func (v *view) top(entry kt.Position) *epoch.Top {
+	if i, found := slices.BinarySearch(v.entries, stamp(entry)); found && kt.Size(entry) < v.size {
+		return v.tops[i]
+	}
+	return nil
+}
+
+// Open opens a tree, all of whose partitions Build has made. It reads the tails, but no page of leaves.
+//
+// Partitions are saved one by one, so they may open at different sizes. The caller applies the entries from
+// Size on, and must compare the roots with a signed head's before it serves them.
+func Open(h host.Host, disk host.Disk, config Config) (*Tree, error) {
+	t := &Tree{host: h, disk: disk, config: config.withDefaults(), partitions: make([]partition, config.Range.Len())}
+	if err := t.open(); err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *Tree) open() error {
+	// A killed process may have left a manifest that a power cut would still undo. No litter may go before it is durable.
+	if err := t.disk.Sync(); err != nil {
+		return err
+	}
+	names, err := t.disk.List()
+	if err != nil {
+		return err
+	}
+	err = host.Each(t.host, len(t.partitions), t.config.Workers, func(i int) error {
+		t.partitions[i].index = t.config.Range.First + epoch.Partition(i)
+		return t.openPartition(&t.partitions[i], names)
+	})
+	if err != nil {
+		return err
+	}
+	v := &view{size: t.Saved()}
+	for i := range t.partitions {
+		if saved := t.partitions[i].saved; saved.size() > v.horizon.size() {
+			v.horizon = saved
+		}
+	}
+	for i := range t.partitions {
+		if p := &t.partitions[i]; !p.saved.keepsAll(v.horizon) {
+			return p.blame(checked.Damaged("it lacks an entry that another partition keeps"))
+		}
+	}
+	for _, entry := range v.horizon {
+		if err := t.show(v, entry); err != nil {
+			return err
+		}
+	}
+	t.view.Store(v)
+	return nil
+}
+
+// show adds an entry to a view that is not yet in use, if the view has reached the entry and keeps it.
+func (t *Tree) show(v *view, entry stamp) error {
+	if kt.Size(entry) >= v.size || !v.horizon.keeps(entry) {
+		return nil
+	}
+	roots := make([]epoch.Root, 1<<t.config.Bits)
+	for p := t.config.Range.First; p < t.config.Range.End; p++ {
+		if err := t.read(p, func(root *branch) { roots[p] = root.subtree(root.node, entry) }); err != nil {
+			return err
+		}
+	}
+	v.entries, v.tops = append(slices.Clip(v.entries), entry), append(slices.Clip(v.tops), epoch.NewTop(roots))
+	return nil
+}
+
+// Size returns how many entries every partition has. Apply takes the next.
+func (t *Tree) Size() kt.Size { return t.view.Load().size }
+
+// Settled returns the least size at which searches can be read. After Open it may exceed Size for a while.
+func (t *Tree) Settled() kt.Size { return t.view.Load().horizon.size() }
+
+// Saved returns a size that every partition would have after a power cut.
+// The caller must be able to get the entries from there on again.
+func (t *Tree) Saved() kt.Size {
+	least := MaxSize
+	for i := range t.partitions {
+		least = min(least, t.partitions[i].savedSize())
+	}
+	return least
+}
+
+// Settle takes kt.SearchEntries of the oldest head that is still to be read, which must be signed. The tree
+// keeps those entries and all later ones, and lets the others go. Only entries up to that head reach the disk,
+// so reopening the tree takes back any that follow. Settle ignores a head that is no later than Settled.
+func (t *Tree) Settle(entries []kt.Position) error {
+	before := t.view.Load()
+	h, err := horizonOf(entries)
+	switch {
+	case err != nil || h.size() <= before.horizon.size():
+		return err
+	case h.size() > before.size || !before.horizon.keepsAll(h):
+		return ErrNotKept
+	}
+	v := &view{size: before.size, horizon: h}
+	for i, entry := range before.entries {
+		if h.keeps(entry) {
+			v.entries, v.tops = append(v.entries, entry), append(v.tops, before.tops[i])
+		}
+	}
+	t.view.Store(v)
+	t.changed.Fire()
+	return nil
+}
+
+// keeps fails unless an entry can be read. Readers take no lock against Settle, so they call it before reading
+// and again after: the view always changes before any value is dropped.
+func (t *Tree) keeps(entry kt.Position) error {
+	if t.view.Load().top(entry) == nil {
+		return ErrNotKept
+	}
+	return nil
+}
+
+// Subtree returns a node as it was at a kept entry. Nodes are numbered as an epoch.Top's are.
+// The node must be the root of a partition in the range, or below one.
+func (t *Tree) Subtree(node int, entry kt.Position) (subtree epoch.Root, err error) {
+	if err := t.keeps(entry); err != nil {
+		return subtree, err
+	}
+	err = t.readNode(node, func(root *branch) { subtree = root.subtree(node, stamp(entry)) })
+	return subtree, cmp.Or(err, t.keeps(entry))
+}
+
+// AppendLeaves appends, in order of key, the leaves that were under such a node at any size that the tree has reached.
+func (t *Tree) AppendLeaves(to []stamped.Leaf, node int, size kt.Size) ([]stamped.Leaf, error) {
+	if size == 0 || size > t.Size() {
+		return to, ErrNotKept
+	}
+	err := t.readNode(node, func(root *branch) { to = root.appendLeaves(to, node, stamp(size.Last())) })
+	return to, err
+}
+
+func (t *Tree) readNode(node int, reader func(root *branch)) error {
+	below := depthOf(node) - int(t.config.Bits)
+	if node < 1 || below < 0 {
+		return fmt.Errorf("node %d is in no partition", node)
+	}
+	return t.read(epoch.Partition(node>>below-1<<t.config.Bits), reader)
+}
+
+// read shows a partition to a reader, and ends the tree's use if that meets damage.
+func (t *Tree) read(index epoch.Partition, reader func(root *branch)) error {
+	p, root, hold, err := t.acquire(index)
+	if err != nil {
+		return err
+	}
+	defer hold.release()
+	return t.fail(p.blame(guard(func() error { reader(root); return nil })))
+}
+
+// guard runs something that reads mapped files, and returns any damage as an error.
+func guard(run func() error) (err error) {
+	defer checked.Catch(checked.Watch(), &err)
+	return run()
+}
+
+// Usage is what a tree takes.
+type Usage struct {
+	Shards        int
+	Leaves, Fresh int64 // the fresh leaves are among the leaves
+	// FreshBytes is the heap that the budget bounds. IndexBytes is the rest, which grows with the leaves.
+	FreshBytes, IndexBytes int64
+	HotBytes, TailBytes    int64
+}
+
+// Usage returns what the tree now takes.
+func (t *Tree) Usage() Usage {
+	u := Usage{FreshBytes: t.freshBytes.Load(), HotBytes: t.hotBytes.Load()}
+	for i := range t.partitions {
+		for s := range t.partitions[i].root.Load().shards {
+			s.mu.RLock()
+			u.Shards++
+			u.Leaves += int64(s.leaves + s.fresh.count)
+			u.Fresh += int64(s.fresh.count)
+			u.IndexBytes += 4 * int64(len(s.latest)+len(s.changed))
+			u.TailBytes += tailLength(s.saved)
+			s.mu.RUnlock()
+		}
+	}
+	return u
+}
+
+// outgrowsCache reports whether a page that is about to be read may well be on the disk alone.
+func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }
+
+// Err returns the failure that has ended the tree's use, if any has.
+func (t *Tree) Err() error {
+	if failure := t.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// fail ends the tree's use if err is not nil, and returns err.
+func (t *Tree) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	if t.failure.CompareAndSwap(nil, new(err)) {
+		t.changed.Fire()
+	}
+	return err
+}
+
+// failIfDamaged is fail for a reader, whose other errors do no harm to the tree.
+func (t *Tree) failIfDamaged(err error) error {
+	if errors.Is(err, checked.ErrDamaged) {
+		return t.fail(err)
+	}
+	return err
+}
+
+// Close ends the tree's use, and saves nothing. Run, Sweep, Save and Apply must have returned.
+// The files stay open for reads that are under way.
+func (t *Tree) Close() {
+	_ = t.fail(ErrClosed) // an earlier failure stands
+	for i := range t.partitions {
+		if p := &t.partitions[i]; p.hold.Load() != nil {
+			p.retire(slices.Collect(p.root.Load().shards), nil)
+		}
+	}
+}
