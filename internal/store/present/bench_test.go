@@ -1,6 +1,7 @@
 package present
 
 import (
+	"flag"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -24,8 +25,10 @@ const (
 	heldAccounts = 40_000_000 / 3 // by one server
 )
 
-// filledShards is a quarter of a full-size store's shards, which is far more than any cache holds. The others repeat those.
-func filledShards() int { return benchsize.Of(1024, 16) }
+var shardsFlag = flag.Int("shards", 1024, "how many of a full-size store's 4096 shards the benchmarks fill, a multiple of 16")
+
+// filledShards is usually a quarter of the shards, which is far more than any cache holds. The others repeat those.
+func filledShards() int { return benchsize.Of(*shardsFlag, 16) }
 
 // benchLabels is how many of the most popular held accounts have records.
 func benchLabels() int { return benchsize.Of(500_000, 2000) }
@@ -183,15 +186,20 @@ func (l fullLog) log(roots map[kt.Position]kt.Hash) logTail {
 
 // move adds an entry of the move, and returns its leaves' number and the processor time that inserting them took.
 func (b *benchStore) move() (count int, took time.Duration) {
-	before := b.confirmed.Load()
-	entry, leaves := stamp(before.log.size()), make([]kt.Leaf, filledShards()*moveRate>>12)
+	leaves := make([]kt.Leaf, filledShards()*moveRate>>12)
 	for i := range leaves {
 		leaves[i] = b.leaf(b.IntN(filledShards()))
 	}
-	e, began := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(entry)}, Slices: make([]epoch.Slice, 256)}, processorTime()
+	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(b.confirmed.Load().log.size())}, Slices: make([]epoch.Slice, 256)}
 	for _, l := range leaves {
 		e.Slices[l.Key[0]].Leaves = append(e.Slices[l.Key[0]].Leaves, l)
 	}
+	return len(leaves), b.add(e)
+}
+
+// add adds the next entry, and returns the processor time that inserting its leaves took.
+func (b *benchStore) add(e *epoch.Epoch) (took time.Duration) {
+	before, entry, began := b.confirmed.Load(), stamp(e.Position), processorTime()
 	for p := range e.Slices {
 		must(b.applyLeaves(epoch.Partition(p), e, before.kept))
 	}
@@ -205,7 +213,7 @@ func (b *benchStore) move() (count int, took time.Duration) {
 	}
 	c.tops = append(c.tops, top)
 	b.confirmed.Store(c)
-	return len(leaves), took
+	return took
 }
 
 // processorTime is what the benchmarks report, since it counts the collector and not other programs.
