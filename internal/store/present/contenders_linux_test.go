@@ -3,10 +3,13 @@ package present
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -128,9 +131,9 @@ func (c *prefixTrees) read(p epoch.Partition) (*prefix.Tree, host.File, kt.Size)
 	size := kt.Size(be.Uint64(mapped[end+8:]))
 	must(0, wire.Parse(mapped[be.Uint64(mapped[end:]):end], &layout))
 	t.Stack(mapped, &layout, size)
-	histories, nodes, _ := layout.Offsets()
-	if host.Prefetch(mapped[nodes:]); *treesCold { // as a replica does
-		file.Evict(histories, nodes-histories)
+	_, nodes, _ := layout.Offsets()
+	if host.Prefetch(mapped[nodes:]); *treesCold { // a replica lacks this advice, so each of its faults may read megabytes
+		must(0, unix.Madvise(mapped, unix.MADV_RANDOM))
 	}
 	return t, file, size
 }
@@ -174,6 +177,7 @@ func (c *prefixTrees) upkeep() {
 func (c *prefixTrees) rewrite() {
 	p, _ := c.fullest()
 	c.recent = nil
+	must(io.Copy(io.Discard, io.NewSectionReader(c.files[p], 0, 1<<40))) // as a merge's scrub does
 	c.write(p, c.trees[p])
 	t, file, _ := c.read(p)
 	for _, e := range c.recent {

@@ -148,11 +148,12 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 		}
 	}
 	w.plan.Entries = append(w.plan.Entries[:0], entry)
-	for from, to := 0, 0; from < len(leaves); from = to {
-		to = w.endOfPage(min(from+batch, len(leaves)) - 1)
+	for from := 0; from < len(leaves); {
+		to := w.endOfPage(min(from+batch, len(leaves)) - 1)
 		if err := w.hashPages(s, from, to); err != nil {
 			return err
 		}
+		from = to
 	}
 	before := s.freshBytes()
 	s.add(w.fresh)

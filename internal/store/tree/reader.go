@@ -76,7 +76,9 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 // key's partition. The entries must be kept, and must ascend.
 func (r *Reader) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
 	v := r.tree.view.Load()
-	if !slices.IsSorted(entries) || len(entries) == 0 {
+	if len(entries) == 0 {
+		return nil
+	} else if !slices.IsSorted(entries) {
 		return fmt.Errorf("entries %d do not ascend", entries)
 	}
 	r.start()

@@ -40,7 +40,7 @@ type freshLeaf struct {
 
 // freshLeaves has a shard's fresh leaves, numbered from 1 in order of entry.
 type freshLeaves struct {
-	chunks []*[freshChunk]freshLeaf
+	chunks [][]freshLeaf
 	count  int
 }
 
@@ -86,7 +86,7 @@ func (s *shard) add(leaves []freshLeaf) {
 			s.latest, s.changed = make([]uint32, s.pages()), make([]arena.Ref, 2*s.pages())
 		}
 		if s.fresh.count%freshChunk == 0 {
-			s.fresh.chunks = append(s.fresh.chunks, new([freshChunk]freshLeaf))
+			s.fresh.chunks = append(s.fresh.chunks, make([]freshLeaf, freshChunk))
 		}
 		s.fresh.count++
 		l := s.fresh.at(s.fresh.count)
@@ -98,7 +98,7 @@ func (s *shard) add(leaves []freshLeaf) {
 
 // freshBytes returns the heap that a sweep would free. Only the partition's writer may call it.
 func (s *shard) freshBytes() int64 {
-	return int64(len(s.fresh.chunks))*int64(unsafe.Sizeof(*s.fresh.chunks[0])) + s.values.Bytes()
+	return int64(len(s.fresh.chunks))*freshChunk*int64(unsafe.Sizeof(freshLeaf{})) + s.values.Bytes()
 }
 
 // lastFresh returns the number of a page's last fresh leaf, or zero.
