@@ -31,6 +31,8 @@ var (
 	treesRate   = flag.Int("rate", grownRate, "leaves that each of its epochs would add to all 256 partitions")
 	treesEpochs = flag.Int("epochs", 3000, "that each of its steps of growth applies")
 	treesCold   = flag.Bool("uncached", false, "whether its stores are told that their files do not fit in memory")
+	treesPast   = flag.Bool("history", true, "whether it builds package tree's partitions with history")
+	treesStride = flag.Int("stride", 2048, "its old leaves share one entry in so many, so that package prefix is quickly built")
 	treesLength = flag.Duration("length", 5*time.Second, "of each of its steps that search")
 )
 
@@ -54,6 +56,11 @@ type contender interface {
 	// search finds the leaves of some keys, if its store's labels lack their commitments, and then reads paths.
 	search(size kt.Size, keys []kt.SearchKey, queries []kt.PathQuery, paths []kt.Path) error
 	close()
+}
+
+// historian is a contender that reads any entry.
+type historian interface {
+	paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path)
 }
 
 // trial gives each contender the same filler leaves, which belong to no label. Five sixths came over 18 months, and
@@ -110,15 +117,14 @@ func fillerLeaf(p epoch.Partition, i uint64) (l kt.Leaf) {
 	return l
 }
 
-// leaves returns those that a partition starts with, in order of entry. The old ones share one entry in 2,048, so
-// that a tree with history is quickly built.
+// leaves returns those that a partition starts with, in order of entry.
 func (t *trial) leaves(p epoch.Partition) []leaf {
 	leaves, old := make([]leaf, t.leavesEach), t.leavesEach*5/6
 	began := int(grownSize) - 1 - (len(leaves)-old)*256/grownRate
 	for i := range leaves {
 		added := began + (i-old)*256/grownRate
 		if i < old {
-			added = i * began / old &^ 2047
+			added = i * began / old / *treesStride * *treesStride
 		}
 		leaves[i] = leaf{Leaf: fillerLeaf(p, uint64(i)), Added: stamp(added)}
 	}
@@ -242,6 +248,21 @@ func (t *trial) searches(b *testing.B, c contender, uneven bool) {
 	}
 }
 
+// earlier reads one key after another, at some entries that are a window apart.
+func (t *trial) earlier(b *testing.B, h historian, count int, last func() kt.Position) {
+	entries, paths := make([]kt.Position, count), make([]kt.Path, count)
+	keys, began, read := 0.0, processorTime(), bytesRead()
+	for end := time.Now().Add(benchsize.Of(*treesLength, 50*time.Millisecond)); time.Now().Before(end); keys++ {
+		key, last := fillerLeaf(epoch.Partition(rand.IntN(t.held.Len())), rand.Uint64N(uint64(t.leavesEach))).Key, last()
+		for i := range entries {
+			entries[i], paths[i].Siblings = last-kt.Position(count-1-i)<<19, paths[i].Siblings[:0]
+		}
+		h.paths(&key, entries, paths)
+	}
+	b.ReportMetric(float64(processorTime()-began)/keys, "ns/op")
+	b.ReportMetric((bytesRead()-read)/keys, "read-B/op")
+}
+
 // rewriting searches while files are rewritten at a steady rate, and an epoch comes each second.
 func (t *trial) rewriting(b *testing.B, c contender) {
 	began, epochs, written := time.Now(), 0, t.written.Load()
@@ -342,6 +363,10 @@ func BenchmarkTrees(b *testing.B) {
 			b.Run("warm", func(b *testing.B) { t.searches(b, c, false) })
 			b.Run("even", func(b *testing.B) { t.searches(b, c, false) })
 			b.Run("zipf", func(b *testing.B) { t.searches(b, c, true) })
+			if h, ok := c.(historian); ok && *treesPast {
+				b.Run("any-entry", func(b *testing.B) { t.earlier(b, h, 1, func() kt.Position { return rand.N(grownSize.Last()) }) })
+				b.Run("sleeper", func(b *testing.B) { t.earlier(b, h, 25, (grownSize >> 19 << 19).Last) })
+			}
 			b.Run("rewriting", func(b *testing.B) { t.rewriting(b, c) })
 		})
 	}

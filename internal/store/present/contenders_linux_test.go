@@ -46,7 +46,7 @@ func (c *pagedTree) build() {
 			}
 			return to, nil
 		}
-		must(0, tree.Build(c.disk, c.config(), p, tree.Content{Entries: searchEntries(grownSize), Leaves: len(rest), Source: source}))
+		must(0, tree.Build(c.disk, c.config(), p, tree.Content{Entries: searchEntries(grownSize), Leaves: len(rest), Source: source, History: *treesPast}))
 	})
 	for p := c.held.End; p < 256; p++ {
 		must(0, tree.Build(c.disk, c.config(), p, tree.Content{Entries: searchEntries(grownSize)}))
@@ -80,6 +80,10 @@ func (c *pagedTree) rewrite() { must(0, c.tree.Sweep()) }
 func (c *pagedTree) search(size kt.Size, keys []kt.SearchKey, queries []kt.PathQuery, paths []kt.Path) error {
 	must(0, c.reader.Find(keys, size, func(int, *stamped.Leaf) {}))
 	return c.reader.ReadPaths(queries, paths)
+}
+
+func (c *pagedTree) paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) {
+	must(0, c.reader.Paths(key, entries, paths))
 }
 
 func (c *pagedTree) close() {
@@ -200,6 +204,10 @@ func (c *prefixTrees) search(_ kt.Size, _ []kt.SearchKey, queries []kt.PathQuery
 		}
 	}
 	return nil
+}
+
+func (c *prefixTrees) paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) {
+	c.trees[key[0]].Paths(key, entries, paths)
 }
 
 func (c *prefixTrees) close() {

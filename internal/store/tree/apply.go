@@ -17,7 +17,7 @@ import (
 // leavesPerWorker is about as many as repay starting a task.
 const leavesPerWorker = 256
 
-// Apply adds the leaves of the epoch at Size, which must cover the tree's range. It passes over partitions that
+// Apply adds the leaves and writes of the epoch at Size, which must cover the tree's range. It passes over partitions that
 // were saved with that entry, and neither changes nor keeps the epoch.
 //
 // While the heap is over its budget, Apply first waits for Run to sweep. It does not wait if all fresh leaves are
@@ -39,7 +39,7 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	}
 	err = host.Each(t.host, len(own), min(t.config.Workers, 1+leaves/leavesPerWorker), func(i int) error {
 		p := &t.partitions[i]
-		return p.blame(t.applyTo(p, stamp(e.Position), own[i].Leaves, v.horizon))
+		return p.blame(t.applyTo(p, stamp(e.Position), &own[i], v.horizon))
 	})
 	if err != nil {
 		return t.fail(err)
@@ -52,17 +52,22 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	return nil
 }
 
-func (t *Tree) applyTo(p *partition, entry stamp, leaves []kt.Leaf, h horizon) error {
+func (t *Tree) applyTo(p *partition, entry stamp, slice *epoch.Slice, h horizon) error {
+	leaves := slice.Leaves
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if kt.Size(entry) < p.saved.size() || len(leaves) == 0 {
+	if kt.Size(entry) < p.saved.size() || len(leaves)+len(slice.Writes) == 0 {
 		return nil
 	}
 	if p.pinned != nil {
 		h = p.pinned
 	}
 	return work(func(w *workspace) error {
-		w.cold, w.sorted = t.outgrowsCache(), append(w.sorted[:0], leaves...)
+		w.cold = t.outgrowsCache()
+		if err := t.applyWrites(p, entry, slice.Writes, w); err != nil || len(leaves) == 0 {
+			return err
+		}
+		w.sorted = append(w.sorted[:0], leaves...)
 		slices.SortFunc(w.sorted, func(a, b kt.Leaf) int { return compareKeys(&a.Key, &b.Key) })
 		if bits := t.config.Bits; bits.OfKey(&w.sorted[0].Key) != p.index || bits.OfKey(&w.sorted[len(leaves)-1].Key) != p.index {
 			return ErrBadLeaf
@@ -129,9 +134,9 @@ func (w *workspace) insert(b *branch, entry stamp, leaves []kt.Leaf, h horizon) 
 			return nil, err
 		}
 	}
-	hash, many := w.planParent(next.children[0].values, next.children[1].values)
+	next.values = make(series, 0, len(b.values)+1).with(h, b.values...).with(h, stamped.Change{Entry: entry})
+	planParent(&w.plan, next.values.latest(), next.children[0].values.latest(), next.children[1].values.latest())
 	w.plan.Run()
-	next.values = make(series, 0, len(b.values)+1).with(h, b.values...).with(h, stamped.Change{Hash: *hash, Entry: entry, Many: many})
 	return &next, nil
 }
 
@@ -158,6 +163,11 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 	before := s.freshBytes()
 	s.add(w.fresh)
 	w.rehash(s, w.pages, entry, h)
+	for i := range leaves { // no reader looks at these fields before the entry is shown
+		l := s.fresh.at(s.fresh.count - len(leaves) + 1 + i)
+		middle, root := s.series((s.pages()+w.spots[i].page)>>(s.levels-s.middle())).latest(), s.series(1).latest()
+		l.middleHash, l.middleMany, l.rootHash, l.rootMany = middle.Hash, middle.Many, root.Hash, root.Many
+	}
 	w.grown += s.freshBytes() - before
 	return nil
 }
@@ -243,44 +253,31 @@ func (w *workspace) rehash(s *shard, pages []int, entry stamp, h horizon) {
 
 func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
 	w.lines.touchPairs(s, nodes)
-	var hashes [batch]*kt.Hash
 	for i, node := range nodes {
-		value := stamped.Change{Entry: entry}
-		if node >= s.pages() {
+		w.values[i] = w.values[i][:0].with(h, s.series(node)...).with(h, stamped.Change{Entry: entry})
+		if value := w.values[i].latest(); node >= s.pages() {
 			l := s.fresh.at(s.lastFresh(node - s.pages()))
-			hashes[i], value.Many = &l.pageHash, l.pageMany
+			value.Hash, value.Many = l.pageHash, l.pageMany
 		} else {
-			hashes[i], value.Many = w.planParent(s.series(2*node), s.series(2*node+1))
+			planParent(&w.plan, value, s.series(2*node).latest(), s.series(2*node+1).latest())
 		}
-		w.values[i] = w.values[i][:0].with(h, s.series(node)...).with(h, value)
 	}
 	w.plan.Run()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, node := range nodes {
-		w.values[i][len(w.values[i])-1].Hash = *hashes[i]
 		s.replace(node, w.values[i], &w.encoded)
 	}
 }
 
-var noValue stamped.Change
-
-// planParent plans the latest value of a node that has a leaf, given its children's series.
-func (w *workspace) planParent(left, right series) (hash *kt.Hash, many bool) {
-	l, r := &noValue, &noValue
-	if len(left) > 0 {
-		l = &left[len(left)-1]
+// planParent has a plan give a node its value from its children's. It leaves the node's entry as it is.
+func planParent(plan *stamped.Plan, parent, left, right *stamped.Change) {
+	switch parent.Many = left.Many || right.Many || population(left)+population(right) > 1; {
+	case parent.Many:
+		plan.Parent(1, &parent.Hash, &left.Hash, &right.Hash)
+	case population(left) == 1: // a lone leaf rises to take its parent's place
+		parent.Hash = left.Hash
+	default:
+		parent.Hash = right.Hash
 	}
-	if len(right) > 0 {
-		r = &right[len(right)-1]
-	}
-	switch { // a lone leaf rises to take its parent's place
-	case len(right) == 0 && !l.Many:
-		return &l.Hash, false
-	case len(left) == 0 && !r.Many:
-		return &r.Hash, false
-	}
-	hash = w.plan.Sum()
-	w.plan.Parent(1, hash, &l.Hash, &r.Hash)
-	return hash, true
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/bits"
-	"strings"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -16,12 +15,13 @@ import (
 
 // shape has the sizes at which pages and shards split, and at which a shard is crowded. It affects no answer.
 type shape struct {
-	pageLeaves  int // the most that a shard's pages have on average
-	shardLevels int // the most from a shard's root down to its pages
-	smallShard  int // leaves that cost about as much to rewrite as a file's syncs do
+	pageLeaves  int   // the most that a shard's pages have on average
+	shardLevels int   // the most from a shard's root down to its pages
+	smallShard  int   // leaves that cost about as much to rewrite as a file's syncs do
+	frontBytes  int64 // the most in a shard of fronts
 }
 
-var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048}
+var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
 func (s shape) levelsFor(node, leaves int) int {
@@ -37,6 +37,14 @@ type Content struct {
 	Entries []kt.Position // kt.SearchEntries of the head
 	Leaves  int           // about how many there are, which decides the depth of the pages
 	Source  Source
+	// History has the partition serve every entry, and not only those that are kept. It is fixed for the partition's life.
+	History bool
+
+	// Fronts, unless it is nil, has the partition keep its labels' fronts, and gives those that it starts with.
+	Fronts FrontSource
+	// Labels and FrontBytes say about how many those are, and how long together.
+	Labels     int
+	FrontBytes int64
 }
 
 // Build durably writes a partition that has no manifest yet. If it fails, the partition is absent or whole.
@@ -54,8 +62,13 @@ func Build(disk host.Disk, config Config, p epoch.Partition, content Content) er
 	}
 	b := builder{disk, config.withDefaults(), manifest{bits: config.Bits, partition: p, entries: h}}
 	node := 1<<config.Bits | int(p)
-	if err := b.hashShards(node, b.config.shape.levelsFor(node, content.Leaves), content.Source); err != nil {
+	if err := b.hashShards(node, b.config.shape.levelsFor(node, content.Leaves), content.History, content.Source); err != nil {
 		return err
+	}
+	if content.Fronts != nil {
+		if err := b.addFronts(node, content.Labels, content.FrontBytes, content.Fronts); err != nil {
+			return err
+		}
 	}
 	root, err := openShards(disk, p, node, b.shards, h)
 	if err != nil {
@@ -78,21 +91,7 @@ func Remove(disk host.Disk, p epoch.Partition) error {
 	if err != nil {
 		return err
 	}
-	return removeUnlisted(disk, p, names, nil)
-}
-
-// removeUnlisted removes a partition's files among some names, but for its manifest and those of some shards.
-func removeUnlisted(disk host.Disk, p epoch.Partition, names []string, shards []listing) (err error) {
-	listed, prefix := map[string]bool{}, manifestName(p)+"."
-	for i := range shards {
-		listed[hotName(p, shards[i].number)], listed[tailName(p, shards[i].number)] = true, true
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, prefix) && !listed[name] {
-			err = errors.Join(err, disk.Remove(name))
-		}
-	}
-	return err
+	return (&manifest{partition: p}).removeUnlisted(disk, names)
 }
 
 // builder makes a partition's next manifest, and the files that it lists.
@@ -103,28 +102,39 @@ type builder struct {
 }
 
 // hashShards adds the fewest shards that cover a node whose pages are so many levels below it.
-func (b *builder) hashShards(node, levels int, source Source) error {
+func (b *builder) hashShards(node, levels int, history bool, source Source) error {
 	split := max(levels-b.config.shape.shardLevels, 0)
 	for i := range 1 << split {
-		if err := b.addShard(node<<split|i, levels-split, func(w *hotWriter) error { return w.hash(source) }); err != nil {
+		id := identity{node: node<<split | i, levels: levels - split, history: history, coldNumber: b.nextFile}
+		if err := b.addShard(id, 0, func(w *hotWriter) error { return w.hash(source) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addShard durably writes a hot file and an empty tail, and lists them.
-func (b *builder) addShard(node, levels int, fill func(*hotWriter) error) error {
-	id := identity{number: b.nextFile, node: node, levels: levels, entries: b.entries}
+// addShard durably writes a hot file with the next number, and an empty tail, and lists them. If the shard has
+// history, it also extends the cold file from a length. The hot file is last, and its commit syncs all the names.
+func (b *builder) addShard(id identity, coldLength int64, fill func(*hotWriter) error) error {
+	id.number, id.entries = b.nextFile, b.entries
 	b.nextFile++
-	if err := createTail(b.disk, tailName(b.partition, id.number), &id); err != nil {
+	if err := createTail(b.disk, tailName(b.partition, id.number), id.header(tailFormat)); err != nil {
 		return err
 	}
 	return checked.Replace(b.disk, hotName(b.partition, id.number), func(out *checked.Writer) error {
 		out.Pace = b.config.Pace
-		w := newHotWriter(id, out)
-		err := guard(func() error { return fill(w) })
-		b.shards = append(b.shards, w.listing)
-		return err
+		w := newHotWriter(id, out, nil)
+		defer func() { b.shards = append(b.shards, w.listing) }()
+		if !id.history {
+			return guard(func() error { return fill(w) })
+		}
+		cold, err := newColdWriter(b.disk, coldName(b.partition, id.coldNumber), &id, coldLength, b.config.Pace)
+		if err != nil {
+			return err
+		}
+		w.blocks = cold.add
+		filled := guard(func() error { return fill(w) })
+		w.coldLength, err = cold.close()
+		return errors.Join(filled, err)
 	})
 }

@@ -24,6 +24,11 @@ func (t *Tree) Check(index epoch.Partition) error {
 			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(t.config.Pace), w.checkTail(s)) })
 		}
 	}
+	for _, s := range *p.fronts.Load() {
+		if err == nil {
+			err = guard(func() error { return s.check(t.config.Pace) })
+		}
+	}
 	if errors.Is(err, ErrBadLeaf) {
 		err = checked.Damaged("%v", err)
 	}
@@ -49,12 +54,22 @@ func (c *comparison) Add(b []byte) {
 }
 
 func (s *shard) checkHot(pace checked.Pace) error {
-	w := newHotWriter(s.identity, &comparison{file: s.mapped, pace: pace})
+	w := newHotWriter(s.identity, &comparison{file: s.mapped, pace: pace}, s.compareBlock)
 	if err := w.hash(s.source(s.entries.size())); err != nil {
 		return err
 	}
 	checked.Require(w.leaves == s.leaves && w.length == int64(len(s.mapped)), "a hot file is not as its manifest says")
-	return nil
+	if !s.history {
+		return nil
+	}
+	return checkListed(s.cold, "a cold file", s.coldIdentity().header(coldFormat), int64(len(s.coldMapped)))
+}
+
+// compareBlock is a blockSink that requires the blocks which the shard has.
+func (s *shard) compareBlock(tile, i int, block []byte) int {
+	stored, offset := s.fullBlock(tile, i)
+	checked.Require(bytes.Equal(stored, block), "a cold file does not follow from its leaves")
+	return offset
 }
 
 // checkTail inserts the tail's leaves into a second shard over the same hot file, and compares the two.

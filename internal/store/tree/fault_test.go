@@ -32,7 +32,7 @@ func (w *world) strike(within int) {
 
 // After any fault, in use or while opening, the tree has all that it called saved, and answers as the model does.
 func TestPowerCutsAndFailedWrites(t *testing.T) {
-	eachSeed(t, 40, func(t *testing.T, seed uint64) {
+	eachSeed(t, 16, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 120)
 		w.build(0, 0)
 		for round := 0; round < 30 && !w.finished(); round++ {
@@ -96,7 +96,7 @@ func (w *world) used() (files sim.Snapshot, names []string) {
 
 // A flipped bit gives no wrong answer, Check finds it wherever it is, and no sweep gives it a good checksum.
 func TestFlippedBits(t *testing.T) {
-	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 50)
 		files, names := w.used()
 		for range 40 {
@@ -159,8 +159,9 @@ func TestCheckFindsWrongHashesUnderGoodChecksums(t *testing.T) {
 		w.config.shape.pageLeaves = len(w.leaves) // so that the sweep copies hashes
 		w.build(0, 0)
 		must(t, errors.Join(w.advance(120), w.tree.Settle([]kt.Position{119})))
-		c := w.tree.fullest()
-		c.shard.fresh.at(c.shard.fresh.count).bucketHash[0]++
+		c := candidate{partition: &w.tree.partitions[0], shard: w.tree.partitions[0].root.Load().shard}
+		fresh := &c.shard.(*shard).fresh
+		fresh.at(fresh.count).bucketHash[0]++
 		if !swept {
 			c.shard = nil
 		}

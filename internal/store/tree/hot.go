@@ -4,8 +4,9 @@ package tree
 //
 //	header   format, checksum
 //	pages    each: head, checksum, and eight buckets that each have leaves and a checksum
-//	nodes    each: values, checksum. These are the pages and all nodes above them, in the order of slot
-//	offsets  a uint32 for the start of each page and node, and one for the end of the last
+//	nodes    each: values, checksum. These are the pages and all nodes above them, by ordinal
+//	tiles    only in a shard with history: see tiles.go
+//	offsets  a uint32 for the start of each of those pieces, and one for the end of the last
 //
 //	head     8 uint32: the page's leaves up to the end of each bucket; 8 uint16: its values likewise; the values
 //	leaf     key, commitment, uint32 entry that added it
@@ -38,9 +39,9 @@ const (
 	leafSize     = 68
 	valueSize    = 40
 
-	// A block is 16 pages' nodes and the 15 above them. Those lie together, so a path reads the disk once for them.
-	blockLevels = 4
-	blockNodes  = 2<<blockLevels - 1
+	// A group is 16 pages' nodes and the 15 above them. Those lie together, so a path reads the disk once for them.
+	groupLevels = 4
+	groupNodes  = 2<<groupLevels - 1
 
 	// deepestPage keeps every node's number within an int, however the keys cluster.
 	deepestPage = 48
@@ -88,6 +89,9 @@ type identity struct {
 	node    int     // the shard's root, in the whole tree
 	levels  int     // from there down to the pages
 	entries horizon // that it has values for. It has the leaves of the last
+
+	history    bool
+	coldNumber uint64 // that of the hot file which started the cold file
 }
 
 // Code implements wire.Message.
@@ -96,6 +100,8 @@ func (id *identity) Code(c *wire.Codec) {
 	wire.Uint(c, &id.node)
 	wire.Uint(c, &id.levels)
 	id.entries.code(c)
+	c.Bool(&id.history)
+	wire.Uint(c, &id.coldNumber)
 	c.Require(id.node > 0 && id.levels <= usualShape.shardLevels && id.pageDepth() <= deepestPage)
 }
 
@@ -118,16 +124,16 @@ func (id *identity) place(key *kt.SearchKey) (page, bucket int) {
 	return node >> bucketLevels & (id.pages() - 1), node % pageBuckets
 }
 
-// blockDepth returns the depth, in the shard, of the blocks' roots.
-func (id *identity) blockDepth() int { return max(id.levels-blockLevels, 0) }
+// groupDepth returns the depth, in the shard, of the groups' roots.
+func (id *identity) groupDepth() int { return max(id.levels-groupLevels, 0) }
 
-// slot returns the place of one of the shard's nodes: first those above the blocks, and then block by block.
-func (id *identity) slot(node int) int {
-	blocks, below := 1<<id.blockDepth(), depthOf(node)-id.blockDepth()
+// ordinal returns the place of one of the shard's nodes: first those above the groups, and then group by group.
+func (id *identity) ordinal(node int) int {
+	groups, below := 1<<id.groupDepth(), depthOf(node)-id.groupDepth()
 	if below < 0 {
 		return node - 1
 	}
-	return blocks - 1 + (node>>below-blocks)*blockNodes + within(node, below) - 1
+	return groups - 1 + (node>>below-groups)*groupNodes + within(node, below) - 1
 }
 
 // pieceTag returns the tag of a page's head or a node's values. Those of a page's buckets follow it.
@@ -150,38 +156,41 @@ func (h *hot) open(disk host.Disk, name string, listed *listing) (err error) {
 		return errors.New("the tree's files need a little-endian processor")
 	}
 	h.identity, h.leaves, h.seed = listed.identity, listed.leaves, listed.salt()
-	if h.file, err = openListed(disk, name, listed.header(hotFormat), listed.length); err != nil {
+	if h.file, h.mapped, err = mapListed(disk, name, listed.header(hotFormat), listed.length); err != nil {
 		return err
-	}
-	if h.mapped, err = h.file.Map(int(listed.length)); err != nil {
-		return errors.Join(err, h.file.Close())
 	}
 	h.offsets = h.mapped[len(h.mapped)-h.offsetsSize():]
 	host.Prefetch(h.offsets)
 	return nil
 }
 
-func (id *identity) offsetsSize() int { return 4 * 3 * id.pages() }
+func (id *identity) offsetsSize() int { return 4 * (3*id.pages() + 2*id.tiles()) }
 
 // pieces returns some neighbouring pages or nodes, unverified. The nodes' numbers follow the pages'.
-func (h *hot) pieces(first, count int) []byte {
-	return checked.Cut(h.mapped, int(le.Uint32(h.offsets[4*first:])), int(le.Uint32(h.offsets[4*(first+count):])))
+func (h *hot) pieces(first, count int) []byte { return cutPieces(h.mapped, h.offsets, first, count) }
+
+func cutPieces(file, offsets []byte, first, count int) []byte {
+	return checked.Cut(file, int(le.Uint32(offsets[4*first:])), int(le.Uint32(offsets[4*(first+count):])))
 }
 
-// nodes returns all the nodes, unverified.
-func (h *hot) nodes() []byte { return h.pieces(h.pages(), 2*h.pages()-1) }
+// afterPages returns all the pieces that are not pages, unverified.
+func (h *hot) afterPages() []byte { return h.pieces(h.pages(), 2*h.pages()-1+2*h.tiles()) }
+
+// verified returns such a piece without its checksum.
+func (h *hot) verified(piece int) []byte {
+	return checked.Open(h.pieces(piece, 1), pieceTag(h.seed, piece))
+}
 
 // stored returns the values that the file has for a page, or for a node above the pages.
-func (h *hot) stored(slot int) series {
-	piece := h.pages() + slot
-	return inPlace[stamped.Change](checked.Open(h.pieces(piece, 1), pieceTag(h.seed, piece)))
+func (h *hot) stored(ordinal int) series {
+	return inPlace[stamped.Change](h.verified(h.pages() + ordinal))
 }
 
-// ask has the disk start to read a page and its block.
+// ask has the disk start to read a page and its group.
 func (h *hot) ask(page int) {
-	below := h.levels - h.blockDepth()
+	below := h.levels - h.groupDepth()
 	host.Prefetch(h.pieces(page, 1))
-	host.Prefetch(h.pieces(h.pages()+h.slot((h.pages()+page)>>below), 2<<below-1))
+	host.Prefetch(h.pieces(h.pages()+h.ordinal((h.pages()+page)>>below), 2<<below-1))
 }
 
 // storedPage is a page of a hot file.

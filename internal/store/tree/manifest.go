@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -31,13 +33,27 @@ func tailName(p epoch.Partition, number uint64) string {
 	return fmt.Sprintf("%s.%d.tail", manifestName(p), number)
 }
 
+func coldName(p epoch.Partition, number uint64) string {
+	return fmt.Sprintf("%s.%d.cold", manifestName(p), number)
+}
+
+// files returns the names of a shard's files.
+func (id *identity) files(p epoch.Partition) []string {
+	names := []string{hotName(p, id.number), tailName(p, id.number)}
+	if id.history {
+		names = append(names, coldName(p, id.coldNumber))
+	}
+	return names
+}
+
 type manifest struct {
 	bits      epoch.Bits
 	partition epoch.Partition
 	entries   horizon // the partition is as of the last
 	root      series  // at those entries
 	nextFile  uint64
-	shards    []listing // in order of key
+	shards    []listing      // in order of key
+	fronts    []frontListing // in order of hash
 }
 
 // listing is what a manifest says of one shard.
@@ -46,6 +62,8 @@ type listing struct {
 	leaves int   // in the hot file
 	length int64 // of the hot file
 	fresh  int   // leaves of the tail that count. Any that follow are from a save that did not finish
+
+	coldLength int64 // that counts, likewise
 }
 
 // Code implements wire.Message.
@@ -64,8 +82,10 @@ func (m *manifest) Code(c *wire.Codec) {
 		wire.Uint(c, &l.leaves)
 		wire.Uint(c, &l.length)
 		wire.Uint(c, &l.fresh)
+		wire.Uint(c, &l.coldLength)
 		c.Require(l.length > int64(l.offsetsSize()))
 	})
+	wire.Slice(c, &m.fronts, (*frontListing).Code)
 }
 
 func (m *manifest) write(disk host.Disk) error {
@@ -114,6 +134,40 @@ func openListed(disk host.Disk, name string, header []byte, length int64) (host.
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// mapListed is openListed for a file that is read through a view. The caller must close any file, even after an error.
+func mapListed(disk host.Disk, name string, header []byte, length int64) (file host.File, mapped []byte, err error) {
+	if file, err = openListed(disk, name, header, length); err == nil {
+		mapped, err = file.Map(int(length))
+	}
+	return file, mapped, err
+}
+
+func closeFiles(files ...host.File) {
+	for _, file := range files {
+		if file != nil {
+			_ = file.Close() // all that counts in it has been synced
+		}
+	}
+}
+
+// removeUnlisted removes the partition's files among some names, but for the manifest and those that it lists.
+func (m *manifest) removeUnlisted(disk host.Disk, names []string) (err error) {
+	var listed []string
+	for i := range m.shards {
+		listed = append(listed, m.shards[i].files(m.partition)...)
+	}
+	for i := range m.fronts {
+		listed = append(listed, m.fronts[i].files(m.partition)...)
+	}
+	prefix := manifestName(m.partition) + "."
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && !slices.Contains(listed, name) {
+			err = errors.Join(err, disk.Remove(name))
+		}
+	}
+	return err
 }
 
 func checkListed(file host.File, name string, header []byte, length int64) error {

@@ -1,8 +1,10 @@
 package tree
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,7 +40,46 @@ type model struct {
 	kttest.Trees
 	epochs []*epoch.Epoch
 	leaves []stamped.Leaf // in order of entry
+	writes []written      // likewise
 	window kt.Size
+}
+
+// written is a write, with the least size that has it.
+type written struct {
+	epoch.Write
+	size kt.Size
+}
+
+const labels = 200
+
+func labelHash(label int) epoch.LabelHash {
+	return new(epoch.PlacementKey).Hash(fmt.Append(nil, label))
+}
+
+// follow makes a front of the write's Label, which stands for a value, and a count of the label's writes.
+func follow(to, before []byte, w *epoch.Write) ([]byte, error) {
+	count := byte(1)
+	if before != nil {
+		count += before[len(before)-1]
+	}
+	return append(append(to, w.Label...), count), nil
+}
+
+func (m *model) fronts(size kt.Size) map[epoch.LabelHash][]byte {
+	fronts := map[epoch.LabelHash][]byte{}
+	for _, w := range m.writes {
+		if w.size <= size {
+			fronts[w.Hash], _ = follow(nil, fronts[w.Hash], &w.Write)
+		}
+	}
+	return fronts
+}
+
+// erased reports whether a label was erased after one size and by another.
+func (m *model) erased(hash epoch.LabelHash, after, by kt.Size) bool {
+	return slices.ContainsFunc(m.writes, func(w written) bool {
+		return w.Kind == epoch.Erase && w.Hash == hash && after < w.size && w.size <= by
+	})
 }
 
 // newModel draws a log with idle stretches and bursts. In some, many keys share long prefixes.
@@ -60,6 +101,14 @@ func newModel(r *rand.Rand, bits epoch.Bits, size int) *model {
 				taken[l.Key], added, slice.Leaves = true, append(added, l), append(slice.Leaves, l)
 				m.leaves = append(m.leaves, stamped.Leaf{Leaf: l, Added: stamp(entry)})
 			}
+		}
+		for range r.IntN(rate + 1) {
+			write := epoch.Write{Hash: labelHash(r.IntN(1 + r.IntN(labels))), Label: fmt.Appendf(nil, "<%d%*s>", len(m.writes), r.IntN(40), "")}
+			if r.IntN(40) == 0 {
+				write.Kind = epoch.Erase
+			}
+			slice := &e.Slices[bits.OfLabel(write.Hash)]
+			slice.Writes, m.writes = append(slice.Writes, write), append(m.writes, written{write, kt.Size(entry + 1)})
 		}
 		m.Append(added...)
 		m.epochs = append(m.epochs, e)
@@ -113,10 +162,11 @@ type world struct {
 	*testing.T
 	*rand.Rand
 	*model
-	disk   *sim.Disk
-	config Config
-	tree   *Tree
-	reader *Reader
+	disk    *sim.Disk
+	config  Config
+	history int // has a bit for each partition that has history
+	tree    *Tree
+	reader  *Reader
 }
 
 // newWorld draws a log, and every setting of a tree. It leaves the disk empty.
@@ -124,12 +174,16 @@ func newWorld(t *testing.T, seed uint64, size int) *world {
 	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 2)), disk: sim.NewDisk(seed)}
 	bits := epoch.Bits(w.IntN(3))
 	w.model, w.config = newModel(w.Rand, bits, size), Config{
-		Bits: bits, Range: bits.All(), Budget: 1 << 40, Cache: int64(w.IntN(2)) << 40, Workers: 1,
-		shape: shape{pageLeaves: []int{1, 4, 16, 64}[w.IntN(4)], shardLevels: []int{2, 3, 6, 14}[w.IntN(4)], smallShard: 4 << w.IntN(8)},
+		Bits: bits, Range: bits.All(), Budget: 1 << 40, Cache: int64(w.IntN(2)) << 40, Workers: 1, Follow: follow,
+		shape: shape{pageLeaves: []int{1, 4, 16, 64}[w.IntN(4)], shardLevels: []int{2, 3, 6, 14}[w.IntN(4)], smallShard: 4 << w.IntN(8), frontBytes: 512 << w.IntN(6)},
 	}
+	w.history = w.IntN(16) | w.IntN(16)
 	t.Cleanup(w.close)
 	return w
 }
+
+// withoutFronts is the partition that is only mirrored.
+const withoutFronts = 3
 
 func (w *world) content(p epoch.Partition, size kt.Size) Content {
 	source := func(to stamped.Leaves, node int) (stamped.Leaves, error) {
@@ -138,8 +192,22 @@ func (w *world) content(p epoch.Partition, size kt.Size) Content {
 		}
 		return to, nil
 	}
-	return Content{w.searchEntries(size), len(w.under(1<<w.config.Bits|int(p), size)), source}
+	c := Content{Entries: w.searchEntries(size), Leaves: len(w.under(1<<w.config.Bits|int(p), size)), Source: source, History: w.hasHistory(p)}
+	if fronts := w.fronts(size); p != withoutFronts {
+		c.Labels, c.FrontBytes = w.IntN(1+len(fronts)), int64(w.IntN(1+20*len(fronts)))
+		c.Fronts = func(node int, add func(epoch.LabelHash, []byte) error) (err error) {
+			for _, hash := range slices.SortedFunc(maps.Keys(fronts), func(a, b epoch.LabelHash) int { return slices.Compare(a[:], b[:]) }) {
+				if err == nil && labelNode(hash, depthOf(node)) == node {
+					err = add(hash, fronts[hash])
+				}
+			}
+			return err
+		}
+	}
+	return c
 }
+
+func (w *world) hasHistory(p epoch.Partition) bool { return w.history>>p&1 == 1 }
 
 // build builds each partition at a size of its own, from least to most, and opens the tree.
 func (w *world) build(least, most kt.Size) {
@@ -219,12 +287,12 @@ func (w *world) compare() error {
 		return nil
 	}
 	size := least + kt.Size(w.IntN(int(most-least)+1))
-	for _, read := range []func(kt.Size) error{w.compareWhole, w.comparePartition, w.compareLeaves} {
+	for _, read := range []func(kt.Size) error{w.compareWhole, w.comparePartition, w.compareLeaves, w.compareFronts} {
 		if err := read(size); err != nil {
 			return err
 		}
 		if w.Failed() {
-			w.FailNow()
+			return errors.New("an answer was wrong")
 		}
 	}
 	return nil
@@ -245,7 +313,7 @@ func (w *world) compareWhole(size kt.Size) error {
 		}
 	}
 	read := w.reader.ReadLevel(size.Last(), under, nodes)
-	if read && !slices.Equal(nodes, want) || w.tree.Err() == nil && read == slices.Contains(want, kt.Hash{}) {
+	if read && !slices.Equal(nodes, want) || errors.Join(w.tree.Err(), w.tree.keeps(size.Last())) == nil && read == slices.Contains(want, kt.Hash{}) {
 		w.Errorf("the level of %d under node %d is %x (%v), not %x", len(nodes), under, nodes, read, want)
 	}
 	return w.comparePaths(w.T, w.reader, w.search(w.Rand, size, 1+w.IntN(2*batch)))
@@ -256,14 +324,24 @@ func (w *world) comparePartition(size kt.Size) error {
 	if !w.config.Range.Contains(bits.OfKey(&key)) {
 		return nil
 	}
-	got, want := make([]kt.Path, len(entries)), make([]kt.Path, 1)
+	for range w.IntN(6) * int(byteOf(w.hasHistory(bits.OfKey(&key)))) {
+		entries = append(entries, kt.Position(w.IntN(int(size))), size.Last()-kt.Position(w.IntN(min(int(size), 20))))
+	}
+	slices.Sort(entries)
+	got, want, roots := make([]kt.Path, len(entries)), make([]kt.Path, 1), map[int]epoch.Root{}
 	if err := w.reader.Paths(&key, entries, got); err != nil {
 		return err
 	}
+	if err := w.reader.Roots(bits.OfKey(&key), entries, func(i int, root epoch.Root) { roots[i] = root }); err != nil {
+		return err
+	}
+	var root epoch.Root
 	for i, entry := range entries {
-		root, err := w.tree.Subtree(nodeOf(&key, int(bits)), entry)
-		if err != nil {
-			return err
+		if next, changed := roots[i]; changed {
+			root = next
+		}
+		if root != rootOf(&key, got[i], int(bits)) {
+			w.Errorf("the lower path of %x in entry %d does not lead to the root %v", key, entry, root)
 		}
 		if must(w, w.ReadPaths([]kt.PathQuery{{Key: key, Entry: entry}}, want)); root.Population > 1 {
 			want[0].Siblings = want[0].Siblings[bits:]
@@ -275,6 +353,19 @@ func (w *world) comparePartition(size kt.Size) error {
 		}
 	}
 	return nil
+}
+
+// rootOf hashes a path that starts at a depth.
+func rootOf(key *kt.SearchKey, path kt.Path, depth int) (root epoch.Root) {
+	if path.HasLeaf {
+		root = epoch.Root{Population: 1, Hash: path.Leaf.Value(), Lone: path.Leaf}
+	}
+	for i, sibling := range slices.Backward(path.Siblings) {
+		children := [2]kt.Hash{sibling, sibling}
+		children[key.Bit(depth+i)] = root.Hash
+		root = epoch.Root{Population: 2, Hash: kt.PrefixParent(&children[0], &children[1])}
+	}
+	return root
 }
 
 func (w *world) compareLeaves(size kt.Size) error {
@@ -300,6 +391,26 @@ func (w *world) compareLeaves(size kt.Size) error {
 		w.Errorf("node %d lists %d leaves at size %d and finds %d, which are not its %d", node, len(got), size, len(found), len(want))
 	}
 	return err
+}
+
+func (w *world) compareFronts(size kt.Size) error {
+	want := w.fronts(size)
+	for range 10 {
+		hash := labelHash(w.IntN(1 + w.IntN(labels)))
+		got, err := w.tree.AppendFront(nil, hash, size)
+		switch p := w.config.Bits.OfLabel(hash); {
+		case !w.config.Range.Contains(p) || p == withoutFronts:
+			if err == nil {
+				w.Errorf("a label that is not held has the front %q", got)
+			}
+		case errors.Is(err, ErrNotKept) && w.erased(hash, size, w.tree.Size()):
+		case err != nil:
+			return err
+		case !slices.Equal(got, want[hash]):
+			w.Errorf("a label's front at size %d is %q, not %q", size, got, want[hash])
+		}
+	}
+	return nil
 }
 
 func (w *world) check() error {
@@ -337,7 +448,14 @@ func (w *world) restart(saved kt.Size) {
 	if w.tree.Size() < saved {
 		w.Fatalf("the tree had saved size %d, and opened at %d", saved, w.tree.Size())
 	}
-	if names, _ := w.disk.List(); len(names) != w.config.Range.Len()+2*w.tree.Usage().Shards {
+	files := len(w.tree.partitions)
+	for i := range w.tree.partitions {
+		for s := range w.tree.partitions[i].root.Load().shards {
+			files += 2 + int(byteOf(s.history))
+		}
+		files += 2 * len(*w.tree.partitions[i].fronts.Load())
+	}
+	if names, _ := w.disk.List(); len(names) != files {
 		w.Fatalf("%d shards have the files %v", w.tree.Usage().Shards, names)
 	}
 	must(w, w.compare())

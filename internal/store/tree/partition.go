@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,9 +13,10 @@ import (
 )
 
 type partition struct {
-	index epoch.Partition
-	root  atomic.Pointer[branch]
-	hold  atomic.Pointer[hold] // nil unless the partition is open
+	index  epoch.Partition
+	root   atomic.Pointer[branch]
+	fronts atomic.Pointer[[]*frontShard] // in order of hash
+	hold   atomic.Pointer[hold]          // nil unless the partition is open
 
 	// mu makes its holder the partition's writer, and guards the fields below. Readers never take it.
 	mu    sync.Mutex
@@ -27,10 +27,35 @@ type partition struct {
 	nextFile uint64 // only the task that saves uses it
 }
 
+// part is a shard of leaves or of fronts.
+type part interface {
+	// growth returns what a sweep would free over what it would write, or zero if nothing fresh is settled.
+	// The shard counts as larger by a small number of leaves or labels.
+	growth(settled kt.Size, small int) float64
+	// freshBytes returns the heap that the budget counts. Only the partition's writer may call it.
+	freshBytes() int64
+	hotBytes() int64
+	files(epoch.Partition) []string
+	close()
+}
+
+func (p *partition) parts(yield func(part) bool) {
+	for s := range p.root.Load().shards {
+		if !yield(s) {
+			return
+		}
+	}
+	for _, s := range *p.fronts.Load() {
+		if !yield(s) {
+			return
+		}
+	}
+}
+
 // hold keeps open the files that a partition had at some moment, and all that it has had since.
 type hold struct {
 	users   atomic.Int32 // readers, the hold before this one, and the partition until the next replaces it
-	retired []*shard     // those that the next hold lacks
+	retired []part       // those that the next hold lacks
 	next    *hold
 }
 
@@ -46,23 +71,30 @@ func (h *hold) release() {
 	}
 }
 
-func closeAll(shards []*shard) {
+func closeAll[S part](shards []S) {
 	for _, s := range shards {
 		s.close()
 	}
 }
 
 // retire has some shards closed once their readers have finished. The next hold is nil if the partition is closing.
-func (p *partition) retire(shards []*shard, next *hold) {
+func (p *partition) retire(shards []part, next *hold) {
 	last := p.hold.Swap(next)
 	last.retired, last.next = shards, next
 	last.release()
 }
 
+func (t *Tree) holds(index epoch.Partition) error {
+	if !t.config.Range.Contains(index) {
+		return fmt.Errorf("this tree does not hold partition %d", index)
+	}
+	return nil
+}
+
 // acquire returns a partition and its root, whose files stay open until the caller releases the hold.
 func (t *Tree) acquire(index epoch.Partition) (*partition, *branch, *hold, error) {
-	if !t.config.Range.Contains(index) {
-		return nil, nil, nil, fmt.Errorf("this tree does not hold partition %d", index)
+	if err := t.holds(index); err != nil {
+		return nil, nil, nil, err
 	}
 	for p := &t.partitions[index-t.config.Range.First]; t.Err() == nil; {
 		if h := p.hold.Load(); h != nil {
@@ -110,22 +142,28 @@ func (t *Tree) openPartition(p *partition, names []string) error {
 	if err != nil {
 		return p.blame(err)
 	}
+	fronts, err := openFronts(t.disk, p.index, m.fronts)
+	if err != nil {
+		root.close()
+		return p.blame(err)
+	}
+	p.fronts.Store(&fronts)
 	p.saved, p.nextFile = m.entries, m.nextFile
 	p.root.Store(root)
 	p.hold.Store(newHold(1))
 	if !slices.Equal(root.valuesAt(m.entries), m.root) {
 		return p.blame(checked.Damaged("its files do not add up to the root in its manifest"))
 	}
-	for s := range root.shards {
+	for s := range p.parts {
 		t.count(s, 1)
 	}
-	return p.blame(removeUnlisted(t.disk, p.index, names, m.shards))
+	return p.blame(m.removeUnlisted(t.disk, names))
 }
 
 // count adds a shard's bytes to the tree's, or with a negative sign takes them away.
-func (t *Tree) count(s *shard, sign int64) {
+func (t *Tree) count(s part, sign int64) {
 	t.freshBytes.Add(sign * s.freshBytes())
-	t.hotBytes.Add(sign * int64(len(s.mapped)))
+	t.hotBytes.Add(sign * s.hotBytes())
 }
 
 // openShards opens the shards that cover a node, with the fresh leaves that their tails have up to a horizon.
@@ -133,15 +171,12 @@ func openShards(disk host.Disk, p epoch.Partition, node int, listed []listing, h
 	var shards []*shard
 	err = work(func(w *workspace) (err error) {
 		for i := range listed {
-			s, l := new(shard), &listed[i]
-			if err := s.open(disk, hotName(p, l.number), l); err != nil {
+			s := new(shard)
+			shards = append(shards, s)
+			if err := s.open(disk, p, &listed[i]); err != nil {
 				return err
 			}
-			if s.tail, err = openListed(disk, tailName(p, l.number), l.header(tailFormat), tailLength(l.fresh)); err != nil {
-				return errors.Join(err, s.file.Close())
-			}
-			shards, s.saved = append(shards, s), l.fresh
-			host.Prefetch(s.nodes())
+			host.Prefetch(s.afterPages())
 			if err := w.loadTail(s, h); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"keyferry.example/keyferry/internal/store/stamped"
@@ -27,6 +26,7 @@ type Reader struct {
 	page   page
 	leaves stamped.Leaves
 	paths  []kt.Path
+	tile   [2 * mostSlots]stamped.Change // by the nodes' numbers within it
 }
 
 // descent is the searches for one key, from its partition's root down, in entries that ascend.
@@ -72,31 +72,27 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	return r.finish(v)
 }
 
-// Paths appends to paths[i] the part of the search for a key, in entries[i], that lies below the root of the
-// key's partition. The entries must be kept, and must ascend.
-func (r *Reader) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
-	v := r.tree.view.Load()
-	if len(entries) == 0 {
-		return nil
-	} else if !slices.IsSorted(entries) {
-		return fmt.Errorf("entries %d do not ascend", entries)
-	}
-	r.start()
-	for _, entry := range entries {
-		if v.top(entry) == nil {
-			return ErrNotKept
-		}
-		r.entries, r.known = append(r.entries, stamp(entry)), append(r.known, 0)
-	}
-	r.paths = slices.Grow(r.paths[:0], len(entries))[:len(entries)]
-	r.descents = append(r.descents, descent{key: key, entries: r.entries, known: r.known, paths: r.paths})
+// keptPaths is Paths for r.entries, which a view keeps. If it fails, the paths are as they were.
+func (r *Reader) keptPaths(v *view, key *kt.SearchKey, paths []kt.Path) error {
+	whole := r.scratchPaths(len(paths))
+	r.descents = append(r.descents, descent{key: key, entries: r.entries, known: r.known, paths: whole})
 	if err := r.finish(v); err != nil {
 		return err
 	}
-	for i, whole := range r.paths {
-		paths[i] = kt.Path{Siblings: append(paths[i].Siblings, whole.Siblings[r.tree.config.Bits:]...), Leaf: whole.Leaf, HasLeaf: whole.HasLeaf}
-	}
+	extend(paths, whole, int(r.tree.config.Bits))
 	return nil
+}
+
+func (r *Reader) scratchPaths(count int) []kt.Path {
+	r.paths = slices.Grow(r.paths[:0], count)[:count]
+	return r.paths
+}
+
+// extend ends some paths as others end from a depth on.
+func extend(paths, whole []kt.Path, depth int) {
+	for i, end := range whole {
+		paths[i] = kt.Path{Siblings: append(paths[i].Siblings, end.Siblings[depth:]...), Leaf: end.Leaf, HasLeaf: end.HasLeaf}
+	}
 }
 
 // Find shows visit the leaf of each key that has one at a size, which may be any that the tree has reached.

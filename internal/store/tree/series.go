@@ -77,6 +77,24 @@ func (s series) upTo(entry stamp) series {
 	return s
 }
 
+var noValue stamped.Change
+
+// latest returns the last value, which is all zeros for a node with no leaf.
+func (s series) latest() *stamped.Change {
+	if len(s) == 0 {
+		return &noValue
+	}
+	return &s[len(s)-1]
+}
+
+// population is that of an epoch.Root.
+func population(value *stamped.Change) uint8 {
+	if value.Many {
+		return 2
+	}
+	return byteOf(value.Hash != kt.Hash{})
+}
+
 // with appends later values. It dates each by the first kept entry that has it, and drops those that no kept
 // entry has. So a series depends only on the leaves and the horizon, and not on the order of past sweeps.
 func (s series) with(h horizon, values ...stamped.Change) series {

@@ -2,12 +2,14 @@ package tree
 
 import (
 	"slices"
-	"sort"
 	"sync"
 	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/arena"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/search"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
@@ -21,21 +23,27 @@ type shard struct {
 	fresh freshLeaves
 	// Both indexes are nil until there is a fresh leaf.
 	latest  []uint32    // by page: the number of its last fresh leaf, or zero
-	changed []arena.Ref // by slot: one more than the place of the node's whole series in values, or zero
+	changed []arena.Ref // by ordinal: one more than the place of the node's whole series in values, or zero
 	values  arena.Arena // each: a uint32 count, and values as in a hot file
 
 	tail  host.File
 	saved int // how many of the fresh leaves the tail has
+
+	// These are unset unless the shard has history.
+	cold       host.File
+	coldMapped []byte // as far as the manifest lists it
+	coldSeed   checked.Tag
 }
 
-// freshLeaf is a leaf that no sweep has reached, with the values of its bucket and page after its entry.
-// It never changes, so it may be read without the shard's lock.
+// freshLeaf is a leaf that no sweep has reached, with the values that four nodes above it had after its entry.
+// It never changes once that entry is applied, so it may be read without the shard's lock.
 type freshLeaf struct {
-	previous             uint32 // the number of the one before it in its page, or zero
-	bucketMany, pageMany bool
-	bucket               uint8 // its index in the page
+	previous                                   uint32 // the number of the one before it in its page, or zero
+	bucketMany, pageMany, middleMany, rootMany bool
+	bucket                                     uint8 // its index in the page
 	stamped.Leaf
 	bucketHash, pageHash kt.Hash
+	middleHash, rootHash kt.Hash // of its lower tile and its shard, which only history needs
 }
 
 // freshLeaves has a shard's fresh leaves, numbered from 1 in order of entry.
@@ -52,7 +60,7 @@ func (f *freshLeaves) at(number int) *freshLeaf {
 
 // below returns how many of the leaves a log of some size has.
 func (f *freshLeaves) below(size kt.Size) int {
-	return sort.Search(f.count, func(i int) bool { return kt.Size(f.at(i+1).Added) >= size })
+	return search.Near(f.count, f.count, func(i int) bool { return kt.Size(f.at(i+1).Added) >= size })
 }
 
 // eachEntry shows visit the leaves that follow the first few, an entry at a time and in order of key.
@@ -96,7 +104,16 @@ func (s *shard) add(leaves []freshLeaf) {
 	}
 }
 
-// freshBytes returns the heap that a sweep would free. Only the partition's writer may call it.
+// freshLeafCost is about how many times more heap a fresh leaf takes, with the values that it changes, than a stored one takes disk.
+const freshLeafCost = 8
+
+func (s *shard) growth(settled kt.Size, small int) float64 {
+	fresh := s.freshSoFar()
+	return freshLeafCost * float64(fresh.below(settled)) / float64(s.leaves+small)
+}
+
+func (s *shard) hotBytes() int64 { return int64(len(s.mapped)) }
+
 func (s *shard) freshBytes() int64 {
 	return int64(len(s.fresh.chunks))*freshChunk*int64(unsafe.Sizeof(freshLeaf{})) + s.values.Bytes()
 }
@@ -110,30 +127,30 @@ func (s *shard) lastFresh(page int) int {
 }
 
 // changedAt returns the memory that starts with a node's series, or nil if the hot file has the series.
-func (s *shard) changedAt(slot int) []byte {
-	if s.changed == nil || s.changed[slot] == 0 {
+func (s *shard) changedAt(ordinal int) []byte {
+	if s.changed == nil || s.changed[ordinal] == 0 {
 		return nil
 	}
-	return s.values.From(s.changed[slot] - 1)
+	return s.values.From(s.changed[ordinal] - 1)
 }
 
 // series returns the values of a page or a node above the pages. They hold until the shard's lock is released.
 func (s *shard) series(node int) series {
-	slot := s.slot(node)
-	if b := s.changedAt(slot); b != nil {
+	ordinal := s.ordinal(node)
+	if b := s.changedAt(ordinal); b != nil {
 		return inPlace[stamped.Change](b[4:][:le.Uint32(b)*valueSize])
 	}
-	return s.stored(slot)
+	return s.stored(ordinal)
 }
 
 // replace gives a node another series. The caller holds the lock, and lends room for the encoding.
 func (s *shard) replace(node int, values series, room *[]byte) {
-	slot := s.slot(node)
-	if b := s.changedAt(slot); b != nil {
-		s.values.Free(s.changed[slot]-1, 4+int(le.Uint32(b))*valueSize)
+	ordinal := s.ordinal(node)
+	if b := s.changedAt(ordinal); b != nil {
+		s.values.Free(s.changed[ordinal]-1, 4+int(le.Uint32(b))*valueSize)
 	}
 	*room = appendValues(le.AppendUint32((*room)[:0], uint32(len(values))), values)
-	s.changed[slot] = s.values.Put(*room) + 1
+	s.changed[ordinal] = s.values.Put(*room) + 1
 }
 
 // appendSeries is series for a caller that holds no lock. It appends the values that begin by an entry.
@@ -225,6 +242,22 @@ func (s *shard) appendUnder(to stamped.Leaves, node int, entry stamp, p *page) s
 	return append(to[:start], under...)
 }
 
-func (s *shard) close() {
-	_, _ = s.file.Close(), s.tail.Close() // all that counts in them has been synced
+// open opens a listed shard's files. The caller must call close, even after an error.
+func (s *shard) open(disk host.Disk, p epoch.Partition, l *listing) (err error) {
+	if err := s.hot.open(disk, hotName(p, l.number), l); err != nil {
+		return err
+	}
+	s.saved, s.coldSeed = l.fresh, l.coldIdentity().salt()
+	if s.tail, err = openListed(disk, tailName(p, l.number), l.header(tailFormat), tailLength(l.fresh)); err != nil || !l.history {
+		return err
+	}
+	s.cold, s.coldMapped, err = mapListed(disk, coldName(p, l.coldNumber), l.coldIdentity().header(coldFormat), l.coldLength)
+	return err
 }
+
+// listing returns what a manifest should say of the shard. Only the task that saves may call it.
+func (s *shard) listing() listing {
+	return listing{s.identity, s.leaves, int64(len(s.mapped)), s.saved, int64(len(s.coldMapped))}
+}
+
+func (s *shard) close() { closeFiles(s.file, s.tail, s.cold) }

@@ -42,7 +42,7 @@ func (t *Tree) Save() error {
 	return host.Each(t.host, len(t.partitions), t.config.Workers, func(i int) error { return t.save(&t.partitions[i], nil) })
 }
 
-// Sweep rewrites the shard that has grown by the greatest share, if any has settled fresh leaves.
+// Sweep rewrites the shard whose heap is greatest beside its file, if any has something settled and fresh.
 func (t *Tree) Sweep() error {
 	if c := t.fullest(); c.shard != nil {
 		return t.save(c.partition, c.shard)
@@ -57,15 +57,15 @@ func (t *Tree) SweepIsDue() bool {
 }
 
 // isDue decides whether to rewrite the fullest shard. It is due when the heap nears its budget. It is also due once
-// it has grown by a quarter, since a read goes through all the fresh leaves of its page.
+// its heap is twice its file. That is a quarter more leaves, and a read goes through all the fresh leaves of its page.
 func isDue(share float64, freshBytes, budget int64) bool {
-	return freshBytes > budget-budget/8 || share > 0.25
+	return freshBytes > budget-budget/8 || share > 2
 }
 
-// candidate is a shard with settled fresh leaves. Its share is what a sweep would free, over what it would write.
+// candidate is a shard with something settled and fresh, and its growth.
 type candidate struct {
 	partition *partition
-	shard     *shard
+	shard     part
 	share     float64
 }
 
@@ -76,13 +76,8 @@ func (t *Tree) fullest() (best candidate) {
 		return best
 	}
 	for i := range t.partitions {
-		for s := range t.partitions[i].root.Load().shards {
-			fresh := s.freshSoFar()
-			cost := float64(s.leaves + t.config.shape.smallShard)
-			if float64(fresh.count) <= best.share*cost {
-				continue
-			}
-			if share := float64(fresh.below(v.horizon.size())) / cost; share > best.share {
+		for s := range t.partitions[i].parts {
+			if share := s.growth(v.horizon.size(), t.config.shape.smallShard); share > best.share {
 				best = candidate{&t.partitions[i], s, share}
 			}
 		}
@@ -92,7 +87,7 @@ func (t *Tree) fullest() (best candidate) {
 
 // save gives a partition a manifest as of the settled size. It rewrites one shard, unless that is nil, and
 // extends the others' tails. A crash before the manifest is replaced leaves only litter, and so does one after.
-func (t *Tree) save(p *partition, swept *shard) error {
+func (t *Tree) save(p *partition, swept part) error {
 	h, root := t.pin(p)
 	defer p.unpin()
 	if t.Err() != nil || h == nil || swept == nil && h.size() == p.savedSize() {
@@ -118,14 +113,25 @@ func (p *partition) unpin() {
 	p.pinned = nil
 }
 
-func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept *shard) error {
+func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) error {
 	b := &builder{t.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, root: root.valuesAt(h), nextFile: p.nextFile}}
 	for s := range root.shards {
 		var err error
 		if s == swept {
 			err = t.rewrite(p, b, root.find(s.node))
 		} else if err = s.extendTail(h.size()); err == nil {
-			b.shards = append(b.shards, listing{s.identity, s.leaves, int64(len(s.mapped)), s.saved})
+			b.shards = append(b.shards, s.listing())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, s := range *p.fronts.Load() {
+		var err error
+		if s == swept {
+			err = guard(func() error { return t.rewriteFronts(p, b, s) })
+		} else if err = s.extendTail(h.size()); err == nil {
+			b.fronts = append(b.fronts, s.frontListing)
 		}
 		if err != nil {
 			return err
@@ -140,7 +146,7 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept *shard) e
 	if swept == nil {
 		return nil
 	}
-	return errors.Join(t.disk.Remove(hotName(p.index, swept.number)), t.disk.Remove(tailName(p.index, swept.number)))
+	return errors.Join(b.removeUnlisted(t.disk, swept.files(p.index)), t.disk.Sync()) // they may have an erased value
 }
 
 // rewrite writes the files that replace a branch's shard, and puts them to use. The old files stay on the disk.
@@ -148,9 +154,9 @@ func (t *Tree) rewrite(p *partition, b *builder, old *branch) (err error) {
 	s, h, first := old.shard, b.entries, len(b.shards)
 	fresh := s.freshSoFar()
 	if levels := t.config.shape.levelsFor(s.node, s.leaves+fresh.below(h.size())); levels > s.levels {
-		err = b.hashShards(s.node, levels, s.source(h.size()))
+		err = b.hashShards(s.node, levels, s.history, s.source(h.size()))
 	} else {
-		err = b.addShard(s.node, s.levels, func(w *hotWriter) error { return w.copy(s) })
+		err = b.addShard(s.identity, int64(len(s.coldMapped)), func(w *hotWriter) error { return w.copy(s) })
 	}
 	if err != nil {
 		return err
@@ -163,9 +169,14 @@ func (t *Tree) rewrite(p *partition, b *builder, old *branch) (err error) {
 		next.close()
 		return err
 	}
-	p.retire([]*shard{s}, newHold(2))
-	t.changed.Fire()
+	t.replaced(p, s)
 	return nil
+}
+
+// replaced lets go of a shard that a partition no longer has, and wakes an Apply that waits for its heap.
+func (t *Tree) replaced(p *partition, old part) {
+	p.retire([]part{old}, newHold(2))
+	t.changed.Fire()
 }
 
 // install puts a branch in place of a shard's. It first inserts the leaves that came after the branch's horizon.

@@ -2,7 +2,7 @@ package tree
 
 // A tail file has a header like a hot file's, and then a shard's fresh leaves in order. Each record is:
 //
-//	leaf, bucket's hash, page's hash, a byte for each of those that is 1 if it has several leaves, two zeros, checksum
+//	leaf, the four hashes of a freshLeaf, a byte for each that is 1 if its node has several leaves, checksum
 //
 // The hashes let a restart rebuild the heap with no read of a page. The file only grows, and the manifest says
 // how much of it counts. So a bad record there is damage, and never a torn write.
@@ -20,26 +20,31 @@ import (
 const (
 	tailFormat checked.Format = "KFTRTAI\x01"
 	hashSize                  = len(kt.Hash{})
-	recordSize                = leafSize + 2*hashSize + 4 + checked.Overhead
+	recordSize                = leafSize + 4*hashSize + 4 + checked.Overhead
 )
 
 func tailLength(records int) int64 { return int64(headerSize + records*recordSize) }
 
-func (s *shard) recordTag(number int) checked.Tag { return s.seed - checked.Tag(number) }
+func recordTag(salt checked.Tag, number int) checked.Tag { return salt - checked.Tag(number) }
 
 // createTail makes an empty tail. Its name is durable after the folder's next sync.
-func createTail(disk host.Disk, name string, id *identity) error {
+func createTail(disk host.Disk, name string, header []byte) error {
 	file, err := disk.Create(name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeSynced(file, id.header(tailFormat), 0), file.Close())
+	return errors.Join(appendSynced(file, header, 0), file.Close())
 }
 
-func writeSynced(file host.File, b []byte, offset int64) error {
-	if _, err := file.WriteAt(b, offset); err != nil {
+// appendSynced durably extends a tail or a cold file from the length that counts.
+func appendSynced(file host.File, b []byte, length int64) error {
+	if len(b) == 0 {
+		return nil
+	}
+	if _, err := file.WriteAt(b, length); err != nil {
 		return err
 	}
+	defer file.Evict(length, int64(len(b))) // hot files have a better use for the cache
 	return file.Sync()
 }
 
@@ -47,19 +52,17 @@ func writeSynced(file host.File, b []byte, offset int64) error {
 func (s *shard) extendTail(size kt.Size) error {
 	fresh := s.freshSoFar()
 	count := fresh.below(size)
-	if count == s.saved {
-		return nil
-	}
 	out := make([]byte, 0, (count-s.saved)*recordSize)
 	for number := s.saved + 1; number <= count; number++ {
 		l, start := fresh.at(number), len(out)
 		out = append(append(appendLeaf(out, &l.Leaf), l.bucketHash[:]...), l.pageHash[:]...)
-		out = checked.Seal(append(out, byteOf(l.bucketMany), byteOf(l.pageMany), 0, 0), start, s.recordTag(number))
+		out = append(append(out, l.middleHash[:]...), l.rootHash[:]...)
+		out = append(out, byteOf(l.bucketMany), byteOf(l.pageMany), byteOf(l.middleMany), byteOf(l.rootMany))
+		out = checked.Seal(out, start, recordTag(s.seed, number))
 	}
-	if err := writeSynced(s.tail, out, tailLength(s.saved)); err != nil {
+	if err := appendSynced(s.tail, out, tailLength(s.saved)); err != nil {
 		return err
 	}
-	s.tail.Evict(0, tailLength(count)) // only a restart reads it
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.saved = count
@@ -77,11 +80,12 @@ func (s *shard) readTail(count int, visit func([]freshLeaf)) error {
 			return err
 		}
 		for i := range leaves {
-			record := checked.Open(buffer[i*recordSize:][:recordSize], s.recordTag(done+i+1))
-			hashes := record[leafSize:]
+			record := checked.Open(buffer[i*recordSize:][:recordSize], recordTag(s.seed, done+i+1))
+			hashes, many := record[leafSize:], record[leafSize+4*hashSize:]
 			leaves[i] = freshLeaf{
 				Leaf: inPlace[stamped.Leaf](record)[0], bucketHash: kt.Hash(hashes), pageHash: kt.Hash(hashes[hashSize:]),
-				bucketMany: hashes[2*hashSize] == 1, pageMany: hashes[2*hashSize+1] == 1,
+				middleHash: kt.Hash(hashes[2*hashSize:]), rootHash: kt.Hash(hashes[3*hashSize:]),
+				bucketMany: many[0] == 1, pageMany: many[1] == 1, middleMany: many[2] == 1, rootMany: many[3] == 1,
 			}
 		}
 		visit(leaves)

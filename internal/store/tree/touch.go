@@ -28,10 +28,6 @@ func (l *lines) want(b []byte) {
 	}
 }
 
-func wantWhole[T any](l *lines, value *T) {
-	l.want(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
-}
-
 func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(value))) }
 
 // touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
@@ -46,21 +42,21 @@ func (l *lines) touch() {
 	l.bytes, l.sum = l.bytes[:0], sum
 }
 
-// wantSlot adds what says where a node's series is. The caller holds the shard's lock, or is its writer.
-func (l *lines) wantSlot(s *shard, node int) {
-	slot := s.slot(node)
-	if wantStart(l, &s.offsets[4*(s.pages()+slot)]); s.changed != nil {
-		wantStart(l, &s.changed[slot])
+// wantOffset adds what says where a node's series is. The caller holds the shard's lock, or is its writer.
+func (l *lines) wantOffset(s *shard, node int) {
+	ordinal := s.ordinal(node)
+	if wantStart(l, &s.offsets[4*(s.pages()+ordinal)]); s.changed != nil {
+		wantStart(l, &s.changed[ordinal])
 	}
 }
 
 // wantSeries adds the series itself. One in the heap is taken to have a value more for each level above the pages.
 func (l *lines) wantSeries(s *shard, node int) {
-	slot := s.slot(node)
-	if b := s.changedAt(slot); b != nil {
+	ordinal := s.ordinal(node)
+	if b := s.changedAt(ordinal); b != nil {
 		l.want(b[:min(len(b), (3+min(s.levels-depthOf(node), 6))*valueSize)])
 	} else {
-		l.want(s.pieces(s.pages()+slot, 1))
+		l.want(s.pieces(s.pages()+ordinal, 1))
 	}
 }
 
@@ -70,7 +66,7 @@ func (l *lines) touchPairs(s *shard, nodes []int) {
 		if node > 1 {
 			l.wantSeries(s, node)
 			l.wantSeries(s, node^1)
-			l.wantSlot(s, node/2)
+			l.wantOffset(s, node/2)
 		}
 	}
 	l.touch()
@@ -123,7 +119,7 @@ func (l *lines) wantPlaces(at *spot) {
 		wantStart(l, &s.latest[at.page])
 	}
 	for level := range at.siblings {
-		l.wantSlot(s, (s.pages()+at.page)>>level^1)
+		l.wantOffset(s, (s.pages()+at.page)>>level^1)
 	}
 }
 
@@ -140,6 +136,7 @@ func (l *lines) wantHead(at *spot) {
 
 func (l *lines) wantFresh(at *spot, number int) {
 	if at.next = number; number != 0 {
-		wantWhole(l, at.fresh.at(number))
+		fresh := at.fresh.at(number)
+		l.want(unsafe.Slice((*byte)(unsafe.Pointer(fresh)), unsafe.Offsetof(fresh.middleHash)))
 	}
 }

@@ -5,7 +5,9 @@
 // they have changed are in the heap, and a tail file has a copy for a restart. The sweep keeps the heap within
 // its budget by rewriting hot files. One manifest for each partition names the files that count.
 //
-// Values are kept only for the entries that searches read, as Settle describes. README.md has the design.
+// Those values are for the entries that searches read, as Settle describes. A partition with history also has cold
+// files, from which it serves any other entry more slowly. A partition may keep its labels' fronts too, in shards
+// under the same manifest and budget. README.md has the design.
 package tree
 
 import (
@@ -35,7 +37,7 @@ var (
 type Config struct {
 	Bits  epoch.Bits
 	Range epoch.Range
-	// Budget is the most heap, in bytes, for fresh leaves and the values that they have changed.
+	// Budget is the most heap, in bytes, for fresh leaves and fronts, and the values that they have changed.
 	Budget int64
 	// Cache is how many bytes of hot files the system can keep in memory. While the files are larger, every
 	// read asks the disk for all its pages before it touches any, which costs a system call for each.
@@ -44,6 +46,9 @@ type Config struct {
 	Workers int
 	// Pace, if set, is told of each stretch of a hot file that is written or checked. No lock is then held.
 	Pace checked.Pace
+	// Follow appends the front that a write leaves, which must not be empty, given the label's last one or nil.
+	// A tree that has fronts needs it. Workers call it side by side.
+	Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
 
 	shape shape // tests make it small
 }
@@ -246,8 +251,8 @@ type Usage struct {
 	Shards        int
 	Leaves, Fresh int64 // the fresh leaves are among the leaves
 	// FreshBytes is the heap that the budget bounds. IndexBytes is the rest, which grows with the leaves.
-	FreshBytes, IndexBytes int64
-	HotBytes, TailBytes    int64
+	FreshBytes, IndexBytes         int64
+	HotBytes, TailBytes, ColdBytes int64
 }
 
 // Usage returns what the tree now takes.
@@ -261,6 +266,7 @@ func (t *Tree) Usage() Usage {
 			u.Fresh += int64(s.fresh.count)
 			u.IndexBytes += 4 * int64(len(s.latest)+len(s.changed))
 			u.TailBytes += tailLength(s.saved)
+			u.ColdBytes += int64(len(s.coldMapped))
 			s.mu.RUnlock()
 		}
 	}
@@ -303,7 +309,7 @@ func (t *Tree) Close() {
 	_ = t.fail(ErrClosed) // an earlier failure stands
 	for i := range t.partitions {
 		if p := &t.partitions[i]; p.hold.Load() != nil {
-			p.retire(slices.Collect(p.root.Load().shards), nil)
+			p.retire(slices.Collect(p.parts), nil)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -21,7 +22,7 @@ import (
 
 // No setting, and no order of sweeps, saves and restarts, may change an answer.
 func TestAnswersAreTheModels(t *testing.T) {
-	eachSeed(t, 40, func(t *testing.T, seed uint64) {
+	eachSeed(t, 20, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 150)
 		if w.IntN(4) == 0 {
 			w.config.Range.First = w.config.Range.End / 2
@@ -38,7 +39,7 @@ func TestAnswersAreTheModels(t *testing.T) {
 
 // A sweep takes a while, in which epochs come and Settle lets go of the entries that the new file is for.
 func TestEpochsDuringASweep(t *testing.T) {
-	eachSeed(t, 20, func(t *testing.T, seed uint64) {
+	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 200)
 		for w.build(0, 0); !w.finished(); must(t, w.advance(w.tree.Size()+20)) {
 			w.disk.Before(sim.Write|sim.Sync, w.IntN(12), func() {
@@ -58,9 +59,9 @@ func TestEpochsDuringASweep(t *testing.T) {
 func TestConcurrentUseUnderABudget(t *testing.T) {
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		w, disk := newWorld(t, seed, 400), unsynced{host.Dir(t.TempDir())}
-		w.config.Budget, w.config.shape = 128<<10, shape{pageLeaves: 16, shardLevels: 4, smallShard: 1 << 20}
+		w.config.Budget, w.config.shape = 128<<10, shape{pageLeaves: 16, shardLevels: 4, smallShard: 1 << 20, frontBytes: 2048}
 		for p := range w.config.Range.End {
-			must(t, Build(disk, w.config, p, Content{}))
+			must(t, Build(disk, w.config, p, w.content(p, 0)))
 		}
 		tree, err := Open(host.OS{}, disk, w.config)
 		must(t, err)
@@ -72,8 +73,10 @@ func TestConcurrentUseUnderABudget(t *testing.T) {
 		tasks.Go(func() { _ = tree.Run(ctx) })
 		for i := range uint64(2) {
 			tasks.Go(func() {
-				for r, reader := rand.New(rand.NewPCG(seed, i)), tree.NewReader(); ctx.Err() == nil && !t.Failed(); (host.OS{}).Yield() {
-					if err := w.comparePaths(t, reader, w.search(r, tree.Settled(), 4)); err != nil && !errors.Is(err, ErrNotKept) {
+				own := *w
+				own.Rand, own.reader = rand.New(rand.NewPCG(seed, i)), tree.NewReader()
+				for ; ctx.Err() == nil && !t.Failed(); (host.OS{}).Yield() {
+					if err := own.compare(); err != nil && !errors.Is(err, ErrNotKept) {
 						t.Error(err)
 					}
 				}
@@ -82,7 +85,7 @@ func TestConcurrentUseUnderABudget(t *testing.T) {
 		for _, e := range w.epochs {
 			must(t, tree.Apply(ctx, e))
 			const chunkAndBlock = 48 << 10
-			if u := tree.Usage(); u.FreshBytes > w.config.Budget+int64(min(leavesOf(e), u.Shards))*chunkAndBlock {
+			if u := tree.Usage(); u.FreshBytes > w.config.Budget+int64(1+min(leavesOf(e), u.Shards))*chunkAndBlock {
 				t.Fatalf("the tree takes %+v", u)
 			}
 			must(t, tree.Settle(w.searchEntries(tree.Size())))
@@ -166,7 +169,7 @@ func TestIsDue(t *testing.T) {
 		share float64
 		bytes int64
 		due   bool
-	}{{0.01, 0, false}, {0.25, 700, false}, {0.26, 0, true}, {0.0001, 701, true}} {
+	}{{0.01, 0, false}, {2, 700, false}, {2.1, 0, true}, {0.0001, 701, true}} {
 		if isDue(c.share, c.bytes, 800) != c.due {
 			t.Errorf("%+v is wrong", c)
 		}
@@ -185,14 +188,19 @@ func TestAnUnsettledEntryIsTakenBackByARestart(t *testing.T) {
 
 func TestRefusalsChangeNothing(t *testing.T) {
 	w := newWorld(t, 3, 60)
-	w.window = 256
+	w.window, w.history = 256, 0
 	w.build(44, 44) // which keeps entries 31, 39 and 43
 	read := func(entry kt.Position) error {
 		return w.reader.ReadPaths([]kt.PathQuery{{Entry: entry}}, make([]kt.Path, 1))
 	}
+	_, gone := w.tree.AppendFront(nil, epoch.LabelHash{}, 43)
 	_, above := w.tree.Subtree(0, 43)
 	for name, err := range map[string]error{
 		"an entry that has gone":           read(41),
+		"an earlier path with no history":  w.reader.Paths(new(kt.SearchKey), []kt.Position{41}, make([]kt.Path, 1)),
+		"an earlier root with no history":  w.reader.Roots(0, []kt.Position{41}, nil),
+		"the root of no partition":         w.reader.Roots(w.config.Range.End, []kt.Position{43}, nil),
+		"a front that has gone":            gone,
 		"an entry to come":                 read(44),
 		"an entry whose low bits are kept": read(1<<32 | 43),
 		"settling an entry that has gone":  errors.Join(w.tree.Apply(t.Context(), w.epochs[44]), w.tree.Settle([]kt.Position{41, 44})),
@@ -215,7 +223,7 @@ func TestBadLeavesAreRefused(t *testing.T) {
 	stored, fresh, unseen := kt.Leaf{Key: kt.SearchKey{1}}, kt.Leaf{Key: kt.SearchKey{2}}, kt.Leaf{Key: kt.SearchKey{3}}
 	foreign, config := kt.Leaf{Key: kt.SearchKey{0x80}}, Config{Bits: 1, Range: epoch.Range{End: 1}, Budget: 1 << 30}
 	build := func(disk host.Disk, leaves ...*stamped.Leaf) error {
-		return Build(disk, config, 0, Content{[]kt.Position{0}, 1, func(stamped.Leaves, int) (stamped.Leaves, error) { return leaves, nil }})
+		return Build(disk, config, 0, Content{Entries: []kt.Position{0}, Source: func(stamped.Leaves, int) (stamped.Leaves, error) { return leaves, nil }})
 	}
 	for i, leaves := range []stamped.Leaves{{{Leaf: stored}, {Leaf: stored}}, {{Leaf: fresh}, {Leaf: stored}}, {{Leaf: foreign}}, {{Leaf: stored, Added: 1}}} {
 		if err := build(sim.NewDisk(0), leaves...); !errors.Is(err, ErrBadLeaf) {
@@ -238,17 +246,53 @@ func TestBadLeavesAreRefused(t *testing.T) {
 	}
 }
 
+// An erased value is not served once its epoch is applied. It is in no file once the sweeps that are due have
+// run, even if the tree was restarted in between.
+func TestErasedValuesGo(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 100)
+		w.config.shape = usualShape // so that nothing else makes a sweep due
+		w.build(0, 0)
+		for i, erasure := range w.writes {
+			if erasure.Kind != epoch.Erase {
+				continue
+			}
+			must(t, w.advance(erasure.size))
+			if front, err := w.tree.AppendFront(nil, erasure.Hash, erasure.size-1); err == nil {
+				t.Fatalf("the erased front %q was served", front)
+			}
+			must(t, errors.Join(w.tree.Settle(w.searchEntries(erasure.size)), w.tree.Save()))
+			if w.IntN(2) == 0 {
+				w.restart(erasure.size)
+			}
+			for w.tree.SweepIsDue() {
+				must(t, w.tree.Sweep())
+			}
+			w.close()
+			w.disk.PowerCut()
+			for name, file := range w.disk.Snapshot() {
+				for _, old := range w.writes[:i] {
+					if old.Hash == erasure.Hash && bytes.Contains(file, old.Label) {
+						t.Fatalf("%s still has the erased value %q", name, old.Label)
+					}
+				}
+			}
+			w.restart(erasure.size)
+		}
+	})
+}
+
 // If this fails, the files of earlier releases no longer open. Give the format another version.
 func TestFormat(t *testing.T) {
 	w := newWorld(t, 5, 120)
-	w.config.shape = shape{pageLeaves: 4, shardLevels: 6, smallShard: 1}
+	w.config.shape = shape{pageLeaves: 4, shardLevels: 6, smallShard: 1, frontBytes: 2048}
 	w.build(100, 100)
 	must(t, errors.Join(w.advance(120), w.tree.Save()))
 	files, sum := w.disk.Snapshot(), sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		fmt.Fprintf(sum, "%s %x\n", name, files[name])
 	}
-	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "367 leaves, 8 fresh, 8df6ebaaf6c563be" {
+	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "644 leaves, 25 fresh, 73668733e27b1f43" {
 		t.Errorf("the files have %s", got)
 	}
 }

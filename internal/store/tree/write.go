@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
@@ -19,10 +20,11 @@ type sink interface {
 }
 
 // hotWriter encodes one hot file. The bytes depend only on the identity and the leaves, whether the values are
-// hashed or copied. Check relies on that.
+// hashed or copied, but for the offsets of blocks. Check relies on that.
 type hotWriter struct {
 	listing
 	out     sink
+	blocks  blockSink // nil unless the shard has history
 	seed    checked.Tag
 	offsets []byte
 	piece   []byte
@@ -32,9 +34,9 @@ type hotWriter struct {
 	values  [pageBuckets]series
 }
 
-func newHotWriter(id identity, out sink) *hotWriter {
+func newHotWriter(id identity, out sink, blocks blockSink) *hotWriter {
 	out.Add(id.header(hotFormat))
-	return &hotWriter{listing: listing{identity: id}, out: out, seed: id.salt()}
+	return &hotWriter{listing: listing{identity: id}, out: out, blocks: blocks, seed: id.salt()}
 }
 
 // startPiece notes where the next page or node starts, and returns its tag.
@@ -70,15 +72,18 @@ func (w *hotWriter) addPage() {
 
 var errTooLarge = errors.New("a shard has outgrown the 4 GiB of its file format")
 
-// finish follows the pages with the nodes and the offsets.
-func (w *hotWriter) finish(seriesOf func(node int) series) error {
-	bySlot := make([]int, 2*w.pages()-1)
-	for i := range bySlot {
-		bySlot[w.slot(i+1)] = i + 1
+// finish follows the pages with the nodes, any tiles, and the offsets.
+func (w *hotWriter) finish(seriesOf func(node int) series, addTiles func()) error {
+	inOrder := make([]int, 2*w.pages()-1)
+	for i := range inOrder {
+		inOrder[w.ordinal(i+1)] = i + 1
 	}
-	for _, node := range bySlot {
+	for _, node := range inOrder {
 		w.piece = checked.Seal(appendValues(w.piece[:0], seriesOf(node)), 0, w.startPiece())
 		w.out.Add(w.piece)
+	}
+	if w.history {
+		addTiles()
 	}
 	w.startPiece()
 	w.out.Add(w.offsets)
@@ -96,6 +101,7 @@ func (w *hotWriter) hash(source Source) (err error) {
 		inPage [2 * pageBuckets]series
 		all    series // has the nodes' values, so that each needs no allocation
 		spans  = make([][2]int, 2*w.pages())
+		pasts  []series // every value of each page, if the shard has history
 	)
 	seriesOf := func(node int) series { return all[spans[node][0]:spans[node][1]] }
 	set := func(node int, values series) {
@@ -115,13 +121,27 @@ func (w *hotWriter) hash(source Source) (err error) {
 			inPage[i] = plan.AppendJoined(inPage[i][:0], inPage[2*i], inPage[2*i+1])
 		}
 		set(w.pages()+page, inPage[1])
-		w.addPage()
+		if w.addPage(); w.history {
+			pasts = append(pasts, everyValue(&plan, leaves, w.pageDepth()))
+			plan.Entries = w.entries
+		}
 	}
 	for node := w.pages() - 1; node > 0; node-- {
 		inPage[0] = plan.AppendJoined(inPage[0][:0], seriesOf(2*node), seriesOf(2*node+1))
 		set(node, inPage[0])
 	}
-	return w.finish(seriesOf)
+	return w.finish(seriesOf, func() { w.hashTiles(pasts) })
+}
+
+// everyValue returns all the values that the node over some leaves has had. It replaces the plan's entries.
+func everyValue(plan *stamped.Plan, leaves stamped.Leaves, depth int) series {
+	entries := make([]stamp, len(leaves))
+	for i, l := range leaves {
+		entries[i] = l.Added
+	}
+	slices.Sort(entries)
+	plan.Entries = slices.Compact(entries)
+	return plan.AppendChanges(make(series, 0, len(plan.Entries)), leaves, depth)
 }
 
 // sortIntoBuckets sets w.buckets to a page's leaves. It fails unless they are in order, and belong there.
@@ -161,12 +181,12 @@ func (w *hotWriter) copy(s *shard) error {
 		}
 		w.addPage()
 	}
-	host.Prefetch(s.nodes())
+	host.Prefetch(s.afterPages())
 	var values series
 	return w.finish(func(node int) series {
 		values = s.appendSeries(values[:0], node, h.last())
 		return values[:0].with(h, values...)
-	})
+	}, func() { w.copyTiles(s) })
 }
 
 // readAhead keeps the disk ahead of a task that reads a hot file's pages in order.

@@ -1,0 +1,314 @@
+package tree
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/arena"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// ErrNoFronts refuses to read a label in a partition that was built without fronts.
+var ErrNoFronts = errors.New("the tree has no fronts for that partition")
+
+// AppendFront appends the front that a label had at a size from Settled to Size, or nothing if it had none.
+// It fails with ErrNotKept if an erasure has replaced that front since.
+func (t *Tree) AppendFront(to []byte, hash epoch.LabelHash, size kt.Size) ([]byte, error) {
+	if size > t.Size() {
+		return nil, ErrNotKept
+	}
+	index, refusal := t.config.Bits.OfLabel(hash), ErrNoFronts
+	err := t.read(index, func(*branch) {
+		if s := t.partitions[index-t.config.Range.First].frontsOf(hash); s != nil {
+			var front []byte
+			front, refusal = s.find(hash, size, t.outgrowsCache())
+			to = append(to, front...)
+		}
+	})
+	if size < t.Settled() { // which rises before a sweep drops any front
+		refusal = ErrNotKept
+	}
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, err
+	}
+	return to, nil
+}
+
+// frontsOf returns a label's shard, or nil if the partition has no fronts.
+func (p *partition) frontsOf(hash epoch.LabelHash) *frontShard {
+	shards := *p.fronts.Load()
+	i := sort.Search(len(shards), func(i int) bool { return labelNode(hash, depthOf(shards[i].node)) <= shards[i].node })
+	if i == len(shards) {
+		return nil
+	}
+	return shards[i]
+}
+
+// applyWrites makes an entry's writes. The caller is the partition's writer.
+func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *workspace) (err error) {
+	if len(*p.fronts.Load()) == 0 {
+		return nil
+	}
+	for i := range writes {
+		if hash := writes[i].Hash; t.config.Bits.OfLabel(hash) != p.index {
+			return ErrBadFront
+		} else if s := p.frontsOf(hash); w.cold {
+			host.Prefetch(s.pages(s.pageOf(hash), 1))
+		}
+	}
+	for i := range writes {
+		write, s := &writes[i], p.frontsOf(writes[i].Hash)
+		front, _ := s.find(write.Hash, MaxSize, false) // no erasure follows the latest
+		if w.encoded, err = t.config.Follow(w.encoded[:0], front, write); err != nil || len(w.encoded) == 0 {
+			return cmp.Or(err, ErrBadFront)
+		}
+		before := s.freshBytes()
+		s.add(freshFront{hash: write.Hash, front: w.encoded, entry: entry, erases: write.Kind == epoch.Erase})
+		t.freshBytes.Add(s.freshBytes() - before)
+	}
+	return nil
+}
+
+// frontShard is a hot file of fronts, and those that have been written since.
+// Its methods must run under checked.Catch.
+type frontShard struct {
+	frontListing
+	seed            checked.Tag // the salt
+	file, tail      host.File
+	mapped, offsets []byte
+
+	mu     sync.RWMutex               // guards the fields below, and the tail's length
+	fresh  []freshFront               // numbered from 1 in order of entry. None ever changes
+	latest map[epoch.LabelHash]uint32 // the number of each label's last
+	arena  arena.Arena                // has their bytes
+	saved  int                        // how many the tail has
+	erased kt.Size                    // the least at which a fresh front is an erasure's, or zero
+}
+
+type freshFront struct {
+	hash     epoch.LabelHash
+	front    []byte
+	entry    stamp
+	previous uint32 // the number of the label's fresh front before it, or zero
+	erases   bool
+}
+
+// freshFrontBytes is about the heap that a freshFront takes, with its place in the map and their room to grow.
+const freshFrontBytes = 100
+
+func (s *frontShard) freshBytes() int64 { return s.arena.Bytes() + int64(len(s.fresh))*freshFrontBytes }
+func (s *frontShard) hotBytes() int64   { return s.length }
+
+// add stores a copy of a fresh front.
+func (s *frontShard) add(f freshFront) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stored := s.arena.Put(f.front)
+	f.front, f.previous = s.arena.From(stored)[:len(f.front)], s.latest[f.hash]
+	s.fresh = append(s.fresh, f)
+	if s.latest[f.hash] = uint32(len(s.fresh)); f.erases && s.erased == 0 {
+		s.erased = kt.Size(f.entry) + 1
+	}
+}
+
+// freshBelow returns the fresh fronts that a log of some size has.
+func (s *frontShard) freshBelow(size kt.Size) []freshFront {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.fresh[:sort.Search(len(s.fresh), func(i int) bool { return kt.Size(s.fresh[i].entry) >= size })]
+}
+
+// growth is infinite once an erasure is settled, so that the sweep takes the erased value off the disk at once.
+func (s *frontShard) growth(settled kt.Size, small int) float64 {
+	fresh := len(s.freshBelow(settled))
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.erased != 0 && s.erased <= settled {
+		return math.Inf(1)
+	}
+	return float64(s.freshBytes()) * float64(fresh) / float64(max(len(s.fresh), 1)) / float64(s.length+int64(small*usualFront))
+}
+
+// usualFront is about the bytes of a front with a few versions.
+const usualFront = 400
+
+func (s *frontShard) pageOf(hash epoch.LabelHash) int {
+	return labelNode(hash, depthOf(s.node)+s.levels) & (1<<s.levels - 1)
+}
+
+// pages returns some neighbouring pages, unverified.
+func (s *frontShard) pages(first, count int) []byte {
+	return cutPieces(s.mapped, s.offsets, first, count)
+}
+
+// items returns a page without its checksum.
+func (s *frontShard) items(page int) []byte {
+	return checked.Open(s.pages(page, 1), pieceTag(s.seed, page))
+}
+
+// find returns a label's front at a size, or nil. It holds for as long as the hot file is open.
+func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte, error) {
+	s.mu.RLock()
+	fresh, number := s.fresh, s.latest[hash]
+	s.mu.RUnlock()
+	for ; number != 0; number = fresh[number-1].previous {
+		if f := &fresh[number-1]; kt.Size(f.entry) < size {
+			return f.front, nil
+		} else if f.erases {
+			return nil, ErrNotKept
+		}
+	}
+	if cold {
+		host.Prefetch(s.pages(s.pageOf(hash), 1))
+	}
+	for items := s.items(s.pageOf(hash)); len(items) > 0; {
+		stored, front, rest := cutItem(items)
+		if items = rest; stored == hash {
+			return front, nil
+		}
+	}
+	return nil, nil
+}
+
+// source returns the shard's fronts at a size, and about how many labels and bytes those are.
+func (s *frontShard) source(size kt.Size) (_ FrontSource, labels int, length int64) {
+	fresh := slices.Clone(s.freshBelow(size))
+	slices.Reverse(fresh) // so that each label's last is the one that stays
+	slices.SortStableFunc(fresh, func(a, b freshFront) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	fresh = slices.CompactFunc(fresh, func(a, b freshFront) bool { return a.hash == b.hash })
+	host.Prefetch(s.mapped)
+	all := make([]freshFront, 0, s.labels+len(fresh))
+	for page := range 1 << s.levels {
+		for items := s.items(page); len(items) > 0; {
+			var stored freshFront
+			stored.hash, stored.front, items = cutItem(items)
+			for ; len(fresh) > 0 && bytes.Compare(fresh[0].hash[:], stored.hash[:]) <= 0; fresh = fresh[1:] {
+				all = append(all, fresh[0])
+			}
+			if len(all) == 0 || all[len(all)-1].hash != stored.hash {
+				all = append(all, stored)
+			}
+		}
+	}
+	all = append(all, fresh...)
+	for i := range all {
+		length += int64(itemHeader + len(all[i].front))
+	}
+	return func(node int, add func(epoch.LabelHash, []byte) error) (err error) {
+		for ; err == nil && len(all) > 0 && labelNode(all[0].hash, depthOf(node)) == node; all = all[1:] {
+			err = add(all[0].hash, all[0].front)
+		}
+		return err
+	}, len(all), length
+}
+
+// extendTail makes the fresh fronts durable up to a size.
+func (s *frontShard) extendTail(size kt.Size) error {
+	var out []byte
+	fresh := s.freshBelow(size)
+	for i := s.saved; i < len(fresh); i++ {
+		f, start := &fresh[i], len(out)
+		out = append(le.AppendUint32(appendItem(out, f.hash, f.front), f.entry), byteOf(f.erases))
+		out = checked.Seal(out, start, recordTag(s.seed, i+1))
+	}
+	if err := appendSynced(s.tail, out, s.tailLength); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.saved, s.tailLength = len(fresh), s.tailLength+int64(len(out))
+	return nil
+}
+
+// readTail shows visit the fresh fronts that the tail has.
+func (s *frontShard) readTail(visit func(freshFront)) error {
+	s.mu.RLock()
+	records := make([]byte, s.tailLength)
+	s.mu.RUnlock()
+	if err := checked.Read(s.tail, "a tail", records, 0); err != nil {
+		return err
+	}
+	records, ok := bytes.CutPrefix(records, s.header(frontTailFormat))
+	checked.Require(ok, "a tail has a wrong header")
+	for number := 1; len(records) > 0; number++ {
+		hash, front, trailer := cutItem(records)
+		record := checked.Cut(records, 0, itemHeader+len(front)+freshTrailer)
+		checked.Open(record, recordTag(s.seed, number))
+		visit(freshFront{hash: hash, front: front, entry: le.Uint32(trailer), erases: trailer[4] == 1})
+		records = records[len(record):]
+	}
+	return nil
+}
+
+// check verifies every checksum in the shard's files.
+func (s *frontShard) check(pace checked.Pace) error {
+	checked.Require(bytes.HasPrefix(s.mapped, s.header(frontsFormat)), "a hot file has a wrong header")
+	paced := comparison{file: s.mapped, at: headerSize, pace: pace}
+	for page := 0; page < 1<<s.levels && paced.err == nil; page++ {
+		s.items(page)
+		paced.Add(s.pages(page, 1))
+	}
+	return cmp.Or(paced.err, s.readTail(func(freshFront) {}))
+}
+
+// openFronts opens some listed shards, with the fresh fronts that their tails have.
+func openFronts(disk host.Disk, p epoch.Partition, listed []frontListing) (shards []*frontShard, err error) {
+	for _, l := range listed {
+		s := &frontShard{frontListing: l, seed: l.salt(), latest: map[epoch.LabelHash]uint32{}}
+		shards = append(shards, s)
+		if err := guard(func() error { return s.open(disk, p) }); err != nil {
+			closeAll(shards)
+			return nil, err
+		}
+	}
+	return shards, nil
+}
+
+func (s *frontShard) open(disk host.Disk, p epoch.Partition) (err error) {
+	if s.file, s.mapped, err = mapListed(disk, hotName(p, s.number), s.header(frontsFormat), s.length); err != nil {
+		return err
+	}
+	s.offsets = checked.Cut(s.mapped, len(s.mapped)-4*(1<<s.levels+1), len(s.mapped))
+	host.Prefetch(s.offsets)
+	if s.tail, err = openListed(disk, tailName(p, s.number), s.header(frontTailFormat), s.tailLength); err != nil {
+		return err
+	}
+	err = s.readTail(s.add)
+	s.saved = len(s.fresh)
+	return err
+}
+
+func (s *frontShard) close() { closeFiles(s.file, s.tail) }
+
+// rewriteFronts writes the files that replace a shard of fronts, and puts them to use. The old files stay on the disk.
+func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard) error {
+	source, labels, length := old.source(b.entries.size())
+	first := len(b.fronts)
+	if err := b.addFronts(old.node, labels, length, source); err != nil {
+		return err
+	}
+	next, err := openFronts(t.disk, p.index, b.fronts[first:])
+	if err != nil {
+		return err
+	}
+	defer t.replaced(p, old)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, f := range old.fresh[len(old.freshBelow(b.entries.size())):] {
+		next[labelNode(f.hash, depthOf(next[0].node))-next[0].node].add(f)
+	}
+	for _, s := range next {
+		t.count(s, 1)
+	}
+	t.count(old, -1)
+	p.fronts.Store(new(slices.Replace(slices.Clone(*p.fronts.Load()), first, first+1, next...)))
+	return nil
+}

@@ -1,0 +1,223 @@
+package tree
+
+// A shard with history has every value that three levels of its nodes ever had: its root, a middle level, and its
+// pages. A tile is a subtree whose lowest nodes, its slots, are on one of those levels. Its history is the slots'
+// changes in order of entry and slot, cut into blocks that each start with all the slots' values. So one read gives
+// a tile at any entry.
+//
+// Full blocks are appended to the shard's cold file, which has a header like a hot file's. The hot file has two more
+// pieces for each tile: the index of its full blocks, and the block that is still open. A sweep therefore never
+// rewrites old history, until the pages split and the levels move.
+//
+//	block    uint32 first entry that it serves, uint32 first that it does not, changes, checksum
+//	change   uint32 entry, a byte with the slot plus 128 if that has several leaves, hash
+//	index    for each block: uint32 first entry that it does not serve, uint32 offset, uint32 length; then a checksum
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	coldFormat checked.Format = "KFTRCLD\x01"
+
+	mostSlots  = 128 // in a tile of half a shard's levels
+	rangeSize  = 8
+	changeSize = 5 + hashSize
+	indexSize  = 12
+
+	// The root tile has one slot, and the upper tile's slots are the roots of the lower tiles.
+	rootTile, upperTile, firstLowerTile = 0, 1, 2
+)
+
+// middle returns the depth, in the shard, of the lower tiles' roots.
+func (id *identity) middle() int { return id.levels / 2 }
+
+// tiles returns how many the shard has.
+func (id *identity) tiles() int {
+	if !id.history {
+		return 0
+	}
+	return firstLowerTile + 1<<id.middle()
+}
+
+// slots returns how many a tile has.
+func (id *identity) slots(tile int) int {
+	return 1 << [...]int{0, id.middle(), id.levels - id.middle()}[min(tile, firstLowerTile)]
+}
+
+// indexPiece returns the number in the hot file of a tile's index. Its open block is the next piece.
+func (id *identity) indexPiece(tile int) int { return 3*id.pages() - 1 + 2*tile }
+
+// coldIdentity is the part of the identity that stays for as long as the cold file does.
+func (id *identity) coldIdentity() *identity {
+	return &identity{number: id.coldNumber, node: id.node, levels: id.levels}
+}
+
+// change is a value that one slot of a tile took.
+type change struct {
+	stamped.Change
+	slot int
+}
+
+// changeIn returns the change that a fresh leaf's entry made in the root tile, the upper tile or a lower one.
+func (id *identity) changeIn(kind int, l *freshLeaf) (tile int, c change) {
+	page, _ := id.place(&l.Key)
+	lower, slots := page/id.slots(firstLowerTile), id.slots(firstLowerTile)
+	switch kind {
+	case rootTile:
+		return rootTile, change{stamped.Change{Hash: l.rootHash, Entry: l.Added, Many: l.rootMany}, 0}
+	case upperTile:
+		return upperTile, change{stamped.Change{Hash: l.middleHash, Entry: l.Added, Many: l.middleMany}, lower}
+	}
+	return firstLowerTile + lower, change{stamped.Change{Hash: l.pageHash, Entry: l.Added, Many: l.pageMany}, page % slots}
+}
+
+func appendChange(block []byte, c *change) []byte {
+	return append(append(le.AppendUint32(block, c.Entry), byte(c.slot)+mostSlots*byteOf(c.Many)), c.Hash[:]...)
+}
+
+// replay sets a tile's slots to the values that a verified block gives them at an entry.
+func replay(slots []stamped.Change, block []byte, entry stamp) {
+	var last [mostSlots]int // the offset of each slot's last change, or zero
+	for at := rangeSize; at+changeSize <= len(block) && le.Uint32(block[at:]) <= entry; at += changeSize {
+		last[block[at+4]%mostSlots] = at
+	}
+	for slot := range slots {
+		if at := last[slot]; at != 0 {
+			slots[slot] = stamped.Change{Hash: kt.Hash(block[at+5:]), Entry: le.Uint32(block[at:]), Many: block[at+4] >= mostSlots}
+		} else {
+			slots[slot] = stamped.Change{}
+		}
+	}
+}
+
+// fullBlock returns a tile's i-th block, unverified.
+func (s *shard) fullBlock(tile, i int) (block []byte, offset int) {
+	listed := checked.Cut(s.pieces(s.indexPiece(tile), 1), i*indexSize, (i+1)*indexSize)
+	offset = int(le.Uint32(listed[4:]))
+	return checked.Cut(s.coldMapped, offset, offset+int(le.Uint32(listed[8:]))), offset
+}
+
+// locate returns the block that should serve an entry, unverified. An index is too long to verify for each read.
+func (s *shard) locate(tile int, entry stamp) (block []byte, tag checked.Tag) {
+	piece := s.indexPiece(tile)
+	index := s.pieces(piece, 1)
+	count := len(index) / indexSize
+	if i := sort.Search(count, func(i int) bool { return entry < le.Uint32(index[i*indexSize:]) }); i < count {
+		block, _ = s.fullBlock(tile, i)
+		return block, pieceTag(s.coldSeed, tile)
+	}
+	return s.pieces(piece+1, 1), pieceTag(s.seed, piece+1)
+}
+
+// readTile sets a tile's slots to their values at any entry that the shard has reached.
+func (s *shard) readTile(slots []stamped.Change, tile int, entry stamp) {
+	block := checked.Open(s.locate(tile, entry))
+	checked.Require(len(block) >= rangeSize && le.Uint32(block) <= entry && entry < le.Uint32(block[4:]), "an index of blocks is wrong")
+	if replay(slots, block, entry); kt.Size(entry) < s.entries.size() {
+		return
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if tile < firstLowerTile {
+		var seen [mostSlots]bool
+		for number, unseen := s.fresh.below(kt.Size(entry)+1), len(slots); number > 0 && unseen > 0; number-- {
+			if _, c := s.changeIn(tile, s.fresh.at(number)); !seen[c.slot] {
+				slots[c.slot], seen[c.slot], unseen = c.Change, true, unseen-1
+			}
+		}
+		return
+	}
+	for slot := range slots {
+		number := s.lastFresh((tile-firstLowerTile)*len(slots) + slot)
+		for number != 0 && s.fresh.at(number).Added > entry {
+			number = int(s.fresh.at(number).previous)
+		}
+		if number != 0 {
+			_, c := s.changeIn(tile, s.fresh.at(number))
+			slots[slot] = c.Change
+		}
+	}
+}
+
+// blockSink takes a tile's i-th full block, and returns its offset in the cold file.
+type blockSink func(tile, i int, block []byte) (offset int)
+
+// addTile extends a tile's index and open block by some changes, and adds the two to the hot file.
+func (w *hotWriter) addTile(tile int, index, open []byte, changes []change) {
+	slots, tag := make([]stamped.Change, w.slots(tile)), pieceTag(w.coldIdentity().salt(), tile)
+	full := rangeSize + max(4*len(slots), 64)*changeSize // so a block's first values are at most a quarter of it
+	for i := range changes {
+		if entry := changes[i].Entry; len(open) >= full {
+			le.PutUint32(open[4:], entry)
+			replay(slots, open, entry)
+			open = checked.Seal(open, 0, tag)
+			offset := w.blocks(tile, len(index)/indexSize, open)
+			index = le.AppendUint32(le.AppendUint32(le.AppendUint32(index, entry), uint32(offset)), uint32(len(open)))
+			open = startBlock(open[:0], entry, slots)
+		}
+		open = appendChange(open, &changes[i])
+	}
+	w.out.Add(checked.Seal(index, 0, w.startPiece()))
+	w.out.Add(checked.Seal(open, 0, w.startPiece()))
+}
+
+func startBlock(block []byte, first stamp, slots []stamped.Change) []byte {
+	block = le.AppendUint32(le.AppendUint32(block, first), math.MaxUint32)
+	for slot, value := range slots {
+		if value.Hash != (kt.Hash{}) {
+			block = appendChange(block, &change{value, slot})
+		}
+	}
+	return block
+}
+
+// hashTiles adds tiles with a shard's whole history, given that of each page.
+func (w *hotWriter) hashTiles(pages []series) {
+	var plan stamped.Plan
+	levelOf := func(level []series, nodes int) []series {
+		for level = slices.Clone(level); len(level) > nodes; level = level[:len(level)/2] {
+			for i := range len(level) / 2 {
+				left, right := level[2*i], level[2*i+1]
+				level[2*i], level[2*i+1] = nil, nil
+				level[i] = plan.AppendJoined(make(series, 0, len(left)+len(right)), left, right)
+			}
+		}
+		return level
+	}
+	middle := levelOf(pages, w.slots(upperTile))
+	tiles := slices.AppendSeq([][]series{levelOf(middle, 1), middle}, slices.Chunk(pages, w.slots(firstLowerTile)))
+	var changes []change
+	for tile, slots := range tiles {
+		changes = changes[:0]
+		for slot, values := range slots {
+			for _, value := range values {
+				changes = append(changes, change{value, slot})
+			}
+		}
+		slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.Entry, b.Entry), a.slot-b.slot) })
+		w.addTile(tile, nil, startBlock(nil, 0, nil), changes)
+	}
+}
+
+// copyTiles adds a shard's tiles, with the changes that its fresh leaves have recorded. It hashes nothing.
+func (w *hotWriter) copyTiles(s *shard) {
+	changes, fresh := make([][]change, w.tiles()), s.freshSoFar()
+	for i := range fresh.below(w.entries.size()) {
+		for kind := range firstLowerTile + 1 {
+			tile, c := s.changeIn(kind, fresh.at(i+1))
+			changes[tile] = append(changes[tile], c)
+		}
+	}
+	for tile := range changes {
+		piece := s.indexPiece(tile)
+		w.addTile(tile, slices.Clone(s.verified(piece)), slices.Clone(s.verified(piece+1)), slices.Compact(changes[tile]))
+	}
+}
