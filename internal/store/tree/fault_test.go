@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
@@ -169,5 +170,43 @@ func TestCheckFindsWrongHashesUnderGoodChecksums(t *testing.T) {
 		if err := w.check(); !errors.Is(err, checked.ErrDamaged) {
 			t.Errorf("with swept = %v, the check gave %v", swept, err)
 		}
+	}
+}
+
+// A killed process leaves changes that a power cut can still undo, and the next Open removes files on their word.
+func TestKilledAtEachStepOfASweepAndThenAPowerCut(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 60)
+		w.config.shape = usualShape
+		w.build(30, 30)
+		files := w.disk.Snapshot()
+		for step, killed := 0, true; killed; step++ {
+			must(t, w.advance(60))
+			w.disk.FailFrom(sim.AnyOp, step)
+			killed = w.tree.Sweep() != nil
+			w.close()
+			w.disk.Mend()
+			must(t, w.open())
+			w.disk.PowerCut()
+			w.restart(w.tree.Saved())
+			w.close()
+			w.disk.Restore(files)
+			must(t, w.open())
+		}
+	})
+}
+
+// A reader does not verify an index of blocks, so it must notice when that leads to a sound block of other entries.
+func TestAWrongIndexOfBlocksIsDamage(t *testing.T) {
+	w := newWorld(t, 5, 600)
+	w.config.shape, w.history = usualShape, 1
+	w.build(600, 600)
+	s := w.tree.partitions[0].root.Load().shard
+	index := le.Uint32(s.offsets[4*s.indexPiece(rootTile):])
+	for i := range len(s.pieces(s.indexPiece(rootTile), 1)) / indexSize {
+		w.disk.FlipBit(hotName(0, s.number), 8*(int(index)+i*indexSize)+20) // so the block seems to serve all later entries
+	}
+	if err := w.reader.Roots(0, []kt.Position{598}, func(int, epoch.Root) {}); !errors.Is(err, checked.ErrDamaged) {
+		t.Errorf("reading through it gave %v", err)
 	}
 }
