@@ -265,6 +265,7 @@ func (t *trial) earlier(b *testing.B, h historian, count int, last func() kt.Pos
 
 // rewriting searches while files are rewritten at a steady rate, and an epoch comes each second.
 func (t *trial) rewriting(b *testing.B, c contender) {
+	c.upkeep() // or an epoch might wait for the rewrite that applies it
 	began, epochs, written := time.Now(), 0, t.written.Load()
 	t.pace = func(bytes int) {
 		for time.Sleep(time.Duration(float64(bytes) / rewriteRate * 1e9)); float64(epochs) < time.Since(began).Seconds(); epochs++ {

@@ -12,18 +12,23 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// savePeriod is about the longest that Run leaves a partition unsaved.
-const savePeriod = 30 * time.Second
+const (
+	// savePeriod is about the longest that Run leaves a partition unsaved, if the disk keeps up.
+	savePeriod = 30 * time.Second
+	// saveTurn is how long Run goes on saving before it looks for a sweep, for which Apply may be waiting.
+	saveTurn = time.Second
+)
 
 // Run sweeps shards as they fall due, and saves the partitions in turn, until ctx ends or the tree fails.
 func (t *Tree) Run(ctx context.Context) error {
 	pause := savePeriod / time.Duration(len(t.partitions))
 	for turn, due := 0, t.host.Uptime()+pause; ; {
 		changed, now := t.changed.Next(), t.host.Uptime()
-		for due = max(due, now-savePeriod); due <= now; turn, due = (turn+1)%len(t.partitions), due+pause {
+		for due = max(due, now-savePeriod); due <= now && t.host.Uptime() < now+saveTurn; due += pause {
 			if err := t.save(&t.partitions[turn], nil); err != nil {
 				return err
 			}
+			turn = (turn + 1) % len(t.partitions)
 		}
 		var err error
 		if t.SweepIsDue() {
