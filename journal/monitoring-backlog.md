@@ -63,4 +63,9 @@ So `owners` misses no bystander, and still fails on recovery. With seed 52807 th
 There the new log's lookup servers were full. Every owner asks them too, and the drill gives them only the least share.
 
 After the seal, `lookups` missed 127 bystanders, and it and `veterans` took 43 and 64 s to recover. Other programs were writing 300 MB a second to the same disk, and heads stalled for up to 12 s.
-Those two were not repeated. Each strike's row now says how long the machine waited for disks.
+With the cluster on tmpfs, both missed nothing and recovered within a second. Each strike's row now says how long the machine waited for disks.
+
+Two strikes of that run on tmpfs failed. `restart-lookups` missed 208 bystanders, and recovered in 16.5 s. **`slow-cell+owners` missed 17,373, and had not recovered after 75 s.**
+The slow cell was not full, but the sealed log's lookup servers were. They had 0.12 of a core, against 0.19 when `owners` alone missed none. By calculation, the owners' anonymous
+handshakes alone need most of that: 210 a second for each server, at about 0.4 ms. The gate gives handshakes one place in every round, which on one core is most of the round.
+We did not profile it. The next thing to try is a round that carries a handshake's excess over to later rounds.
