@@ -55,8 +55,14 @@ func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
 	}
 	runtime.ReadMemStats(&after)
 	// A fixed limit gives thousands.
-	if collections := after.NumGC - before.NumGC; collections < 5 || collections > 100 {
+	if collections := after.NumGC - before.NumGC; collections > 100 {
 		t.Errorf("garbage of 20 times the room took %d collections", collections)
+	}
+	// On a busy machine one collection can outlast all that garbage, so their number cannot show that the room is bounded.
+	runtime.GC()
+	(*setLimit.Load())()
+	if got := debug.SetMemoryLimit(-1); got > limit+4*room {
+		t.Errorf("the limit rose to %d MiB", got>>20)
 	}
 	runtime.KeepAlive(alive)
 }
