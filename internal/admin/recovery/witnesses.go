@@ -110,13 +110,26 @@ func (r *Recovery) checkStillClosed(ctx context.Context, p *plan) error {
 		if _, chosen := r.Heads[log.Name]; chosen || r.Stopped != nil || len(r.Copies[log.Name]) > 0 || end.Size == 0 {
 			continue
 		}
-		open := slices.DeleteFunc(r.witnessed(ctx, log), func(s *protocol.WitnessState) bool { return s == nil || s.Closure != protocol.Open })
-		if 2*len(open) > len(log.Witnesses) {
+		if mayBeOpen(r.witnessed(ctx, log)) {
 			return api.Errorf(api.Invalid, "log %q is open at its witnesses, so it may have saved updates since %q was filled. Name its latest copies with --copy. "+
 				"To give any such updates up, say %s", log.Name, r.Target.Name, r.describe(end))
 		}
 	}
 	return nil
+}
+
+// mayBeOpen reports whether some witness holds a log open, and those that hold it closed are no majority.
+// A silent witness may be open too, and a closed one may have missed a cancellation.
+func mayBeOpen(states []*protocol.WitnessState) bool {
+	open, closed := 0, 0
+	for _, state := range states {
+		if state != nil && state.Closure == protocol.Open {
+			open++
+		} else if state != nil {
+			closed++
+		}
+	}
+	return open > 0 && 2*closed <= len(states)
 }
 
 // among returns those logs before the target that have one of some names.
@@ -125,18 +138,19 @@ func (r *Recovery) among(names []string) []*layout.Log {
 }
 
 // checkWhole refuses to copy values while an erasure of one may be missing from the trail.
-// A trial cluster is one folder, all of which has been read.
+// A trial cluster is one folder, all of which has been read, so only a backup that the operator names is in doubt there.
 func (r *Recovery) checkWhole(p *plan, whole bool) error {
-	if r.Unwitnessed || r.Stopped != nil {
+	if r.Unwitnessed {
 		return nil
 	}
+	trial := r.Stopped != nil
 	const advice = "copy every operator's erasures/ into this folder's, and say " + waiver
 	for _, s := range p.sources {
-		if !whole {
+		if !whole && !trial {
 			return api.Errorf(api.Unavailable, "the record of erasures may be incomplete, so the copy of log %q could bring an erased value back. "+
 				"No running replica is sure to have all of it, and neither are most witnesses: each that answered has restarted since the log died. To go on, %s", s.log.Name, advice)
 		}
-		if !slices.ContainsFunc(r.Copies[s.log.Name], keepsErasures) {
+		if !slices.ContainsFunc(r.Copies[s.log.Name], func(c Copy) bool { return trial && c.Found || keepsErasures(c) }) {
 			return api.Errorf(api.Invalid, "the copies of log %q were made by release 0.5.0 or earlier, which kept erasures only in operators' folders. "+
 				"Give a later copy, or %s", s.log.Name, advice)
 		}

@@ -1,0 +1,103 @@
+package simtest
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+)
+
+// cancelAndSave cancels a recovery to the second log, and stops the first again once it has saved an update.
+func (r *rescue) cancelAndSave() {
+	r.t.Helper()
+	r.need(second(r.job("new").Cancel(ctx)))
+	if r.restart("old"); !r.saves("old") {
+		r.t.Fatal("the log stays closed")
+	}
+}
+
+// recoverUnlessRefused reports whether a recovery was made. A refusal must name the given way on.
+func (r *rescue) recoverUnlessRefused(job *recovery.Recovery, wayOn string) bool {
+	r.t.Helper()
+	if _, err := job.Preview(ctx, true); err != nil && strings.Contains(err.Error(), wayOn) {
+		return false
+	}
+	r.recover(job)
+	return true
+}
+
+// The third witness misses the cancellation, and the first is then lost. So only one of the three says that the log is open.
+func TestACancelledFillIsNotPublishedOnTheWordOfAStaleWitness(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.fill(r.job("new", r.kill("old")))
+	r.Machine("old-witness-3").Kill()
+	r.cancelAndSave()
+	r.Machine("old-witness-1").Kill()
+	r.refuses(r.job("new"), "may have saved updates since")
+}
+
+func TestACancelledFillIsNotPublishedInALogWithNoWitness(t *testing.T) {
+	knownbug.Expect(t, "got <nil>, want a refusal")
+	r := startWitnessedRescue(t, 1, 0)
+	r.Sleep(refillTime)
+	first, again := r.job("new", r.kill("old")), r.job("new")
+	first.Unwitnessed, again.Unwitnessed = false, false
+	r.fill(first)
+	r.cancelAndSave()
+	r.refuses(again, "may have saved updates since")
+}
+
+// A trial cluster's own folders have taken every erasure, and a backup of them need not have.
+func TestABackupOfAnEarlierReleaseNeedsTheWaiverInATrialCluster(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 0)
+	job := r.job("new", r.kill("old"))
+	job.Unwitnessed, job.Stopped = false, map[string]host.Disk{}
+	r.need(job.Copies["old"][0].Disk.Remove(erasures.FileName))
+	r.refuses(job, "made by release 0.5.0 or earlier")
+	job.Copies["old"][0].Found = true
+	r.fill(job)
+}
+
+// The operator first tries the backup on a replica of the dead log. That gives it a record of erasures, though it never catches up.
+func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *testing.T) {
+	knownbug.Expect(t, `alice is "personal", want "erased"`)
+	r := startWitnessedRescue(t, 1, 1)
+	r.set("alice", "personal")
+	disk := r.copyOf(r.backUp("old")).Disk.(*sim.Disk)
+	r.need(disk.Remove(erasures.FileName))
+	r.need(disk.Sync())
+	r.eraseUnshared(r.colleague(), "alice")
+	r.Sleep(refillTime)
+	r.stop("old")
+	restore(r.Machine("old-a-1"), disk.Snapshot())
+	r.Sleep(refillTime)
+	r.stop("old")
+	if r.recoverUnlessRefused(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}), waiver) {
+		r.expect("alice", "erased")
+	}
+}
+
+// The folder that withdrew the erasure fills the log, and is lost. The next is asked about that erasure, and wants it.
+func TestAnErasureThatARepeatedFillIsToldToApplyIsNotPassedOver(t *testing.T) {
+	knownbug.Expect(t, `alice is "personal", want "erased"`)
+	r := startWitnessedRescue(t, 1, 1)
+	r.set("alice", "personal")
+	stale := r.backUp("old")
+	id, err := r.eraseOver(r.operator.Net, r.folder, "alice")
+	r.need(err)
+	r.withdraw(id)
+	r.stop("old")
+	r.fill(r.job("new", stale))
+	r.state = sim.NewDisk(0)
+	r.need(os.RemoveAll(filepath.Join(r.folder.Dir, "erasures")))
+	r.refuses(r.job("new", stale), "--erasure "+id)
+	if r.recoverUnlessRefused(wanting(r.job("new", stale), id), "keyferry erase") {
+		r.expect("alice", "erased")
+	}
+}
