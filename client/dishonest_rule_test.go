@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -221,8 +222,10 @@ func (w *traceWorld) noticed(a acceptance) bool {
 }
 
 // refused reports whether a phone's monitoring still fails. To be told for months that a log has
-// nearly finished is no warning.
-func (p *tracePhone) refused() bool { return p.failure != nil && !api.Is(p.failure, api.Unfinished) }
+// nearly finished is no warning, and nor is a lack that the app's next pin would end.
+func (p *tracePhone) refused() bool {
+	return p.failure != nil && !api.Is(p.failure, api.Unfinished) && !errors.Is(p.failure, client.ErrUnconfirmed)
+}
 
 func (p *tracePhone) uncompared() bool {
 	return slices.ContainsFunc(p.Logs(), func(l client.LogReport) bool { return l.Uncompared != nil })
