@@ -359,7 +359,7 @@ func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 			p.warned[earlier] = true
 		}
 	default:
-		p.warned[era] = p.warned[era] || change.Caveat != client.CaveatSeal // no answer rests on that seal, so it excuses none
+		p.warned[era] = true
 		if w.honest {
 			w.breaks("a phone was given a caveat")
 		}

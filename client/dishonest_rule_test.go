@@ -4,7 +4,6 @@ package client_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -222,10 +221,8 @@ func (w *traceWorld) noticed(a acceptance) bool {
 }
 
 // refused reports whether a phone's monitoring still fails. To be told for months that a log has
-// nearly finished is no warning, and nor is a lack that the app's next pin would end.
-func (p *tracePhone) refused() bool {
-	return p.failure != nil && !api.Is(p.failure, api.Unfinished) && !errors.Is(p.failure, client.ErrUnconfirmed)
-}
+// nearly finished is no warning.
+func (p *tracePhone) refused() bool { return p.failure != nil && !api.Is(p.failure, api.Unfinished) }
 
 func (p *tracePhone) uncompared() bool {
 	return slices.ContainsFunc(p.Logs(), func(l client.LogReport) bool { return l.Uncompared != nil })

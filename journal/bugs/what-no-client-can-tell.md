@@ -6,7 +6,7 @@ argued to be unfixable, so each was tried again. Three parts could be mended: [`
 
 Each proof below has one shape. A client's result depends only on its stored state, its arguments, its clock and the bytes that it is sent. So if two histories give it the
 same of those, or bytes that it cannot tell apart without breaking a hash, it does the same in both. If they call for different results, it is wrong in one. We say which we
-chose, and why. Each had a test in `client/limits_test.go` that was expected to fail. [A later review](../a-review-of-what-a-phone-checks.md) says which still stand.
+chose, and why. Each has a test in `client/limits_test.go` that is expected to fail.
 
 ## Equal bytes in one slot
 
