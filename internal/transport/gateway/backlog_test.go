@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -92,5 +93,26 @@ func TestAPipelinesLaterTokensAreVerifiedBehindTheGate(t *testing.T) {
 	}
 	if calls := r.calls.Load(); calls != 2 {
 		t.Errorf("the backend had %d calls", calls)
+	}
+}
+
+// All pipelines' unverified requests share one account, and one valid token lets a pipeline fill it with forgeries.
+func TestOnePipelinesForgedTokensShutOutNoOthersNewToken(t *testing.T) {
+	knownbug.Expect(t, "a valid new token was refused")
+	r := newRig(t, 4<<20, mirror)
+	vouched := func() func(token string) error {
+		read := must(r.openPipe(new(connection), string(api.OpSearch), func() {}))
+		must(read(r.searchPayload("q")))
+		return func(token string) error {
+			_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))
+			return err
+		}
+	}
+	forger, edge := vouched(), vouched()
+	for range r.scheduler.Memory() / queuedCost {
+		_ = forger("forged") // those that are not refused wait for the gate
+	}
+	if err := edge(r.minter.Owner([]byte("alice"), time.Hour)); err != nil {
+		t.Errorf("a valid new token was refused: %v", err)
 	}
 }
