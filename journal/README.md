@@ -2,7 +2,7 @@
 
 Each entry is one decision: the problem, the options with their figures, and what we guessed wrongly.
 The figures are those of their day, many from a busy machine. [Performance](../docs/performance.md) has
-the current ones. Start with [the last round](last-round.md), which says where the work stands and lists each bug of 0.4.0. Then read [the main
+the current ones. Start with [where the work stands](where-the-work-stands.md). [The round before](last-round.md) lists each bug of 0.4.0. Then read [the main
 job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](lookup-servers.md), [on 128 cores](on-128-cores.md) and [the earlier bugs](bugs.md).
 
 | On | Entry | The question |
@@ -27,8 +27,16 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | One log | [Sign only what is committed](sign-after-commit.md) | Why can a deposed leader not fork the log? |
 | | [Restart and recovery](restart-recovery.md) | What if a sequencer's disk has gone back? |
 | | [A cold start](cold-start.md) | How does a log rule out a later head than the one that it has? |
+| | [Witnesses are asked first](reserving-heads.md) | How does a restored log sign no second head? This replaces the cold start's rule of recent witnesses. |
+| | [Incarnations](incarnations.md) | How does only one process count under a node's name? |
+| | [When a leader hands over](when-a-leader-hands-over.md) | Which slowness should change the leader, and how often? |
 | | [Spreading the feed](spreading-the-feed.md) | How does a leader keep its lead through a full-size move? |
 | | [Leases and readiness](leases-and-readiness.md) | When does a frozen machine's lease end, and what should a balancer be told? |
+| | [One decision for P3](one-decision-for-p3.md) | How is freshness decided by one pure function? |
+| | [The clock that leases need](the-clock-that-leases-need.md) | Can a lease do without any right clock, and at what price? |
+| | [Leases carry token keys](leases-carry-token-keys.md) | How does a dropped key reach a server with old files? |
+| | [No repair for being slow](no-repair-for-being-slow.md) | How far behind may a replica fall, and still catch up? |
+| | [Leaves in pages](leaves-in-pages.md) | Which store has a heap of fixed size, and what does it cost beside the other two? |
 | | [Storage layout](storage-layout.md) | How does the prefix tree of every entry fit in 500 bytes a version? |
 | | [Labels' fronts, and the upgrade](label-fronts.md) | How do records get smaller, without losing the data of 0.1.0? |
 | | [The page cache](page-cache.md) | Why did lookups wait for the disk when their pages would have fitted? |
@@ -42,6 +50,9 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [The tail of lookups](the-tail-of-lookups.md) | What did lookups and leases still wait behind? |
 | | [Lookups beside a wave](lookups-beside-a-wave.md) | How do they keep their turn through a wave, an epoch and a burst of connections? |
 | | [Choosing a peer](choosing-a-peer.md) | How does a slow replica lose its share, and win it back? |
+| | [Bounded calls](bounded-calls.md) | What does one routing loop gain, with a bound for each peer and class? |
+| | [Classes that share no fate](classes-that-share-no-fate.md) | How does a backlog of one kind leave the others their memory? |
+| | [A backlog of monitoring](monitoring-backlog.md) | How did the gateway collapse once the voters no longer did? |
 | Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
 | | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
 | | [The past on disk](past-on-lookup-servers.md) | How does a lookup server answer monitoring at any time? |
@@ -61,6 +72,9 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? |
 | | [A move in twenty minutes](faster-move.md) | Why did the first full-size move take 28, and what made its successors collapse? |
 | | [Guarding a move](guarding-a-move.md) | Who stops the fence, and how long are the leases at rest? |
+| | [A move beside a slow machine](a-move-beside-a-slow-machine.md) | Whose trouble may hold the fence? |
+| | [Large values in a move](large-values-in-a-move.md) | How is what is frozen bounded in bytes, and a mover that loses large packets found? |
+| | [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) | What does a phone need before it trusts a successor? |
 | | [Why closing is sound](closing.md) | How does monitoring end in a log that has stopped? |
 | | [Closing as an owner](owner-close.md) | Must an owner be shown where each version was added? |
 | | [Closing climbs the map](closing-climbs-the-map.md) | Why can an owner not drop its own monitoring when it closes? |
@@ -72,6 +86,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [A receipt that counts](receipt-counts.md) | What does an exception commit to, and how does a receipt pass 128 cohorts? |
 | | [Erasure after the seal](erasure-after-the-seal.md) | Where does a log that takes no entry keep its erasures? |
 | | [A way out of a dead log](recovery.md) | Who may say where a log ends, when the log cannot? |
+| | [Erasures outlast the folder](erasures-outlast-the-folder.md) | How does a recovery learn of erasures that are later than its backup? |
 | | [What outlasts a log](what-outlasts-a-log.md) | What must a phone keep when it forgets a log? |
 | | [A missing copy, written over](a-missing-copy-written-over.md) | Which lies did a retirement hide, and what is a log held to when it comes back? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |
@@ -82,6 +97,9 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Saving first](saving-first.md) | How does a device that is far behind revoke a key? |
 | | [A review of saving first](review-of-leaps.md) | Does it hold against a dishonest log, and through a retirement? |
 | | [One slot](one-slot.md) | How did two write paths and eight flags become one compare-and-set? |
+| | [The app acknowledges an outcome](the-app-acknowledges-an-outcome.md) | When is a repeated update a new one? |
+| | [The opening identifies a write](the-opening-identifies-a-write.md) | How does a device tell its own write from equal bytes? |
+| | [One rule for a revived key](one-rule-for-a-revived-key.md) | What sets the `Reverted` flag, and what ends it? |
 | | [The client, in parts](client-in-parts.md) | How is it built so that no check is forgotten? |
 | | [Forks, by default](forks-by-default.md) | How does a phone look for a fork with no other phone's help? |
 | | [Monitoring within a budget](monitor-budget.md) | How does a long list finish in a background task? |
@@ -109,6 +127,11 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [A search with accidents](search-with-accidents.md) | Why did that search miss twenty faults, and what does it find now? |
 | | [Every interleaving](every-interleaving.md) | Is there an order of events in which an update goes wrong? |
 | | [A second look at forks and stalls](review-of-safety.md) | What did reading find that seeds had not? |
+| | [A review of the safety core](a-review-of-the-safety-core.md) | What did a second reader find in reservations, incarnations and leases? |
+| | [A review of what a phone checks](a-review-of-what-a-phone-checks.md) | What did one find in the client, and which limits can no system lift? |
+| | [An outside check of witnesses and the roll](an-outside-check-of-witnesses-and-the-roll.md) | Do the promises hold on real processes? |
+| | [The overload drill](overload-drill.md) | How does one machine show a collapse? |
+| | [Overload in the simulation](overload-in-the-simulation.md) | What can simulated time show of the same triggers? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |
 | Scale | [The wave](wave.md) | What does a returning phone cost the servers? |
 | | [The wave on lookup servers](wave-on-lookup-servers.md) | How does a server that holds the present prove the past? |
@@ -118,4 +141,5 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Full size, again](full-size-again.md) | What did it take to carry the whole load, and why not on 128 cores? |
 | | [Voters at full size](voters-at-full-size.md) | What held up the voting replicas in a full-size move? |
 | | [A voter of one core](a-voter-of-one-core.md) | What does a moved label cost a replica, and what can it leave out? |
+| | [A run that is hard to lose](a-run-that-is-hard-to-lose.md) | How does one script take many machines through a drill? |
 | | [Past the test](past-the-test.md) | What would break first at 2 billion? |
