@@ -21,6 +21,9 @@ The price is that a restarted witness is not ready while no sequencer can answer
 
 **The upgrade test rolled in one order.** It never started a new server beside sequencers of 0.5.0, and had missed a real break that way. It now rolls both ways in both orders under load, and ends with `keyferry reserve`.
 
+**The roll to an imagined next release failed.** `submit` had gained a last field, which the writes of a move, an import or an erasure left out. A field that the next release appended
+was read in its place, and the seal failed with "malformed message". Every caller now sends it, as the rules for calls require. No released program was affected.
+
 **`keyferry reserve` gave no advice when it came too early.** It said "this node does not answer start-reserving", or "old-seq-1 does not lead". It now says what to upgrade.
 
 ## The scripts of earlier bugs

@@ -44,7 +44,7 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) 
 		return size, err
 	default:
 		return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-			return follow.ToLeader(ctx, w.follower, protocol.Submit, chunk, bulkSubmitLimit)
+			return follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, &protocol.Submission{Writes: *chunk}, bulkSubmitLimit)
 		})
 	}
 }

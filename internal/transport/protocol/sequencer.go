@@ -24,6 +24,7 @@ var (
 var (
 	// Submit orders writes, and returns once their admission is committed.
 	// Repeating it is safe: a write that was admitted conflicts with itself.
+	// This is the request of 0.5.0. Nodes send SubmitUpdates, so that a later release can add a field after its last.
 	Submit = rpc.Method[Writes, Verdicts]{Name: "submit", Callers: replicas}
 	// Vote reports partitions' states. A replica repeats it until it has the head.
 	Vote = rpc.Method[Ballot, rpc.None]{Name: "vote", Callers: replicas}
