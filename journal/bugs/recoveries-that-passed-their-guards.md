@@ -23,12 +23,22 @@ Each log had one sequencer and one replica, and there was no load.
 | --- | --- | --- |
 | One of three witnesses misses `--cancel`, the log saves an update, and another witness is lost. Step 7 published the old fill, without that update. | The check refused only if most witnesses said "open", so silence counted as "closed". | Fixed. One open witness is enough, unless most are closed. |
 | In a trial cluster, a backup by 0.5.0 brought back a value that a colleague had erased, with no waiver. | The check for such backups was skipped there, even for a named `--copy`. | Fixed. Only the cluster's own folders are exempt. |
-| In a log with no witness, step 7 publishes a cancelled fill, and drops later updates. | Only witnesses record a cancellation. Step 5 needs no waiver there either, if a running replica is sure of the erasures. | Open. `--cancel` could leave a note beside the fill's. |
+| In a log with no witness, step 7 publishes a cancelled fill, and drops later updates. | Only witnesses record a cancellation. Step 5 needs no waiver there either, if a running replica is sure of the erasures. | Fixed. `--cancel` leaves a note beside the fill's. |
 | A backup by 0.5.0 needs no waiver once a replica of this release has started on it, so an unshared erasure is undone. | The check looks for `erasures-1`, which a replica creates before it has caught up. | Open. The mark should mean that the replica has served. |
 | A fill copies a value whose erasure was withdrawn. A repeat from another folder asks about it, accepts `--erasure ID`, and leaves the value. | A copy never replaces one, and a fill's note lists withdrawn erasures as if it had applied them. | Open. The repeat should refuse, and name `erase`. |
 
-Both fixes only add refusals, and each refusal names a way on, so neither can make a recovery impossible.
+The fixes only add refusals, and each refusal names a way on, so none can make a recovery impossible.
 A cancellation succeeds at most witnesses, and step 7 without a waiver hears from most. So it hears from one that was opened, unless that one's disk was restored.
 The tests of all five are in `simtest/recovery_guards_test.go`.
 
 Our wrong guess was that a rotation would change the records' key, and so hide them all. We did not try `--stolen`, a move in progress, or several cells.
+
+## Why the later fixes are safe
+
+A second reader reviewed the first two fixes and made the rest, which have had no review of their own.
+
+**A cancellation.** Its note is in the folder before any witness is opened, and goes to every keeper that answers. The new log must be running,
+so its replicas are normally among them. Nothing takes the note back, so every later step 7 for that target needs named copies or `--head`.
+That also covers two gaps that the review found in the rule for witnesses: all of them silent under a waiver, and a restored one.
+The review found too that a folder which was merely found in a bundle passed for the latest copy, even if it could not be read. It no longer does.
+In a log with no witness, nothing notices a start without `--cancel`, or a colleague's cancellation that reached no surviving keeper.

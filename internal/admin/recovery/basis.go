@@ -19,7 +19,8 @@ import (
 // waived the witnesses, an earlier release left it in a colleague's folder, or it was tried while the log was dead.
 // The fill's copies are younger than such an erasure, so it does not cover them, and the operator must erase its labels again.
 
-// Basis is what a fill went by. The trail keeps one from before the first copy, and another with the last two fields.
+// Basis is what a fill went by. The trail keeps one from before the first copy, another with Ended and FilledBy,
+// and one with Reopened for each cancellation.
 type Basis struct {
 	Log         string       `json:"log"`
 	ID          kt.Hash      `json:"id"` // of that log, since one that is replaced may leave its name to the next
@@ -33,6 +34,8 @@ type Basis struct {
 
 	Ended    kt.Timestamp `json:"ended,omitempty"`
 	FilledBy kt.Size      `json:"filled_by,omitempty"`
+
+	Reopened string `json:"reopened,omitempty"` // a log that a cancellation has let run again
 }
 
 func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMilli()) }

@@ -104,14 +104,17 @@ func (r *Recovery) checkWitnesses(ctx context.Context, p *plan) error {
 
 // checkStillClosed refuses to finish a fill on trust once a log has been opened again, since it may have saved updates meanwhile.
 // The operator must name its latest copies, which checkCopiesAgain compares, or else give those updates up.
+// A copy that is only found does not count, since it may be stale or unreadable.
 func (r *Recovery) checkStillClosed(ctx context.Context, p *plan) error {
 	for _, log := range r.among(p.abandoned) {
 		end, _ := p.notice.End(log.ID())
-		if _, chosen := r.Heads[log.Name]; chosen || r.Stopped != nil || len(r.Copies[log.Name]) > 0 || end.Size == 0 {
+		named := slices.ContainsFunc(r.Copies[log.Name], func(c Copy) bool { return !c.Found })
+		if _, chosen := r.Heads[log.Name]; chosen || r.Stopped != nil || named || end.Size == 0 {
 			continue
 		}
-		if mayBeOpen(r.witnessed(ctx, log)) {
-			return api.Errorf(api.Invalid, "log %q is open at its witnesses, so it may have saved updates since %q was filled. Name its latest copies with --copy. "+
+		cancelled := slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Reopened == log.Name })
+		if cancelled || mayBeOpen(r.witnessed(ctx, log)) {
+			return api.Errorf(api.Invalid, "log %q is open at its witnesses or was opened by --cancel, so it may have saved updates since %q was filled. Name its latest copies with --copy. "+
 				"To give any such updates up, say %s", log.Name, r.Target.Name, r.describe(end))
 		}
 	}
@@ -197,6 +200,10 @@ func (r *Recovery) Cancel(ctx context.Context) (opened []string, _ error) {
 			continue
 		} else if err != nil {
 			return nil, fmt.Errorf("%w. It may have recorded a notice, so start it, or replace it in the cluster file", err)
+		}
+		// The note comes first, so that no log runs again without one. The log may have no witness, or lose those that it has.
+		if err := r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Reopened: log.Name}); err != nil {
+			return nil, err
 		}
 		// If a notice is recorded from now on, its publisher closes the log for good, which outranks this.
 		if silent := lackingMajority(log, r.setClosure(ctx, log, protocol.Open)); len(silent) > 0 {

@@ -43,13 +43,16 @@ func TestACancelledFillIsNotPublishedOnTheWordOfAStaleWitness(t *testing.T) {
 }
 
 func TestACancelledFillIsNotPublishedInALogWithNoWitness(t *testing.T) {
-	knownbug.Expect(t, "got <nil>, want a refusal")
 	r := startWitnessedRescue(t, 1, 0)
 	r.Sleep(refillTime)
 	first, again := r.job("new", r.kill("old")), r.job("new")
 	first.Unwitnessed, again.Unwitnessed = false, false
 	r.fill(first)
 	r.cancelAndSave()
+	r.refuses(again, "may have saved updates since")
+	r.need(os.RemoveAll(filepath.Join(r.folder.Dir, "erasures"))) // as if a colleague had cancelled
+	r.refuses(again, "may have saved updates since")
+	again.Copies["old"] = []recovery.Copy{{Found: true, Busy: os.ErrPermission}}
 	r.refuses(again, "may have saved updates since")
 }
 
