@@ -25,7 +25,7 @@ Each log had one sequencer and one replica, and there was no load.
 | In a trial cluster, a backup by 0.5.0 brought back a value that a colleague had erased, with no waiver. | The check for such backups was skipped there, even for a named `--copy`. | Fixed. Only the cluster's own folders are exempt. |
 | In a log with no witness, step 7 publishes a cancelled fill, and drops later updates. | Only witnesses record a cancellation. Step 5 needs no waiver there either, if a running replica is sure of the erasures. | Fixed. `--cancel` leaves a note beside the fill's. |
 | A backup by 0.5.0 needs no waiver once a replica of this release has started on it, so an unshared erasure is undone. | The check looks for `erasures-1`, which a replica creates before it has caught up. | Open. The mark should mean that the replica has served. |
-| A fill copies a value whose erasure was withdrawn. A repeat from another folder asks about it, accepts `--erasure ID`, and leaves the value. | A copy never replaces one, and a fill's note lists withdrawn erasures as if it had applied them. | Open. The repeat should refuse, and name `erase`. |
+| A fill copies a value whose erasure was withdrawn. A repeat from another folder asks about it, accepts `--erasure ID`, and leaves the value. | A copy never replaces one, and a fill's note lists withdrawn erasures as if it had applied them. | Fixed. The repeat refuses, and names `erase`. |
 
 The fixes only add refusals, and each refusal names a way on, so none can make a recovery impossible.
 A cancellation succeeds at most witnesses, and step 7 without a waiver hears from most. So it hears from one that was opened, unless that one's disk was restored.
@@ -42,3 +42,7 @@ so its replicas are normally among them. Nothing takes the note back, so every l
 That also covers two gaps that the review found in the rule for witnesses: all of them silent under a waiver, and a restored one.
 The review found too that a folder which was merely found in a bundle passed for the latest copy, even if it could not be read. It no longer does.
 In a log with no witness, nothing notices a start without `--cancel`, or a colleague's cancellation that reached no surviving keeper.
+
+**An erasure that was passed over.** Before its first copy, each run notes the erasures that its folder has withdrawn. Another folder applies such an
+erasure only if the operator names it, and that is now refused while the fill's copies may be served. Withdrawing it there too always lifts the refusal.
+One gap is left, by reading: `--stolen` ignores another folder's withdrawal, so a repeat from a folder that holds the erasure itself is not asked.

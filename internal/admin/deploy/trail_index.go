@@ -117,6 +117,11 @@ func (x *TrailIndex) naming(label []byte) []mention {
 // IDs returns the ID of every erasure, oldest first.
 func (x *TrailIndex) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
 
+// WithdrawnHere implements recovery.Trail.
+func (x *TrailIndex) WithdrawnHere() []string {
+	return slices.DeleteFunc(x.IDs(), func(id string) bool { return x.withdrawn[id] != withdrawnHere })
+}
+
 // List returns the summary of each erasure that named a label, oldest first. With no label, it returns them all.
 func (x *TrailIndex) List(label []byte) []TrailEntry {
 	list, mentions := []TrailEntry{}, x.mentions(label)

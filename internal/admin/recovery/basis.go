@@ -27,6 +27,7 @@ type Basis struct {
 	Began       kt.Timestamp `json:"began,omitempty"`
 	Abandoned   []string     `json:"abandoned,omitempty"` // none if the fill reads no log, and so can bring nothing back
 	Erasures    []string     `json:"erasures,omitempty"`  // their IDs, in order
+	Withdrawn   []string     `json:"withdrawn,omitempty"` // those of them that its folder had given up, so that it copied their values
 	Unwitnessed bool         `json:"unwitnessed,omitempty"`
 	// Read names the logs that the fill copied from. Dropped names the lost logs from which no value has reached its log.
 	Read    []string `json:"read,omitempty"`
@@ -42,7 +43,7 @@ func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMil
 
 // beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
 func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
-	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.IDs(), Unwitnessed: r.Unwitnessed}
+	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.IDs(), Withdrawn: r.Trail.WithdrawnHere(), Unwitnessed: r.Unwitnessed}
 	for _, s := range p.sources {
 		b.Read, b.Abandoned = append(b.Read, s.log.Name), p.abandoned
 	}
@@ -95,6 +96,7 @@ func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _
 		if found {
 			b.Erasures = intersect(all.Erasures, b.Erasures)
 		}
+		all.Withdrawn = append(all.Withdrawn, b.Withdrawn...)
 		all.Read, all.Dropped = append(all.Read, b.Read...), append(all.Dropped, b.Dropped...)
 		all.Erasures, all.Abandoned, all.Unwitnessed, found = b.Erasures, append(all.Abandoned, b.Abandoned...), all.Unwitnessed || b.Unwitnessed, true
 	}
@@ -170,6 +172,25 @@ func isDropped(log string, later []Basis) bool {
 		return slices.ContainsFunc(later, func(b Basis) bool { return slices.Contains(b.Read, name) })
 	}
 	return slices.ContainsFunc(later, func(b Basis) bool { return slices.Contains(b.Dropped, log) && !slices.ContainsFunc(b.Dropped, read) })
+}
+
+// checkWanted refuses an erasure that the operator wants, if a fill has passed over it. No run can apply it any more,
+// since that fill's copies are never replaced, and are younger than the erasure.
+func (r *Recovery) checkWanted() error {
+	if len(r.Erasures) == 0 {
+		return nil
+	}
+	fills, err := r.fills()
+	givenUp := r.Trail.WithdrawnHere()
+	for _, fill := range fills {
+		for _, id := range fill.Withdrawn {
+			if r.Wants(id) && !slices.Contains(givenUp, id) && !r.isLost(fill.Log) {
+				return api.Errorf(api.Invalid, "erasure %s was withdrawn when log %q was filled, so a recovery can no longer apply it. "+
+					"Run 'keyferry erasures --withdraw %[1]s' and go on. To destroy its values, run 'keyferry erase' for its labels once the fill has ended", id, fill.Log)
+			}
+		}
+	}
+	return err
 }
 
 // Repeats says which later erasures of its labels make up for one that a fill lacked.

@@ -27,6 +27,8 @@ type Trail interface {
 	Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error)
 	// IDs returns the ID of every erasure, in order.
 	IDs() []string
+	// WithdrawnHere returns those of them that the operator's own folder has given up.
+	WithdrawnHere() []string
 	// Names reports whether some erasure named a label.
 	Names(label []byte) bool
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.

@@ -97,6 +97,9 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 	if err == nil {
 		whole, err = r.gatherTrail(ctx)
 	}
+	if err == nil {
+		err = r.checkWanted()
+	}
 	if err != nil {
 		return nil, new(plan), err
 	}

@@ -88,7 +88,6 @@ func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *tes
 
 // The folder that withdrew the erasure fills the log, and is lost. The next is asked about that erasure, and wants it.
 func TestAnErasureThatARepeatedFillIsToldToApplyIsNotPassedOver(t *testing.T) {
-	knownbug.Expect(t, `alice is "personal", want "erased"`)
 	r := startWitnessedRescue(t, 1, 1)
 	r.set("alice", "personal")
 	stale := r.backUp("old")
@@ -100,7 +99,10 @@ func TestAnErasureThatARepeatedFillIsToldToApplyIsNotPassedOver(t *testing.T) {
 	r.state = sim.NewDisk(0)
 	r.need(os.RemoveAll(filepath.Join(r.folder.Dir, "erasures")))
 	r.refuses(r.job("new", stale), "--erasure "+id)
-	if r.recoverUnlessRefused(wanting(r.job("new", stale), id), "keyferry erase") {
-		r.expect("alice", "erased")
-	}
+	r.refuses(wanting(r.job("new", stale), id), "'keyferry erase'")
+	r.refuses(wanting(r.job("new", stale), recovery.AllErasures), "'keyferry erase'")
+	r.withdraw(id)
+	r.recover(r.job("new", stale))
+	r.erase("alice")
+	r.expect("alice", "erased")
 }
