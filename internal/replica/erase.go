@@ -5,8 +5,10 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/erasures"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -14,6 +16,25 @@ import (
 
 // keepErasures holds the directory's records of erasures, so that every backup of this replica has them.
 func (r *Replica) keepErasures(ctx context.Context) error { return erasures.Keep(ctx, r.env, r.Ready) }
+
+// erasureKeeper returns the job that keeps the record of erasures. It first marks a store that is older than
+// that record, and so must be called before the follower can make a new one.
+func (r *Replica) erasureKeeper() (func(context.Context) error, error) {
+	if empty, err := store.IsEmpty(r.env.Disk); empty || err != nil {
+		return r.keepErasures, err
+	}
+	if marked, err := erasures.MarkInherited(r.env.Disk); !marked || err != nil {
+		return r.keepErasures, err
+	}
+	unmark := func(ctx context.Context) error { return erasures.UnmarkOnce(ctx, r.env.Host, r.env.Disk, r.leased) }
+	return func(ctx context.Context) error { return host.All(ctx, r.env.Host, r.keepErasures, unmark) }, nil
+}
+
+// leased reports whether a lease shows the store to be current. Ready is weaker: it also holds in a sealed log, and in one with no leader.
+func (r *Replica) leased() bool {
+	state := r.follower.State()
+	return state.Phase == protocol.Serving && !state.Sealed && r.follower.Leases.Current(state.Cursor.Heads)
+}
 
 // readErasures brings a sealed log's store up to date with the erasures that later logs record.
 func (r *Replica) readErasures(ctx context.Context) error {

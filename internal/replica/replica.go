@@ -129,7 +129,10 @@ func (r *Replica) Router() *route.Router { return r.router }
 
 // Run follows the log until ctx ends or the disk fails.
 func (r *Replica) Run(ctx context.Context) error {
-	err := host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor, r.keepErasures)
+	keepErasures, err := r.erasureKeeper()
+	if err == nil {
+		err = host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor, keepErasures)
+	}
 	if ctx.Err() != nil {
 		return nil
 	}

@@ -24,7 +24,7 @@ Each log had one sequencer and one replica, and there was no load.
 | One of three witnesses misses `--cancel`, the log saves an update, and another witness is lost. Step 7 published the old fill, without that update. | The check refused only if most witnesses said "open", so silence counted as "closed". | Fixed. One open witness is enough, unless most are closed. |
 | In a trial cluster, a backup by 0.5.0 brought back a value that a colleague had erased, with no waiver. | The check for such backups was skipped there, even for a named `--copy`. | Fixed. Only the cluster's own folders are exempt. |
 | In a log with no witness, step 7 publishes a cancelled fill, and drops later updates. | Only witnesses record a cancellation. Step 5 needs no waiver there either, if a running replica is sure of the erasures. | Fixed. `--cancel` leaves a note beside the fill's. |
-| A backup by 0.5.0 needs no waiver once a replica of this release has started on it, so an unshared erasure is undone. | The check looks for `erasures-1`, which a replica creates before it has caught up. | Open. The mark should mean that the replica has served. |
+| A backup by 0.5.0 needs no waiver once a replica of this release has started on it, so an unshared erasure is undone. | The check looks for `erasures-1`, which a replica creates before it has caught up. | Fixed. Such a folder is marked until the replica has caught up. |
 | A fill copies a value whose erasure was withdrawn. A repeat from another folder asks about it, accepts `--erasure ID`, and leaves the value. | A copy never replaces one, and a fill's note lists withdrawn erasures as if it had applied them. | Fixed. The repeat refuses, and names `erase`. |
 
 The fixes only add refusals, and each refusal names a way on, so none can make a recovery impossible.
@@ -46,3 +46,9 @@ In a log with no witness, nothing notices a start without `--cancel`, or a colle
 **An erasure that was passed over.** Before its first copy, each run notes the erasures that its folder has withdrawn. Another folder applies such an
 erasure only if the operator names it, and that is now refused while the fill's copies may be served. Withdrawing it there too always lifts the refusal.
 One gap is left, by reading: `--stolen` ignores another folder's withdrawal, so a repeat from a folder that holds the erasure itself is not asked.
+
+**A backup by 0.5.0.** A replica that finds a store and no `erasures-1` syncs the empty file `inherited-1` before it creates the set. It removes that mark
+once it serves under a current lease, and so has every erasure that its log has taken. At no crash does the folder have the set and lack a mark that is due.
+Being ready is too weak, since a replica of a sealed or leaderless log can be. So the copies of a log that 0.5.0 sealed always need the waiver.
+We marked the doubtful folders and not the sound ones, so that a new replica writes nothing more.
+The review found that any one later copy excused all of a log's copies, even if it was not read. Now each copy that is read counts by itself.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -33,7 +34,9 @@ type Head struct {
 // survivor is a copy whose last head the log has signed, or has been vouched for.
 type survivor struct {
 	*store.Survivor
-	name string
+	name         string
+	found        bool // as in Copy
+	keptErasures bool // see erasures.KeptIn
 }
 
 // tip names a copy's last head.
@@ -121,7 +124,7 @@ func (s *source) open(h host.Host, c Copy) error {
 	if s.log.Config().VerifyHead(v.Head().Signed()) != nil {
 		return errors.Join(fmt.Errorf("log %q did not sign its last head", s.log.Name), v.Close())
 	}
-	s.survivors = append(s.survivors, survivor{v, c.Name})
+	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, erasures.KeptIn(c.Disk)})
 	return nil
 }
 

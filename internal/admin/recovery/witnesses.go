@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
@@ -153,20 +152,13 @@ func (r *Recovery) checkWhole(p *plan, whole bool) error {
 			return api.Errorf(api.Unavailable, "the record of erasures may be incomplete, so the copy of log %q could bring an erased value back. "+
 				"No running replica is sure to have all of it, and neither are most witnesses: each that answered has restarted since the log died. To go on, %s", s.log.Name, advice)
 		}
-		if !slices.ContainsFunc(r.Copies[s.log.Name], func(c Copy) bool { return trial && c.Found || keepsErasures(c) }) {
-			return api.Errorf(api.Invalid, "the copies of log %q were made by release 0.5.0 or earlier, which kept erasures only in operators' folders. "+
-				"Give a later copy, or %s", s.log.Name, advice)
+		// Each copy that is read counts by itself, since a later one of other partitions says nothing of its values.
+		if slices.ContainsFunc(s.holders, func(v survivor) bool { return !v.keptErasures && (!trial || !v.found) }) {
+			return api.Errorf(api.Invalid, "some copies of log %q were made by release 0.5.0 or earlier, which kept erasures only in operators' folders. "+
+				"Give later copies instead, or %s", s.log.Name, advice)
 		}
 	}
 	return nil
-}
-
-func keepsErasures(c Copy) bool {
-	if c.Busy != nil {
-		return false
-	}
-	names, _ := c.Disk.List()
-	return slices.Contains(names, erasures.FileName)
 }
 
 // closeLogs closes the abandoned logs at their witnesses, so that they save nothing which the target would lack. It comes after

@@ -3,14 +3,12 @@ package simtest
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // cancelAndSave cancels a recovery to the second log, and stops the first again once it has saved an update.
@@ -20,16 +18,6 @@ func (r *rescue) cancelAndSave() {
 	if r.restart("old"); !r.saves("old") {
 		r.t.Fatal("the log stays closed")
 	}
-}
-
-// recoverUnlessRefused reports whether a recovery was made. A refusal must name the given way on.
-func (r *rescue) recoverUnlessRefused(job *recovery.Recovery, wayOn string) bool {
-	r.t.Helper()
-	if _, err := job.Preview(ctx, true); err != nil && strings.Contains(err.Error(), wayOn) {
-		return false
-	}
-	r.recover(job)
-	return true
 }
 
 // The third witness misses the cancellation, and the first is then lost. So only one of the three says that the log is open.
@@ -69,7 +57,6 @@ func TestABackupOfAnEarlierReleaseNeedsTheWaiverInATrialCluster(t *testing.T) {
 
 // The operator first tries the backup on a replica of the dead log. That gives it a record of erasures, though it never catches up.
 func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *testing.T) {
-	knownbug.Expect(t, `alice is "personal", want "erased"`)
 	r := startWitnessedRescue(t, 1, 1)
 	r.set("alice", "personal")
 	disk := r.copyOf(r.backUp("old")).Disk.(*sim.Disk)
@@ -81,9 +68,29 @@ func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *tes
 	restore(r.Machine("old-a-1"), disk.Snapshot())
 	r.Sleep(refillTime)
 	r.stop("old")
-	if r.recoverUnlessRefused(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}), waiver) {
-		r.expect("alice", "erased")
-	}
+	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}), "made by release 0.5.0 or earlier")
+}
+
+func TestAnUpgradedReplicaThatHasCaughtUpNeedsNoWaiver(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	r.set("alice", "hers")
+	disk := r.kill("old").disks["old-a-1"]
+	delete(disk, erasures.FileName)
+	restore(r.Machine("old-a-1"), disk)
+	r.restart("old")
+	r.Sleep(refillTime)
+	r.recover(r.job("new", r.kill("old")))
+	r.expect("alice", "hers")
+}
+
+// The copy that has the record of erasures ends before the head, so the values come from the other.
+func TestACopyThatIsNotReadExcusesNoBackupOfAnEarlierRelease(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	unread := r.backUp("old")
+	r.set("alice", "personal")
+	job := r.job("new", unread, r.kill("old"))
+	r.need(job.Copies["old"][1].Disk.Remove(erasures.FileName))
+	r.refuses(job, "made by release 0.5.0 or earlier")
 }
 
 // The folder that withdrew the erasure fills the log, and is lost. The next is asked about that erasure, and wants it.
