@@ -119,6 +119,7 @@ func (l *leader) hearWitnesses(ctx context.Context, limit time.Duration) (poll, 
 			return heard, err
 		}
 	}
+	l.clearance.heed(heard, l.machine.view()) // now, since the attempt may fail at the cells
 	l.clearance.polled.Store(&heard)
 	return heard, nil
 }

@@ -73,3 +73,25 @@ func TestFirstBundlesStartNoSecondLogWithinTheFirstHour(t *testing.T) {
 		t.Error("the log started afresh, with nobody vouching")
 	}
 }
+
+// The objection is heard only while too few cells answer, so no attempt at clearance gets as far as the word.
+func TestAnObjectionCancelsTheOperatorsWordBeforeTheCellsAnswer(t *testing.T) {
+	c, label, witnesses := startWitnessed(t, 1, 3)
+	c.must(second(protocol.SetClosure.Call(ctx, c.Operator.Net, witnesses[2].Name, new(protocol.Closed), time.Second)))
+	for _, m := range c.nodesOf("old") {
+		m.Kill()
+	}
+	restartAll(witnesses)
+	restartAll(c.machines(c.Layout.Log("old").Sequencers))
+	c.expectNoHead("too few voting cells")
+	c.vouchFor("old")
+	c.Sleep(5 * time.Second)
+	witnesses[2].Kill()
+	c.Sleep(5 * time.Second)
+	for _, cell := range c.Layout.Log("old").Cells {
+		restartAll(c.machines(cell.Replicas))
+	}
+	c.expectNoHead("keyferry vouch old")
+	c.vouchFor("old")
+	c.saveAndWait(label, 5*time.Second)
+}
