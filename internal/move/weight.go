@@ -14,6 +14,9 @@ const (
 	// No more is frozen than has moved in the last frozenLooks looks of the guard, and spareBytes more.
 	frozenLooks = 5
 	spareBytes  = 4 << 20
+	// A thousand labels of up to lightBytes fit spareBytes, so the sequencers' bound is enough for them.
+	// A mover's is a look or two out of date, and would only slow the move.
+	lightBytes = spareBytes / 1024
 	// sampleLabels is about how many of the latest labels make up the mean size.
 	sampleLabels = 1024
 )
@@ -46,7 +49,7 @@ func (w *weigher) limit(state *protocol.Move, period time.Duration) epoch.Rank {
 	w.moved = append(w.moved[max(len(w.moved)-looks, 0):], moved)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.bytes == 0 {
+	if w.bytes <= lightBytes*w.labels {
 		return epoch.EndRank
 	}
 	ranksPerLabel := float64(epoch.EndRank) / float64(max(state.Census.Labels, 1))
