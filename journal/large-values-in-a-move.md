@@ -37,6 +37,7 @@ A fixed bound on bytes was not built, since it would cap the pace of a large clu
 
 So the price is a slower opening when values are of middling size. For values of 100 bytes the allowance is 40,000
 labels, which is more than the sequencers open with.
+[A review](a-review-of-the-last-fixes.md) found that it could still slow a full-size move, so it now applies only above 4 KiB an account.
 
 The first guess was that fewer than 300 would be frozen, and the test first asserted that. But the movers gain pace, and
 five seconds' work grows with it. The test asserts the time frozen instead, which is what an update waits for.
