@@ -21,7 +21,7 @@ const (
 	// fanOut is how many replicas one job sends megabytes to at a time.
 	fanOut     = 16
 	retryPause = 100 * time.Millisecond
-	drainLimit = 2 * time.Second
+	drainLimit = 10 * time.Second
 )
 
 // call makes a call, for as long as it takes, and repeats it after a failure that may pass.
@@ -89,6 +89,7 @@ func (b *build) join(mux *rpc.Mux) (leave func(), err error) {
 		defer cancel()
 		for _, server := range servers {
 			server.Drain(ctx)
+			server.Flush(ctx) // nobody stays to answer a repeat of the last call
 		}
 	}, nil
 }
