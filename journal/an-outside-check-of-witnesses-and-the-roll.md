@@ -86,7 +86,7 @@ A phone that is tied to one server is refused while that server restarts, and we
 
 ## Runs that failed, and our own mistakes
 
-- We first ran two clusters at once on three cores. Two rolls then failed 14 and 79 calls, nearly all by timing out, and `make test-upgrade` timed out on 2 lookups of 61,856.
+- We first ran two clusters at once on three cores. Two rolls then failed 14 and 79 calls. Most timed out, and some lookups ended on a refused connection while one lookup server of two restarted. `make test-upgrade` timed out on 2 lookups of 61,856.
   The later runs each had three cores with no other cluster of ours, and the same load and limits. We infer that the crowding was the cause, and did not trace it.
   The roll with 79 had the sequencers first, and was not repeated. `make test-upgrade` covers that order.
 - Our first clones never started, since we had edited their addresses, and a node refuses an edited `config/`. We stopped that run, and one more to free the cores.
