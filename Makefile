@@ -11,12 +11,12 @@ PORTABLE := GOEXPERIMENT=nosimd
 # one goroutine. So `make test` runs them without it, and `make test-long` with it.
 SIM   := ./internal/testing/simtest
 HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... $(SIM) ./client/internal/update
-OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
+OTHERS = $(filter-out $(shell go list $(HEAVY) ./client),$(shell go list ./...))
 
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
-.PHONY: build check check-packages test test-others test-heavy test-sim test-long race-heavy race-sim test-sdk test-chart test-upgrade lint sim-long model
+.PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim test-sdk test-chart test-upgrade lint sim-long model
 
 build:
 	go build -o bin/ ./cmd/...
@@ -30,23 +30,28 @@ check:
 check-packages:
 	go test -short $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERS) $(SIM)),$(shell go list ./...))
 
-# Real clusters mostly wait, so the heavy packages take the processors that those leave idle.
+# Real clusters mostly wait, so the heavy packages take the processors that those leave idle. Those clusters have real
+# time-outs, so their code is compiled before any starts, and whatever mostly computes has the lowest priority.
 test:
-	@$(MAKE) --no-print-directory -j 3 test-others test-heavy test-sim
+	go list -race -export -test -deps $(OTHERS) >/dev/null
+	@$(MAKE) --no-print-directory -j 4 test-others test-client test-heavy test-sim
+
+test-client:
+	nice -n 19 go test -race -short -timeout 40m $(TESTFLAGS) ./client
 
 test-others:
-	go test -race -short -timeout 40m $(TESTFLAGS) $(OTHERS)
+	go test -race -short -p $$((($(JOBS) + 7) / 4)) -timeout 40m $(TESTFLAGS) $(OTHERS)
 	for m in $(filter-out .,$(MODULES)); do go -C $$m test -race $(TESTFLAGS) ./... || exit; done
 
 test-heavy:
-	nice go test -timeout 40m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))
-	$(PORTABLE) nice go test -timeout 40m $(TESTFLAGS) ./kt/...
+	nice -n 19 go test -timeout 40m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))
+	$(PORTABLE) nice -n 19 go test -timeout 40m $(TESTFLAGS) ./kt/...
 
 # A process runs one simulated world at a time, so the tests are dealt out to one process for every four cores.
 test-sim:
 	names=$$(go test -list '^Test' $(SIM)) && echo "$$names" | \
 		awk -v n=$$((($(JOBS) + 3) / 4)) '/^Test/ { hand[NR % n] = hand[NR % n] "|" $$0 } END { for (i in hand) print substr(hand[i], 2) }' | \
-		xargs -n 1 -P $(JOBS) sh -c 'nice go test -timeout 40m $(TESTFLAGS) -run "^($$0)$$" $(SIM)'
+		xargs -n 1 -P $(JOBS) sh -c 'nice -n 19 go test -timeout 40m $(TESTFLAGS) -run "^($$0)$$" $(SIM)'
 
 # The last lines have the only tests that -short leaves out of `make test`.
 test-long:
