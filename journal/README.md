@@ -132,6 +132,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [An outside check of witnesses and the roll](an-outside-check-of-witnesses-and-the-roll.md) | Do the promises hold on real processes? |
 | | [The overload drill](overload-drill.md) | How does one machine show a collapse? |
 | | [Overload in the simulation](overload-in-the-simulation.md) | What can simulated time show of the same triggers? |
+| | [A review of the reviewers' fixes](a-review-of-the-last-fixes.md) | What did a second reader find in the reviewers' own fixes? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |
 | Scale | [The wave](wave.md) | What does a returning phone cost the servers? |
 | | [The wave on lookup servers](wave-on-lookup-servers.md) | How does a server that holds the present prove the past? |
