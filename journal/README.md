@@ -131,6 +131,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [A review of what a phone checks](a-review-of-what-a-phone-checks.md) | What did one find in the client, and which limits can no system lift? |
 | | [An outside check of witnesses and the roll](an-outside-check-of-witnesses-and-the-roll.md) | Do the promises hold on real processes? |
 | | [The overload drill](overload-drill.md) | How does one machine show a collapse? |
+| | [Causes of overload](overload-causes.md) | Why does that drill still fail, and which fixes were tried? |
 | | [Overload in the simulation](overload-in-the-simulation.md) | What can simulated time show of the same triggers? |
 | | [A review of the reviewers' fixes](a-review-of-the-last-fixes.md) | What did a second reader find in the reviewers' own fixes? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |

@@ -18,7 +18,7 @@ The README lists what is open. No run has been made on separate machines since 0
 ## Next, in order
 
 1. Close the first two known issues, which are of class 1: a log's first hour, and tombstones shown to a dropped key. No speed work may land before them.
-2. Make `drill overload` pass. Five causes have expected-failure tests, and the last entries on overload have the fixes that were tried. All its strikes have never run together.
+2. Make `drill overload` pass. Five causes have expected-failure tests, and [their entry](overload-causes.md) has the fixes that were tried. The drill's own gauging of shares varies twofold, and can decide a strike. All its strikes have never run together.
 3. Run the story at full size, with `deploy/fleet/155.toml` and `run.sh`. Rehearse with `small.toml` first. A replica needs 18 GB of disk, and only the first generator's merged report need be collected.
 4. Put lookup servers on the new store. It first needs a table of distinguished entries, since a sleeper's key costs five times today's.
 
@@ -32,10 +32,24 @@ Each needs a fix, or a test and a row in the README.
 - A log that is closed at its witnesses, and still runs, goes on granting leases. One that does not yet reserve goes on signing.
 - `keyferry reserve` does not check for voting replicas that were rolled back.
 - A `Report` that an app rebuilds from a nil `Changes` alone acknowledges every answer.
+- `Network.Stranger` sets its call after `Begin` has fixed the patience, so a comparison for forks may give up after 750 ms of closed connections.
 - Replicas map their files without `MADV_RANDOM`. With short memory and a read-ahead of 8 MB, one search read 44 MB in a benchmark.
 - `deploy/chart`'s `roll.sh` stalls at a restarted witness while its log waits for `vouch`.
 
 One faults drill ended with `not-leader` at the seal, at a load of 600, and was not diagnosed. `keyferry update` failed beside a silent name server, and was not tried again after `status` was mended.
+
+## What the fixes cost
+
+`drill wave --scale 0.004 --seed 61873` ran alternately on an idle machine of 32 cores. We allowed each run 100 s, which was too little, and two of 0.5.0's three were cut off.
+So this shows no large cost, and no more than that. No finished run had a miss or a violation.
+
+| | 6f6d00aa | a93a3cae |
+| --- | ---: | --- |
+| Servers' time, s | 284 | 267, 268, 263 |
+| Lookups' p99, ms | 9.7 | 8.8, 8.7, 8.4 |
+| Updates' p99, s | 1.70 | 1.74, 1.77, 1.79 |
+| The move, s | 47.4 | 47.5, 47.9, 47.8 |
+| The wave, s | 4.9 | 4.6, 3.9, 3.9 |
 
 ## Checks that are owed
 
