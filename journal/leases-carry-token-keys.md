@@ -60,7 +60,7 @@ because it upgraded the sequencers first. Another engineer, a model, found it by
 
 [A review](a-review-of-the-safety-core.md) says what became of each of these.
 
-- A sealed server that has old files and has never reached the running log still shows a dropped key whether a label has a tombstone. Refusing that would make sleepers depend on the new log.
+- A sealed server that has old files and has never reached the running log still shows a dropped key whether a label has a tombstone. We thought that refusing that would make sleepers depend on the new log. It is [now refused](no-token-before-a-lease.md).
 - A running server that has not been given the new files lets the key read until its next renewal, a sixth of a lease later. If it is cut off first, the key can read past versions there until it hears from the leader.
 - A replica that was cut off before it saw the seal needs no lease for past versions. `erase` fails and names it.
 - The sealed lease goes by the server's two clocks alone. A frozen machine that is also cut off serves for the rest of the lease after it thaws.

@@ -47,6 +47,8 @@ type Keeper struct {
 	changing sync.Mutex
 	state    atomic.Pointer[state]
 	changed  host.Signal
+	// heardTokenKeys says that some lease has named the token keys since the process started.
+	heardTokenKeys atomic.Bool
 
 	renewals   questions[protocol.Promise]
 	fences     questions[epoch.Rank]
@@ -170,7 +172,7 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 		k.update(func(s *state) { s.fail(asked.uptime, now, err) })
 		return protocol.Promise{}, err
 	}
-	k.env.TokenKeys.Learn(promise.TokenKeys) // before the lease lets anything be served
+	k.learnTokenKeys(promise) // before the lease lets anything be served
 	promise.TokenKeys = k.env.TokenKeys.Get()
 	k.update(func(s *state) {
 		s.grant(promise, asked, held.Timestamp)

@@ -16,7 +16,8 @@ import (
 
 // A sealed log never changes, but its values can still be erased, and a token key can still be dropped. The running log
 // knows of both. So a sealed log's server shows the values before a tombstone only under a lease from the running log.
-// Tombstones, heads and monitoring need none, so phones can finish with a sealed log while every later one is down.
+// Tombstones and monitoring need only that it has had one since it started, and heads and the log's own records need
+// nothing. So phones can finish with a sealed log while every later one is down.
 
 const (
 	// sealedPoll is how soon a sealed log's replica learns of an erasure that the operator could not tell it of.
@@ -63,11 +64,11 @@ func (k *Keeper) askRunningLog(ctx context.Context) error {
 		}
 		promise, err := protocol.SealedLease.CallBest(ctx, k.env.Net, &k.successors, place.Counterparts(later), &rpc.None{}, runningLimit)
 		if protocol.SealedLease.Unknown(err) { // no replica that answers has been upgraded from 0.5.0, so the erasures must do
-			return nil
+			promise, err = new(protocol.Promise), nil
 		}
 		if err != nil {
 			failure = err
-		} else if k.env.TokenKeys.Learn(promise.TokenKeys); promise.Fenced < epoch.EndRank {
+		} else if k.learnTokenKeys(promise); promise.Fenced < epoch.EndRank {
 			return nil
 		}
 	}
@@ -84,8 +85,5 @@ func (k *Keeper) AwaitSealedLease(ctx context.Context, key tokenkey.Use) error {
 	if err := k.changed.Until(ctx, k.env.Host, sealedWait, k.SealedLeaseRuns); err != nil {
 		return api.Errorf(api.Unavailable, "this server shows no past value of its sealed log until it has heard from the running log: %v", cmp.Or(k.state.Load().sealedFailure, err))
 	}
-	if k.env.TokenKeys.Drops(key) {
-		return tokenkey.ErrDropped
-	}
-	return nil
+	return k.CheckTokenKey(ctx, key)
 }

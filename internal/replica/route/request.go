@@ -183,7 +183,7 @@ func (x *request) meetsObstacle(it *item) bool {
 
 // answerHere answers items that this server holds.
 func (x *request) answerHere(ctx context.Context, own []int) {
-	if x.isBatch() || len(own) == 0 {
+	if own = x.checkTokenKey(ctx, own); x.isBatch() || len(own) == 0 {
 		x.answerRuns(ctx, own)
 		return
 	}

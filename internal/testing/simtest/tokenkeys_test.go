@@ -15,9 +15,9 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 var (
@@ -176,19 +176,87 @@ func TestASealedLogWithOldFilesShowsNoValueToADroppedKey(t *testing.T) {
 	}
 }
 
+// Any reply but one refusal tells the key something, since a label that never existed gets a different one.
 func TestASealedServerWithOldFilesShowsNoTombstoneToADroppedKey(t *testing.T) {
-	knownbug.Expect(t, "a dropped key was shown that the label has moved")
-	const name = "old-c-1"
 	k := startKeyed(t, sim.New(t, 4), keyedShape)
-	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(k.confide(1)[0])}.Encode()}
+	label := []byte(k.confide(1)[0])
+	slept := status(k.cluster, protocol.ReplicaStatus, "old-a-1").Head.Size
 	k.migrate("old", move.Pace{})
 	k.dismissSequencers()
 	k.drop()
-	k.Net.Partition([]*sim.Machine{k.Machine(name)}, k.machines(k.Layout.Log("new").Replicas()))
-	k.restartWithOldFiles(name)
+	old := k.Layout.Log("old")
+	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: label}.Encode()}
+	seal := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: slept, Label: chain.TopicSealed.Label(old.ID())}.Encode()}
+	private := []api.Request{
+		search,
+		{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("nobody")}.Encode()},
+		{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: []byte("nobody"), Values: [][]byte{{0}}}.Encode()},
+		{Op: api.OpOwnerClose, Body: kt.OwnerCloseRequest{Last: slept, Label: label, Start: kt.Some(slept.Last()), Greatest: kt.Some[kt.Version](1)}.Encode()},
+	}
+	public := []api.Request{seal, {Op: api.OpHead, Body: kt.HeadRequest{Last: slept}.Encode()}}
+	for _, servers := range [][]*layout.Node{{k.Layout.Node("old-c-1")}, old.Lookups, slices.Concat(old.Replicas(), old.Lookups)} {
+		k.Net.Partition(k.machines(servers), k.machines(k.Layout.Log("new").Replicas()))
+		for _, server := range servers {
+			k.restartWithOldFiles(server.Name)
+		}
+		k.awaitServing()
+		for _, name := range layout.Names(servers) {
+			for _, request := range private {
+				if _, err := k.askWithKey(name, "leaked", request); !api.Is(err, api.Unavailable) {
+					t.Errorf("%s answered a dropped key's %s: %v", name, request.Op, err)
+				}
+			}
+			for _, request := range public {
+				if _, err := k.askWithKey(name, "kept", request); err != nil {
+					t.Errorf("%s did not let a sleeper prove its head by %s: %v", name, request.Op, err)
+				}
+			}
+			answer, err := k.askWithKey(name, "leaked", api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{search, seal})})
+			k.must(err)
+			results, err := api.ParseBatchResults(answer.Body)
+			if k.must(err); results[0].Err == nil || results[1].Err != nil {
+				t.Errorf("in a batch, %s refused the label with %v and the seal with %v", name, results[0].Err, results[1].Err)
+			}
+		}
+		k.Net.Heal()
+		for _, name := range layout.Names(servers) {
+			k.eventually(time.Minute, name+" shows the other key the tombstone", func() bool {
+				_, err := k.askWithKey(name, "kept", search)
+				return err == nil
+			})
+			if _, err := k.askWithKey(name, "leaked", search); err == nil {
+				t.Errorf("%s showed a dropped key that the label has moved", name)
+			}
+		}
+	}
+}
+
+// The lease that named the keys has long ended.
+func TestASealedLogThatHasHeardTheTokenKeysClosesASleeperWhileTheRunningLogIsDown(t *testing.T) {
+	k := startKeyed(t, sim.New(t, 7), keyedShape)
+	label := []byte(k.confide(1)[0])
+	k.Sleep(10 * time.Second)
+	slept := status(k.cluster, protocol.ReplicaStatus, "old-a-1").Head.Size
+	k.migrate("old", move.Pace{})
+	k.dismissSequencers()
+	k.drop()
+	servers := []string{"old-a-1", "old-lookup-1"}
+	for _, name := range servers {
+		k.restartWithOldFiles(name)
+	}
 	k.awaitServing()
-	if _, err := k.askWithKey(name, "leaked", search); err == nil {
-		t.Error("a dropped key was shown that the label has moved")
+	k.Sleep(10 * time.Second)
+	for _, m := range k.machines(k.Layout.Log("new").Replicas()) {
+		m.PowerCut()
+	}
+	k.Sleep(3 * k.Layout.Log("old").IdleLease)
+	closing := kt.OwnerCloseRequest{Last: slept, Label: label, Start: kt.Some(slept.Last()), Greatest: kt.Some[kt.Version](1)}
+	for _, name := range servers {
+		for _, key := range beforeDrop.Keys {
+			if _, err := k.askWithKey(name, key, api.Request{Op: api.OpOwnerClose, Body: closing.Encode()}); (err == nil) != (key == "kept") {
+				t.Errorf("%s answered the %s key with %v", name, key, err)
+			}
+		}
 	}
 }
 
@@ -274,6 +342,10 @@ func TestTokenKeySeeds(t *testing.T) {
 				load.every(500*time.Millisecond, func() {
 					if k.showsFirstValue(name, "leaked", pick(k.cluster, labels)) {
 						k.fail("%s showed a value to a dropped key", name)
+					}
+					search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(labels[0])}.Encode()}
+					if _, err := k.askWithKey(name, "leaked", search); err == nil {
+						k.fail("%s told a dropped key where a label lives", name)
 					}
 				})
 			}

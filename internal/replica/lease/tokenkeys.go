@@ -1,0 +1,34 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/tokenkey"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// A server cannot tell that it has started from old files, which may trust a token key that has since been dropped. So it
+// honours a token only once some lease has named the keys. One lease is enough, since only a start brings old files back.
+
+func (k *Keeper) learnTokenKeys(promise *protocol.Promise) {
+	k.env.TokenKeys.Learn(promise.TokenKeys)
+	if !k.heardTokenKeys.Swap(true) {
+		k.changed.Fire()
+	}
+}
+
+// CheckTokenKey returns nil if the server may tell a token of that key anything about a user's label.
+// It waits briefly for the server's first lease.
+func (k *Keeper) CheckTokenKey(ctx context.Context, key tokenkey.Use) error {
+	if key.Key != "" && !k.heardTokenKeys.Load() {
+		if err := k.changed.Until(ctx, k.env.Host, sealedWait, k.heardTokenKeys.Load); err != nil {
+			return api.Errorf(api.Unavailable, "this server has yet to hear from the running log which token keys are trusted: %v", cmp.Or(k.state.Load().sealedFailure, err))
+		}
+	}
+	if k.env.TokenKeys.Drops(key) {
+		return tokenkey.ErrDropped
+	}
+	return nil
+}
