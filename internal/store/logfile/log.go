@@ -90,6 +90,13 @@ func (l *Log) Extend(entry kt.LogEntry, root kt.Hash) bool {
 	return true
 }
 
+// Append adds an entry, for a caller that compares Root with a head's before it relies on the log.
+func (l *Log) Append(entry kt.LogEntry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tail = l.encoder.append(l.tail, entry)
+}
+
 // Flush makes every entry durable.
 func (l *Log) Flush() (err error) {
 	file := l.file

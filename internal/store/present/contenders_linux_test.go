@@ -54,7 +54,7 @@ func (c *pagedTree) build() {
 }
 
 func (c *pagedTree) open() {
-	c.tree = must(tree.Open(host.OS{}, c.disk, c.config()))
+	c.tree = must(tree.Open(host.OS{}, tree.On(c.disk), c.config()))
 	c.reader = c.tree.NewReader()
 	c.size.Store(uint64(c.tree.Size()))
 }

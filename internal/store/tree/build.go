@@ -45,6 +45,9 @@ type Content struct {
 	// Labels and FrontBytes say about how many those are, and how long together.
 	Labels     int
 	FrontBytes int64
+
+	// Note, if set, is called once the sources have been read. Every manifest keeps what it returns, for Inspect.
+	Note func() []byte
 }
 
 // Build durably writes a partition that has no manifest yet. If it fails, the partition is absent or whole.
@@ -75,7 +78,9 @@ func Build(disk host.Disk, config Config, p epoch.Partition, content Content) er
 		return err
 	}
 	root.close()
-	b.root = root.values
+	if b.root = root.values; content.Note != nil {
+		b.note = content.Note()
+	}
 	return b.write(disk)
 }
 

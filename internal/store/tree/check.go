@@ -12,21 +12,21 @@ import (
 
 // Check reads every byte that counts in a partition's files, and computes every hash in them again from the
 // leaves. It may run beside any other use of the tree. Damage ends that use, as it does when a reader meets it.
-func (t *Tree) Check(index epoch.Partition) error {
+func (t *Tree) Check(index epoch.Partition, pace checked.Pace) error {
 	p, root, hold, err := t.acquire(index)
 	if err != nil {
 		return err
 	}
 	defer hold.release()
-	_, err = readManifest(t.disk, t.config.Bits, index)
+	_, err = readManifest(p.disk, t.config.Bits, index)
 	for s := range root.shards {
 		if err == nil {
-			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(t.config.Pace), w.checkTail(s)) })
+			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(pace), w.checkTail(s)) })
 		}
 	}
 	for _, s := range *p.fronts.Load() {
 		if err == nil {
-			err = guard(func() error { return s.check(t.config.Pace) })
+			err = guard(func() error { return s.check(pace) })
 		}
 	}
 	if errors.Is(err, ErrBadLeaf) {

@@ -42,6 +42,25 @@ func (t *Tree) AppendFront(to []byte, hash epoch.LabelHash, size kt.Size) ([]byt
 	return to, nil
 }
 
+// EachFront shows visit, in order of hash, the fronts under a node at a size from Settled to Size. The node must be a
+// partition's root, or below one. Each front holds only during its visit, and all are void if EachFront fails.
+func (t *Tree) EachFront(node int, size kt.Size, visit func(hash epoch.LabelHash, front []byte)) error {
+	if size > t.Size() {
+		return ErrNotKept
+	}
+	err := t.readNode(node, func(root *branch) {
+		for _, s := range *t.partitions[root.node-1<<t.config.Bits-int(t.config.Range.First)].fronts.Load() {
+			for _, f := range s.under(node, size) {
+				visit(f.hash, f.front)
+			}
+		}
+	})
+	if err == nil && size < t.Settled() {
+		return ErrNotKept
+	}
+	return err
+}
+
 // frontsOf returns a label's shard, or nil if the partition has no fronts.
 func (p *partition) frontsOf(hash epoch.LabelHash) *frontShard {
 	shards := *p.fronts.Load()
@@ -178,27 +197,39 @@ func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte
 	return nil, nil
 }
 
-// source returns the shard's fronts at a size, and about how many labels and bytes those are.
-func (s *frontShard) source(size kt.Size) (_ FrontSource, labels int, length int64) {
-	fresh := slices.Clone(s.freshBelow(size))
+// under returns, in order of hash, the shard's fronts at a size that are under any node of the whole tree.
+func (s *frontShard) under(node int, size kt.Size) []freshFront {
+	if common := min(depthOf(node), depthOf(s.node)); node>>(depthOf(node)-common) != s.node>>(depthOf(s.node)-common) {
+		return nil
+	}
+	node = max(node, s.node)
+	outside := func(f freshFront) bool { return labelNode(f.hash, depthOf(node)) != node }
+	fresh := slices.DeleteFunc(slices.Clone(s.freshBelow(size)), outside)
 	slices.Reverse(fresh) // so that each label's last is the one that stays
 	slices.SortStableFunc(fresh, func(a, b freshFront) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 	fresh = slices.CompactFunc(fresh, func(a, b freshFront) bool { return a.hash == b.hash })
-	host.Prefetch(s.mapped)
-	all := make([]freshFront, 0, s.labels+len(fresh))
-	for page := range 1 << s.levels {
+	level := depthOf(node) - depthOf(s.node)
+	first, count := (node<<s.levels>>level)&(1<<s.levels-1), max(1<<s.levels>>level, 1)
+	host.Prefetch(s.pages(first, count))
+	all := make([]freshFront, 0, s.labels>>level+len(fresh))
+	for page := first; page < first+count; page++ {
 		for items := s.items(page); len(items) > 0; {
 			var stored freshFront
 			stored.hash, stored.front, items = cutItem(items)
 			for ; len(fresh) > 0 && bytes.Compare(fresh[0].hash[:], stored.hash[:]) <= 0; fresh = fresh[1:] {
 				all = append(all, fresh[0])
 			}
-			if len(all) == 0 || all[len(all)-1].hash != stored.hash {
+			if (len(all) == 0 || all[len(all)-1].hash != stored.hash) && !outside(stored) {
 				all = append(all, stored)
 			}
 		}
 	}
-	all = append(all, fresh...)
+	return append(all, fresh...)
+}
+
+// source returns the shard's fronts at a size, and about how many labels and bytes those are.
+func (s *frontShard) source(size kt.Size) (_ FrontSource, labels int, length int64) {
+	all := s.under(s.node, size)
 	for i := range all {
 		length += int64(itemHeader + len(all[i].front))
 	}
@@ -295,7 +326,7 @@ func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard) error {
 	if err := b.addFronts(old.node, labels, length, source); err != nil {
 		return err
 	}
-	next, err := openFronts(t.disk, p.index, b.fronts[first:])
+	next, err := openFronts(p.disk, p.index, b.fronts[first:])
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
 )
 
 const manifestFormat checked.Format = "KFTRMAN\x01"
@@ -52,6 +53,7 @@ type manifest struct {
 	entries   horizon // the partition is as of the last
 	root      series  // at those entries
 	nextFile  uint64
+	note      []byte         // see Content.Note
 	shards    []listing      // in order of key
 	fronts    []frontListing // in order of hash
 }
@@ -77,6 +79,7 @@ func (m *manifest) Code(c *wire.Codec) {
 		c.Bool(&value.Many)
 	})
 	wire.Uint(c, &m.nextFile)
+	c.Bytes(&m.note)
 	wire.Slice(c, &m.shards, func(l *listing, c *wire.Codec) {
 		l.Code(c)
 		wire.Uint(c, &l.leaves)
@@ -120,6 +123,22 @@ func readManifest(disk host.Disk, bits epoch.Bits, p epoch.Partition) (*manifest
 		return nil, checked.Damaged("%s is not the manifest of this partition", name)
 	}
 	return m, nil
+}
+
+// Inspect returns the size at which a partition would open, and its note. It reads only the manifest.
+func Inspect(disk host.Disk, bits epoch.Bits, p epoch.Partition) (size kt.Size, note []byte, err error) {
+	m, err := readManifest(disk, bits, p)
+	if err != nil {
+		return 0, nil, err
+	}
+	return m.entries.size(), m.note, nil
+}
+
+// PartitionOf returns the partition whose manifest or other file has a name, if any has.
+func PartitionOf(name string) (p epoch.Partition, ok bool) {
+	stem, _, _ := strings.Cut(name, ".")
+	_, err := fmt.Sscanf(stem, "tree-%04d", &p)
+	return p, err == nil && stem == manifestName(p)
 }
 
 // openListed opens a file that a manifest lists, which must have a header and at least some length.

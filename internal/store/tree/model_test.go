@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/kttest"
@@ -218,7 +219,7 @@ func (w *world) build(least, most kt.Size) {
 }
 
 func (w *world) open() (err error) {
-	if w.tree, err = Open(host.OS{}, w.disk, w.config); err == nil {
+	if w.tree, err = Open(host.OS{}, On(w.disk), w.config); err == nil {
 		w.reader = w.tree.NewReader()
 	}
 	return err
@@ -410,12 +411,30 @@ func (w *world) compareFronts(size kt.Size) error {
 			w.Errorf("a label's front at size %d is %q, not %q", size, got, want[hash])
 		}
 	}
-	return nil
+	return w.compareListedFronts(want, size)
+}
+
+func (w *world) compareListedFronts(all map[epoch.LabelHash][]byte, size kt.Size) error {
+	some, depth := labelHash(w.IntN(labels)), int(w.config.Bits)+w.IntN(8)
+	if p := w.config.Bits.OfLabel(some); !w.config.Range.Contains(p) || p == withoutFronts {
+		return nil
+	}
+	var got, want []string
+	for _, hash := range slices.SortedFunc(maps.Keys(all), epoch.LabelHash.Compare) {
+		if labelNode(hash, depth) == labelNode(some, depth) {
+			want = append(want, string(hash[:])+string(all[hash]))
+		}
+	}
+	err := w.tree.EachFront(labelNode(some, depth), size, func(hash epoch.LabelHash, front []byte) { got = append(got, string(hash[:])+string(front)) })
+	if err == nil && !slices.Equal(got, want) {
+		w.Errorf("a node lists %d fronts at size %d, which are not its %d", len(got), size, len(want))
+	}
+	return err
 }
 
 func (w *world) check() error {
 	for p := w.config.Range.First; p < w.config.Range.End; p++ {
-		if err := w.tree.Check(p); err != nil {
+		if err := w.tree.Check(p, checked.Unpaced); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,8 @@ import (
 
 type partition struct {
 	index  epoch.Partition
+	disk   host.Disk
+	note   []byte // see Content.Note
 	root   atomic.Pointer[branch]
 	fronts atomic.Pointer[[]*frontShard] // in order of hash
 	hold   atomic.Pointer[hold]          // nil unless the partition is open
@@ -112,7 +115,7 @@ func (p *partition) savedSize() kt.Size {
 	return p.saved.size()
 }
 
-// PartitionError is a failure that Open, Check or a write has met in one partition.
+// PartitionError is a failure that was met in one partition.
 // If it is checked.ErrDamaged, that partition must be built again.
 type PartitionError struct {
 	Partition epoch.Partition
@@ -125,6 +128,23 @@ func (e *PartitionError) Error() string {
 
 func (e *PartitionError) Unwrap() error { return e.Err }
 
+// Damaged returns the partitions that an error from this package says must be built again.
+func Damaged(err error) (partitions []epoch.Partition) {
+	switch err := err.(type) { //nolint:errorlint // this function does the unwrapping, to find every match
+	case *PartitionError:
+		if errors.Is(err, checked.ErrDamaged) {
+			return []epoch.Partition{err.Partition}
+		}
+	case interface{ Unwrap() error }:
+		return Damaged(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, joined := range err.Unwrap() {
+			partitions = append(partitions, Damaged(joined)...)
+		}
+	}
+	return partitions
+}
+
 func (p *partition) blame(err error) error {
 	if err == nil {
 		return nil
@@ -134,21 +154,21 @@ func (p *partition) blame(err error) error {
 
 // openPartition opens the files that a manifest lists, and removes the partition's other files among some names.
 func (t *Tree) openPartition(p *partition, names []string) error {
-	m, err := readManifest(t.disk, t.config.Bits, p.index)
+	m, err := readManifest(p.disk, t.config.Bits, p.index)
 	if err != nil {
 		return p.blame(err)
 	}
-	root, err := openShards(t.disk, p.index, 1<<t.config.Bits|int(p.index), m.shards, m.entries)
+	root, err := openShards(p.disk, p.index, 1<<t.config.Bits|int(p.index), m.shards, m.entries)
 	if err != nil {
 		return p.blame(err)
 	}
-	fronts, err := openFronts(t.disk, p.index, m.fronts)
+	fronts, err := openFronts(p.disk, p.index, m.fronts)
 	if err != nil {
 		root.close()
 		return p.blame(err)
 	}
 	p.fronts.Store(&fronts)
-	p.saved, p.nextFile = m.entries, m.nextFile
+	p.saved, p.nextFile, p.note = m.entries, m.nextFile, m.note
 	p.root.Store(root)
 	p.hold.Store(newHold(1))
 	if !slices.Equal(root.valuesAt(m.entries), m.root) {
@@ -157,7 +177,7 @@ func (t *Tree) openPartition(p *partition, names []string) error {
 	for s := range p.parts {
 		t.count(s, 1)
 	}
-	return p.blame(m.removeUnlisted(t.disk, names))
+	return p.blame(m.removeUnlisted(p.disk, names))
 }
 
 // count adds a shard's bytes to the tree's, or with a negative sign takes them away.

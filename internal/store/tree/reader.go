@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
@@ -42,6 +44,9 @@ type descent struct {
 
 // NewReader returns a reader of the tree.
 func (t *Tree) NewReader() *Reader { return &Reader{tree: t} }
+
+// Reset has r read another tree, or with nil lets go of the one that it has. A zero Reader needs it.
+func (r *Reader) Reset(t *Tree) { r.tree = t }
 
 var errPartial = errors.New("a tree that lacks some partitions has no paths from the root")
 
@@ -158,12 +163,29 @@ func (r *Reader) finish(v *view) error {
 // eachBatch shows read the descents, a batch at a time, with their files held and r.spots set.
 func (r *Reader) eachBatch(read func([]descent)) error {
 	for some := range slices.Chunk(r.descents, batch) {
+		var partitions [batch]epoch.Partition
+		for i := range some {
+			partitions[i] = r.tree.config.Bits.OfKey(some[i].key)
+		}
 		if err := guard(func() error { return r.readBatch(some, read) }); err != nil {
 			*r = Reader{tree: r.tree} // its plan may be half made
-			return r.tree.failIfDamaged(err)
+			return r.tree.failIfDamaged(blameAll(partitions[:len(some)], err))
 		}
 	}
 	return nil
+}
+
+// blameAll blames damage on each partition of a batch, whose reads are interleaved. It returns any other error as it is.
+func blameAll(partitions []epoch.Partition, cause error) error {
+	if !errors.Is(cause, checked.ErrDamaged) {
+		return cause
+	}
+	slices.Sort(partitions)
+	var errs []error
+	for _, p := range slices.Compact(partitions) {
+		errs = append(errs, &PartitionError{p, cause})
+	}
+	return errors.Join(errs...)
 }
 
 func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {

@@ -55,16 +55,33 @@ func (t *Tree) Sweep() error {
 	return t.Err()
 }
 
+// SweepFronts rewrites each shard of fronts that has a settled fresh one. No file then has a front that was replaced by Settled.
+func (t *Tree) SweepFronts() error {
+	for i := range t.partitions {
+		p := &t.partitions[i]
+		for _, s := range *p.fronts.Load() {
+			if len(s.freshBelow(t.Settled())) == 0 {
+				continue
+			}
+			if err := t.save(p, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // SweepIsDue reports whether Run would sweep now.
 func (t *Tree) SweepIsDue() bool {
 	c := t.fullest()
 	return c.shard != nil && isDue(c.share, t.freshBytes.Load(), t.config.Budget)
 }
 
-// isDue decides whether to rewrite the fullest shard. It is due when the heap nears its budget. It is also due once
-// its heap is twice its file. That is a quarter more leaves, and a read goes through all the fresh leaves of its page.
+// isDue decides whether to rewrite the fullest shard. It is due when the heap passes three quarters of its budget, which
+// leaves room for the more that Open takes. It is also due once its
+// heap is twice its file. That is a quarter more leaves, and a read goes through all the fresh leaves of its page.
 func isDue(share float64, freshBytes, budget int64) bool {
-	return freshBytes > budget-budget/8 || share > 2
+	return freshBytes > budget-budget/4 || share > 2
 }
 
 // candidate is a shard with something settled and fresh, and its growth.
@@ -119,7 +136,7 @@ func (p *partition) unpin() {
 }
 
 func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) error {
-	b := &builder{t.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, root: root.valuesAt(h), nextFile: p.nextFile}}
+	b := &builder{p.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, root: root.valuesAt(h), nextFile: p.nextFile, note: p.note}}
 	for s := range root.shards {
 		var err error
 		if s == swept {
@@ -142,7 +159,7 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) err
 			return err
 		}
 	}
-	if err := b.write(t.disk); err != nil {
+	if err := b.write(p.disk); err != nil {
 		return err
 	}
 	p.mu.Lock()
@@ -151,7 +168,7 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) err
 	if swept == nil {
 		return nil
 	}
-	return errors.Join(b.removeUnlisted(t.disk, swept.files(p.index)), t.disk.Sync()) // they may have an erased value
+	return errors.Join(b.removeUnlisted(p.disk, swept.files(p.index)), p.disk.Sync()) // they may have an erased value
 }
 
 // rewrite writes the files that replace a branch's shard, and puts them to use. The old files stay on the disk.
@@ -166,7 +183,7 @@ func (t *Tree) rewrite(p *partition, b *builder, old *branch) (err error) {
 	if err != nil {
 		return err
 	}
-	next, err := openShards(t.disk, p.index, s.node, b.shards[first:], h)
+	next, err := openShards(p.disk, p.index, s.node, b.shards[first:], h)
 	if err != nil {
 		return err
 	}

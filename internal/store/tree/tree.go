@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -44,8 +45,10 @@ type Config struct {
 	Cache int64
 	// Workers is how many cores Open and Apply may keep busy.
 	Workers int
-	// Pace, if set, is told of each stretch of a hot file that is written or checked. No lock is then held.
+	// Pace, if set, is told of each stretch of a hot file that is written. No lock is then held.
 	Pace checked.Pace
+	// Applied, if set, is told how long Apply took over each partition. It may wait, since no lock is then held.
+	Applied func(used time.Duration)
 	// Follow appends the front that a write leaves, which must not be empty, given the label's last one or nil.
 	// A tree that has fronts needs it. Workers call it side by side.
 	Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
@@ -57,6 +60,9 @@ func (c Config) withDefaults() Config {
 	if c.shape = cmp.Or(c.shape, usualShape); c.Pace == nil {
 		c.Pace = checked.Unpaced
 	}
+	if c.Applied == nil {
+		c.Applied = func(time.Duration) {}
+	}
 	return c
 }
 
@@ -64,7 +70,6 @@ func (c Config) withDefaults() Config {
 // Save. Any task may read. Damage or a failed write ends the tree's use, and Err then reports it.
 type Tree struct {
 	host       host.Host
-	disk       host.Disk
 	config     Config
 	partitions []partition
 
@@ -91,33 +96,47 @@ func (v *view) top(entry kt.Position) *epoch.Top {
 	return nil
 }
 
+// Disks returns the folder that has a partition's files.
+type Disks func(epoch.Partition) host.Disk
+
+// On puts every partition in one folder.
+func On(disk host.Disk) Disks { return func(epoch.Partition) host.Disk { return disk } }
+
 // Open opens a tree, all of whose partitions Build has made. It reads the tails, but no page of leaves.
 //
 // Partitions are saved one by one, so they may open at different sizes. The caller applies the entries from
 // Size on, and must compare the roots with a signed head's before it serves them.
-func Open(h host.Host, disk host.Disk, config Config) (*Tree, error) {
-	t := &Tree{host: h, disk: disk, config: config.withDefaults(), partitions: make([]partition, config.Range.Len())}
-	if err := t.open(); err != nil {
+func Open(h host.Host, disks Disks, config Config) (*Tree, error) {
+	t := &Tree{host: h, config: config.withDefaults(), partitions: make([]partition, config.Range.Len())}
+	if err := t.open(disks); err != nil {
 		t.Close()
 		return nil, err
 	}
 	return t, nil
 }
 
-func (t *Tree) open() error {
-	// A killed process may have left a manifest that a power cut would still undo. No litter may go before it is durable.
-	if err := t.disk.Sync(); err != nil {
-		return err
+func (t *Tree) open(disks Disks) (err error) {
+	names := map[host.Disk][]string{}
+	for i := range t.partitions {
+		p := &t.partitions[i]
+		p.index = t.config.Range.First + epoch.Partition(i)
+		if p.disk = disks(p.index); names[p.disk] != nil {
+			continue
+		}
+		// A killed process may have left a manifest that a power cut would still undo. No litter may go before it is durable.
+		if err := p.disk.Sync(); err != nil {
+			return err
+		}
+		if names[p.disk], err = p.disk.List(); err != nil {
+			return err
+		}
 	}
-	names, err := t.disk.List()
-	if err != nil {
-		return err
-	}
-	err = host.Each(t.host, len(t.partitions), t.config.Workers, func(i int) error {
-		t.partitions[i].index = t.config.Range.First + epoch.Partition(i)
-		return t.openPartition(&t.partitions[i], names)
+	errs := make([]error, len(t.partitions))
+	_ = host.Each(t.host, len(t.partitions), t.config.Workers, func(i int) error { // the caller is told of every damaged partition
+		errs[i] = t.openPartition(&t.partitions[i], names[t.partitions[i].disk])
+		return nil
 	})
-	if err != nil {
+	if err := errors.Join(errs...); err != nil {
 		return err
 	}
 	v := &view{size: t.Saved()}
@@ -203,6 +222,9 @@ func (t *Tree) keeps(entry kt.Position) error {
 	return nil
 }
 
+// Top returns a kept entry's tree down to the partitions, or else nil. The caller must not change it.
+func (t *Tree) Top(entry kt.Position) *epoch.Top { return t.view.Load().top(entry) }
+
 // Subtree returns a node as it was at a kept entry. Nodes are numbered as an epoch.Top's are.
 // The node must be the root of a partition in the range, or below one.
 func (t *Tree) Subtree(node int, entry kt.Position) (subtree epoch.Root, err error) {
@@ -272,6 +294,9 @@ func (t *Tree) Usage() Usage {
 	}
 	return u
 }
+
+// Fullness returns the part of the budget that is in use.
+func (t *Tree) Fullness() float64 { return float64(t.freshBytes.Load()) / float64(t.config.Budget) }
 
 // outgrowsCache reports whether a page that is about to be read may well be on the disk alone.
 func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }

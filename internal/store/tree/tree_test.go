@@ -63,7 +63,7 @@ func TestConcurrentUseUnderABudget(t *testing.T) {
 		for p := range w.config.Range.End {
 			must(t, Build(disk, w.config, p, w.content(p, 0)))
 		}
-		tree, err := Open(host.OS{}, disk, w.config)
+		tree, err := Open(host.OS{}, On(disk), w.config)
 		must(t, err)
 		w.tree, w.reader = tree, tree.NewReader()
 		ctx, stop := context.WithCancel(t.Context())
@@ -169,7 +169,7 @@ func TestIsDue(t *testing.T) {
 		share float64
 		bytes int64
 		due   bool
-	}{{0.01, 0, false}, {2, 700, false}, {2.1, 0, true}, {0.0001, 701, true}} {
+	}{{0.01, 0, false}, {2, 600, false}, {2.1, 0, true}, {0.0001, 601, true}} {
 		if isDue(c.share, c.bytes, 800) != c.due {
 			t.Errorf("%+v is wrong", c)
 		}
@@ -233,7 +233,7 @@ func TestBadLeavesAreRefused(t *testing.T) {
 	for i, leaves := range [][]kt.Leaf{{stored}, {fresh}, {unseen, unseen}, {unseen, foreign}} {
 		disk := sim.NewDisk(0)
 		must(t, build(disk, &stamped.Leaf{Leaf: stored}))
-		tree, err := Open(host.OS{}, disk, config)
+		tree, err := Open(host.OS{}, On(disk), config)
 		must(t, err)
 		apply := func(leaves ...kt.Leaf) error {
 			return tree.Apply(t.Context(), &epoch.Epoch{Header: epoch.Header{Position: kt.Position(tree.Size())}, Range: config.Range, Slices: []epoch.Slice{{Leaves: leaves}}})
@@ -292,7 +292,7 @@ func TestFormat(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		fmt.Fprintf(sum, "%s %x\n", name, files[name])
 	}
-	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "644 leaves, 25 fresh, 73668733e27b1f43" {
+	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "644 leaves, 25 fresh, 7c8f113b11854ae2" {
 		t.Errorf("the files have %s", got)
 	}
 }
