@@ -1,0 +1,139 @@
+package paged
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/internal/store/tree"
+	"keyferry.example/keyferry/kt"
+)
+
+var errMisplaced = errors.New("a leaf or a record is out of place")
+
+// partitionCopy turns one partition's shards into the sources that tree.Build reads: first all the leaves, and then
+// all the records. Each shard comes with both, so it keeps the records that fit its room, and asks again for the rest.
+type partitionCopy struct {
+	fetch   func(*shardsRequest) (shardCopies, error)
+	request shardsRequest
+	end     epoch.Partition // the shard after the partition's last
+	bits    epoch.Bits      // that choose a shard
+	note    note
+
+	leaves []stamped.Leaf // that have come, and are yet to be written
+	items  []item         // likewise
+	// room is the bytes left for records. Those of the shards from skipped on did not fit.
+	room    int64
+	skipped epoch.Partition
+}
+
+type item struct {
+	hash   epoch.LabelHash
+	record []byte
+}
+
+func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
+	extra := shardBits(l.config.Bits) - l.config.Bits
+	c := &partitionCopy{
+		fetch: l.from.shards(ctx, p), request: shardsRequest{l.at.Size(), p << extra, l.config.Share}, end: (p + 1) << extra,
+		bits: shardBits(l.config.Bits), note: l.config.noteFor(p), room: l.config.heap() / int64(l.tasks()), skipped: p << extra,
+	}
+	if err := c.more(true); err != nil {
+		return err
+	}
+	// Keys and hashes are random, so the first shards tell about how large the rest are.
+	whole := func(part int) int { return part << extra / int(c.request.first-p<<extra) }
+	content := tree.Content{
+		Entries: l.entries, Leaves: whole(len(c.leaves)), Source: c.appendLeaves, History: l.config.History != nil && l.config.History(p, l.at),
+		Note: func() []byte { return wire.Append(nil, &c.note) },
+	}
+	if c.note.whole || len(c.note.labels) > 0 {
+		content.Fronts, content.Labels = c.eachRecord, whole(len(c.items))
+		for _, it := range c.items {
+			content.FrontBytes += int64(whole(len(it.record)))
+		}
+	}
+	if err := tree.Build(l.config.diskOf(p), tree.Config{Bits: l.config.Bits}, p, content); err != nil {
+		return fmt.Errorf("partition %d: %w", p, err)
+	}
+	return nil
+}
+
+// more fetches the next shards. It keeps their leaves if asked to, and otherwise keeps their records whatever the room.
+func (c *partitionCopy) more(leaves bool) error {
+	copies, err := c.fetch(&c.request)
+	if err != nil {
+		return err
+	}
+	if len(copies) == 0 || len(copies) > int(c.end-c.request.first) {
+		return fmt.Errorf("a donor sent %d shards", len(copies))
+	}
+	records := c.skipped == c.request.first && (c.room >= 0 || !leaves)
+	for _, copied := range copies {
+		for b := copied.leaves; leaves && len(b) > 0; b = b[leafSize:] {
+			c.leaves = append(c.leaves, stamped.Leaf{Leaf: kt.Leaf{Key: kt.SearchKey(b), Commitment: kt.Hash(b[32:])}, Added: le.Uint32(b[64:])})
+		}
+		if c.request.first++; records {
+			if err := c.keepRecords(&copied); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *partitionCopy) keepRecords(copied *shardCopy) error {
+	const header = len(epoch.LabelHash{}) + 4
+	c.skipped, c.room, c.note.recordsAt = c.request.first, c.room-int64(len(copied.records)), max(c.note.recordsAt, copied.recordsAt)
+	first := len(c.items)
+	for encoded := slices.Clone(copied.records); len(encoded) > 0; { // the clone lets the leaves' bytes go
+		if len(encoded) < header || len(encoded)-header < int(le.Uint32(encoded[header-4:])) {
+			return errMisplaced
+		}
+		if c.bits.OfLabel(epoch.LabelHash(encoded)) != c.request.first-1 { // no root would show that it was left out
+			return errMisplaced
+		}
+		end := header + int(le.Uint32(encoded[header-4:]))
+		c.items, encoded = append(c.items, item{epoch.LabelHash(encoded), encoded[header:end]}), encoded[end:]
+	}
+	slices.SortFunc(c.items[first:], func(a, b item) int { return a.hash.Compare(b.hash) })
+	return nil
+}
+
+// appendLeaves implements tree.Source. A leaf that is out of order is never asked for, and so spoils the root.
+func (c *partitionCopy) appendLeaves(to stamped.Leaves, node int) (stamped.Leaves, error) {
+	for depth := bits.Len(uint(node)) - 1; ; c.leaves = c.leaves[1:] {
+		for len(c.leaves) == 0 && c.request.first < c.end {
+			if err := c.more(true); err != nil {
+				return nil, err
+			}
+		}
+		if len(c.leaves) == 0 || nodeOf(c.leaves[0].Key[:], depth) != node {
+			return to, nil
+		}
+		to = append(to, &c.leaves[0])
+	}
+}
+
+// eachRecord implements tree.FrontSource.
+func (c *partitionCopy) eachRecord(node int, add func(epoch.LabelHash, []byte) error) error {
+	c.request.first = c.skipped
+	for depth := bits.Len(uint(node)) - 1; ; c.items = c.items[1:] {
+		for len(c.items) == 0 && c.request.first < c.end {
+			if err := c.more(false); err != nil {
+				return err
+			}
+		}
+		if len(c.items) == 0 || nodeOf(c.items[0].hash[:], depth) > node {
+			return nil
+		}
+		if err := add(c.items[0].hash, c.items[0].record); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,183 @@
+// Package paged is the store of a server that follows a log: a paged tree, the log tree, and a journal of the latest
+// epochs. It has every leaf, and the records of a share of the labels, in durable files under a heap of a fixed size.
+//
+// Load writes whatever files are lacking, Open brings them to the journal's last head, and the feed keeps them current.
+// Each root has been computed from the leaves, and found in a signed head, before any reader sees it.
+//
+// One task at a time may call Apply and Confirm, and another must call Run meanwhile. Any may read.
+package paged
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/internal/store/tree"
+	"keyferry.example/keyferry/kt"
+)
+
+var (
+	// ErrNotHeld refuses to read a label outside the store's share.
+	ErrNotHeld = api.NotHeld.Refusal("")
+	// ErrPassed refuses to read at a head that is no longer among the last few.
+	ErrPassed = api.Errorf(api.Behind, "this lookup server no longer holds that head")
+	// ErrIncomplete reports that the store needs Load, through no damage.
+	ErrIncomplete = errors.New("some of the store has yet to be loaded")
+	// ErrFull ends the use of a store whose disk is full. Its files are sound, and open again once there is room.
+	ErrFull = errors.New("the disk is full")
+)
+
+func diverged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", store.ErrDiverged, fmt.Sprintf(format, args...))
+}
+
+// Config says what a store holds, where, and what it may use.
+type Config struct {
+	// LogID and VerifyHead tell this log's files from another's, which the store refuses to change.
+	LogID      kt.Hash
+	VerifyHead func(kt.SignedRoot) error
+	Bits       epoch.Bits
+	Window     time.Duration
+	Share      epoch.Share // of the records
+	// History, if set, says whether a partition that is built at a head is to serve every entry, and not only those that searches read.
+	History func(epoch.Partition, *epoch.Head) bool
+
+	// Disk has the files. Mirror, if it is set, has those of the partitions outside the share.
+	Disk, Mirror host.Disk
+	// Memory is the bytes for the heap and for the system's cache of the files.
+	Memory int64
+	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.
+	Workers, Loaders int
+	// Applied, if set, is told how long each step of an epoch took. It may wait.
+	Applied func(used time.Duration)
+}
+
+// mostHeap holds about five million fresh leaves. More would save writes, and make a restart longer.
+const mostHeap = 3 << 30
+
+// heap returns the bytes for leaves and records that no sweep has reached.
+func (c *Config) heap() int64 { return min(c.Memory/3, mostHeap) }
+
+// Store is an open store.
+type Store struct {
+	host    host.Host
+	config  Config
+	tree    *tree.Tree
+	log     *logfile.Log
+	journal *journal.Journal
+
+	// recordsFrom is the least size at which records can be read. Those that a peer lent may be ahead of their leaves.
+	recordsFrom kt.Size
+	// writing has one slot, whose holder may apply to the tree or settle it. It guards applying.
+	writing  *host.Slots
+	applying kt.Size // that the tree will have after the epoch at hand
+
+	confirmed atomic.Pointer[confirmed]
+	pending   atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
+	lent      atomic.Int64                // bytes of memory that its pasts take
+
+	mu         sync.Mutex
+	unrecorded []signedEpoch    // in order, from the journal's end up to the confirmed head
+	blanking   journal.Erasures // whose values may be in the journal's segments before rotated
+	rotated    kt.Size
+	changed    host.Signal // fires when unrecorded has changed, or the tree has been settled
+
+	opened  *epoch.Head      // the journal's last, when the store was opened
+	erasing journal.Erasures // those recorded since rotated, which only keepRecording uses
+
+	watching sync.Mutex
+	watchers []*watcher
+
+	life context.Context // whose cause is the failure
+	end  context.CancelCauseFunc
+}
+
+// confirmed is the part of the store that is replaced with each head.
+type confirmed struct {
+	head *epoch.Head
+	log  logTree
+}
+
+type signedEpoch struct {
+	epoch *epoch.Epoch
+	head  *epoch.Head
+}
+
+// Head returns the last confirmed head.
+func (s *Store) Head() *epoch.Head { return s.confirmed.Load().head }
+
+// Cursor returns the store's place in the feed.
+func (s *Store) Cursor() epoch.Cursor {
+	return epoch.Cursor{Epochs: s.last().Position.Size(), Heads: s.Head().Size()}
+}
+
+// Chain identifies the last epoch, confirmed or not.
+func (s *Store) Chain() kt.Hash { return s.last().Chain() }
+
+func (s *Store) last() *epoch.Header {
+	if e := s.pending.Load(); e != nil {
+		return &e.Header
+	}
+	return &s.Head().Header
+}
+
+// Log returns the whole log tree. What it gave is void unless Err then returns nil.
+func (s *Store) Log() kt.LogReader { return &s.confirmed.Load().log }
+
+// Tree returns the prefix tree, for reading at confirmed sizes.
+func (s *Store) Tree() *tree.Tree { return s.tree }
+
+// Holds reports whether the store has a label's record.
+func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.config.Bits, hash) }
+
+// Err returns the failure that has ended the store's use, if any has.
+func (s *Store) Err() error {
+	if s.life.Err() == nil && s.fail(s.tree.Err()) == nil {
+		return nil
+	}
+	return context.Cause(s.life)
+}
+
+// fail ends the store's use if err is not nil. It then returns the first failure, of which any other may be an effect.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.end(classify(err))
+	return context.Cause(s.life)
+}
+
+// classify gives a failure the kind that decides what becomes of the files.
+func classify(err error) error {
+	switch {
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: %s", ErrFull, err.Error())
+	case errors.Is(err, tree.ErrBadLeaf), errors.Is(err, tree.ErrBadFront), errors.Is(err, errMisfit):
+		return diverged("%v", err)
+	}
+	return err
+}
+
+// Close ends the store's use. Run, Apply and Confirm must have returned. It writes nothing, since the journal
+// has what the tree's files lack.
+func (s *Store) Close() (err error) {
+	if s.tree != nil {
+		_ = s.fail(cmp.Or(s.tree.Err(), store.ErrClosed)) // an earlier failure stands
+		s.tree.Close()
+	}
+	if s.log != nil {
+		err = s.log.Close()
+	}
+	return errors.Join(err, s.journal.Close())
+}

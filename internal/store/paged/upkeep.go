@@ -1,0 +1,189 @@
+package paged
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// lag is how many of the latest heads can be read, if they came within a segmentLife.
+	lag = 4
+	// The journal starts a new segment after segmentLife, or sooner at segmentBytes. A closed one can be blanked or dropped.
+	segmentLife  = 5 * time.Second
+	segmentBytes = 32 << 20
+
+	sweepRate = 128 << 20 // bytes a second, while the heap has room
+	scrubRate = 1 << 20   // likewise. A scrub hashes what it reads, at about a fortieth of a core.
+	scrubRest = 2 * time.Second
+)
+
+// Run records epochs, sweeps, takes erased values off the disk, and scrubs. It returns when ctx ends, which ends the
+// store's use too, or with the store's failure.
+func (s *Store) Run(ctx context.Context) error {
+	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepSweeping, s.keepScrubbing, func() error {
+		_ = s.host.Wait(ctx, s.life.Done(), host.Forever) // either way, the store's use has ended
+		return store.ErrClosed
+	}}
+	err := host.Each(s.host, len(tasks), len(tasks), func(i int) error { return s.fail(tasks[i]()) })
+	return cmp.Or(ctx.Err(), err)
+}
+
+// keepRecording is the only writer of the journal and the log tree's file. It settles only what the journal has
+// durably, so no partition's files are ever ahead of the journal.
+func (s *Store) keepRecording() error {
+	recorded := s.opened
+	var aged, aging kt.Size // what was recorded when the segment before this one began, and when this one did
+	for due := s.host.Uptime() + segmentLife; ; {
+		err := s.changed.Until(s.life, s.host, max(due-s.host.Uptime(), 0), func() bool { return len(s.backlog()) > 0 })
+		if err != nil && !errors.Is(err, host.ErrTimeout) {
+			return err
+		}
+		if backlog := s.backlog(); len(backlog) > 0 {
+			if err := s.record(backlog); err != nil {
+				return err
+			}
+			recorded = backlog[len(backlog)-1].head
+		}
+		size, old := recorded.Size(), s.host.Uptime() >= due
+		if old {
+			aged, aging, due = aging, size, s.host.Uptime()+segmentLife
+		}
+		if old || s.journal.TailBytes() > segmentBytes {
+			if err := s.rotate(recorded); err != nil {
+				return err
+			}
+		}
+		// A log that has stopped is settled to its end, so that an erasure in its last epoch reaches the files.
+		if err := s.settle(s.Log(), max(aged, size-min(size, lag-1))); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) record(backlog []signedEpoch) error {
+	for _, next := range backlog {
+		// Open takes each entry from its head's states, which the signature does not cover.
+		if !s.log.Extend(kt.LogEntry{Timestamp: next.head.Timestamp, PrefixRoot: next.head.Top().Root()}, next.head.Root) {
+			return diverged("the states of head %d do not add up to its root", next.head.Size())
+		}
+		if err := s.journal.Append(next.epoch); err != nil {
+			return err
+		}
+		if err := s.journal.Append(next.head); err != nil {
+			return err
+		}
+		noteErasures(s.erasing, next.epoch)
+	}
+	if err := s.journal.Sync(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.unrecorded = slices.Clone(s.unrecorded[len(backlog):])
+	s.mu.Unlock()
+	s.changed.Fire()
+	return nil
+}
+
+// rotate closes the journal's last segment, which ends with a head, and hands its erasures to keepTrimming.
+func (s *Store) rotate(head *epoch.Head) error {
+	if s.rotated == head.Size() { // which no other task changes
+		return nil
+	}
+	if err := s.log.Flush(); err != nil {
+		return err
+	}
+	if s.journal.Rotated() < head.Size() {
+		if err := s.journal.Rotate(head); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.blanking, s.erasing) // a later erasure of a label covers an earlier
+	s.erasing, s.rotated = journal.Erasures{}, head.Size()
+	return nil
+}
+
+// keepTrimming drops the segments that no partition needs, and takes erased values out of the others.
+// If a crash cuts that short, the journal still has the erasure, since it follows the values.
+func (s *Store) keepTrimming() error {
+	for host.Sleep(s.life, s.host, time.Second) == nil {
+		s.mu.Lock()
+		erasures, rotated := s.blanking, s.rotated
+		s.blanking = journal.Erasures{}
+		s.mu.Unlock()
+		for end, bytes := s.journal.Stale(0); bytes > 0 && end <= min(rotated, s.tree.Saved()); end, bytes = s.journal.Stale(0) {
+			if err := s.journal.DropFirst(); err != nil {
+				return err
+			}
+		}
+		if len(erasures) > 0 {
+			if err := s.journal.Blank(erasures, rotated); err != nil {
+				return in(errJournal, err)
+			}
+		}
+	}
+	return s.Err()
+}
+
+// keepSweeping runs the tree. An erasure in a sealed log comes in no epoch, and is of the values before a tombstone.
+// So once the log is sealed, every record that has been replaced is taken off the disk.
+func (s *Store) keepSweeping() error {
+	errSealed := errors.New("the log is sealed")
+	err := host.All(s.life, s.host, s.tree.Run, func(ctx context.Context) error {
+		return cmp.Or(s.changed.Until(ctx, s.host, host.Forever, func() bool { return s.Head().Final && s.tree.Settled() == s.Head().Size() }), errSealed)
+	})
+	if !errors.Is(err, errSealed) {
+		return err
+	}
+	return cmp.Or(s.tree.Save(), s.tree.SweepFronts(), s.tree.Run(s.life)) // after a failure, the rest return at once
+}
+
+// paceSweep spreads a sweep's writes out, unless the heap is so full that Apply may soon have to wait for them.
+func (s *Store) paceSweep(bytes int) error {
+	if s.tree.Fullness() > 7./8 {
+		return s.Err()
+	}
+	return s.rest(time.Duration(bytes) * time.Second / sweepRate)
+}
+
+func (s *Store) rest(d time.Duration) error { return s.fail(host.Sleep(s.life, s.host, d)) }
+
+// keepScrubbing finds damage where nobody reads. It starts at a partition that varies, so that restarts starve none.
+func (s *Store) keepScrubbing() error {
+	pace := func(bytes int) error { return s.rest(time.Duration(bytes) * time.Second / scrubRate) }
+	partitions := s.config.Bits.All().Len()
+	for turn := int(s.opened.Size()); ; turn++ {
+		err := s.rest(scrubRest)
+		switch p := turn % (partitions + 1); {
+		case err != nil:
+		case p < partitions:
+			err = s.tree.Check(epoch.Partition(p), pace)
+		default:
+			err = s.scrubLog(pace)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) scrubLog(pace checked.Pace) error {
+	size, _ := s.journal.Span()
+	root, err := s.log.Verify(size, pace)
+	if err == nil && root != kt.LogRoot(s.Log(), size) {
+		err = checked.Damaged("its entries do not add up to head %d", size)
+	}
+	return cmp.Or(in(errLogTree, err), in(errJournal, s.journal.Scrub(pace)))
+}
