@@ -17,6 +17,7 @@ const (
 
 const (
 	flagThenSearch = 2   // of a request
+	flagPath       = 4   // says that a request has a Path
 	flagCompact    = 8   // asks for the compact encoding, or says that a reply is in it
 	flagCrossing   = 16  // counts only with flagShort, since edge servers of 0.2.0 set it for another purpose
 	flagOperation  = 64  // says that a request names its operation, and so need not be a search
@@ -28,6 +29,8 @@ var ErrMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
 
 // PipedRequest is a Request as it travels on a pipeline.
 type PipedRequest struct {
+	// Path is that of the log's URL, such as "/old". It chooses among the logs of one server.
+	Path                []byte
 	Op                  Op
 	Body, Token         []byte
 	Nonce               string
@@ -48,6 +51,7 @@ func (q *PipedRequest) Append(out []byte) []byte {
 	flags := flagIf(q.Closing, flagClosing) | flagIf(q.ThenSearch, flagThenSearch)
 	named := q.Op != OpSearch || q.Nonce != "" || flags != 0
 	flags |= flagIf(q.Compact, flagCompact) | flagIf(q.Short, flagShort) | flagIf(q.Short && q.Crossing, flagCrossing) | flagIf(named, flagOperation)
+	flags |= flagIf(len(q.Path) > 0, flagPath)
 	out = appendBody(binary.BigEndian.AppendUint64(append(out, flags), q.MinSize), q.Token)
 	if q.Short {
 		out = appendBody(out, q.Tops)
@@ -55,13 +59,16 @@ func (q *PipedRequest) Append(out []byte) []byte {
 	if named {
 		out = appendBody(appendBody(out, []byte(q.Op)), []byte(q.Nonce))
 	}
+	if len(q.Path) > 0 {
+		out = appendBody(out, q.Path)
+	}
 	return append(out, q.Body...)
 }
 
 // ParsePipedRequest is the inverse of Append. The request shares memory with in.
 func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 	var flags uint8
-	rest, known := cryptobyte.String(in), uint8(flagCompact|flagCrossing|flagShort)
+	rest, known := cryptobyte.String(in), uint8(flagCompact|flagCrossing|flagShort|flagPath)
 	ok := rest.ReadUint8(&flags) && rest.ReadUint64(&q.MinSize) && readBody(&rest, &q.Token)
 	q.Op, q.Closing, q.ThenSearch = OpSearch, flags&flagClosing != 0, flags&flagThenSearch != 0
 	q.Compact, q.Short = flags&flagCompact != 0, flags&flagShort != 0
@@ -73,6 +80,9 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 		var op, nonce []byte
 		ok = ok && readBody(&rest, &op) && readBody(&rest, &nonce)
 		q.Op, q.Nonce, known = Op(op), string(nonce), known|flagOperation|flagClosing|flagThenSearch
+	}
+	if flags&flagPath != 0 {
+		ok = ok && readBody(&rest, &q.Path) && len(q.Path) > 0
 	}
 	if q.Body = rest; !ok || flags&^known != 0 {
 		return q, ErrMalformedPiped

@@ -16,6 +16,7 @@ func FuzzPipedMessages(f *testing.F) {
 	f.Add((&PipedRequest{Op: OpSearch, Body: []byte("search"), Short: true, Crossing: true, Tops: []byte("tops")}).Append(nil))
 	f.Add((&PipedRequest{Op: OpUpdate, Body: []byte("update"), Nonce: "nonce", ThenSearch: true, Closing: true}).Append(nil))
 	f.Add(pipedReply(Reply{Body: []byte("proof"), Absent: true, Sealed: true}, false))
+	f.Add((&PipedRequest{Path: []byte("/old"), Op: OpHead, Body: []byte("head")}).Append(nil))
 	f.Add(pipedReply(Reply{Body: []byte("proof")}, true))
 	f.Add([]byte{flagAttached, 0, 0, 0, 0, 'p'})
 	f.Fuzz(func(t *testing.T, in []byte) {

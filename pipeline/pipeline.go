@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -99,8 +100,9 @@ func (t *Transport) Close() {
 
 // RoundTrip implements api.Transport.
 func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.Request) (*api.Reply, error) {
+	server, path := splitURL(replica)
 	q := api.PipedRequest{
-		Op: request.Op, Body: request.Body, Token: []byte(request.Token), Nonce: request.Nonce, MinSize: uint64(request.MinSize),
+		Path: []byte(path), Op: request.Op, Body: request.Body, Token: []byte(request.Token), Nonce: request.Nonce, MinSize: uint64(request.MinSize),
 		Closing: request.Closing, ThenSearch: request.ThenSearch, Crossing: request.Crossing,
 		Compact: !t.options.Plain, Short: !t.options.Plain,
 	}
@@ -114,7 +116,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 		q.Tops = held.list
 	}
 	const framing = 64
-	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)))
+	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)+len(path)))
 	// A request that is too long would cost the others their connection, and a top would hold them up.
 	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || !slices.Contains(api.Ops, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -123,7 +125,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}
-	answer, err := t.pipes.CallAs(ctx, replica, hello, encoded, manner)
+	answer, err := t.pipes.CallAs(ctx, server, hello, encoded, manner)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -148,10 +150,19 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	return reply, nil
 }
 
-// mayPassAlone reports whether HTTP might not meet a refusal.
-// On pipelines any stranger can use up the share of the requests that have no token.
+// splitURL cuts a log's URL before its path. Logs whose URLs differ only in the path share their connections.
+func splitURL(address string) (server, path string) {
+	_, rest, _ := strings.Cut(address, "://")
+	if slash := strings.IndexByte(rest, '/'); slash >= 0 {
+		path = rest[slash:]
+	}
+	return strings.TrimSuffix(address, path), strings.TrimRight(path, "/")
+}
+
+// mayPassAlone reports whether HTTP might not meet a refusal. A server of several logs may need HTTP's
+// Host header to choose one, and on pipelines any stranger can use up the share of the requests that have no token.
 func mayPassAlone(op api.Op, refusal *api.Error) bool {
-	return op.Public() && refusal.Code == api.Overloaded
+	return *refusal == *api.ErrMalformedPiped || op.Public() && refusal.Code == api.Overloaded
 }
 
 // expand restores the draft's bytes, and starts to fetch the tops that have now been named often enough.

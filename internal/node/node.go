@@ -139,7 +139,7 @@ func (n *node) assemble() (err error) {
 	if n.service.backend != nil {
 		n.tokens = n.newTokenSource()
 		n.gateway = gateway.New(gateway.Config{
-			Ops: n.service.ops, Backend: n.service.backend, Ready: n.ready, Loading: n.service.loading,
+			Ops: n.service.ops, Mount: gateway.AtRoot(n.service.backend), Ready: n.ready, Loading: n.service.loading,
 			Verifier: n.tokens.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
 			TicketSecret: n.folder.TicketSecret, Scheduler: n.scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})

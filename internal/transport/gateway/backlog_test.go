@@ -59,7 +59,7 @@ func TestFullOfMonitoringAServerPutsOffItsBatchesAndAnswersTheRest(t *testing.T)
 
 func TestAQueuedLookupTakesLittleMemoryUntilItStarts(t *testing.T) {
 	r := newRig(t, 4<<20, mirror)
-	read := must(r.openPipe(new(connection), string(api.OpSearch), func() {}))
+	read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
 	search, queued := r.searchPayload("q"), int64(0)
 	for _, err := read(search); err == nil; _, err = read(search) {
 		queued++
@@ -75,7 +75,7 @@ func TestAPipelinesLaterTokensAreVerifiedBehindTheGate(t *testing.T) {
 	with := func(token string) []byte {
 		return (&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil)
 	}
-	read := must(r.openPipe(new(connection), string(api.OpSearch), func() {}))
+	read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
 	if _, err := read(with(forged)); !api.Is(err, api.Unauthenticated) {
 		t.Errorf("a stranger's forged token got %v as it was read", err)
 	}
@@ -101,7 +101,7 @@ func TestOnePipelinesForgedTokensShutOutNoOthersNewToken(t *testing.T) {
 	knownbug.Expect(t, "a valid new token was refused")
 	r := newRig(t, 4<<20, mirror)
 	vouched := func() func(token string) error {
-		read := must(r.openPipe(new(connection), string(api.OpSearch), func() {}))
+		read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
 		must(read(r.searchPayload("q")))
 		return func(token string) error {
 			_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))

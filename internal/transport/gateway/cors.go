@@ -37,7 +37,7 @@ func (g *Gateway) handleCrossOrigin(c *fasthttp.RequestCtx) {
 	case allowed:
 		answerPreflight(c)
 	default:
-		g.refuse(c, "", errOrigin)
+		g.refuse(c, nil, "", errOrigin)
 	}
 }
 

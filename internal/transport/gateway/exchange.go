@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errPath    = api.UnknownPath.Refusal(": POST to " + api.PathPrefix + "OPERATION")
+	errPath    = api.UnknownPath.Refusal(": POST to " + api.PathPrefix + "OPERATION, after one of the log's URLs in public.json")
 	errMethod  = api.Errorf(api.Invalid, "every operation is a POST")
 	errNoToken = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
 	errMinSize = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)
@@ -103,19 +103,28 @@ func (g *Gateway) handle(c *fasthttp.RequestCtx) {
 	if dueForRenewal(c.ConnRequestNum(), c.Time().Sub(c.ConnTime())) {
 		c.SetConnectionClose()
 	}
-	switch r := g.routes[string(target)]; {
-	case r == nil:
-		g.refuse(c, "", errPath)
+	switch r, mount := g.find(c.Request.Header.Host(), target); {
+	case r == nil, mount == nil:
+		g.refuse(c, nil, "", errPath)
 	case !c.IsPost():
-		g.refuse(c, r.op, errMethod)
+		g.refuse(c, mount, r.op, errMethod)
 	default:
-		if err := g.answer(c, r); err != nil {
-			g.refuse(c, r.op, api.AsError(err))
+		if err := g.answer(c, r, mount); err != nil {
+			g.refuse(c, mount, r.op, api.AsError(err))
 		}
 	}
 }
 
-func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) (err error) {
+// find returns the operation and the mount that a request's target names. Either may be nil.
+func (g *Gateway) find(host, target []byte) (*route, *Mount) {
+	cut := bytes.LastIndex(target, []byte(api.PathPrefix))
+	if cut < 0 {
+		return nil, nil
+	}
+	return g.routes[string(target[cut+len(api.PathPrefix):])], g.config.Mount(Address{Host: host, Path: target[:cut]})
+}
+
+func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err error) {
 	length := c.Request.Header.ContentLength() // negative if it is not declared
 	if length > maxBody(r.op) {
 		return tooLarge(r.op)
@@ -144,7 +153,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) (err error) {
 		}
 	}
 	conn.busy.Store(true)
-	reply, err := g.config.Backend(x.ticket.Context(g.ctx), &x.request, pass, x.out)
+	reply, err := mount.Backend(x.ticket.Context(g.ctx), &x.request, pass, x.out)
 	conn.busy.Store(false)
 	if err != nil {
 		return err
@@ -152,7 +161,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) (err error) {
 	if err := x.holdReply(c, reply); err != nil {
 		return g.delayRefusal(c, err)
 	}
-	r.count(x.write(c, reply), time.Since(c.Time()))
+	g.metersOf(mount).byOp[r.op].count(x.write(c, reply), time.Since(c.Time()))
 	return nil
 }
 
@@ -325,13 +334,8 @@ func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	return len(body)
 }
 
-func (g *Gateway) countRefusal(op api.Op, refusal *api.Error) *api.Error {
-	g.metrics.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
-	return refusal
-}
-
-func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
-	refusal = g.countRefusal(op, refusal)
+func (g *Gateway) refuse(c *fasthttp.RequestCtx, mount *Mount, op api.Op, refusal *api.Error) {
+	refusal = g.metersOf(mount).countRefusal(op, refusal)
 	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
 	if body := c.RequestBodyStream(); body != nil {
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
@@ -358,5 +362,5 @@ func (g *Gateway) handleUnreadable(c *fasthttp.RequestCtx, err error) {
 	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](err); long {
 		refusal = api.Errorf(api.TooLarge, "a request's headers hold at most %d bytes", maxHeader)
 	}
-	g.refuse(c, "", refusal)
+	g.refuse(c, nil, "", refusal)
 }

@@ -24,10 +24,27 @@ import (
 // The context carries the request's admission.Ticket. The pass is nil for an operation that needs no token.
 type Backend func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error)
 
+// Address is where a request was sent. Its bytes are valid only during the call that is given it.
+type Address struct {
+	// Host is the request's Host header. On a pipeline it is the TLS server name, which has no port, and is empty for an IP address.
+	Host []byte
+	// Path is what comes before api.PathPrefix, such as "/old". It may be empty.
+	Path  []byte
+	Piped bool
+}
+
+// Mount is what answers at some addresses.
+type Mount struct {
+	Backend Backend
+	// Meters counts the mount's requests. If it is nil, the gateway's own metrics do.
+	Meters *Meters
+}
+
 // Config configures a Gateway. Its functions are consulted afresh for each use.
 type Config struct {
-	Ops         []api.Op
-	Backend     Backend
+	Ops []api.Op
+	// Mount returns what answers at an address, or nil if nothing does. It must not block.
+	Mount       func(Address) *Mount
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
 	// Ready, if set, reports whether balancers are being told to send phones here.
@@ -56,13 +73,24 @@ const (
 	earlyRate, earlyBurst = 10, 50
 )
 
+// AtRoot is the Config.Mount of a server that has one backend, at the empty path.
+func AtRoot(backend Backend) func(Address) *Mount {
+	root := &Mount{Backend: backend}
+	return func(at Address) *Mount {
+		if len(at.Path) > 0 {
+			return nil
+		}
+		return root
+	}
+}
+
 // Gateway serves phones on one listener.
 type Gateway struct {
 	config      Config
-	routes      map[string]*route // by path
+	routes      map[string]*route // by operation
 	scheduler   *admission.Scheduler
 	connections *connections
-	metrics     *metrics
+	meters      *Meters // of the requests whose mount has none
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
 	strangers   *admission.Account // of the pipelines that have shown no token
@@ -75,7 +103,6 @@ type Gateway struct {
 
 type route struct {
 	op api.Op
-	opMetrics
 	// In a pool for all operations, every search would come to hold the buffers of a batch.
 	exchanges sync.Pool
 	// unbuffered has the exchanges of pipelines, which borrow buffers only once their work starts.
@@ -88,7 +115,7 @@ func New(c Config) *Gateway {
 	g.connections = newConnections(int(c.Memory / connectionCost))
 	g.early = admission.NewAccount(earlyRate, earlyBurst)
 	for _, op := range c.Ops {
-		g.routes[api.PathPrefix+string(op)] = &route{op: op}
+		g.routes[string(op)] = &route{op: op}
 	}
 	g.server = &fasthttp.Server{
 		Handler: g.handleCrossOrigin, ErrorHandler: g.handleUnreadable, Logger: quiet{},
@@ -100,7 +127,8 @@ func New(c Config) *Gateway {
 		NoDefaultServerHeader: true, NoDefaultDate: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
 	}
 	g.acceptPipes()
-	g.metrics = newMetrics(g)
+	g.meters = NewMeters(c.Ops, c.Metrics)
+	g.registerGauges()
 	return g
 }
 

@@ -48,24 +48,28 @@ func newRig(t testing.TB, memory int64, backend Backend) *rig {
 	return newRigOf(t, host.OS{}, 1, memory, backend)
 }
 
-func newRigOf(t testing.TB, h host.Host, cores int, memory int64, backend Backend) *rig {
+func newRigOf(t testing.TB, h host.Host, cores int, memory int64, backend Backend, edits ...func(*Config)) *rig {
 	authority := must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1}))))
 	pair := must(authority.Issue(layout.Identity{Name: "replica", Role: layout.Replica}, "127.0.0.1"))
 	policy := token.Policy{Audience: "keyferry", Rate: 1e9}
 	r := &rig{TB: t, credentials: must(pki.ParseCredentials(pair, authority.Certificate())), minter: token.NewMinter([32]byte{1}, policy)}
 	policy.Keys.Keys = []token.Key{r.minter.Key()}
 	verifier := must(token.NewVerifier(policy))
-	r.Gateway = New(Config{
+	config := Config{
 		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(h, cores, memory/2),
 		Ready:       func() bool { return !r.unready.Load() },
 		Loading:     r.loading.Load,
 		Verifier:    func() *token.Verifier { return verifier },
 		Certificate: func() *tls.Certificate { return &r.credentials.Certificate },
-		Backend: func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		Mount: AtRoot(func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 			r.calls.Add(1)
 			return backend(ctx, q, pass, out)
-		},
-	})
+		}),
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	r.Gateway = New(config)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go r.Serve(t.Context(), listener)
 	r.address = listener.Addr().String()

@@ -18,7 +18,11 @@ const (
 
 var waitBounds = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 6}
 
-type metrics struct{ refused *prometheus.CounterVec }
+// Meters counts answers and refusals.
+type Meters struct {
+	refused *prometheus.CounterVec
+	byOp    map[api.Op]opMetrics
+}
 
 // opMetrics are found once, so that counting an answer needs no lookup.
 type opMetrics struct {
@@ -32,14 +36,34 @@ func (m opMetrics) count(bytes int, took time.Duration) {
 	m.seconds.Observe(took.Seconds())
 }
 
-func newMetrics(g *Gateway) *metrics {
-	with := promauto.With(g.config.Metrics)
+// NewMeters registers the metrics for a gateway's operations. The registerer may be nil.
+func NewMeters(ops []api.Op, registerer prometheus.Registerer) *Meters {
+	with := promauto.With(registerer)
 	seconds := with.NewHistogramVec(prometheus.HistogramOpts{Name: AnswerSeconds, Help: "Time taken to answer a request.", Buckets: waitBounds}, []string{"op"})
 	bytes := with.NewCounterVec(prometheus.CounterOpts{Name: SentBytes, Help: "Bytes in the bodies of answers."}, []string{"op"})
 	refused := with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})
-	for _, r := range g.routes {
-		r.opMetrics = opMetrics{seconds.WithLabelValues(string(r.op)), bytes.WithLabelValues(string(r.op)), refused.WithLabelValues(string(r.op), string(api.Overloaded))}
+	m := &Meters{refused, map[api.Op]opMetrics{}}
+	for _, op := range ops {
+		m.byOp[op] = opMetrics{seconds.WithLabelValues(string(op)), bytes.WithLabelValues(string(op)), refused.WithLabelValues(string(op), string(api.Overloaded))}
 	}
+	return m
+}
+
+func (m *Meters) countRefusal(op api.Op, refusal *api.Error) *api.Error {
+	m.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
+	return refusal
+}
+
+// metersOf returns what counts the requests for a mount, which may be nil.
+func (g *Gateway) metersOf(mount *Mount) *Meters {
+	if mount == nil || mount.Meters == nil {
+		return g.meters
+	}
+	return mount.Meters
+}
+
+func (g *Gateway) registerGauges() {
+	with := promauto.With(g.config.Metrics)
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
@@ -47,5 +71,4 @@ func newMetrics(g *Gateway) *metrics {
 	gauge("keyferry_http_held_bytes", "Memory of the requests in progress.", g.scheduler.Held)
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "keyferry_http_evictions_total", Help: "Connections closed to make room."},
 		func() float64 { return float64(g.connections.evictions.Load()) })
-	return &metrics{refused}
 }

@@ -42,7 +42,9 @@ func (g *Gateway) acceptPipes() {
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
 		g.connections.widen(pipe)
-		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(pipe, method, cancel) })
+		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) {
+			return g.openPipe(pipe, pipe.ConnectionState().ServerName, method, cancel)
+		})
 	})
 }
 
@@ -63,8 +65,8 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(pipe *connection, hello string, end func()) (rpc.Clerk, error) {
-	search := g.routes[api.PathPrefix+hello]
+func (g *Gateway) openPipe(pipe *connection, serverName, hello string, end func()) (rpc.Clerk, error) {
+	search := g.routes[hello]
 	if search == nil || search.op != api.OpSearch {
 		return nil, errPath
 	}
@@ -75,21 +77,24 @@ func (g *Gateway) openPipe(pipe *connection, hello string, end func()) (rpc.Cler
 		}
 	}
 	// Any stranger can use up the strangers' account. So once a pipeline has shown a token, that one pays for its heads.
-	payer := g.strangers
+	payer, host := g.strangers, []byte(serverName)
 	return func(request []byte) (rpc.Work, error) {
 		q, err := api.ParsePipedRequest(request)
 		r := search
 		if err == nil && q.Op != api.OpSearch {
-			r = g.routes[api.PathPrefix+string(q.Op)]
+			r = g.routes[string(q.Op)]
 		}
 		if r == nil {
-			return nil, g.countRefusal("", errPath)
+			return nil, g.meters.countRefusal("", errPath)
 		}
 		if refusal := dismissal.Load(); refusal != nil { // a server that is loading has no time for their tokens
-			return nil, g.countRefusal(r.op, refusal)
+			return nil, g.meters.countRefusal(r.op, refusal)
 		}
 		x := newExchange(r, &r.unbuffered, nil)
 		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
+		if err == nil {
+			x.piped.mount, err = g.findPiped(Address{Host: host, Path: q.Path, Piped: true})
+		}
 		if err == nil {
 			err = x.piped.admit(&q, len(request), &payer)
 		}
@@ -104,11 +109,24 @@ func (g *Gateway) openPipe(pipe *connection, hello string, end func()) (rpc.Cler
 	}, nil
 }
 
+// findPiped returns the mount at an address. Pipelines up to release 0.5.0 leave the URL's path out,
+// and ErrMalformedPiped is the refusal that makes them ask again over HTTP, which has it.
+func (g *Gateway) findPiped(at Address) (*Mount, error) {
+	switch mount := g.config.Mount(at); {
+	case mount != nil:
+		return mount, nil
+	case len(at.Path) == 0:
+		return nil, api.ErrMalformedPiped
+	}
+	return nil, errPath
+}
+
 // piped is one request on a pipeline, from when it is read until it is answered.
 type piped struct {
 	*Gateway
 	*route
 	*exchange
+	mount       *Mount
 	dismiss     func(*api.Error) // refuses the rest alike, and ends the pipeline
 	began       time.Time
 	pass        *token.Pass
@@ -227,7 +245,7 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	buffers.out = reply.Body
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
 	p.flags[0] = flags
-	p.count(len(p.flags)+len(body), time.Since(p.began))
+	p.metersOf(p.mount).byOp[p.op].count(len(p.flags)+len(body), time.Since(p.began))
 	call.Answer(p.flags[:], body)
 }
 
@@ -248,7 +266,7 @@ func (p *piped) ask(ctx context.Context, out []byte) (api.Reply, error) {
 		}
 		p.ticket.Force(-unread)
 	}
-	reply, err := p.config.Backend(p.ticket.Context(ctx), &p.request, p.pass, out)
+	reply, err := p.mount.Backend(p.ticket.Context(ctx), &p.request, p.pass, out)
 	if err == nil && p.refusable(reply) {
 		err = p.checkUnsent(time.Now())
 	}
@@ -262,8 +280,8 @@ func (p *piped) refuse(err error) error {
 		if p.dismisses(refusal) {
 			p.dismiss(refusal)
 		}
-		return p.countRefusal(p.op, refusal)
+		return p.metersOf(p.mount).countRefusal(p.op, refusal)
 	}
-	p.overloaded.Inc()
+	p.metersOf(p.mount).byOp[p.op].overloaded.Inc()
 	return p.scheduler.Postpone(p.class, refusal)
 }
