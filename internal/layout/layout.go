@@ -25,11 +25,12 @@ const (
 	Auditor   Role = "auditor"
 	Registrar Role = "registrar"
 	Operator  Role = "operator"
-	Viewer    Role = "viewer" // a person who may only watch
+	Viewer    Role = "viewer"    // a person who may only watch
+	Publisher Role = "publisher" // an account service, which may only publish values
 )
 
 // IsPerson reports whether the role is that of a credential, and not of a node.
-func (r Role) IsPerson() bool { return r == Operator || r == Viewer }
+func (r Role) IsPerson() bool { return r == Operator || r == Viewer || r == Publisher }
 
 // Identity is what a certificate says of its holder.
 type Identity struct {

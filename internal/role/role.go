@@ -15,9 +15,11 @@ import (
 
 // Env is a node's surroundings, real or simulated.
 type Env struct {
-	Self      layout.Identity
-	Host      host.Host
-	Disk      host.Disk
+	Self layout.Identity
+	Host host.Host
+	Disk host.Disk
+	// Mirror, if it is not nil, is a lookup server's second folder. It may be on tmpfs, and so be empty after a reboot.
+	Mirror    host.Disk
 	Net       rpc.Network
 	Mux       *rpc.Mux
 	Scheduler *admission.Scheduler

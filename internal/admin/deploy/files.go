@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 )
@@ -27,9 +28,14 @@ const (
 	secretsFile     = "secrets/secrets.json"
 	// ViewerDir is a folder like the operator's, whose credential may only watch.
 	ViewerDir = "viewer"
+	// PublisherDir is another such folder, whose credential may only publish values.
+	PublisherDir = "publisher"
 	// PublicFile holds a Public.
 	PublicFile = "public.json"
 )
+
+// limitedFolders has the role of each folder whose credential may do less than the operator's. The folder's name is the credential's.
+var limitedFolders = map[string]layout.Role{ViewerDir: layout.Viewer, PublisherDir: layout.Publisher}
 
 // Bundle returns the folder that the named node runs from.
 func Bundle(dir, node string) string { return filepath.Join(dir, "nodes", node) }

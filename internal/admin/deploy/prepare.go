@@ -218,8 +218,10 @@ func (d *deployment) write() error {
 	if err := cmp.Or(d.writeAddresses(), renewNotice(d.dir, d.manifest.Recovery)); err != nil {
 		return err
 	}
-	if err := d.writeConfig(filepath.Join(d.dir, ViewerDir), &layout.Node{Identity: layout.Identity{Name: "viewer", Role: layout.Viewer}}); err != nil {
-		return err
+	for name, role := range limitedFolders {
+		if err := d.writeConfig(filepath.Join(d.dir, name), &layout.Node{Identity: layout.Identity{Name: name, Role: role}}); err != nil {
+			return err
+		}
 	}
 	return d.writeConfig(d.dir, &layout.Node{Identity: operatorIdentity})
 }

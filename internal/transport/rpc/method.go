@@ -27,7 +27,7 @@ type Method[Q, A any] struct {
 	Name string
 	// Callers are the roles that may make the call. An operator always may.
 	Callers []layout.Role
-	// Foreign admits those roles from other logs too. A viewer belongs to none.
+	// Foreign admits those roles from other logs too. A person belongs to none.
 	Foreign bool
 }
 
@@ -124,7 +124,7 @@ func (mux *Mux) serve(ctx context.Context, caller layout.Identity, method string
 	if !ok {
 		return nil, errUnknown(method)
 	}
-	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log || caller.Role == layout.Viewer)
+	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log || caller.Role.IsPerson())
 	if !admitted && caller.Role != layout.Operator {
 		return nil, api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
 	}
