@@ -33,11 +33,14 @@ type Account struct {
 
 	held [pools]atomic.Int64 // bytes
 
-	backlog atomic.Int64     // the cost of its lookups that wait at the gate
+	backlog atomic.Int64 // the cost of its lookups that wait at the gate
+	lookups habit
 	lines   [lanes][]*waiter // all its work that waits there, guarded by each lane's queue
 
 	prepare  sync.Once
 	awaiting *host.Slots // see Await
+
+	guests atomic.Pointer[Account]
 }
 
 // NewAccount returns the account of a token that may make some requests a second, and save up a burst of them.
@@ -48,6 +51,15 @@ func NewAccount(rate float64, burst int) *Account {
 
 // Rate returns the requests that the account may make in a second.
 func (a *Account) Rate() float64 { return a.rate }
+
+// Guests returns the account of the requests with unverified tokens on the pipelines that this account's token opened.
+// A forged token costs its sender nothing, so forgeries must share an account with nobody else's requests.
+func (a *Account) Guests() *Account {
+	if a.guests.Load() == nil {
+		a.guests.CompareAndSwap(nil, NewAccount(a.rate, 0))
+	}
+	return a.guests.Load()
+}
 
 // Spend counts n requests against the rate, and returns zero. Otherwise it counts none, and returns how
 // long they would have to wait. The time is on any one clock that never jumps.

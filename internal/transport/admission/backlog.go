@@ -10,8 +10,8 @@ const refusalsPerRound = 128
 // would not slow down, such as a pipeline. One account may fill half of the backlog. Accounts are served
 // side by side, so one with little waiting is not refused for what the others have.
 func (s *Scheduler) Backlogged(account *Account) error {
-	own := account.backlog.Load()
-	if !s.tooLong(Lookup, own+min(s.gate.awaited(), 8*own)) {
+	own, all := account.backlog.Load(), s.gate.backlog[Urgent].Load()+s.gate.backlog[Lookup].Load()
+	if !s.tooLong(Lookup, own+min(all, 8*own)) {
 		return nil
 	}
 	if s.stats.refused[Lookup].Add(1)%refusalsPerRound == 0 {

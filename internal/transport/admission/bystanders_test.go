@@ -5,11 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
-// These are the ways in which a surge gets an edge server's lookups refused, though that edge asks for no more than before.
+// No surge may get an edge server's lookups refused while that edge asks for no more than before.
 
 const (
 	missedBystanders = "bystanders were refused"
@@ -37,20 +36,33 @@ func surge(t *testing.T, class admission.Class, account *admission.Account, cost
 	}
 }
 
-// Lookups are meant to have three quarters of a round. But a handshake has a place in each, and costs as much as eight of them.
+// A handshake costs as much as eight lookups, so on one core it cannot have a place in every round.
 func TestLookupsGoBeforeAFloodOfHandshakes(t *testing.T) {
-	knownbug.Expect(t, missedBystanders)
 	surge(t, admission.Handshake, nil, 8*lookupCost)
 }
 
-// The gate counts an update as one lookup, though its new token's signature is verified before it waits for a turn.
+// An update is dearer than a lookup, since its new token's signature is verified before it waits for a turn.
 func TestLookupsGoBeforeAFloodOfUpdatesWithNewTokens(t *testing.T) {
-	knownbug.Expect(t, missedBystanders)
 	surge(t, admission.Update, nil, 3*lookupCost)
 }
 
-// Tokens of equal rate get equal shares, whichever of them has caused the overload.
+// The tokens have equal rates, so only their habits tell which of them has caused the overload.
 func TestASteadyEdgeServerKeepsItsLookupsBesideAnothersFlood(t *testing.T) {
-	knownbug.Expect(t, missedBystanders)
 	surge(t, admission.Lookup, edgeToken(), lookupCost)
+}
+
+// New connections usually take 40% of this core, which is more than a flood of lookups would otherwise leave them.
+func TestTheUsualHandshakesGoOnBesideAFloodOfLookups(t *testing.T) {
+	const calm, d, lookup, handshake = 2 * time.Second, 6 * time.Second, slowness * lookupCost / 4, 2 * slowness * lookupCost
+	c := newCore(t)
+	var handshakes, flood outcome
+	c.run(t,
+		c.offer(int(time.Second/handshake)*4/10, calm+d, &handshakes, func() error { return c.serve(admission.Handshake, nil, 1, handshake) }),
+		func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(int(time.Second/lookup), d, &flood, func() error { return c.serve(admission.Lookup, nil, 1, lookup) })(ctx)
+		})
+	if handshakes.refused > 0 || flood.refused == 0 {
+		t.Errorf("the handshakes came to %+v, and the flood to %+v", handshakes, flood)
+	}
 }

@@ -20,21 +20,31 @@ type fairQueue struct {
 	// stackFrom, if it is set, is the length from which the newest go first. That suits work whose callers soon try
 	// again. In a long queue all of it would be done late, and then done again, which would keep the queue long.
 	stackFrom int
+	habit     habit // of the whole lane
+	// owed is what the lane has taken beyond its allowances, since one request may cost more than a round allows it.
+	owed time.Duration
 }
 
 const logRateUnit = 1 << 10
 
 func logRate(a *Account) int64 { return int64(math.Log2(a.rate) * logRateUnit) }
 
+// usualFavour is how many times its share an account gets while its lookups are behind their usual rate.
+const usualFavour = 8
+
 // step returns the virtual time between an account's turns. However the rates differ, each account is served
-// in every other rotation, and one account takes about half at most from a crowd.
-func (q *fairQueue) step(a *Account) time.Duration {
+// in every other rotation, and one account takes about half at most from a crowd, or else what it usually has.
+func (q *fairQueue) step(w *waiter, now time.Duration) time.Duration {
 	lines := float64(len(q.waiters) + 1)
 	typical := math.Exp2(float64(q.logRates) / logRateUnit / lines)
-	return time.Duration(rotation / min(max(a.rate/typical, 0.5), max(lines, 4)))
+	weight := min(max(w.account.rate/typical, 0.5), max(lines, 4))
+	if w.class == Lookup && w.account.lookups.behind(now) {
+		weight *= usualFavour
+	}
+	return time.Duration(rotation / weight)
 }
 
-func (q *fairQueue) join(w *waiter) {
+func (q *fairQueue) join(w *waiter, now time.Duration) {
 	q.Lock()
 	defer q.Unlock()
 	q.serial++
@@ -42,25 +52,59 @@ func (q *fairQueue) join(w *waiter) {
 	if *w.line = append(*w.line, w); len(*w.line) > 1 {
 		return
 	}
+	if len(q.waiters) == 0 {
+		q.habit.waiting = now
+	}
+	if w.class == Lookup {
+		w.account.lookups.waiting = now
+	}
 	q.logRates += logRate(w.account)
-	w.key = q.clock + q.step(w.account)
+	w.key = q.clock + q.step(w, now)
 	if q.stackFrom > 0 && len(q.waiters) >= q.stackFrom {
 		w.key = -time.Duration(w.serial)
 	}
 	heap.Push(&q.waiters, w)
 }
 
-// releaseUpTo lets waiters go on until they have spent the budget, at the same cost each.
-func (q *fairQueue) releaseUpTo(budget, cost time.Duration) (spent time.Duration) {
+// releaseShare gives the lane its allowance of a round, and returns how much of that it has used.
+// A lane that is behind its usual rate may take up to a whole round.
+func (q *fairQueue) releaseShare(allowance, round, now time.Duration) (used time.Duration) {
 	q.Lock()
 	defer q.Unlock()
-	for ; spent < budget && len(q.waiters) > 0; spent += cost {
-		w := q.pop()
-		q.clock = max(q.clock, w.key)
-		q.advance(w, w.key+q.step(w.account))
-		w.wake()
+	for used < round && len(q.waiters) > 0 && q.habit.behind(now) {
+		used += q.releaseFirst(now)
+	}
+	q.owed = max(q.owed, min(used, allowance))
+	for q.owed < allowance && len(q.waiters) > 0 {
+		q.owed += q.releaseFirst(now)
+	}
+	used = min(q.owed, allowance)
+	q.owed -= used
+	return used
+}
+
+// releaseUpTo lets waiters go on until they have spent a budget that no lane had a claim to.
+func (q *fairQueue) releaseUpTo(budget, now time.Duration) (spent time.Duration) {
+	q.Lock()
+	defer q.Unlock()
+	for spent < budget && len(q.waiters) > 0 {
+		spent += q.releaseFirst(now)
 	}
 	return spent
+}
+
+// releaseFirst lets one waiter go on, and returns its cost. The caller holds the lock.
+func (q *fairQueue) releaseFirst(now time.Duration) time.Duration {
+	w := q.pop()
+	cost := classes[w.class.lane()].cost
+	q.habit.release(now)
+	if w.class == Lookup {
+		w.account.lookups.release(now)
+	}
+	q.clock = max(q.clock, w.key)
+	q.advance(w, w.key+q.step(w, now))
+	w.wake()
+	return cost
 }
 
 // advance gives a key to the waiter behind one that has left the heap.

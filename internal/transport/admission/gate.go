@@ -16,6 +16,8 @@ const (
 	// roundPerCore is how much may start while some does wait. It is about as long as an update, or another
 	// token's lookup, is held up by a flood.
 	roundPerCore = 500 * time.Microsecond
+	// leastAllowance is a lane's part of each round, whatever those before it have taken.
+	leastAllowance = 100 * time.Microsecond
 	// promptHandshakes are about as many as a core does in a third of the time after which a client tries again.
 	promptHandshakes = 40
 	// awaitingPerCore is how many of an account's requests one event wakes.
@@ -47,12 +49,13 @@ func (s *Scheduler) fullCredit() time.Duration { return creditPerCore * time.Dur
 
 // Admit returns once short work may start, or refuses it. Work with no account counts as a token of its own.
 func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) error {
-	if s.spendCredit(class) {
+	now := s.host.Uptime()
+	if s.spendCredit(class, account, now) {
 		return nil
 	}
 	w := &waiter{class: class, account: account, ready: make(chan struct{})}
 	defer s.leaveGate(w)
-	return s.await(ctx, s.joinGate(w).withdraw, w, classes[class].patience)
+	return s.await(ctx, s.joinGate(w, now).withdraw, w, classes[class].patience)
 }
 
 // Waker starts the work that has waited in a Place. Wake must not block.
@@ -67,12 +70,13 @@ type Place struct {
 
 // Queue is Admit for work that has no task yet. It reports whether the work may start now. If not, the work is
 // woken when its place comes up, perhaps before Queue returns. Either way the work must begin by calling Leave.
-func (s *Scheduler) Queue(p *Place, class Class, account *Account, work Waker) (now bool) {
-	if s.spendCredit(class) {
+func (s *Scheduler) Queue(p *Place, class Class, account *Account, work Waker) (ready bool) {
+	now := s.host.Uptime()
+	if s.spendCredit(class, account, now) {
 		return true
 	}
-	*p = Place{waiter{class: class, account: account, waker: work}, s.host.Uptime()}
-	s.joinGate(&p.waiter)
+	*p = Place{waiter{class: class, account: account, waker: work}, now}
+	s.joinGate(&p.waiter, now)
 	return false
 }
 
@@ -89,21 +93,28 @@ func (s *Scheduler) Leave(p *Place) error {
 }
 
 // spendCredit reports whether short work may start without queueing.
-func (s *Scheduler) spendCredit(class Class) bool {
+func (s *Scheduler) spendCredit(class Class, account *Account, now time.Duration) bool {
 	left := time.Duration(s.gate.credit.Add(-int64(classes[class.lane()].cost)))
-	if left >= 0 && left < s.fullCredit()/2 {
+	if left < 0 {
+		return false
+	}
+	if left < s.fullCredit()/2 {
 		s.startPacer()
 	}
-	return left >= 0
+	s.gate.queues[class.lane()].habit.pass(now)
+	if class == Lookup && account != nil {
+		account.lookups.pass(now)
+	}
+	return true
 }
 
-func (s *Scheduler) joinGate(w *waiter) *fairQueue {
+func (s *Scheduler) joinGate(w *waiter, now time.Duration) *fairQueue {
 	if w.account == nil {
 		w.account = NewAccount(usualRate, 0)
 	}
 	q := &s.gate.queues[w.class.lane()]
 	s.gate.count(w, 1)
-	q.join(w)
+	q.join(w, now)
 	s.startPacer()
 	return q
 }
@@ -135,7 +146,7 @@ func (s *Scheduler) pace() {
 	for unqueued := last; ; { // when a round last left no lookup waiting
 		s.host.Yield()
 		last = s.countWaits(last)
-		s.gate.release(roundPerCore * time.Duration(s.cores))
+		s.gate.release(roundPerCore*time.Duration(s.cores), last)
 		if s.gate.queues[Lookup].length() == 0 {
 			unqueued = last
 		}
@@ -161,15 +172,15 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 	return now
 }
 
-// release lets a budget's worth of waiters go on. A class first takes
-// no more than three quarters of what those before it left, so a flood of one cannot shut out the rest.
-// On one core two floods leave nothing, so each class has one place in every round regardless.
-func (g *gate) release(budget time.Duration) {
+// release lets a round's worth of waiters go on. A class is first allowed three quarters of what those before it
+// left, so a flood of one cannot shut out the rest. On one core two floods leave nothing, so each has a little regardless.
+func (g *gate) release(round, now time.Duration) {
+	left := round
 	for class := range g.queues {
-		budget -= g.queues[class].releaseUpTo(max(budget*3/4, 1), classes[class].cost)
+		left -= g.queues[class].releaseShare(max(left*3/4, leastAllowance), round, now)
 	}
 	for class := range g.queues {
-		budget -= g.queues[class].releaseUpTo(budget, classes[class].cost)
+		left -= g.queues[class].releaseUpTo(left, now)
 	}
 }
 

@@ -68,6 +68,7 @@ var classes = [classCount]struct {
 	// Monitoring's and a peer's are shorter than their callers', or a full queue would all be answered too late.
 	patience time.Duration
 	// cost is about what short work takes. Only the ratios need be right: the gate finds the real pace.
+	// An update's includes the signature of its token, which is nearly always new.
 	cost time.Duration
 	// lag queues bulk work as if it had come that much later. That starves only a class whose patience is shorter. See favourMonitoring.
 	lag     time.Duration
@@ -75,7 +76,7 @@ var classes = [classCount]struct {
 }{
 	Urgent:     {name: "urgent", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
 	Lookup:     {name: "lookup", patience: 500 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
-	Update:     {name: "update", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
+	Update:     {name: "update", patience: 2 * time.Second, cost: 150 * time.Microsecond, refusal: errBusy},
 	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
 	Sync:       {name: "sync", patience: 400 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
 	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -96,9 +95,8 @@ func TestAPipelinesLaterTokensAreVerifiedBehindTheGate(t *testing.T) {
 	}
 }
 
-// All pipelines' unverified requests share one account, and one valid token lets a pipeline fill it with forgeries.
+// One valid token lets a pipeline queue forgeries, and another pipeline may have been opened with the same token.
 func TestOnePipelinesForgedTokensShutOutNoOthersNewToken(t *testing.T) {
-	knownbug.Expect(t, "a valid new token was refused")
 	r := newRig(t, 4<<20, mirror)
 	vouched := func() func(token string) error {
 		read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
@@ -112,6 +110,32 @@ func TestOnePipelinesForgedTokensShutOutNoOthersNewToken(t *testing.T) {
 	for range r.scheduler.Memory() / queuedCost {
 		_ = forger("forged") // those that are not refused wait for the gate
 	}
+	if err := edge(r.minter.Owner([]byte("alice"), time.Hour)); err != nil {
+		t.Errorf("a valid new token was refused: %v", err)
+	}
+}
+
+func TestOneTokensManyPipelinesOfForgeriesShutOutNoOtherTokensPipeline(t *testing.T) {
+	r := newRig(t, 4<<20, mirror)
+	openedBy := func(owner string) func(token string) error {
+		read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
+		send := func(token string) error {
+			_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))
+			return err
+		}
+		if err := send(owner); err != nil {
+			t.Fatal(err)
+		}
+		return send
+	}
+	forger := r.minter.Lookup(time.Hour, 0)
+	for range 200 {
+		send := openedBy(forger)
+		for range 100 {
+			_ = send("forged")
+		}
+	}
+	edge := openedBy(r.minter.Owner([]byte("bob"), time.Hour))
 	if err := edge(r.minter.Owner([]byte("alice"), time.Hour)); err != nil {
 		t.Errorf("a valid new token was refused: %v", err)
 	}

@@ -94,7 +94,6 @@ type Gateway struct {
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
 	strangers   *admission.Account // of the pipelines that have shown no token
-	newcomers   *admission.Account // of the piped requests whose tokens have yet to be verified
 	early       *admission.Account // of the connections that come while the backend is loading
 	ctx         context.Context    // of the backend's calls
 	drained     context.Context    // ends when the pipes have nothing left to answer

@@ -22,6 +22,8 @@ const (
 	pipeUnsent = 256 << 10
 	// queuedCost is the memory of a request that waits at the gate, apart from its bytes. It has no stack and no buffers.
 	queuedCost = 1 << 10
+	// One pipeline's requests with unverified tokens may hold one part in guestPart of the memory for requests.
+	guestPart = 16
 	// strangersRate, for each core, gives the requests with no token a quarter of the server before they fall behind others.
 	strangersRate = 2500
 )
@@ -33,7 +35,6 @@ func (g *Gateway) acceptPipes() {
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
 	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0)
-	g.newcomers = admission.NewAccount(g.strangers.Rate(), 0)
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, func(conn net.Conn) error {
 		ctx, cancel := context.WithCancel(g.ctx)
@@ -76,8 +77,7 @@ func (g *Gateway) openPipe(pipe *connection, serverName, hello string, end func(
 			time.AfterFunc(dismissalDelay, end)
 		}
 	}
-	// Any stranger can use up the strangers' account. So once a pipeline has shown a token, that one pays for its heads.
-	payer, host := g.strangers, []byte(serverName)
+	payer, host := payers{latest: g.strangers}, []byte(serverName)
 	return func(request []byte) (rpc.Work, error) {
 		q, err := api.ParsePipedRequest(request)
 		r := search
@@ -121,6 +121,18 @@ func (g *Gateway) findPiped(at Address) (*Mount, error) {
 	return nil, errPath
 }
 
+// payers has the accounts of one pipeline's requests that have no verified token of their own.
+type payers struct {
+	// latest pays for heads. Any stranger can use up the strangers' account, so this becomes that of the latest valid token.
+	latest *admission.Account
+	// guests pays for requests until their tokens are verified. It is nil until the pipeline has shown a valid token.
+	guests *admission.Account
+	// unverified counts those requests. Pipelines may share a token, so one may hold only a part of its guests' memory.
+	unverified atomic.Int64
+}
+
+var errGuests = &api.Error{Code: api.Overloaded, Message: "too many of this pipeline's new tokens wait to be verified", RetryAfter: 100 * time.Millisecond}
+
 // piped is one request on a pipeline, from when it is read until it is answered.
 type piped struct {
 	*Gateway
@@ -131,7 +143,7 @@ type piped struct {
 	began       time.Time
 	pass        *token.Pass
 	token       []byte
-	unverified  bool // its token is to be verified before the backend sees it
+	guestOf     *payers // set if its token is to be verified before the backend sees it
 	class       admission.Class
 	call        rpc.Call
 	place       admission.Place // at the gate
@@ -141,7 +153,7 @@ type piped struct {
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
 // token can take no more than a core.
-func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account) (err error) {
+func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error) {
 	p.slow, p.terse, p.class = q.Slow(), q.Compact, admission.Classify(q.Op, q.Closing)
 	switch {
 	case len(q.Body) > maxBody(q.Op):
@@ -149,17 +161,17 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account)
 	case q.Op.Public():
 		// One connection can ask for thousands of heads. So together these count as one token's lookups.
 		p.class = max(p.class, admission.Lookup)
-	case *payer == p.strangers:
+	case payer.guests == nil:
 		if p.pass, err = p.config.Verifier().Verify(q.Token, p.began); err != nil {
 			return err
 		}
+		payer.guests = p.pass.Account().Guests()
 	default:
 		// A signature costs more than a lookup. Checked here, a crowd's new tokens would hold up every request behind them.
 		p.pass = p.config.Verifier().Recall(q.Token, p.began)
-		p.token, p.unverified = q.Token, p.pass == nil
 	}
 	if p.pass != nil {
-		*payer = p.pass.Account()
+		payer.latest = p.pass.Account()
 	}
 	p.request = api.Request{
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce,
@@ -174,10 +186,18 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account)
 			p.class = admission.Monitor
 		}
 	}
-	if p.unverified {
-		return p.reserve(p.newcomers, bytes)
+	if p.pass != nil || q.Op.Public() {
+		return p.reserve(payer.latest, bytes)
 	}
-	return p.reserve(*payer, bytes)
+	if payer.unverified.Load() > p.scheduler.Memory()/guestPart/admission.RequestCost {
+		return errGuests
+	}
+	if err := p.reserve(payer.guests, bytes); err != nil {
+		return err
+	}
+	p.token, p.guestOf = q.Token, payer
+	payer.unverified.Add(1)
+	return nil
 }
 
 // verify checks a new token once its request has passed the gate, and moves the request to the token's account.
@@ -250,10 +270,13 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 }
 
 func (p *piped) ask(ctx context.Context, out []byte) (api.Reply, error) {
+	if p.guestOf != nil {
+		p.guestOf.unverified.Add(-1)
+	}
 	if err := p.scheduler.Leave(&p.place); err != nil {
 		return api.Reply{}, err
 	}
-	if p.unverified {
+	if p.guestOf != nil {
 		if err := p.verify(); err != nil {
 			return api.Reply{}, err
 		}
