@@ -63,6 +63,8 @@ type Delivery struct {
 	// hopeless is the uptime after which failures are no longer retried. Back-pressure puts it off.
 	hopeless, retrying time.Duration
 	backoff            time.Duration
+	// rest is the least wait after the next refusal that a full server may have given. Only a stranger's delivery has one.
+	rest time.Duration
 
 	last     *api.Error    // the latest refusal
 	hint     time.Duration // the longest RetryAfter of this pass
@@ -413,6 +415,10 @@ func (d *Delivery) note(refusal *api.Error) {
 // nextAttempt returns the uptime at which to ask again after a refusal.
 func (d *Delivery) nextAttempt() time.Duration {
 	switch {
+	case d.rest > 0 && (d.last.Code == api.Overloaded || d.last.Code == api.Unavailable):
+		// A full server can refuse a handshake only by closing the connection, which looks like an outage.
+		// If a crowd asked elsewhere at once, accepting and closing its connections would fill every server.
+		d.hint, d.rest = max(d.hint, d.rest), min(2*d.rest, mostRest)
 	case d.call == CatchUp && d.last.Code == api.Overloaded:
 		// After a seal millions are refused together. Each waits the longer, the longer it has waited, so that
 		// refusing them costs less and less. Asking elsewhere at once would only spread the load.

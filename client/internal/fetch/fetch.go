@@ -59,11 +59,13 @@ type Log struct {
 }
 
 // Stranger returns the delivery of a new device. It does not prefer this device's usual replica, and
-// what goes wrong on its way is not held against any replica.
+// what goes wrong on its way is not held against any replica. Each of its tries is a whole handshake,
+// so it spreads three or four of them over its [BatchPatience].
 func (n *Network) Stranger(ctx context.Context, log Log) *Delivery {
 	log.Health = new(Health)
 	stranger := &Network{options: n.options, book: n.book}
 	d := stranger.Begin(During(ctx, Batch), &log, Batch, nil, NewOrder())
-	d.call = CatchUp // for its retries, each of which is a handshake
+	d.call, d.rest = CatchUp, MostBackoff
+	d.retrying, d.hopeless = d.waiting, d.deadline
 	return d
 }
