@@ -20,7 +20,9 @@ Then a survey showed that they were ahead, and nobody asked whether their journa
 If one partition's best answer is "lacks", it repairs. Otherwise it waits. A donor that is itself being repaired has no feed, and counts as lacking, since only a repair can read its files.
 A lookup server asks the same before it loads again.
 
-One case remains in which slowness contributes: one donor has really trimmed the record, and the only other is silent for the question. We cannot tell that from a dead donor.
+Slowness still contributed in one case: one donor had really trimmed the record, and the only other was silent for the question. We thought that we could not tell that from a dead donor.
+But a replica asks only the donors that have just answered its survey, so each of them is alive. Their silence now outranks "lacks" for a minute, and a dead donor delays nothing.
+The wait is bounded, since a donor whose disk hangs could answer surveys for ever (`TestAJournalThatNeverAnswersOnlyDelaysARepair`). Waiting changes no data, and the replica casts no vote while it is behind.
 
 ## How far behind a replica may fall
 

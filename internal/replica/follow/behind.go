@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,6 +20,10 @@ import (
 // A repair takes a replica out of service and loads its donors, so neither silence nor slowness starts one.
 // A server whose sources have all failed it asks every replica that it could copy from for the next record.
 // It is left behind only if, for some partition, one says that it cannot give that record and none gives it.
+// A donor that is alive but has not said may hold the only long journal, so a replica first waits for it.
+
+// slowDonorWait is how long it waits. That is bounded, since a donor whose disk hangs may stay alive and never say.
+const slowDonorWait = time.Minute
 
 var errLeftBehind = errors.New("no source still has the epochs that come next")
 
@@ -28,6 +33,7 @@ type supply uint8
 const (
 	unknown supply = iota // it was silent or busy, or is no further itself
 	lacks
+	awaited // it is known to be alive and further on, but was silent or busy
 	has
 )
 
@@ -78,7 +84,13 @@ func (p *puller) checkLeftBehind(ctx context.Context) error {
 		return nil
 	}
 	donors, reached := p.donorsAhead(ctx)
-	switch from, leftBehind := chooseJournals(p.held, p.askJournals(ctx, donors)); {
+	silence := unknown
+	if p.files != nil && len(donors) > 0 { // which have all just answered
+		if p.donorsFound = cmp.Or(p.donorsFound, now); now-p.donorsFound < slowDonorWait {
+			silence = awaited
+		}
+	}
+	switch from, leftBehind := chooseJournals(p.held, p.askJournals(ctx, donors, silence)); {
 	case leftBehind:
 		return errLeftBehind
 	case from != nil:
@@ -102,11 +114,12 @@ func (p *puller) donorsAhead(ctx context.Context) ([]*layout.Node, kt.Size) {
 	return donors, reached
 }
 
-func (p *puller) askJournals(ctx context.Context, donors []*layout.Node) []offer {
+// askJournals gives the supply silence to each donor that does not say whether it has the next record.
+func (p *puller) askJournals(ctx context.Context, donors []*layout.Node, silence supply) []offer {
 	donors = slices.DeleteFunc(slices.Clone(donors), func(n *layout.Node) bool { return n.Partitions.Overlap(p.held).Len() <= 0 })
 	offers, after := make([]offer, len(donors)), p.store.Cursor()
 	_ = host.Each(p.env.Host, len(donors), len(donors), func(i int) error { // each offer has its outcome
-		offers[i].node = donors[i]
+		offers[i] = offer{donors[i], silence}
 		request := protocol.PullRequest{After: after, Range: donors[i].Partitions.Overlap(p.held).First.Range()}
 		switch feed, err := protocol.Pull.Call(rpc.WhileHeard(ctx, longestPull), p.env.Net, donors[i].Name, &request, pullLimit); {
 		case err == nil && len(feed.Epochs)+len(feed.Heads) > 0:

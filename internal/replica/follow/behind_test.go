@@ -20,6 +20,8 @@ func TestChooseJournals(t *testing.T) {
 		"all are slow":                 {[]offer{of("a", 0, 8, unknown), of("b", 0, 8, unknown)}, "wait"},
 		"one has trimmed, one has not": {[]offer{of("a", 0, 8, lacks), of("b", 0, 8, has)}, "b:2-6 "},
 		"one has trimmed, one is dark": {[]offer{of("a", 0, 8, lacks), of("b", 0, 8, unknown)}, "copy"},
+		"one has trimmed, one is slow": {[]offer{of("a", 0, 8, lacks), of("b", 0, 8, awaited)}, "wait"},
+		"the slow one has only a part": {[]offer{of("a", 0, 8, lacks), of("b", 0, 4, awaited)}, "copy"},
 		"each cell has a part":         {[]offer{of("a", 0, 4, has), of("a2", 4, 8, lacks), of("b", 3, 8, has)}, "a:2-4 b:4-6 "},
 		"a part is slow":               {[]offer{of("a", 0, 4, has), of("a2", 4, 8, unknown)}, "wait"},
 		"a part is trimmed":            {[]offer{of("a", 0, 5, has), of("a2", 5, 8, lacks)}, "copy"},

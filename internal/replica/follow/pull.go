@@ -61,6 +61,8 @@ type puller struct {
 	outrun     bool          // whether any source did
 	broken     bool          // whether a source sent something since then that breaks the chain held here
 
+	donorsFound time.Duration // the uptime at which donors were first seen ahead since the last progress, or zero
+
 	patch  *layout.Cell           // what patchwork stands for, until that is given up
 	inStep atomic.Pointer[source] // which has just passed a probe, or nil
 }
@@ -113,6 +115,7 @@ func (p *puller) take(from source, feed *epoch.Feed) error {
 		return err
 	}
 	p.progressed, p.fruitless, p.trimmed, p.outrun, p.broken = p.env.Host.Uptime(), 0, false, false, false
+	p.donorsFound = 0
 	if p.State().Phase == protocol.Forked {
 		return errRejoined
 	}

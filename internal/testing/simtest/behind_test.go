@@ -6,7 +6,6 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -55,9 +54,10 @@ func TestAVoterCatchesUpFromTwoCellsThatEachLackAReplica(t *testing.T) {
 	c.awaitCaughtUpWithNoRepair("old-c-1", "a pause")
 }
 
-// Cell b has been copied afresh, so its journal is short. Cell a has the records, and is slow for a few seconds.
-func TestNoRepairStartsWhileTheOnlyLongJournalIsSlow(t *testing.T) {
-	knownbug.Expect(t, "old-c-1 repaired itself")
+// behindOneSilentJournal leaves cell c behind. Cell b has been copied afresh, so its journal is short.
+// Cell a has the records, and answers every call but those for them.
+func behindOneSilentJournal(t *testing.T) *cluster {
+	t.Helper()
 	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 2})
 	c.Sleep(6 * time.Minute) // until no journal reaches back to the first epoch
 	c.Machine("old-c-1").Pause()
@@ -68,6 +68,16 @@ func TestNoRepairStartsWhileTheOnlyLongJournalIsSlow(t *testing.T) {
 		return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" || m.From.Name != "old-a-1"
 	}
 	c.Machine("old-c-1").Resume()
+	return c
+}
+
+func TestAJournalThatNeverAnswersOnlyDelaysARepair(t *testing.T) {
+	c := behindOneSilentJournal(t)
+	c.eventually(2*time.Minute, "old-c-1 starts a repair", func() bool { return status(c, protocol.ReplicaStatus, "old-c-1").Rebuilds > 0 })
+}
+
+func TestNoRepairStartsWhileTheOnlyLongJournalIsSlow(t *testing.T) {
+	c := behindOneSilentJournal(t)
 	c.Sleep(20 * time.Second)
 	c.Net.Intercept = nil
 	c.awaitCaughtUpWithNoRepair("old-c-1", "its one source was slow")
