@@ -160,3 +160,20 @@ func TestARebuiltReportEndsNoRepeat(t *testing.T) {
 		expectConflict(t, p.try("a stolen key"), "revoked")
 	})
 }
+
+// A Monitor in the background found nothing, and the app acknowledges a copy of that beside an update.
+func TestAReportThatIsRebuiltFromNoChangesEndsNoRepeat(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		report, err := p.Monitor(ctx)
+		check(t, err)
+		check(t, p.try("a stolen key"))
+		for _, rebuilt := range []client.Report{{Logs: report.Logs}, {Owned: report.Owned}, {Changes: report.Changes}} {
+			check(t, p.Acknowledge(ctx, rebuilt))
+		}
+		d.set("alice", "revoked")
+		p.restart()
+		p.own("alice")
+		expectConflict(t, p.try("a stolen key"), "revoked")
+	})
+}

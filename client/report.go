@@ -7,7 +7,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Report is what Monitor found.
+// Report is what Monitor found. Its lists may be empty and are never nil, so that no copy of one
+// is the zero Report, which means more to [Client.Acknowledge].
 type Report struct {
 	Logs []LogReport
 	// Owned holds the current value of each owned label.
@@ -101,7 +102,7 @@ func logReports(s *state.State) (logs []LogReport) {
 }
 
 func reportOf(s *state.State, owned []Answer) Report {
-	report := Report{Logs: logReports(s), Owned: owned, through: kt.Some[uint64](0)}
+	report := Report{Logs: logReports(s), Owned: append([]Answer{}, owned...), Changes: []Change{}, through: kt.Some[uint64](0)}
 	for _, n := range s.Notices {
 		change := Change{Log(n.Log), bytes.Clone(n.Label), n.Version, bytes.Clone(n.Value), n.Erased, Lie(n.Lie), Caveat(n.Caveat), bytes.Clone(n.Evidence)}
 		report.Changes, report.through.Value = append(report.Changes, change), n.Serial

@@ -18,6 +18,11 @@ import (
 	"keyferry.example/keyferry/internal/move"
 )
 
+type eraseOptions struct {
+	reference      string
+	includingLater bool
+}
+
 func (a *app) eraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "erase --dir D (LABEL | --file FILE)", Short: "Destroy accounts' values in every log", Args: cobra.MaximumNArgs(1),
@@ -27,11 +32,16 @@ cannot be undone. The commitments stay, so every other proof still verifies.
 It succeeds once each replica and lookup server has confirmed that it serves none of the values, and
 each replica and most witnesses have stored a record of the erasure, so that no recovery undoes it.
 It names the nodes that did not, stopped ones included, and is safe to repeat. The record has no
-labels, and is in D/erasures too: see 'keyferry erasures'.`,
+labels, and is in D/erasures too: see 'keyferry erasures'.
+
+If it repeats an erasure that a recovery lacked, it first refuses to destroy a value that may have
+been saved after that erasure.`,
 	}
 	bytesOf := base64Flag(cmd)
 	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
-	reference := cmd.Flags().String("reference", "", "a note for the audit trail, such as a ticket's number")
+	var o eraseOptions
+	cmd.Flags().BoolVar(&o.includingLater, "including-later", false, "in repeating an erasure that a recovery lacked, also destroy what was saved after it")
+	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
 	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
 			return usageError{errors.New("give either one label or --file")}
@@ -40,7 +50,7 @@ labels, and is in D/erasures too: see 'keyferry erasures'.`,
 			return usageError{errors.New(`--base64 is for an argument; a file gives {"label_base64": ...}`)}
 		}
 		if *file != "" {
-			return a.eraseFile(ctx, f, *file, *reference)
+			return a.eraseFile(ctx, f, *file, o)
 		}
 		label, err := bytesOf(args[0])
 		if err != nil {
@@ -49,12 +59,12 @@ labels, and is in D/erasures too: see 'keyferry erasures'.`,
 		if err := importer.CheckLabel(label); err != nil {
 			return err
 		}
-		return a.erase(ctx, f, [][]byte{label}, printable(label), *reference)
+		return a.erase(ctx, f, [][]byte{label}, printable(label), o)
 	})
 	return a.dirFlag(cmd)
 }
 
-func (a *app) eraseFile(ctx context.Context, f *deploy.Folder, path, reference string) error {
+func (a *app) eraseFile(ctx context.Context, f *deploy.Folder, path string, o eraseOptions) error {
 	in, err := openTwice(path, f.Dir)
 	if err != nil {
 		return err
@@ -64,7 +74,7 @@ func (a *app) eraseFile(ctx context.Context, f *deploy.Folder, path, reference s
 	if err != nil {
 		return fmt.Errorf("%s: %w (nothing was erased)", path, err)
 	}
-	return a.erase(ctx, f, labels, "the labels in "+path, reference)
+	return a.erase(ctx, f, labels, "the labels in "+path, o)
 }
 
 // erasedJSON is the result of erase.
@@ -73,12 +83,17 @@ type erasedJSON struct {
 	deploy.TrailEntry
 }
 
-func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject, reference string) error {
+func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
+	if !o.includingLater {
+		if err := checkRepeat(ctx, f, labels); err != nil {
+			return err
+		}
+	}
 	var entry *deploy.TrailEntry
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked last, when every server that it knows has just answered.
-		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, reference, f.CheckCurrent)
+		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, o.reference, f.CheckCurrent)
 		return err
 	})
 	if entry == nil {
@@ -184,14 +199,43 @@ func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *deploy.
 	})))
 }
 
-// unapplied returns the erasures that a recovery was made without, so that their values may be served again.
-func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
+// pastRecoveries returns what judges the recoveries that have been made, by a trail that has been read.
+func pastRecoveries(f *deploy.Folder, gathered *deploy.Trail) (*recovery.Recovery, error) {
 	shipped, err := deploy.ReadRecovery(f.Dir)
 	if err != nil {
 		return nil, err
 	}
-	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, Trail: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
-	return job.Unapplied(recovery.CompleteRepeat)
+	return &recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, Trail: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}, nil
+}
+
+// unapplied returns the erasures that a recovery was made without, so that their values may be served again.
+func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
+	past, err := pastRecoveries(f, gathered)
+	if err != nil {
+		return nil, err
+	}
+	return past.Unapplied(recovery.CompleteRepeat)
+}
+
+// checkRepeat refuses to repeat a late erasure over values that it may not have been meant for. A folder whose records
+// cannot be read names no late erasure, so the operator is repeating none, and a new one must not be held up.
+func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte) error {
+	trail := f.Trail(operator(f))
+	_, errTrail := trail.Browse(ctx)
+	past, errPast := pastRecoveries(f, trail)
+	if readable := errTrail == nil && errPast == nil; !readable {
+		return ctx.Err()
+	}
+	saved, err := past.SavedSince(ctx, labels)
+	switch {
+	case err != nil:
+		return fmt.Errorf("nothing was erased: this may repeat an erasure that a recovery lacked, and the logs do not show whether a value was saved after it: %w\n"+
+			"To erase regardless, say --including-later", err)
+	case len(saved) > 0:
+		return fmt.Errorf("nothing was erased: this repeats an erasure that a recovery lacked, and these labels may have been saved after it: %q\n"+
+			"To keep their values, erase only the other labels, and then run 'keyferry erasures --withdraw ID'. To destroy them too, say --including-later", saved)
+	}
+	return nil
 }
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.

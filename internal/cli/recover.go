@@ -151,6 +151,15 @@ func (r *recovering) reopen(ctx context.Context, job *recovery.Recovery) (err er
 	return r.print(map[string]any{"opened": opened}, "These logs can run again: %s. If log %s was filled, replace it before any move.", strings.Join(opened, ", "), r.to)
 }
 
+// checkReopened refuses to start a log behind the back of a recovery that has left it.
+func checkReopened(ctx context.Context, f *deploy.Folder, log *layout.Log) error {
+	if len(f.Layout().After(log.Name)) == 0 {
+		return nil
+	}
+	bases, err := f.Trail(operator(f)).ReadBases(ctx)
+	return cmp.Or(err, recovery.CheckReopened(f.Layout(), bases, log.Name))
+}
+
 func adviseOnCopies(err error) error {
 	if errors.Is(err, recovery.ErrNoCopy) {
 		return fmt.Errorf("%w\nGive more with --copy, choose an earlier --head, or name the log with --lost", err)

@@ -90,3 +90,15 @@ func TestARecoveryEndsFromAFolderWhoseTokenKeyWasDropped(t *testing.T) {
 	d.must(os.WriteFile(d.path("config/keys.json"), keys, 0o600))
 	d.says(0, "has taken over", "recover")
 }
+
+func TestTheRepeatOfALateErasureAsksBeforeItDestroysALaterValue(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.recoverBeforeATrailIsBrought()
+	d.run(0, "update", "--device=another", "leaver", "later")
+	d.says(1, "--including-later", "erase", "leaver")
+	d.phone("reader", "").sees("leaver", "later")
+	d.run(0, "erase", "account-0")
+	d.run(0, "erase", "leaver", "--including-later")
+	d.phone("second reader", "").sees("leaver", "erased")
+	d.run(0, "erasures")
+}

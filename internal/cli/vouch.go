@@ -40,6 +40,9 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error 
 	if err != nil {
 		return usagef("%q is not a size", args[1])
 	}
+	if err := checkReopened(ctx, f, log); err != nil {
+		return err
+	}
 	_, err = protocol.Vouch.CallAny(ctx, f.Net(), new(rpc.Rotation), layout.Names(log.Sequencers), new(kt.Size(size)), 2*time.Second)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -72,6 +73,9 @@ func indexRecords(records []sourced) TrailIndex {
 		switch {
 		case r.Basis != nil:
 			x.bases = append(x.bases, *r.Basis)
+			for _, id := range r.Basis.Withdrawn { // that fill has copied the values, whoever withdrew their erasure
+				x.withdrawn[id] = max(x.withdrawn[id], withdrawnElsewhere)
+			}
 		case r.Withdrawn != "" && r.own:
 			x.withdrawn[r.Withdrawn] = withdrawnHere
 		case r.Withdrawn != "" && !r.suspect:
@@ -143,21 +147,34 @@ func (x *TrailIndex) Bases() []recovery.Basis { return x.bases }
 
 // Missed implements recovery.Trail.
 func (x *TrailIndex) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []string) {
-	for i, fill := range fills {
-		for _, mentions := range x.entries {
-			for _, e := range mentions {
-				_, had := slices.BinarySearch(fill.Erasures, e.ID)
-				repeated := func(m mention) bool {
-					return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.TrailEntry, fills[i:])
-				}
-				if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
-					ids = append(ids, e.ID)
-				}
-			}
+	for _, mentions := range x.entries {
+		for _, late := range x.late(mentions, fills, repeats) {
+			ids = append(ids, late.ID)
 		}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// MissedOf implements recovery.Trail.
+func (x *TrailIndex) MissedOf(label []byte, fills []recovery.Basis) []recovery.LateErasure {
+	return x.late(x.mentions(label), fills, recovery.CompleteRepeat)
+}
+
+// late returns the erasures of one label that have not been repeated, once for each fill that lacked them.
+func (x *TrailIndex) late(mentions []mention, fills []recovery.Basis, repeats recovery.Repeats) (late []recovery.LateErasure) {
+	for i, fill := range fills {
+		for _, e := range mentions {
+			_, had := slices.BinarySearch(fill.Erasures, e.ID)
+			repeated := func(m mention) bool {
+				return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.TrailEntry, fills[i:])
+			}
+			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
+				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn})
+			}
+		}
+	}
+	return late
 }
 
 // precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.
@@ -209,17 +226,24 @@ func (e *TrailEntry) takenBy(log string, size kt.Size) bool {
 // do not compare between the branches of a fork. A log that took the erasure says when that was. For any other it is
 // the earliest time on any clock, so that one which ran ahead destroys no later value.
 func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool {
-	var own move.LogErasure
-	began := kt.Timestamp(e.Started.UnixMilli())
+	own, began := e.endIn(log), kt.Timestamp(e.Started.UnixMilli())
 	for _, l := range e.Logs {
-		if began = min(began, cmp.Or(l.Time, began)); l.Log == log {
-			own = l
+		began = min(began, cmp.Or(l.Time, began))
+	}
+	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
+}
+
+// endIn returns the head at which a log had erased the label, or zero if it did not take the erasure.
+func (e mention) endIn(log string) (end protocol.Moment) {
+	for _, l := range e.Logs {
+		if l.Log == log {
+			end = protocol.Moment{Size: l.Size, Time: l.Time}
 		}
 	}
 	for _, part := range e.Sooner {
 		if _, found := slices.BinarySearch(part.Labels, e.place); found && part.Log == log {
-			own.Size, own.Time = part.Size, part.Time
+			end = part.Moment
 		}
 	}
-	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
+	return end
 }

@@ -189,6 +189,16 @@ func (t *Trail) Browse(ctx context.Context) (whole bool, err error) {
 	return whole, err
 }
 
+// ReadBases returns what fills and cancellations have noted, in the folder and at the keepers that answer. It reads no entry
+// of the folder's, so a damaged one does not stop it.
+func (t *Trail) ReadBases(ctx context.Context) (_ []recovery.Basis, err error) {
+	noted := t.folder.Trail(t.operator)
+	if noted.gathered, err = t.withNotes(nil); err == nil {
+		_, err = noted.addOthers(ctx, nil, false)
+	}
+	return noted.bases, err
+}
+
 // addOthers adds the keepers' records to the folder's, which are all that has been gathered so far, and indexes them.
 func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error) {
 	own := map[string]bool{}

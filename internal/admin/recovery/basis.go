@@ -96,6 +96,7 @@ func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _
 		if found {
 			b.Erasures = intersect(all.Erasures, b.Erasures)
 		}
+		all.Began = min(cmp.Or(all.Began, b.Began), b.Began)
 		all.Withdrawn = append(all.Withdrawn, b.Withdrawn...)
 		all.Read, all.Dropped = append(all.Read, b.Read...), append(all.Dropped, b.Dropped...)
 		all.Erasures, all.Abandoned, all.Unwitnessed, found = b.Erasures, append(all.Abandoned, b.Abandoned...), all.Unwitnessed || b.Unwitnessed, true

@@ -41,6 +41,8 @@ type Trail interface {
 	Bases() []Basis
 	// Missed returns the IDs of the erasures that one of some fills lacked, unless all their labels have been erased again.
 	Missed(fills []Basis, repeats Repeats) []string
+	// MissedOf returns those that named one label, unless a complete erasure has repeated them for it.
+	MissedOf(label []byte, fills []Basis) []LateErasure
 }
 
 // AllErasures stands among Recovery.Erasures for every one that has not been withdrawn.

@@ -208,3 +208,20 @@ func (r *Recovery) Cancel(ctx context.Context) (opened []string, _ error) {
 	}
 	return opened, nil
 }
+
+// CheckReopened fails if a fill has abandoned a log, unless Cancel has since opened it. The operator's word can start a log
+// that no witness holds closed, and the notice would then be published over whatever that saves.
+func CheckReopened(cluster *layout.Cluster, bases []Basis, log string) error {
+	for _, target := range slices.Backward(cluster.After(log)) {
+		noted := func(says func(Basis) bool) bool {
+			return slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == target.ID() && says(b) })
+		}
+		if noted(func(b Basis) bool { return b.Reopened == log }) {
+			return nil
+		}
+		if noted(func(b Basis) bool { return slices.Contains(b.Abandoned, log) || slices.Contains(b.Dropped, log) }) {
+			return api.Errorf(api.Invalid, "a recovery has left log %q for %q, which would lack whatever it saves. To go back to it, first run 'keyferry recover --to %[2]s --cancel'", log, target.Name)
+		}
+	}
+	return nil
+}

@@ -113,3 +113,22 @@ func TestAnErasureThatARepeatedFillIsToldToApplyIsNotPassedOver(t *testing.T) {
 	r.erase("alice")
 	r.expect("alice", "erased")
 }
+
+// After a theft another folder's withdrawal counts for nothing, and yet the first fill has acted on it.
+func TestAFillThatIsRepeatedAfterATheftAsksAboutAnErasureThatTheFirstPassedOver(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	r.set("alice", "personal")
+	stale, eraser := r.backUp("old"), r.colleague()
+	id, err := r.eraseOver(r.operator.Net, eraser, "alice")
+	r.need(err)
+	r.withdraw(id)
+	r.stop("old")
+	r.fill(r.job("new", stale))
+	r.folder, r.state = eraser, sim.NewDisk(0)
+	r.refuses(stolen(r.job("new", stale), stale), "--erasure "+id)
+	r.refuses(wanting(stolen(r.job("new", stale), stale), id), "'keyferry erase'")
+	r.withdraw(id)
+	r.recover(stolen(r.job("new", stale), stale))
+	r.erase("alice")
+	r.expect("alice", "erased")
+}

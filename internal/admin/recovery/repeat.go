@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// An erasure that a fill lacked is made up for by erasing its labels again. That destroys every value of a label, though
+// its owner may have saved one since. So the operator is first told of each current value that the late erasure may not cover.
+
+// LateErasure is an erasure of one label that a fill lacked.
+type LateErasure struct {
+	ID      string
+	Fill    string // the log that was filled
+	Started kt.Timestamp
+	// EndIn returns the head at which a log had erased the label, or zero if it did not take the erasure.
+	EndIn func(log string) protocol.Moment
+}
+
+// SavedSince returns those of some labels that a late erasure named, and whose current value may have been saved after it.
+// The trail must have been read. It asks no log unless there is such an erasure.
+func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]byte, _ error) {
+	fills, err := r.fills()
+	labels = slices.DeleteFunc(slices.Clone(labels), func(label []byte) bool { return len(r.Trail.MissedOf(label, fills)) == 0 })
+	if err != nil || len(labels) == 0 {
+		return nil, err
+	}
+	last, err := r.readFill(ctx, fills[len(fills)-1], labels)
+	if err != nil {
+		return nil, err
+	}
+	histories := make([][]*kt.Found, len(labels))
+	for _, log := range append([]*layout.Log{last.log}, r.Layout().After(last.Log)...) {
+		found, err := r.Greatest(ctx, log, labels...)
+		if err != nil {
+			return nil, fmt.Errorf("log %q: %w", log.Name, err)
+		}
+		for i := range labels {
+			histories[i] = append(histories[i], found[i])
+		}
+	}
+	for i, label := range labels {
+		spares := func(e LateErasure) bool { return !last.copiedOnlyBefore(e) }
+		if live, changed := judgeHistory(histories[i]); live && (changed || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares)) {
+			saved = append(saved, label)
+		}
+	}
+	return saved, nil
+}
+
+// judgeHistory takes a label's greatest version in the filled log and in each later one. It reports whether
+// the label has a value now, and whether any of those logs has given it a second one.
+func judgeHistory(greatest []*kt.Found) (live, changed bool) {
+	for _, found := range greatest {
+		switch value, _ := chain.ParseValue(found.Value); { // a replica has checked the envelope
+		case found.Absent:
+		case value.Kind == chain.KindTombstone:
+			live, changed = true, changed || found.Version > 1
+		default:
+			live, changed = value.Kind == chain.KindUser, changed || found.Version > 0
+		}
+	}
+	return live, changed
+}
+
+// recordedFill is what a filled log says of its fill.
+type recordedFill struct {
+	Basis
+	log   *layout.Log
+	from  kt.Position        // the entry after which the fill wrote its copies
+	ends  map[string]kt.Size // of the logs that it read, by name
+	first []move.Addition    // of some labels
+}
+
+func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (*recordedFill, error) {
+	f := &recordedFill{Basis: b, log: r.Layout().Log(b.Log), ends: map[string]kt.Size{}}
+	if len(f.log.Cells) == 0 {
+		return nil, api.Errorf(api.Invalid, "log %q has left the cluster file", b.Log)
+	}
+	added, err := r.Additions(ctx, f.log, 0, append([][]byte{protocol.TopicFilling.Label(b.ID)}, labels...)...)
+	if err != nil {
+		return nil, fmt.Errorf("log %q: %w", b.Log, err)
+	}
+	heads, err := parseNoticeRecord(added[0].Value)
+	if err != nil {
+		return nil, fmt.Errorf("log %q has no record of its fill: %w", b.Log, err)
+	}
+	for _, log := range r.Layout().Logs {
+		if end, _ := heads.End(log.ID()); slices.Contains(b.Read, log.Name) || slices.Contains(b.Abandoned, log.Name) {
+			f.ends[log.Name] = end.Size
+		}
+	}
+	f.from, f.first = added[0].Entry, added[1:]
+	return f, nil
+}
+
+// wrote reports whether a first version is the fill's copy, and not a mover's or a sign-up.
+func (f *recordedFill) wrote(first move.Addition) bool {
+	return first.Found && first.Entry > f.from && (f.FilledBy == 0 || first.Entry.Size() <= f.FilledBy)
+}
+
+// copiedOnlyBefore reports whether every value that the fill can have copied is older than an erasure.
+// If an earlier fill lacked that too, the owner may have saved between the two.
+func (f *recordedFill) copiedOnlyBefore(e LateErasure) bool {
+	for log, size := range f.ends {
+		if size > e.EndIn(log).Size && (f.Began == 0 || e.Started < f.Began) {
+			return false
+		}
+	}
+	return e.Fill == f.Log
+}
