@@ -17,6 +17,9 @@ const (
 	NotHeld Reason = "not-held"
 	// Outrun says that a proof took longer than a lookup server keeps a head. Only a replica keeps every head.
 	Outrun Reason = "outrun"
+	// TurnedAway says that a server accepted a connection and closed it before the handshake's end, as a full one does.
+	// Only a Transport gives this reason. The code is Unavailable, since a balancer with nothing behind it does the same.
+	TurnedAway Reason = "turned-away"
 	// UnknownCall says that a node has no such call, and so did nothing. It is sent between nodes only.
 	UnknownCall Reason = "unknown-call"
 )
@@ -34,6 +37,7 @@ var wordings = []struct {
 	{Leaderless, Unavailable, "waiting for the log's leader"},
 	{NotHeld, Unavailable, "this server does not hold what that request needs"},
 	{Outrun, Unavailable, "that proof takes longer than this lookup server keeps a head"},
+	{TurnedAway, Unavailable, "a new connection was closed by "},
 	{UnknownCall, Unavailable, "this node does not answer "},
 	{UnknownPath, NotFound, "no such operation"},
 }

@@ -8,10 +8,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/transport/peer/dial"
@@ -119,14 +123,22 @@ func (t *HTTPTransport) RoundTrip(ctx context.Context, url string, request *Requ
 	if request.Anonymous {
 		pool = t.newPool(nil)
 	}
+	var turnedAway atomic.Bool
+	trace := &httptrace.ClientTrace{TLSHandshakeDone: func(_ tls.ConnectionState, err error) { turnedAway.Store(closedByPeer(err)) }}
 	if connecting := request.Connecting; connecting != nil {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			DNSStart:     func(httptrace.DNSStartInfo) { connecting() },
-			ConnectStart: func(string, string) { connecting() },
-		})
+		trace.DNSStart = func(httptrace.DNSStartInfo) { connecting() }
+		trace.ConnectStart = func(string, string) { connecting() }
 	}
 	over := senderTransport{senderOf(pool.RoundTrip), &t.pool(url).link, t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
-	return over.RoundTrip(ctx, url, request)
+	reply, err := over.RoundTrip(httptrace.WithClientTrace(ctx, trace), url, request)
+	if turnedAway.Load() && closedByPeer(err) {
+		return nil, TurnedAway.Refusal(err.Error())
+	}
+	return reply, err
+}
+
+func closedByPeer(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // FetchFrom returns the reader of archives that any file server publishes under a URL.

@@ -20,6 +20,9 @@ const (
 	// passLength is how many refusals in a row are met by asking another replica at once.
 	passLength   = 3
 	leastBackoff = 10 * time.Millisecond
+	// turnedAwayBackoff is the least wait between passes once a server has closed a new connection.
+	// It is what a full server asks for when it can give a reason.
+	turnedAwayBackoff = 100 * time.Millisecond
 	// MostBackoff is the longest wait between passes, unless a replica asks for more.
 	MostBackoff = 500 * time.Millisecond
 	mostHint    = time.Hour
@@ -190,7 +193,7 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 			deadline = min(deadline, d.now()+d.options.ReadPatience)
 		}
 		if len(arrivals) > 0 && !all {
-			if api.IsLeaderless(d.last) {
+			if d.grace(d.last) > 0 {
 				deadline = max(deadline, d.deadline)
 			}
 			next = d.nextAttempt()
@@ -377,7 +380,7 @@ func (d *Delivery) noteFrom(url string, refusal *api.Error) {
 // spurn has an address asked on a new connection after a refusal that another server behind it might not give.
 // A busy server is spared the handshake, and an update fails for want of a leader more than of a replica.
 func (d *Delivery) spurn(url string, refusal *api.Error) {
-	if d.effort != Update && Unheard(refusal) && !api.IsLeaderless(refusal) {
+	if d.effort != Update && Unheard(refusal) && d.grace(refusal) == 0 {
 		d.spurned = append(d.spurned, url)
 	}
 }
@@ -398,14 +401,30 @@ func (d *Delivery) untried() string {
 	return d.pick(d.log, d.effort, d.replicas, append(d.barred(), d.tried...))
 }
 
+// grace returns for how long from its start a delivery retries after a refusal that looks like an outage
+// but is likely to pass. It is zero for any other.
+func (d *Delivery) grace(refusal *api.Error) time.Duration {
+	switch api.ReasonOf(refusal) {
+	case api.Leaderless:
+		return api.ElectionLimit
+	case api.TurnedAway: // as long as handshakes that meet silence get
+		return passLength * d.options.ReadPatience
+	default:
+		return 0
+	}
+}
+
 func (d *Delivery) note(refusal *api.Error) {
 	d.last, d.hint = refusal, max(d.hint, min(refusal.RetryAfter, mostHint))
 	d.refusals++
 	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
 		d.hopeless = d.now() + 2*d.hint + d.retrying
 	}
-	if over := d.began + api.ElectionLimit; api.IsLeaderless(refusal) {
-		d.deadline, d.hopeless = max(d.deadline, over), max(d.hopeless, over)
+	if grace := d.grace(refusal); grace > 0 {
+		d.deadline, d.hopeless = max(d.deadline, d.began+grace), max(d.hopeless, d.began+grace)
+	}
+	if api.ReasonOf(refusal) == api.TurnedAway {
+		d.backoff = max(d.backoff, turnedAwayBackoff)
 	}
 	if refusal.Code == api.RateLimited {
 		d.refusals = passLength // asking elsewhere would only spread the load

@@ -10,6 +10,9 @@ func OutcomeOf(err error) Outcome {
 	if api.IsLeaderless(err) { // most likely all its peers are
 		return Busy
 	}
+	if api.ReasonOf(err) == api.TurnedAway { // its open connections may well work
+		return Busy
+	}
 	switch api.AsError(err).Code {
 	case api.Unavailable, api.Halted:
 		return Failed
