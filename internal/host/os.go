@@ -147,3 +147,7 @@ func (f *osFile) Close() error {
 	f.views = nil
 	return err
 }
+
+// ExpectRandom advises the system that a whole view is read here and there. A fault then reads one page, where
+// some disks would read megabytes around it.
+func ExpectRandom(view []byte) { _ = unix.Madvise(view, unix.MADV_RANDOM) } // only advice

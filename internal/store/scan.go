@@ -26,12 +26,23 @@ func (s *Store) ScanLeaves(bits epoch.Bits, shard epoch.Partition, size kt.Size,
 func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size, visit func(epoch.LabelHash, *Record)) error {
 	p, levels, place := s.within(bits, shard)
 	width := epoch.EndRank >> levels
+	return s.scanRanks(p, epoch.Rank(place)*width, epoch.Rank(place+1)*width, size, func(hash epoch.LabelHash, r *Record) bool {
+		visit(hash, r)
+		return true
+	})
+}
+
+// ScanLabelsFrom is ScanLabels for the rest of a partition, in order of hash from one on, until visit returns false.
+func (s *Store) ScanLabelsFrom(first epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
+	return s.scanRanks(s.config.Bits.OfLabel(first), s.config.Bits.Rank(first), epoch.EndRank, size, func(hash epoch.LabelHash, r *Record) bool {
+		return hash.Compare(first) < 0 || visit(hash, r)
+	})
+}
+
+func (s *Store) scanRanks(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
 	return s.read(p, size, func(c *content) {
 		r := &Record{store: s, content: c}
-		c.labels.Scan(&r.record, epoch.Rank(place)*width, epoch.Rank(place+1)*width, size, func(hash *epoch.LabelHash) bool {
-			visit(*hash, r)
-			return true
-		})
+		c.labels.Scan(&r.record, from, to, size, func(hash *epoch.LabelHash) bool { return visit(*hash, r) })
 	})
 }
 

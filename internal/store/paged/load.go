@@ -78,6 +78,8 @@ type loader struct {
 	// Partitions are built at this head, whose searches read these entries.
 	at      *epoch.Head
 	entries []kt.Position
+	tabled  []kt.Position // see tree.Content
+	mirrors bool          // partitions outside the share get their history too
 }
 
 func (l *loader) tasks() int { return max(2*l.config.Loaders, 1) }
@@ -151,7 +153,8 @@ func (l *loader) extendLog(ctx context.Context, head *epoch.Head) error {
 	}
 	reader := &logfile.Reader{Log: log, Failed: func(cause error) { err = errors.Join(cause, Discard(l.config, errLogTree)) }}
 	l.at, l.entries = head, kt.SearchEntries(reader, head.Size(), l.config.Window)
-	return err
+	planned := l.planHistory(reader)
+	return errors.Join(err, planned)
 }
 
 // entriesPerFlush take 12 MB.

@@ -49,7 +49,7 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 	// Keys and hashes are random, so the first shards tell about how large the rest are.
 	whole := func(part int) int { return part << extra / int(c.request.first-p<<extra) }
 	content := tree.Content{
-		Entries: l.entries, Leaves: whole(len(c.leaves)), Source: c.appendLeaves, History: l.config.History != nil && l.config.History(p, l.at),
+		Entries: l.entries, Leaves: whole(len(c.leaves)), Source: c.appendLeaves, History: c.note.whole || l.mirrors, Tabled: l.tabled,
 		Note: func() []byte { return wire.Append(nil, &c.note) },
 	}
 	if c.note.whole || len(c.note.labels) > 0 {

@@ -1,8 +1,6 @@
 package paged
 
 import (
-	"slices"
-
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
@@ -78,14 +76,7 @@ func (r *Record) follow(before *Record, w *epoch.Write) {
 	r.count, r.tombstoned, r.opening, r.value = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone, last.Opening, last.Value
 	r.layOutRungs()
 	for i := range r.rungs {
-		rung := &r.rungs[i]
-		if held := before.rung(rung.version); held != nil {
-			*rung = *held
-		}
-		step := slices.IndexFunc(w.Steps, func(s kt.Step) bool { return s.Version == rung.version })
-		if step >= 0 {
-			rung.setStep(&w.Steps[step])
-		}
+		r.rungs[i] = before.rungAfter(w, r.rungs[i].version)
 	}
 }
 

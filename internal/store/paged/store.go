@@ -50,8 +50,10 @@ type Config struct {
 	Bits       epoch.Bits
 	Window     time.Duration
 	Share      epoch.Share // of the records
-	// History, if set, says whether a partition that is built at a head is to serve every entry, and not only those that searches read.
-	History func(epoch.Partition, *epoch.Head) bool
+	// Gathers has only the share's partitions keep their history, even if the disk has room for that of all.
+	Gathers bool
+	// Backfill, unless it is nil, has Run copy the earlier versions that Load leaves out.
+	Backfill *Backfill
 
 	// Disk has the files. Mirror, if it is set, has those of the partitions outside the share.
 	Disk, Mirror host.Disk
@@ -83,9 +85,10 @@ type Store struct {
 	writing  *host.Slots
 	applying kt.Size // that the tree will have after the epoch at hand
 
-	confirmed atomic.Pointer[confirmed]
-	pending   atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
-	lent      atomic.Int64                // bytes of memory that its pasts take
+	confirmed  atomic.Pointer[confirmed]
+	pending    atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
+	backfilled atomic.Bool                 // an attempt at a backfill has ended
+	lent       atomic.Int64                // bytes of memory that its pasts take
 
 	mu         sync.Mutex
 	unrecorded []signedEpoch    // in order, from the journal's end up to the confirmed head

@@ -28,10 +28,10 @@ const (
 	scrubRest = 2 * time.Second
 )
 
-// Run records epochs, sweeps, takes erased values off the disk, and scrubs. It returns when ctx ends, which ends the
+// Run records epochs, sweeps, takes erased values off the disk, scrubs and backfills. It returns when ctx ends, which ends the
 // store's use too, or with the store's failure.
 func (s *Store) Run(ctx context.Context) error {
-	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepSweeping, s.keepScrubbing, func() error {
+	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepSweeping, s.saveAtSeal, s.keepScrubbing, s.keepHistory, s.keepBackfilling, func() error {
 		_ = s.host.Wait(ctx, s.life.Done(), host.Forever) // either way, the store's use has ended
 		return store.ErrClosed
 	}}
@@ -137,17 +137,14 @@ func (s *Store) keepTrimming() error {
 	return s.Err()
 }
 
-// keepSweeping runs the tree. An erasure in a sealed log comes in no epoch, and is of the values before a tombstone.
-// So once the log is sealed, every record that has been replaced is taken off the disk.
-func (s *Store) keepSweeping() error {
-	errSealed := errors.New("the log is sealed")
-	err := host.All(s.life, s.host, s.tree.Run, func(ctx context.Context) error {
-		return cmp.Or(s.changed.Until(ctx, s.host, host.Forever, func() bool { return s.Head().Final && s.tree.Settled() == s.Head().Size() }), errSealed)
-	})
-	if !errors.Is(err, errSealed) {
+func (s *Store) keepSweeping() error { return s.tree.Run(s.life) }
+
+// saveAtSeal lets the journal's last epochs go. An erasure in a sealed log comes in no epoch, so nothing would blank them.
+func (s *Store) saveAtSeal() error {
+	if err := s.changed.Until(s.life, s.host, host.Forever, func() bool { return s.Head().Final && s.tree.Settled() == s.Head().Size() }); err != nil {
 		return err
 	}
-	return cmp.Or(s.tree.Save(), s.tree.SweepFronts(), s.tree.Run(s.life)) // after a failure, the rest return at once
+	return s.tree.Save()
 }
 
 // paceSweep spreads a sweep's writes out, unless the heap is so full that Apply may soon have to wait for them.

@@ -19,13 +19,21 @@ func benchLabel(p epoch.Partition, i int) (hash epoch.LabelHash) {
 	return hash
 }
 
+// usualRecord is the length of a VRF proof, an opening and a value of 141 bytes, with their lengths.
+const usualRecord = 240
+
 // BenchmarkFronts writes and reads fronts of the usual length, drawn evenly from a sixteenth of 40 million labels.
 // Give it enough writes for several sweeps, such as -benchtime 1000000x. Package present has the benchmark of leaves.
 func BenchmarkFronts(b *testing.B) {
 	disk, front, each := host.Dir(b.TempDir()), make([]byte, usualFront), benchsize.Of(40_000_000/256, 1000)
+	record, versions := make([]byte, usualRecord), map[epoch.LabelHash]kt.Version{}
 	config := Config{
 		Bits: 8, Range: epoch.Range{End: benchsize.Of[epoch.Partition](16, 1)}, Budget: 16 * 12 << 20, Cache: 1 << 40,
 		Follow: func(to, before []byte, _ *epoch.Write) ([]byte, error) { return append(to, before...), nil },
+		Supersede: func(_ []byte, w *epoch.Write, add func(kt.Version, []byte)) error {
+			add(w.First, record)
+			return nil
+		},
 	}
 	for p := range config.Range.End {
 		hashes := make([]epoch.LabelHash, each)
@@ -51,7 +59,8 @@ func BenchmarkFronts(b *testing.B) {
 		slices := make([]epoch.Slice, config.Range.Len())
 		for i := 0; b.Loop(); i++ {
 			hash := anyLabel()
-			if slices[hash[0]].Writes = append(slices[hash[0]].Writes, epoch.Write{Hash: hash}); i%200 != 0 {
+			versions[hash]++
+			if slices[hash[0]].Writes = append(slices[hash[0]].Writes, epoch.Write{Hash: hash, First: versions[hash] - 1}); i%200 != 0 {
 				continue
 			}
 			entry := kt.Position(tree.Size())
@@ -62,6 +71,7 @@ func BenchmarkFronts(b *testing.B) {
 				must(b, tree.Sweep())
 			}
 		}
+		versions = nil
 		var memory runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&memory)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/bits"
 
 	"keyferry.example/keyferry/internal/host"
@@ -19,9 +20,11 @@ type shape struct {
 	shardLevels int   // the most from a shard's root down to its pages
 	smallShard  int   // leaves that cost about as much to rewrite as a file's syncs do
 	frontBytes  int64 // the most in a shard of fronts
+	tableLevels int   // the fewest levels of a shard that has a table
+	tableStep   int64 // the fewest entries by which a new table reaches beyond the last
 }
 
-var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20}
+var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20, tableLevels: 6, tableStep: 1 << 16}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
 func (s shape) levelsFor(node, leaves int) int {
@@ -37,10 +40,13 @@ type Content struct {
 	Entries []kt.Position // kt.SearchEntries of the head
 	Leaves  int           // about how many there are, which decides the depth of the pages
 	Source  Source
-	// History has the partition serve every entry, and not only those that are kept. It is fixed for the partition's life.
+	// History has the partition serve every entry, and not only those that are kept. It lasts until DropHistory.
 	History bool
+	// Tabled is what Tree.Tabulate would be given.
+	Tabled []kt.Position
 
 	// Fronts, unless it is nil, has the partition keep its labels' fronts, and gives those that it starts with.
+	// The records of their earlier versions come later, by Tree.Backfill.
 	Fronts FrontSource
 	// Labels and FrontBytes say about how many those are, and how long together.
 	Labels     int
@@ -69,7 +75,7 @@ func Build(disk host.Disk, config Config, p epoch.Partition, content Content) er
 		return err
 	}
 	if content.Fronts != nil {
-		if err := b.addFronts(node, content.Labels, content.FrontBytes, content.Fronts); err != nil {
+		if err := b.addFronts(node, content.Labels, content.FrontBytes, content.Fronts, nil); err != nil {
 			return err
 		}
 	}
@@ -77,7 +83,10 @@ func Build(disk host.Disk, config Config, p epoch.Partition, content Content) er
 	if err != nil {
 		return err
 	}
-	root.close()
+	defer root.close()
+	if err := b.addTables(root, columnsOf(content.Tabled, h.size())); err != nil {
+		return err
+	}
 	if b.root = root.values; content.Note != nil {
 		b.note = content.Note()
 	}
@@ -133,13 +142,15 @@ func (b *builder) addShard(id identity, coldLength int64, fill func(*hotWriter) 
 		if !id.history {
 			return guard(func() error { return fill(w) })
 		}
-		cold, err := newColdWriter(b.disk, coldName(b.partition, id.coldNumber), &id, coldLength, b.config.Pace)
+		cold, err := newColdWriter(b.disk, coldName(b.partition, id.coldNumber), id.coldIdentity().header(coldFormat), coldLength, b.config.Pace)
 		if err != nil {
 			return err
 		}
 		w.blocks = cold.add
 		filled := guard(func() error { return fill(w) })
-		w.coldLength, err = cold.close()
+		if w.coldLength, err = cold.close(); w.coldLength > math.MaxUint32 {
+			err = errTooLarge
+		}
 		return errors.Join(filled, err)
 	})
 }

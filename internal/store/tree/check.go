@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
@@ -21,7 +22,7 @@ func (t *Tree) Check(index epoch.Partition, pace checked.Pace) error {
 	_, err = readManifest(p.disk, t.config.Bits, index)
 	for s := range root.shards {
 		if err == nil {
-			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(pace), w.checkTail(s)) })
+			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(pace), s.checkTable(pace), w.checkTail(s)) })
 		}
 	}
 	for _, s := range *p.fronts.Load() {
@@ -54,6 +55,7 @@ func (c *comparison) Add(b []byte) {
 }
 
 func (s *shard) checkHot(pace checked.Pace) error {
+	host.Prefetch(s.coldMapped)
 	w := newHotWriter(s.identity, &comparison{file: s.mapped, pace: pace}, s.compareBlock)
 	if err := w.hash(s.source(s.entries.size())); err != nil {
 		return err

@@ -3,13 +3,12 @@ package tree
 import (
 	"cmp"
 	"errors"
-	"math"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
 )
 
-// coldWriter appends blocks to a cold file. They count only once a manifest lists the file's new length.
+// coldWriter appends to a cold file, or to a file of versions. The bytes count only once a manifest lists the file's new length.
 type coldWriter struct {
 	file    host.File
 	written int64
@@ -19,14 +18,14 @@ type coldWriter struct {
 }
 
 // newColdWriter goes on from the length that a manifest lists, or starts the file if that is zero.
-func newColdWriter(disk host.Disk, name string, id *identity, length int64, pace checked.Pace) (w *coldWriter, err error) {
+func newColdWriter(disk host.Disk, name string, header []byte, length int64, pace checked.Pace) (w *coldWriter, err error) {
 	w = &coldWriter{written: length, pace: pace}
 	if length > 0 {
 		w.file, err = disk.Open(name)
 		return w, err
 	}
 	w.file, err = disk.Create(name)
-	w.pending = id.coldIdentity().header(coldFormat)
+	w.pending = header
 	return w, err
 }
 
@@ -48,8 +47,6 @@ func (w *coldWriter) flush() {
 
 // close makes the blocks durable, and returns the file's length.
 func (w *coldWriter) close() (int64, error) {
-	if w.flush(); w.written > math.MaxUint32 {
-		w.err = errTooLarge
-	}
+	w.flush()
 	return w.written, errors.Join(w.err, w.file.Close())
 }

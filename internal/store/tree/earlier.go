@@ -44,21 +44,34 @@ func (r *Reader) Roots(p epoch.Partition, entries []kt.Position, visit func(i in
 	if err := cmp.Or(v.admit(entries), r.tree.holds(p)); err != nil {
 		return err
 	}
-	var last epoch.Root
-	for i, entry := range entries {
-		root, err := r.tree.Subtree(1<<r.tree.config.Bits+int(p), entry)
-		if err != nil {
-			err = r.readEarlier(p, func(b *branch) { root = r.earlierRoot(b, stamp(entry)) })
+	r.start()
+	for _, entry := range entries {
+		if v.top(entry) == nil {
+			r.entries = append(r.entries, stamp(entry))
 		}
-		if err != nil {
-			return err
-		}
-		if i == 0 || root != last {
-			visit(i, root)
-		}
-		last = root
 	}
-	return nil
+	visitAll := func(b *branch) {
+		var root, last epoch.Root
+		for i, entry := range entries {
+			if top := v.top(entry); top != nil {
+				root = top.Node(1<<r.tree.config.Bits + int(p))
+			} else {
+				root = r.earlierRoot(b, stamp(entry))
+			}
+			if i == 0 || root != last {
+				visit(i, root)
+			}
+			last = root
+		}
+	}
+	if len(r.entries) == 0 {
+		visitAll(nil)
+		return r.tree.Err()
+	}
+	return r.readEarlier(p, func(b *branch) {
+		b.askRoots(r.entries)
+		visitAll(b)
+	})
 }
 
 func (v *view) admit(entries []kt.Position) error {
@@ -71,11 +84,39 @@ func (v *view) admit(entries []kt.Position) error {
 	return nil
 }
 
+// HasHistory reports whether a partition in the tree's range serves every entry.
+func (t *Tree) HasHistory(index epoch.Partition) bool {
+	return t.partitions[index-t.config.Range.First].root.Load().hasHistory()
+}
+
+func (b *branch) hasHistory() bool { return b.eachShard(func(s *shard) bool { return s.history }) }
+
+// DropHistory durably frees the disk that a partition's history takes. It may run beside any other use of the tree.
+func (t *Tree) DropHistory(index epoch.Partition) error {
+	if err := t.holds(index); err != nil {
+		return err
+	}
+	for p := &t.partitions[index-t.config.Range.First]; t.Size() >= t.Settled(); {
+		shards := slices.Collect(p.root.Load().shards)
+		i := slices.IndexFunc(shards, func(s *shard) bool { return s.history })
+		if i < 0 {
+			return nil
+		}
+		if err := t.saveWith(p, rewriting{part: shards[i], dropsHistory: true}); err != nil {
+			return err
+		}
+	}
+	return ErrNotKept
+}
+
 // readEarlier is Tree.read for a reader of history.
 func (r *Reader) readEarlier(p epoch.Partition, reader func(root *branch)) error {
 	history := false
+	if r.past == nil {
+		r.past = new(rewinder)
+	}
 	err := r.tree.read(p, func(root *branch) {
-		if history = root.find(root.node << (deepestPage - depthOf(root.node))).shard.history; history {
+		if history = root.hasHistory(); history {
 			reader(root)
 		}
 	})
@@ -87,8 +128,40 @@ func (r *Reader) readEarlier(p epoch.Partition, reader func(root *branch)) error
 	return err
 }
 
+// rewinder is the memory in which a Reader reads earlier entries.
+type rewinder struct {
+	upper, lower hashedTile
+	slots        [mostSlots]stamped.Change
+	way          tabledWay
+}
+
+// hashedTile is a tile's nodes at the last entry that was read, by their numbers within it.
+type hashedTile struct {
+	slots int
+	nodes [2 * mostSlots]stamped.Change
+}
+
+// set gives the tile other slots, and hashes only the nodes above those that differ. Most of a proof's entries are near
+// each other, so few do.
+func (t *hashedTile) set(slots []stamped.Change, plan *stamped.Plan) {
+	var stale [2 * mostSlots]bool
+	for i := range slots {
+		node := len(slots) + i
+		stale[node], t.nodes[node] = t.slots != len(slots) || t.nodes[node].Hash != slots[i].Hash, slots[i]
+	}
+	t.slots = len(slots)
+	for first := t.slots / 2; first > 0; first /= 2 {
+		for node := first; node < 2*first; node++ {
+			if stale[node] = stale[2*node] || stale[2*node+1]; stale[node] {
+				planParent(plan, &t.nodes[node], &t.nodes[2*node], &t.nodes[2*node+1])
+			}
+		}
+		plan.Run()
+	}
+}
+
 func (r *Reader) earlierRoot(b *branch, entry stamp) epoch.Root {
-	value := r.earlierValue(b, entry)
+	value := b.earlierValue(entry)
 	root := epoch.Root{Population: population(&value), Hash: value.Hash}
 	if root.Population == 1 {
 		var path kt.Path
@@ -98,27 +171,19 @@ func (r *Reader) earlierRoot(b *branch, entry stamp) epoch.Root {
 	return root
 }
 
-// earlierValue returns a branch's value at any entry, from the root tiles of its shards.
-func (r *Reader) earlierValue(b *branch, entry stamp) stamped.Change {
-	if b.shard != nil {
-		block, _ := b.shard.locate(rootTile, entry)
-		host.Prefetch(block)
-		b.shard.readTile(r.tile[1:2], rootTile, entry)
-	} else {
-		left, right := r.earlierValue(b.children[0], entry), r.earlierValue(b.children[1], entry)
-		r.tile[2], r.tile[3] = left, right
-		r.hashTile(2)
-	}
-	return r.tile[1]
-}
-
-// hashTile gives the nodes of r.tile their values, from the level that has so many up.
-func (r *Reader) hashTile(slots int) {
-	for first := slots / 2; first > 0; first /= 2 {
-		for node := first; node < 2*first; node++ {
-			planParent(&r.plan, &r.tile[node], &r.tile[2*node], &r.tile[2*node+1])
-		}
-		r.plan.Run()
+// earlierValue returns a branch's value at any entry, from the tables or the root tiles of its shards.
+func (b *branch) earlierValue(entry stamp) stamped.Change {
+	switch s := b.shard; {
+	case s == nil:
+		left, right := b.children[0].earlierValue(entry), b.children[1].earlierValue(entry)
+		joined := epoch.Join(epoch.Root{Population: population(&left), Hash: left.Hash}, epoch.Root{Population: population(&right), Hash: right.Hash})
+		return stamped.Change{Hash: joined.Hash, Many: joined.Population > 1}
+	case s.table.has(entry):
+		return *s.table.root.upTo(entry).latest()
+	default:
+		var root [1]stamped.Change
+		s.readTile(root[:], rootTile, entry)
+		return root[0]
 	}
 }
 
@@ -140,23 +205,29 @@ func (w *walker) step(children []stamped.Change, depth int) (side int) {
 	return side
 }
 
-// walk takes a walker from a branch down to a page. It completes the path if the search has ended above the page.
-func (r *Reader) walk(b *branch, w *walker, entry stamp) {
+// descend takes a walker from a branch down to a shard.
+func (w *walker) descend(b *branch, entry stamp) *shard {
 	for b.shard == nil {
-		children := [...]stamped.Change{r.earlierValue(b.children[0], entry), r.earlierValue(b.children[1], entry)}
+		children := [...]stamped.Change{b.children[0].earlierValue(entry), b.children[1].earlierValue(entry)}
 		b = b.children[w.step(children[:], depthOf(b.node))]
 	}
-	s, depth := b.shard, depthOf(b.node)
-	cross := func(tile int) (slot int) {
-		slots, node := s.slots(tile), 1
-		s.readTile(r.tile[slots:2*slots], tile, entry)
-		for r.hashTile(slots); node < slots; depth++ {
-			node += node + w.step(r.tile[2*node:], depth)
+	return b.shard
+}
+
+// walk takes a walker from a branch down to a page, through tiles. It completes the path if the search has ended above the page.
+func (r *Reader) walk(b *branch, w *walker, entry stamp) {
+	s := w.descend(b, entry)
+	depth := s.depth()
+	cross := func(tile int, hashed *hashedTile) (slot int) {
+		slots, node := r.past.slots[:s.slots(tile)], 1
+		s.readTile(slots, tile, entry)
+		for hashed.set(slots, &r.plan); node < len(slots); depth++ {
+			node += node + w.step(hashed.nodes[2*node:], depth)
 		}
-		return node - slots
+		return node - len(slots)
 	}
-	lower := cross(upperTile)
-	page := lower*s.slots(firstLowerTile) + cross(firstLowerTile+lower)
+	lower := cross(upperTile, &r.past.upper)
+	page := lower*s.slots(firstLowerTile) + cross(firstLowerTile+lower, &r.past.lower)
 	if w.path.Leaf, w.path.HasLeaf = (kt.Leaf{}), false; w.ended {
 		if r.leaves = s.appendUnder(r.leaves[:0], s.pages()+page, entry, &r.page); len(r.leaves) > 0 {
 			w.path.Leaf, w.path.HasLeaf = r.leaves[0].Leaf, true
@@ -164,15 +235,28 @@ func (r *Reader) walk(b *branch, w *walker, entry stamp) {
 	}
 }
 
-// earlierPaths is Paths for r.entries, through tiles. It hashes the key's page from its leaves, once for all entries.
+// earlierPaths is Paths for r.entries, through the table or else tiles. It hashes the key's page from its leaves,
+// once for all entries.
 func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) {
 	s := root.find(nodeOf(key, deepestPage)).shard
 	page, _ := s.place(key)
-	s.askHistory(page, r.entries)
+	host.Prefetch(s.pieces(page, 1))
+	s.askTile(upperTile, r.entries)
+	s.askTile(firstLowerTile+page/s.slots(firstLowerTile), r.entries)
+	if root.shard == nil {
+		root.askRoots(r.entries)
+	}
+	way := &r.past.way
+	if first := slices.IndexFunc(r.entries, s.table.has); first >= 0 {
+		s.askTable(page)
+		way.read(s, page, r.entries[first], r.entries[len(r.entries)-1], &r.plan)
+	}
 	ended := 0 // trees only grow, so the searches that end above the page are the first
 	for i, entry := range r.entries {
-		w := walker{key: key, path: &paths[i]}
-		if r.walk(root, &w, entry); w.ended {
+		if w := (walker{key: key, path: &paths[i]}); s.table.has(entry) && way.reaches(entry) {
+			w.descend(root, entry)
+			paths[i].Siblings = way.appendSiblings(paths[i].Siblings, entry)
+		} else if r.walk(root, &w, entry); w.ended {
 			ended = i + 1
 		}
 	}
@@ -190,16 +274,23 @@ func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) 
 	extend(paths[ended:], whole, s.pageDepth())
 }
 
-// askHistory has the disk start to read a page, and the blocks above it at some entries.
-func (s *shard) askHistory(page int, entries []stamp) {
-	s.ask(page)
-	for _, tile := range [...]int{upperTile, firstLowerTile + page/s.slots(firstLowerTile)} {
-		var asked *byte
-		for _, entry := range entries {
-			if block, _ := s.locate(tile, entry); len(block) > 0 && &block[0] != asked {
-				asked = &block[0]
-				host.Prefetch(block)
-			}
+// askRoots has the disk start to read what earlierValue needs at some entries.
+func (b *branch) askRoots(entries []stamp) {
+	for s := range b.shards {
+		s.askTile(rootTile, entries)
+	}
+}
+
+// askTile has the disk start to read a tile's blocks for those of some entries that the table lacks.
+func (s *shard) askTile(tile int, entries []stamp) {
+	var asked *byte
+	for _, entry := range entries {
+		if s.table.has(entry) {
+			continue
+		}
+		if block, _ := s.locate(tile, entry); len(block) > 0 && &block[0] != asked {
+			asked = &block[0]
+			host.Prefetch(block)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (w *world) strike(within int) {
 func TestPowerCutsAndFailedWrites(t *testing.T) {
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 120)
-		w.build(0, 0)
+		w.build(0, kt.Size(seed%2*30))
 		for round := 0; round < 30 && !w.finished(); round++ {
 			w.strike(40)
 			var err error

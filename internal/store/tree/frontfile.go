@@ -1,12 +1,14 @@
 package tree
 
 // A label's front is what a search for its greatest version needs of it. This package does not look inside one.
-// Fronts are sharded by their labels' hashes as leaves are by their keys, and each shard has two files:
+// Fronts are sharded by their labels' hashes as leaves are by their keys, and each shard has two files beside that of versionfile.go:
 //
 //	hot file   a header, pages, and a uint32 offset for the start of each page and for the end of the last
 //	page       items in order of hash, checksum
-//	item       label's hash, uint32 length, front
+//	item       label's hash, and then its front and its versions, each after a varint with its length
 //	tail       a header, and for each fresh front: item, uint32 entry, a byte that is 1 for an erasure, checksum
+//
+// An item's versions are the label's index in a page, and a write's supersession in a tail.
 
 import (
 	"bytes"
@@ -28,7 +30,7 @@ const (
 	frontTailFormat checked.Format = "KFFRTAI\x01"
 
 	labelHashSize = len(epoch.LabelHash{})
-	itemHeader    = labelHashSize + 4
+	itemHeader    = labelHashSize + 3 // usually
 	freshTrailer  = 5 + checked.Overhead
 	pageFronts    = 4 // the most that pages have on average
 )
@@ -41,6 +43,10 @@ type frontListing struct {
 
 	labels             int // in the hot file
 	length, tailLength int64
+
+	versionsNumber uint64 // that of the hot file which started the file of versions
+	versionsLength int64  // that counts. It is zero if there is no such file
+	complete       bool   // no earlier version lacks its record
 }
 
 // Code implements wire.Message.
@@ -51,6 +57,9 @@ func (l *frontListing) Code(c *wire.Codec) {
 	wire.Uint(c, &l.labels)
 	wire.Uint(c, &l.length)
 	wire.Uint(c, &l.tailLength)
+	wire.Uint(c, &l.versionsNumber)
+	wire.Uint(c, &l.versionsLength)
+	c.Bool(&l.complete)
 	c.Require(l.node > 0 && l.levels <= deepestPage-depthOf(l.node))
 }
 
@@ -63,8 +72,17 @@ func (l *frontListing) header(format checked.Format) []byte {
 	return checked.Seal([]byte(format), 0, l.salt())
 }
 
+// versionsListing is the part of the listing that stays for as long as the file of versions does.
+func (l *frontListing) versionsListing() *frontListing {
+	return &frontListing{number: l.versionsNumber, node: l.node}
+}
+
 func (l *frontListing) files(p epoch.Partition) []string {
-	return []string{hotName(p, l.number), tailName(p, l.number)}
+	names := []string{hotName(p, l.number), tailName(p, l.number)}
+	if l.versionsLength > 0 {
+		names = append(names, versionsName(p, l.versionsNumber))
+	}
+	return names
 }
 
 // labelNode is nodeOf for a label's hash.
@@ -74,15 +92,21 @@ func labelNode(hash epoch.LabelHash, depth int) int {
 	return nodeOf(&key, depth)
 }
 
-func appendItem(out []byte, hash epoch.LabelHash, front []byte) []byte {
-	return append(le.AppendUint32(append(out, hash[:]...), uint32(len(front))), front...)
+type item struct {
+	hash            epoch.LabelHash
+	front, versions []byte
+}
+
+func appendItem(out []byte, it *item) []byte {
+	return appendCounted(appendCounted(append(out, it.hash[:]...), it.front), it.versions)
 }
 
 // cutItem takes the first item from some bytes. It must run under checked.Catch.
-func cutItem(b []byte) (hash epoch.LabelHash, front, rest []byte) {
-	end := itemHeader + int(le.Uint32(checked.Cut(b, labelHashSize, itemHeader)))
-	front = checked.Cut(b, itemHeader, end)
-	return epoch.LabelHash(b), front, b[end:]
+func cutItem(b []byte) (it item, rest []byte) {
+	it.hash = epoch.LabelHash(checked.Cut(b, 0, labelHashSize))
+	it.front, rest = cutCounted(b[labelHashSize:])
+	it.versions, rest = cutCounted(rest)
+	return it, rest
 }
 
 // FrontSource shows add, in order of hash, the fronts of the labels whose hashes start as a node's keys do.
@@ -93,7 +117,8 @@ type FrontSource func(node int, add func(hash epoch.LabelHash, front []byte) err
 var ErrBadFront = errors.New("a label's front is empty or out of place")
 
 // addFronts adds the fewest shards that cover a node with about so many labels and bytes.
-func (b *builder) addFronts(node, labels int, length int64, source FrontSource) error {
+// They have no earlier versions if versions is nil.
+func (b *builder) addFronts(node, labels int, length int64, source FrontSource, versions *versionSweep) error {
 	levels := min(bits.Len(uint(max(labels-1, 0)/pageFronts)), deepestPage-depthOf(node))
 	split := min(bits.Len64(uint64(length/b.config.shape.frontBytes)), levels)
 	for i := range 1 << split {
@@ -102,9 +127,18 @@ func (b *builder) addFronts(node, labels int, length int64, source FrontSource) 
 		if err := createTail(b.disk, tailName(b.partition, l.number), l.header(frontTailFormat)); err != nil {
 			return err
 		}
-		err := checked.Replace(b.disk, hotName(b.partition, l.number), func(out *checked.Writer) error {
+		err := checked.Replace(b.disk, hotName(b.partition, l.number), func(out *checked.Writer) (err error) {
 			out.Pace = b.config.Pace
-			return guard(func() error { return l.write(out, source) })
+			if versions == nil {
+				defer func() { l.complete = l.labels == 0 }()
+				return guard(func() error { return l.write(out, source, func(epoch.LabelHash) ([]byte, error) { return nil, nil }) })
+			}
+			if err = versions.open(b, &l); err != nil {
+				return err
+			}
+			filled := guard(func() error { return l.write(out, source, versions.add) })
+			l.versionsLength, err = versions.out.close()
+			return errors.Join(filled, err)
 		})
 		if err != nil {
 			return err
@@ -115,7 +149,7 @@ func (b *builder) addFronts(node, labels int, length int64, source FrontSource) 
 }
 
 // write writes the hot file, and completes the listing.
-func (l *frontListing) write(out *checked.Writer, source FrontSource) error {
+func (l *frontListing) write(out *checked.Writer, source FrontSource, indexOf func(epoch.LabelHash) ([]byte, error)) error {
 	var page, offsets []byte
 	var last epoch.LabelHash
 	salt := l.salt()
@@ -133,8 +167,9 @@ func (l *frontListing) write(out *checked.Writer, source FrontSource) error {
 			return ErrBadFront
 		}
 		endPagesBefore(node - l.node<<l.levels)
-		page, last, l.labels = appendItem(page, hash, front), hash, l.labels+1
-		return out.Err()
+		index, err := indexOf(hash)
+		page, last, l.labels = appendItem(page, &item{hash, front, index}), hash, l.labels+1
+		return cmp.Or(err, out.Err())
 	})
 	endPagesBefore(1 << l.levels)
 	out.Add(le.AppendUint32(offsets, uint32(out.Offset())))

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -64,11 +66,14 @@ func (t *Tree) EachFront(node int, size kt.Size, visit func(hash epoch.LabelHash
 // frontsOf returns a label's shard, or nil if the partition has no fronts.
 func (p *partition) frontsOf(hash epoch.LabelHash) *frontShard {
 	shards := *p.fronts.Load()
-	i := sort.Search(len(shards), func(i int) bool { return labelNode(hash, depthOf(shards[i].node)) <= shards[i].node })
-	if i == len(shards) {
-		return nil
+	if i := frontsIndex(shards, hash); i < len(shards) {
+		return shards[i]
 	}
-	return shards[i]
+	return nil
+}
+
+func frontsIndex(shards []*frontShard, hash epoch.LabelHash) int {
+	return sort.Search(len(shards), func(i int) bool { return labelNode(hash, depthOf(shards[i].node)) <= shards[i].node })
 }
 
 // applyWrites makes an entry's writes. The caller is the partition's writer.
@@ -89,8 +94,11 @@ func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *w
 		if w.encoded, err = t.config.Follow(w.encoded[:0], front, write); err != nil || len(w.encoded) == 0 {
 			return cmp.Or(err, ErrBadFront)
 		}
-		before := s.freshBytes()
-		s.add(freshFront{hash: write.Hash, front: w.encoded, entry: entry, erases: write.Kind == epoch.Erase})
+		length, before := len(w.encoded), s.freshBytes()
+		if w.encoded, err = t.config.appendSupersession(w.encoded, front, write); err != nil {
+			return err
+		}
+		s.add(freshFront{item: item{write.Hash, w.encoded[:length], w.encoded[length:]}, entry: entry, erases: write.Kind == epoch.Erase})
 		t.freshBytes.Add(s.freshBytes() - before)
 	}
 	return nil
@@ -103,6 +111,8 @@ type frontShard struct {
 	seed            checked.Tag // the salt
 	file, tail      host.File
 	mapped, offsets []byte
+	versions        versionFile
+	withholdings    atomic.Int64 // labels that Withhold has found here, and that no sweep has redacted
 
 	mu     sync.RWMutex               // guards the fields below, and the tail's length
 	fresh  []freshFront               // numbered from 1 in order of entry. None ever changes
@@ -113,15 +123,14 @@ type frontShard struct {
 }
 
 type freshFront struct {
-	hash     epoch.LabelHash
-	front    []byte
+	item
 	entry    stamp
 	previous uint32 // the number of the label's fresh front before it, or zero
 	erases   bool
 }
 
 // freshFrontBytes is about the heap that a freshFront takes, with its place in the map and their room to grow.
-const freshFrontBytes = 100
+const freshFrontBytes = 130
 
 func (s *frontShard) freshBytes() int64 { return s.arena.Bytes() + int64(len(s.fresh))*freshFrontBytes }
 func (s *frontShard) hotBytes() int64   { return s.length }
@@ -130,8 +139,8 @@ func (s *frontShard) hotBytes() int64   { return s.length }
 func (s *frontShard) add(f freshFront) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stored := s.arena.Put(f.front)
-	f.front, f.previous = s.arena.From(stored)[:len(f.front)], s.latest[f.hash]
+	front, versions := s.arena.Put(f.front), s.arena.Put(f.versions)
+	f.front, f.versions, f.previous = s.arena.From(front)[:len(f.front)], s.arena.From(versions)[:len(f.versions)], s.latest[f.hash]
 	s.fresh = append(s.fresh, f)
 	if s.latest[f.hash] = uint32(len(s.fresh)); f.erases && s.erased == 0 {
 		s.erased = kt.Size(f.entry) + 1
@@ -145,14 +154,41 @@ func (s *frontShard) freshBelow(size kt.Size) []freshFront {
 	return s.fresh[:sort.Search(len(s.fresh), func(i int) bool { return kt.Size(s.fresh[i].entry) >= size })]
 }
 
+// freshOf yields a label's fresh fronts, from the last.
+func (s *frontShard) freshOf(hash epoch.LabelHash) iter.Seq[*freshFront] {
+	return func(yield func(*freshFront) bool) {
+		s.mu.RLock()
+		fresh, number := s.fresh, s.latest[hash]
+		s.mu.RUnlock()
+		for number != 0 && yield(&fresh[number-1]) {
+			number = fresh[number-1].previous
+		}
+	}
+}
+
+// hasErasure reports whether one of the fresh fronts that a log of some size has is an erasure's.
+func (s *frontShard) hasErasure(size kt.Size) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.erased != 0 && s.erased <= size
+}
+
+// withheldBy returns the shard's withholdings, or zero if a sweep at some size would leave fresh fronts behind.
+func (s *frontShard) withheldBy(size kt.Size) int64 {
+	if count := s.withholdings.Load(); count > 0 && len(s.freshBelow(size)) == len(s.freshBelow(MaxSize)) {
+		return count
+	}
+	return 0
+}
+
 // growth is infinite once an erasure is settled, so that the sweep takes the erased value off the disk at once.
 func (s *frontShard) growth(settled kt.Size, small int) float64 {
+	if s.hasErasure(settled) || s.withheldBy(settled) > 0 {
+		return math.Inf(1)
+	}
 	fresh := len(s.freshBelow(settled))
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.erased != 0 && s.erased <= settled {
-		return math.Inf(1)
-	}
 	return float64(s.freshBytes()) * float64(fresh) / float64(max(len(s.fresh), 1)) / float64(s.length+int64(small*usualFront))
 }
 
@@ -175,11 +211,8 @@ func (s *frontShard) items(page int) []byte {
 
 // find returns a label's front at a size, or nil. It holds for as long as the hot file is open.
 func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte, error) {
-	s.mu.RLock()
-	fresh, number := s.fresh, s.latest[hash]
-	s.mu.RUnlock()
-	for ; number != 0; number = fresh[number-1].previous {
-		if f := &fresh[number-1]; kt.Size(f.entry) < size {
+	for f := range s.freshOf(hash) {
+		if kt.Size(f.entry) < size {
 			return f.front, nil
 		} else if f.erases {
 			return nil, ErrNotKept
@@ -188,13 +221,18 @@ func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte
 	if cold {
 		host.Prefetch(s.pages(s.pageOf(hash), 1))
 	}
+	return s.stored(hash).front, nil
+}
+
+// stored returns what the hot file has of a label, which is zero if that is nothing.
+func (s *frontShard) stored(hash epoch.LabelHash) item {
 	for items := s.items(s.pageOf(hash)); len(items) > 0; {
-		stored, front, rest := cutItem(items)
-		if items = rest; stored == hash {
-			return front, nil
+		var it item
+		if it, items = cutItem(items); it.hash == hash {
+			return it
 		}
 	}
-	return nil, nil
+	return item{}
 }
 
 // under returns, in order of hash, the shard's fronts at a size that are under any node of the whole tree.
@@ -215,7 +253,7 @@ func (s *frontShard) under(node int, size kt.Size) []freshFront {
 	for page := first; page < first+count; page++ {
 		for items := s.items(page); len(items) > 0; {
 			var stored freshFront
-			stored.hash, stored.front, items = cutItem(items)
+			stored.item, items = cutItem(items)
 			for ; len(fresh) > 0 && bytes.Compare(fresh[0].hash[:], stored.hash[:]) <= 0; fresh = fresh[1:] {
 				all = append(all, fresh[0])
 			}
@@ -247,7 +285,7 @@ func (s *frontShard) extendTail(size kt.Size) error {
 	fresh := s.freshBelow(size)
 	for i := s.saved; i < len(fresh); i++ {
 		f, start := &fresh[i], len(out)
-		out = append(le.AppendUint32(appendItem(out, f.hash, f.front), f.entry), byteOf(f.erases))
+		out = append(le.AppendUint32(appendItem(out, &f.item), f.entry), byteOf(f.erases))
 		out = checked.Seal(out, start, recordTag(s.seed, i+1))
 	}
 	if err := appendSynced(s.tail, out, s.tailLength); err != nil {
@@ -270,10 +308,10 @@ func (s *frontShard) readTail(visit func(freshFront)) error {
 	records, ok := bytes.CutPrefix(records, s.header(frontTailFormat))
 	checked.Require(ok, "a tail has a wrong header")
 	for number := 1; len(records) > 0; number++ {
-		hash, front, trailer := cutItem(records)
-		record := checked.Cut(records, 0, itemHeader+len(front)+freshTrailer)
+		it, trailer := cutItem(records)
+		record := checked.Cut(records, 0, len(records)-len(trailer)+freshTrailer)
 		checked.Open(record, recordTag(s.seed, number))
-		visit(freshFront{hash: hash, front: front, entry: le.Uint32(trailer), erases: trailer[4] == 1})
+		visit(freshFront{item: it, entry: le.Uint32(trailer), erases: trailer[4] == 1})
 		records = records[len(record):]
 	}
 	return nil
@@ -282,9 +320,19 @@ func (s *frontShard) readTail(visit func(freshFront)) error {
 // check verifies every checksum in the shard's files.
 func (s *frontShard) check(pace checked.Pace) error {
 	checked.Require(bytes.HasPrefix(s.mapped, s.header(frontsFormat)), "a hot file has a wrong header")
+	checked.Require(s.versions.file == nil || bytes.HasPrefix(s.versions.mapped, s.versionsListing().header(versionsFormat)), "a file of versions has a wrong header")
+	host.Prefetch(s.versions.mapped)
 	paced := comparison{file: s.mapped, at: headerSize, pace: pace}
 	for page := 0; page < 1<<s.levels && paced.err == nil; page++ {
-		s.items(page)
+		for items := s.items(page); len(items) > 0; {
+			var it item
+			it, items = cutItem(items)
+			index := parseIndex(it.versions)
+			for v := range index.count {
+				record, _ := s.versions.record(&it.hash, index, v, true)
+				paced.paced -= len(record) // which counts it as read
+			}
+		}
 		paced.Add(s.pages(page, 1))
 	}
 	return cmp.Or(paced.err, s.readTail(func(freshFront) {}))
@@ -309,6 +357,13 @@ func (s *frontShard) open(disk host.Disk, p epoch.Partition) (err error) {
 	}
 	s.offsets = checked.Cut(s.mapped, len(s.mapped)-4*(1<<s.levels+1), len(s.mapped))
 	host.Prefetch(s.offsets)
+	if v, l := &s.versions, s.versionsListing(); s.versionsLength > 0 {
+		v.salt = l.salt()
+		if v.file, v.mapped, err = mapListed(disk, versionsName(p, l.number), l.header(versionsFormat), s.versionsLength); err != nil {
+			return err
+		}
+		host.ExpectRandom(v.mapped)
+	}
 	if s.tail, err = openListed(disk, tailName(p, s.number), s.header(frontTailFormat), s.tailLength); err != nil {
 		return err
 	}
@@ -317,29 +372,4 @@ func (s *frontShard) open(disk host.Disk, p epoch.Partition) (err error) {
 	return err
 }
 
-func (s *frontShard) close() { closeFiles(s.file, s.tail) }
-
-// rewriteFronts writes the files that replace a shard of fronts, and puts them to use. The old files stay on the disk.
-func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard) error {
-	source, labels, length := old.source(b.entries.size())
-	first := len(b.fronts)
-	if err := b.addFronts(old.node, labels, length, source); err != nil {
-		return err
-	}
-	next, err := openFronts(p.disk, p.index, b.fronts[first:])
-	if err != nil {
-		return err
-	}
-	defer t.replaced(p, old)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, f := range old.fresh[len(old.freshBelow(b.entries.size())):] {
-		next[labelNode(f.hash, depthOf(next[0].node))-next[0].node].add(f)
-	}
-	for _, s := range next {
-		t.count(s, 1)
-	}
-	t.count(old, -1)
-	p.fronts.Store(new(slices.Replace(slices.Clone(*p.fronts.Load()), first, first+1, next...)))
-	return nil
-}
+func (s *frontShard) close() { closeFiles(s.file, s.tail, s.versions.file) }

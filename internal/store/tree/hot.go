@@ -136,6 +136,15 @@ func (id *identity) ordinal(node int) int {
 	return groups - 1 + (node>>below-groups)*groupNodes + within(node, below) - 1
 }
 
+// nodesInOrder returns the shard's nodes by ordinal.
+func (id *identity) nodesInOrder() []int {
+	inOrder := make([]int, 2*id.pages()-1)
+	for i := range inOrder {
+		inOrder[id.ordinal(i+1)] = i + 1
+	}
+	return inOrder
+}
+
 // pieceTag returns the tag of a page's head or a node's values. Those of a page's buckets follow it.
 func pieceTag(salt checked.Tag, piece int) checked.Tag {
 	return salt + checked.Tag(1+piece*(1+pageBuckets))

@@ -38,11 +38,22 @@ func coldName(p epoch.Partition, number uint64) string {
 	return fmt.Sprintf("%s.%d.cold", manifestName(p), number)
 }
 
+func tableName(p epoch.Partition, number uint64) string {
+	return fmt.Sprintf("%s.%d.table", manifestName(p), number)
+}
+
+func versionsName(p epoch.Partition, number uint64) string {
+	return fmt.Sprintf("%s.%d.versions", manifestName(p), number)
+}
+
 // files returns the names of a shard's files.
-func (id *identity) files(p epoch.Partition) []string {
-	names := []string{hotName(p, id.number), tailName(p, id.number)}
-	if id.history {
-		names = append(names, coldName(p, id.coldNumber))
+func (l *listing) files(p epoch.Partition) []string {
+	names := []string{hotName(p, l.number), tailName(p, l.number)}
+	if l.history {
+		names = append(names, coldName(p, l.coldNumber))
+	}
+	if l.table.length > 0 {
+		names = append(names, tableName(p, l.table.number))
 	}
 	return names
 }
@@ -66,6 +77,7 @@ type listing struct {
 	fresh  int   // leaves of the tail that count. Any that follow are from a save that did not finish
 
 	coldLength int64 // that counts, likewise
+	table      tableListing
 }
 
 // Code implements wire.Message.
@@ -86,6 +98,7 @@ func (m *manifest) Code(c *wire.Codec) {
 		wire.Uint(c, &l.length)
 		wire.Uint(c, &l.fresh)
 		wire.Uint(c, &l.coldLength)
+		l.table.Code(c)
 		c.Require(l.length > int64(l.offsetsSize()))
 	})
 	wire.Slice(c, &m.fronts, (*frontListing).Code)

@@ -66,6 +66,44 @@ func follow(to, before []byte, w *epoch.Write) ([]byte, error) {
 	return append(append(to, w.Label...), count), nil
 }
 
+// supersede makes a record of a version's number, which outlasts an erasure, and its value. A write's Values come before its Label.
+func supersede(before []byte, w *epoch.Write, add func(kt.Version, []byte)) error {
+	if before != nil {
+		add(w.First-1, append(le.AppendUint32(nil, uint32(w.First-1)), before[:len(before)-1]...))
+	}
+	for i, value := range w.Values {
+		add(w.First+kt.Version(i), append(le.AppendUint32(nil, uint32(w.First)+uint32(i)), value.Value...))
+	}
+	return nil
+}
+
+func redact(record []byte) []byte { return record[:4] }
+
+// versions returns the records of a label's earlier versions at a size, with the erasures of another.
+func (m *model) versions(hash epoch.LabelHash, size, erasedBy kt.Size) (records [][]byte) {
+	var front []byte
+	for _, w := range m.writes {
+		if w.Hash == hash && w.size <= size {
+			_ = supersede(front, &w.Write, func(_ kt.Version, record []byte) { records = append(records, record) })
+			front, _ = follow(nil, front, &w.Write)
+		}
+		for v := 0; w.Hash == hash && w.Kind == epoch.Erase && w.size <= erasedBy && v < min(len(records), int(w.First)); v++ {
+			records[v] = redact(records[v])
+		}
+	}
+	return records
+}
+
+// donor is a VersionSource that is some entries ahead, but for its erasures.
+func (m *model) donor(ahead kt.Size) VersionSource {
+	return func(hash epoch.LabelHash, size kt.Size, add func([]byte)) error {
+		for _, record := range m.versions(hash, size+ahead, size) {
+			add(record)
+		}
+		return nil
+	}
+}
+
 func (m *model) fronts(size kt.Size) map[epoch.LabelHash][]byte {
 	fronts := map[epoch.LabelHash][]byte{}
 	for _, w := range m.writes {
@@ -86,6 +124,7 @@ func (m *model) erased(hash epoch.LabelHash, after, by kt.Size) bool {
 // newModel draws a log with idle stretches and bursts. In some, many keys share long prefixes.
 func newModel(r *rand.Rand, bits epoch.Bits, size int) *model {
 	m, taken := &model{window: 1 << r.IntN(9)}, map[kt.SearchKey]bool{}
+	versions := map[epoch.LabelHash]kt.Version{}
 	clustered, rate := r.IntN(3) == 0, r.IntN(2)
 	for entry := range size {
 		if r.IntN(12) == 0 {
@@ -108,6 +147,11 @@ func newModel(r *rand.Rand, bits epoch.Bits, size int) *model {
 			if r.IntN(40) == 0 {
 				write.Kind = epoch.Erase
 			}
+			for i := range max(r.IntN(6)-3, 0) << (7 * int(byteOf(r.IntN(60) == 0))) {
+				write.Values = append(write.Values, epoch.OpenedValue{Value: fmt.Appendf(nil, "<%d.%d>", len(m.writes), i)})
+			}
+			write.First = versions[write.Hash]
+			versions[write.Hash] += kt.Version(1 + len(write.Values))
 			slice := &e.Slices[bits.OfLabel(write.Hash)]
 			slice.Writes, m.writes = append(slice.Writes, write), append(m.writes, written{write, kt.Size(entry + 1)})
 		}
@@ -175,10 +219,11 @@ func newWorld(t *testing.T, seed uint64, size int) *world {
 	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 2)), disk: sim.NewDisk(seed)}
 	bits := epoch.Bits(w.IntN(3))
 	w.model, w.config = newModel(w.Rand, bits, size), Config{
-		Bits: bits, Range: bits.All(), Budget: 1 << 40, Cache: int64(w.IntN(2)) << 40, Workers: 1, Follow: follow,
+		Bits: bits, Range: bits.All(), Budget: 1 << 40, Cache: int64(w.IntN(2)) << 40, Workers: 1, Follow: follow, Supersede: supersede, Redact: redact,
 		shape: shape{pageLeaves: []int{1, 4, 16, 64}[w.IntN(4)], shardLevels: []int{2, 3, 6, 14}[w.IntN(4)], smallShard: 4 << w.IntN(8), frontBytes: 512 << w.IntN(6)},
 	}
 	w.history = w.IntN(16) | w.IntN(16)
+	w.config.shape.tableLevels, w.config.shape.tableStep = w.IntN(3), 1<<w.IntN(6)
 	t.Cleanup(w.close)
 	return w
 }
@@ -193,7 +238,7 @@ func (w *world) content(p epoch.Partition, size kt.Size) Content {
 		}
 		return to, nil
 	}
-	c := Content{Entries: w.searchEntries(size), Leaves: len(w.under(1<<w.config.Bits|int(p), size)), Source: source, History: w.hasHistory(p)}
+	c := Content{Entries: w.searchEntries(size), Leaves: len(w.under(1<<w.config.Bits|int(p), size)), Source: source, History: w.hasHistory(p), Tabled: tabled(size)}
 	if fronts := w.fronts(size); p != withoutFronts {
 		c.Labels, c.FrontBytes = w.IntN(1+len(fronts)), int64(w.IntN(1+20*len(fronts)))
 		c.Fronts = func(node int, add func(epoch.LabelHash, []byte) error) (err error) {
@@ -206,6 +251,14 @@ func (w *world) content(p epoch.Partition, size kt.Size) Content {
 		}
 	}
 	return c
+}
+
+// tabled returns every third of the last entries.
+func tabled(size kt.Size) (entries []kt.Position) {
+	for entry := (size - min(size, 90)) / 3 * 3; entry < size; entry += 3 {
+		entries = append(entries, kt.Position(entry))
+	}
+	return entries
 }
 
 func (w *world) hasHistory(p epoch.Partition) bool { return w.history>>p&1 == 1 }
@@ -234,7 +287,7 @@ func (w *world) close() {
 // advance applies the epochs up to a size, and settles each a few entries late.
 func (w *world) advance(to kt.Size) error {
 	for size := w.tree.Size(); size < min(to, kt.Size(len(w.epochs))); size++ {
-		if err := w.tree.Apply(w.Context(), w.epochs[size]); err != nil {
+		if err := errors.Join(w.tree.Apply(w.Context(), w.epochs[size]), w.tree.Tabulate(tabled(size+1))); err != nil {
 			return err
 		}
 		if err := w.tree.Settle(w.searchEntries(size + 1 - min(size, kt.Size(w.IntN(6))))); err != nil {
@@ -288,7 +341,7 @@ func (w *world) compare() error {
 		return nil
 	}
 	size := least + kt.Size(w.IntN(int(most-least)+1))
-	for _, read := range []func(kt.Size) error{w.compareWhole, w.comparePartition, w.compareLeaves, w.compareFronts} {
+	for _, read := range []func(kt.Size) error{w.compareWhole, w.comparePartition, w.compareLeaves, w.compareFronts, w.compareVersions} {
 		if err := read(size); err != nil {
 			return err
 		}
@@ -448,6 +501,10 @@ func (w *world) step() (err error) {
 		err = w.tree.Save()
 	case 1, 2:
 		err = w.tree.Sweep()
+	case 3:
+		if w.tree.Size() >= w.tree.Settled() {
+			err = w.tree.Backfill(w.config.Range.First+epoch.Partition(w.IntN(w.config.Range.Len())), w.donor(kt.Size(w.IntN(9))))
+		}
 	default:
 		err = w.advance(w.tree.Size() + 1 + kt.Size(w.IntN(6)))
 	}
@@ -470,9 +527,11 @@ func (w *world) restart(saved kt.Size) {
 	files := len(w.tree.partitions)
 	for i := range w.tree.partitions {
 		for s := range w.tree.partitions[i].root.Load().shards {
-			files += 2 + int(byteOf(s.history))
+			files += 2 + int(byteOf(s.history)+byteOf(len(s.table.columns) > 0))
 		}
-		files += 2 * len(*w.tree.partitions[i].fronts.Load())
+		for _, s := range *w.tree.partitions[i].fronts.Load() {
+			files += 2 + int(byteOf(s.versions.file != nil))
+		}
 	}
 	if names, _ := w.disk.List(); len(names) != files {
 		w.Fatalf("%d shards have the files %v", w.tree.Usage().Shards, names)

@@ -27,7 +27,9 @@ type partition struct {
 	// pinned is the horizon that is being saved, or nil. Apply keeps its entries, even if Settle has let them go.
 	pinned horizon
 
-	nextFile uint64 // only the task that saves uses it
+	saving   *host.Slots // has one place, for the task that saves the partition
+	nextFile uint64      // only that task uses it
+	filling  atomic.Bool // a backfill may keep that place for long
 }
 
 // part is a shard of leaves or of fronts.

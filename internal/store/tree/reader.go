@@ -28,7 +28,7 @@ type Reader struct {
 	page   page
 	leaves stamped.Leaves
 	paths  []kt.Path
-	tile   [2 * mostSlots]stamped.Change // by the nodes' numbers within it
+	past   *rewinder // nil until an earlier entry is read
 }
 
 // descent is the searches for one key, from its partition's root down, in entries that ascend.

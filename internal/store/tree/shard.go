@@ -33,6 +33,7 @@ type shard struct {
 	cold       host.File
 	coldMapped []byte // as far as the manifest lists it
 	coldSeed   checked.Tag
+	table      table
 }
 
 // freshLeaf is a leaf that no sweep has reached, with the values that four nodes above it had after its entry.
@@ -252,12 +253,17 @@ func (s *shard) open(disk host.Disk, p epoch.Partition, l *listing) (err error) 
 		return err
 	}
 	s.cold, s.coldMapped, err = mapListed(disk, coldName(p, l.coldNumber), l.coldIdentity().header(coldFormat), l.coldLength)
-	return err
+	if host.ExpectRandom(s.coldMapped); err != nil || l.table.length == 0 {
+		return err
+	}
+	return s.table.open(disk, p, &l.identity, l.table)
 }
 
 // listing returns what a manifest should say of the shard. Only the task that saves may call it.
 func (s *shard) listing() listing {
-	return listing{s.identity, s.leaves, int64(len(s.mapped)), s.saved, int64(len(s.coldMapped))}
+	return listing{s.identity, s.leaves, int64(len(s.mapped)), s.saved, int64(len(s.coldMapped)), s.table.tableListing}
 }
 
-func (s *shard) close() { closeFiles(s.file, s.tail, s.cold) }
+func (s *shard) files(p epoch.Partition) []string { return new(s.listing()).files(p) }
+
+func (s *shard) close() { closeFiles(s.file, s.tail, s.cold, s.table.file) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
@@ -25,7 +26,7 @@ func (t *Tree) Run(ctx context.Context) error {
 	for turn, due := 0, t.host.Uptime()+pause; ; {
 		changed, now := t.changed.Next(), t.host.Uptime()
 		for due = max(due, now-savePeriod); due <= now && t.host.Uptime() < now+saveTurn; due += pause {
-			if err := t.save(&t.partitions[turn], nil); err != nil {
+			if err := t.saveInTurn(&t.partitions[turn]); err != nil {
 				return err
 			}
 			turn = (turn + 1) % len(t.partitions)
@@ -42,6 +43,21 @@ func (t *Tree) Run(ctx context.Context) error {
 	}
 }
 
+// saveInTurn saves a partition, unless that would wait for a backfill. If the heap is in no need of a sweep,
+// it also renews a table that is due.
+func (t *Tree) saveInTurn(p *partition) error {
+	if p.filling.Load() {
+		return nil
+	}
+	wanted := t.wantedColumns(t.Settled())
+	for s := range p.root.Load().shards {
+		if t.config.shape.tableIsDue(&s.identity, s.table.columns, wanted) && !t.SweepIsDue() {
+			return t.save(p, s)
+		}
+	}
+	return t.save(p, nil)
+}
+
 // Save makes every settled entry durable, as before an orderly stop.
 func (t *Tree) Save() error {
 	return host.Each(t.host, len(t.partitions), t.config.Workers, func(i int) error { return t.save(&t.partitions[i], nil) })
@@ -53,22 +69,6 @@ func (t *Tree) Sweep() error {
 		return t.save(c.partition, c.shard)
 	}
 	return t.Err()
-}
-
-// SweepFronts rewrites each shard of fronts that has a settled fresh one. No file then has a front that was replaced by Settled.
-func (t *Tree) SweepFronts() error {
-	for i := range t.partitions {
-		p := &t.partitions[i]
-		for _, s := range *p.fronts.Load() {
-			if len(s.freshBelow(t.Settled())) == 0 {
-				continue
-			}
-			if err := t.save(p, s); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // SweepIsDue reports whether Run would sweep now.
@@ -99,7 +99,7 @@ func (t *Tree) fullest() (best candidate) {
 	}
 	for i := range t.partitions {
 		for s := range t.partitions[i].parts {
-			if share := s.growth(v.horizon.size(), t.config.shape.smallShard); share > best.share {
+			if share := s.growth(v.horizon.size(), t.config.shape.smallShard); share > best.share && !t.partitions[i].filling.Load() {
 				best = candidate{&t.partitions[i], s, share}
 			}
 		}
@@ -109,13 +109,45 @@ func (t *Tree) fullest() (best candidate) {
 
 // save gives a partition a manifest as of the settled size. It rewrites one shard, unless that is nil, and
 // extends the others' tails. A crash before the manifest is replaced leaves only litter, and so does one after.
-func (t *Tree) save(p *partition, swept part) error {
+func (t *Tree) save(p *partition, swept part) error { return t.saveWith(p, rewriting{part: swept}) }
+
+// rewriting is the shard that a save rewrites, if any, and what else changes in it.
+type rewriting struct {
+	part         part
+	source       VersionSource // backfills a shard of fronts
+	dropsHistory bool          // of a shard of leaves
+}
+
+// saveWith is save. It rewrites nothing if another task has replaced the shard meanwhile.
+func (t *Tree) saveWith(p *partition, swept rewriting) error {
+	_ = p.saving.Take(context.Background(), host.Forever) // it cannot fail
+	defer p.saving.Release()
+	if !slices.Contains(slices.Collect(p.parts), swept.part) {
+		swept.part = nil
+	}
 	h, root := t.pin(p)
 	defer p.unpin()
-	if t.Err() != nil || h == nil || swept == nil && h.size() == p.savedSize() {
+	if t.Err() != nil || h == nil || swept.part == nil && h.size() == p.savedSize() {
 		return t.Err()
 	}
-	return t.fail(p.blame(t.savePinned(p, h, root, swept)))
+	err := t.savePinned(p, h, root, swept)
+	if failed, ok := errors.AsType[sourceError](err); ok {
+		return cmp.Or(t.fail(p.blame(p.removeLitter(t.config.Bits))), failed.error)
+	}
+	return t.fail(p.blame(err))
+}
+
+// removeLitter removes the files of a save that was given up. They may have values that are erased later.
+func (p *partition) removeLitter(bits epoch.Bits) error {
+	m, err := readManifest(p.disk, bits, p.index)
+	if err != nil {
+		return err
+	}
+	names, err := p.disk.List()
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.removeUnlisted(p.disk, names), p.disk.Sync())
 }
 
 // pin has a partition keep the settled entries until unpin. It returns those, and a root that has them.
@@ -135,12 +167,12 @@ func (p *partition) unpin() {
 	p.pinned = nil
 }
 
-func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) error {
+func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept rewriting) error {
 	b := &builder{p.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, root: root.valuesAt(h), nextFile: p.nextFile, note: p.note}}
 	for s := range root.shards {
 		var err error
-		if s == swept {
-			err = t.rewrite(p, b, root.find(s.node))
+		if s == swept.part {
+			err = t.rewrite(p, b, root.find(s.node), s.history && !swept.dropsHistory)
 		} else if err = s.extendTail(h.size()); err == nil {
 			b.shards = append(b.shards, s.listing())
 		}
@@ -150,8 +182,8 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) err
 	}
 	for _, s := range *p.fronts.Load() {
 		var err error
-		if s == swept {
-			err = guard(func() error { return t.rewriteFronts(p, b, s) })
+		if s == swept.part {
+			err = guard(func() error { return t.rewriteFronts(p, b, s, swept.source) })
 		} else if err = s.extendTail(h.size()); err == nil {
 			b.fronts = append(b.fronts, s.frontListing)
 		}
@@ -165,20 +197,24 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept part) err
 	p.mu.Lock()
 	p.saved, p.nextFile = h, b.nextFile
 	p.mu.Unlock()
-	if swept == nil {
+	if swept.part == nil {
 		return nil
 	}
-	return errors.Join(b.removeUnlisted(p.disk, swept.files(p.index)), p.disk.Sync()) // they may have an erased value
+	return errors.Join(b.removeUnlisted(p.disk, swept.part.files(p.index)), p.disk.Sync()) // they may have an erased value
 }
 
 // rewrite writes the files that replace a branch's shard, and puts them to use. The old files stay on the disk.
-func (t *Tree) rewrite(p *partition, b *builder, old *branch) (err error) {
+func (t *Tree) rewrite(p *partition, b *builder, old *branch, history bool) (err error) {
 	s, h, first := old.shard, b.entries, len(b.shards)
 	fresh := s.freshSoFar()
 	if levels := t.config.shape.levelsFor(s.node, s.leaves+fresh.below(h.size())); levels > s.levels {
-		err = b.hashShards(s.node, levels, s.history, s.source(h.size()))
+		err = b.hashShards(s.node, levels, history, s.source(h.size()))
 	} else {
-		err = b.addShard(s.identity, int64(len(s.coldMapped)), func(w *hotWriter) error { return w.copy(s) })
+		id := s.identity
+		id.history = history
+		if err = b.addShard(id, int64(len(s.coldMapped)), func(w *hotWriter) error { return w.copy(s) }); err == nil && history {
+			b.shards[first].table = s.table.tableListing
+		}
 	}
 	if err != nil {
 		return err
@@ -187,7 +223,10 @@ func (t *Tree) rewrite(p *partition, b *builder, old *branch) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := t.install(p, old, next, h); err != nil {
+	if err = b.addTables(next, t.wantedColumns(h.size())); err == nil {
+		err = t.install(p, old, next, h)
+	}
+	if err != nil {
 		next.close()
 		return err
 	}

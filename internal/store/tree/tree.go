@@ -6,15 +6,17 @@
 // its budget by rewriting hot files. One manifest for each partition names the files that count.
 //
 // Those values are for the entries that searches read, as Settle describes. A partition with history also has cold
-// files, from which it serves any other entry more slowly. A partition may keep its labels' fronts too, in shards
-// under the same manifest and budget. README.md has the design.
+// files, from which it serves any other entry more slowly. A partition may keep its labels' fronts and earlier versions
+// too, in shards under the same manifest and budget. README.md has the design.
 package tree
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +54,10 @@ type Config struct {
 	// Follow appends the front that a write leaves, which must not be empty, given the label's last one or nil.
 	// A tree that has fronts needs it. Workers call it side by side.
 	Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
+	// Supersede shows add, in order, the records of the versions that a write puts before the label's last, given its
+	// last front or nil. Redact returns the start of a record that outlasts an erasure. Follow needs both.
+	Supersede func(before []byte, w *epoch.Write, add func(v kt.Version, record []byte)) error
+	Redact    func(record []byte) []byte
 
 	shape shape // tests make it small
 }
@@ -77,7 +83,9 @@ type Tree struct {
 	freshBytes atomic.Int64
 	hotBytes   atomic.Int64
 	failure    atomic.Pointer[error]
-	changed    host.Signal // after each Settle, sweep and failure
+	tabled     atomic.Pointer[[]kt.Position] // see Tabulate
+	withheld   sync.Map                      // has the epoch.LabelHash of each label given to Withhold
+	changed    host.Signal                   // after each Settle, sweep and failure
 }
 
 // view says what can be read. It never changes.
@@ -119,7 +127,7 @@ func (t *Tree) open(disks Disks) (err error) {
 	names := map[host.Disk][]string{}
 	for i := range t.partitions {
 		p := &t.partitions[i]
-		p.index = t.config.Range.First + epoch.Partition(i)
+		p.index, p.saving = t.config.Range.First+epoch.Partition(i), host.NewSlots(t.host, 1, math.MaxInt)
 		if p.disk = disks(p.index); names[p.disk] != nil {
 			continue
 		}
@@ -288,7 +296,7 @@ func (t *Tree) Usage() Usage {
 			u.Fresh += int64(s.fresh.count)
 			u.IndexBytes += 4 * int64(len(s.latest)+len(s.changed))
 			u.TailBytes += tailLength(s.saved)
-			u.ColdBytes += int64(len(s.coldMapped))
+			u.ColdBytes += int64(len(s.coldMapped)) + s.table.length
 			s.mu.RUnlock()
 		}
 	}

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -272,7 +271,7 @@ func TestErasedValuesGo(t *testing.T) {
 			w.disk.PowerCut()
 			for name, file := range w.disk.Snapshot() {
 				for _, old := range w.writes[:i] {
-					if old.Hash == erasure.Hash && bytes.Contains(file, old.Label) {
+					if old.Hash == erasure.Hash && old.isIn(file) {
 						t.Fatalf("%s still has the erased value %q", name, old.Label)
 					}
 				}
@@ -286,13 +285,15 @@ func TestErasedValuesGo(t *testing.T) {
 func TestFormat(t *testing.T) {
 	w := newWorld(t, 5, 120)
 	w.config.shape = shape{pageLeaves: 4, shardLevels: 6, smallShard: 1, frontBytes: 2048}
-	w.build(100, 100)
+	w.history = 15
+	w.build(60, 60)
+	w.backfillAll()
 	must(t, errors.Join(w.advance(120), w.tree.Save()))
 	files, sum := w.disk.Snapshot(), sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		fmt.Fprintf(sum, "%s %x\n", name, files[name])
 	}
-	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "644 leaves, 25 fresh, 7c8f113b11854ae2" {
+	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "348 leaves, 162 fresh, 629729f2d0234428" {
 		t.Errorf("the files have %s", got)
 	}
 }

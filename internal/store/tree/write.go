@@ -74,11 +74,7 @@ var errTooLarge = errors.New("a shard has outgrown the 4 GiB of its file format"
 
 // finish follows the pages with the nodes, any tiles, and the offsets.
 func (w *hotWriter) finish(seriesOf func(node int) series, addTiles func()) error {
-	inOrder := make([]int, 2*w.pages()-1)
-	for i := range inOrder {
-		inOrder[w.ordinal(i+1)] = i + 1
-	}
-	for _, node := range inOrder {
+	for _, node := range w.nodesInOrder() {
 		w.piece = checked.Seal(appendValues(w.piece[:0], seriesOf(node)), 0, w.startPiece())
 		w.out.Add(w.piece)
 	}

@@ -1,0 +1,156 @@
+package paged
+
+import (
+	"errors"
+	"sort"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/tree"
+	"keyferry.example/keyferry/kt"
+)
+
+// Label is a kt.LabelReader for all of a label's versions, at any size. Each version that it reads costs the same
+// however many the label has. It serves one request at a time, and keeps its buffers for the next.
+type Label struct {
+	front    *Reader
+	label    []byte
+	hash     epoch.LabelHash
+	evaluate func(kt.Version) kt.Step
+	yield    func()
+	count    int
+
+	versions tree.Versions
+	opened   bool
+	found    map[kt.Version]*foundVersion
+	err      error
+}
+
+// foundVersion is what has been read of a version. Each part is read when it is first wanted.
+type foundVersion struct {
+	rung                     [1]foundRung
+	record                   version
+	hasStep, hasLeaf, isRead bool
+	isHeld                   bool
+}
+
+// Open readies l for the label of a Reader that is complete, as it was at a size up to the Reader's. It is given the
+// VRF for any step that the store lacks, and a function to call between versions. The caller must call Close.
+func (l *Label) Open(r *Reader, label []byte, hash epoch.LabelHash, size kt.Size, evaluate func(kt.Version) kt.Step, yield func()) {
+	l.front, l.label, l.hash, l.evaluate, l.yield, l.count = r, label, hash, evaluate, yield, r.Count()
+	later := func(v int) bool { return l.Position(kt.Version(v)).Size() > size }
+	if l.count > 0 && later(l.count-1) {
+		l.count = sort.Search(l.count-1, later)
+	}
+}
+
+// Close drops what l holds of the store.
+func (l *Label) Close() {
+	l.versions.Close()
+	clear(l.found)
+	*l = Label{versions: l.versions, found: l.found}
+}
+
+// Err returns why all that l gave is void, if it is. That is ErrNotHeld if a value has yet to be backfilled.
+func (l *Label) Err() error { return l.err }
+
+func (l *Label) fail(err error) {
+	if l.err == nil {
+		l.err = err
+	}
+}
+
+// misfit ends the store's use. No root covers a version's record, and a proof from a wrong one would accuse an honest log.
+func (l *Label) misfit() {
+	l.fail(refusal(l.front.store.fail(diverged("an earlier version's record does not fit the tree"))))
+}
+
+func (l *Label) find(v kt.Version) *foundVersion {
+	if found := l.found[v]; found != nil {
+		return found
+	}
+	if l.found == nil {
+		l.found = map[kt.Version]*foundVersion{}
+	}
+	found := new(foundVersion)
+	for _, rung := range l.front.found {
+		if rung.step.Version == v {
+			found.rung[0], found.hasStep, found.hasLeaf = rung, true, true
+		}
+	}
+	l.found[v] = found
+	return found
+}
+
+// read returns a version with its record, if it is before the last and the store has that.
+func (l *Label) read(v kt.Version) *foundVersion {
+	found := l.find(v)
+	if found.isRead || int(v)+1 >= l.front.Count() || l.err != nil {
+		return found
+	}
+	l.yield()
+	if found.isRead = true; !l.opened {
+		l.opened = true
+		if l.fail(refusal(l.versions.Open(l.front.store.tree, l.hash, l.front.size))); l.err != nil {
+			return found
+		}
+	}
+	switch record, err := l.versions.Append(nil, v); {
+	case errors.Is(err, tree.ErrNoRecord):
+	case err != nil:
+		l.fail(refusal(err))
+	default:
+		if found.isHeld = found.record.parse(v, record); !found.isHeld {
+			l.misfit()
+		}
+	}
+	return found
+}
+
+// Count implements kt.LabelReader.
+func (l *Label) Count() int { return l.count }
+
+// Step implements kt.LabelReader.
+func (l *Label) Step(v kt.Version) kt.Step {
+	found := l.find(v)
+	if step := &found.rung[0].step; !found.hasStep {
+		if *step, found.hasStep = l.read(v).record.step(); !found.hasStep {
+			*step, found.hasStep = l.evaluate(v), true
+		}
+	}
+	return found.rung[0].step
+}
+
+func (l *Label) leafOf(v kt.Version) *foundRung {
+	found := l.find(v)
+	if !found.hasLeaf {
+		l.Step(v)
+		found.hasLeaf = true
+		if err := l.front.findLeaves(found.rung[:]); err != nil {
+			l.fail(err)
+		} else if !found.rung[0].exists && int(v) < l.front.Count() {
+			l.misfit()
+		}
+	}
+	return &found.rung[0]
+}
+
+// Position implements kt.LabelReader.
+func (l *Label) Position(v kt.Version) kt.Position { return kt.Position(l.leafOf(v).leaf.Added) }
+
+// Commitment implements kt.LabelReader.
+func (l *Label) Commitment(v kt.Version) kt.Hash { return l.leafOf(v).leaf.Commitment }
+
+// Value implements kt.LabelReader.
+func (l *Label) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
+	if int(v)+1 >= l.front.Count() {
+		return l.front.Value(v)
+	}
+	found := l.read(v)
+	switch opening, value = found.record.opening, found.record.value; {
+	case !found.isHeld:
+		l.fail(ErrNotHeld)
+	case len(value) > 0 && kt.Commit(opening, l.label, v, value) != l.Commitment(v) && l.err == nil:
+		l.misfit()
+	}
+	return opening, value, len(value) > 0
+}
