@@ -103,5 +103,5 @@ the runs of padding, the longer limit on calls, the hour, the call that needs no
 
 - A false `vouch` forks the log, and `keyferry up` gives one if a trial cluster's whole folder is restored.
 - So do snapshots that include the memory of most witnesses, or clones of most of them.
-- A log that is emptied whole, witnesses included, starts afresh from its first bundles within an hour of its creation.
+- A log that was emptied whole started afresh within an hour of its creation. [A voucher](a-voucher-for-the-first-start.md) has since replaced that hour.
 - A witness whose seat has gone to its clone is not told so. It no longer counts, but it keeps running.

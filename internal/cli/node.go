@@ -33,6 +33,7 @@ that it has, and stops. It ignores SIGHUP, and drops what it logs while nobody r
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			a.log = newSpool(a.log)
 			o.Logger, o.Release = a.logger(level), release
+			go a.startLogInPlace(cmd.Context())
 			if err := node.Run(cmd.Context(), a.dir, o); err != nil {
 				return err
 			}

@@ -150,6 +150,7 @@ func (a *app) with(check need, run func(ctx context.Context, f *deploy.Folder, a
 		if err := check(cmd.Context(), f); err != nil {
 			return err
 		}
+		defer a.startNewLogs(cmd.Context(), f, f.Layout().Logs...)()
 		return run(cmd.Context(), f, args)
 	}
 }

@@ -53,6 +53,10 @@ func BenchmarkFullSize(b *testing.B) {
 	for _, n := range slices.Concat(r.log.Replicas(), r.log.Lookups) {
 		followers = append(followers, r.startFollower(n))
 	}
+	for r.status().Head.Size == 0 {
+		protocol.Vouch.CallAny(r.Context(), r.operator, new(rpc.Rotation), layout.Names(r.log.Sequencers), new(kt.Size), time.Second)
+		time.Sleep(100 * time.Millisecond)
+	}
 	awaitHeads := func(size kt.Size) {
 		for _, f := range followers {
 			for f.State().Head.Size < size {
@@ -307,7 +311,7 @@ func TestMain(m *testing.M) {
 func (r *rig) startSequencer(i int) {
 	c := child{r.log, i, fmt.Sprint(r.folder, "/", i)}
 	if os.Mkdir(c.Folder, 0o700) == nil {
-		must(0, sequencer.Init(host.Dir(c.Folder), sequencer.Genesis{Log: r.log, Created: time.Now()}))
+		must(0, sequencer.Init(host.Dir(c.Folder), sequencer.Genesis{Log: r.log}))
 	}
 	socket := must(r.listeners[r.log.Sequencers[i].Name].File())
 	defer socket.Close()

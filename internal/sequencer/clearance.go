@@ -98,12 +98,6 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 		return err
 	}
 	now := l.machine.view()
-	if now.Unused() && !l.clearance.vouchedFor(now) && justCreated(l.env.Disk, l.env.Host.Now()) {
-		if len(heard.answers) > 0 && !heard.mostAnswer() {
-			return errSilentWitnesses(heard.names(standing(&now.Snapshot, protocol.Silent)))
-		}
-		l.clearance.vouched.Store(&now.Frontier.Size)
-	}
 	l.clearance.heed(heard, now)
 	if now.Pending != nil && heard.reservedBeyond(&now.Snapshot) {
 		l.clearance.reserved.Store(uint64(now.Cursor().Epochs))

@@ -3,8 +3,6 @@ package sequencer
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -32,8 +30,6 @@ type Genesis struct {
 	// at that head. Both are zero for an empty log.
 	Head     *epoch.Head
 	Frontier kt.LogFrontier
-	// Created is the time now. The log starts without a Vouch only within FirstStartLimit of it.
-	Created time.Time
 	// Unreserving makes the log as release 0.5.0 did, so that a drill can run that release on it.
 	Unreserving bool
 }
@@ -48,9 +44,6 @@ func Init(disk host.Disk, g Genesis) error {
 	first := wal.ID{Term: 1, Index: 1 + uint64(g.Frontier.Size)}
 	snapshot := state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier)
 	snapshot.Panel.Reserving = !g.Unreserving
-	if err := createdFile.Save(disk, new(creation(max(g.Created.UnixMilli(), 0)))); err != nil {
-		return err
-	}
 	return create(disk, first, snapshot)
 }
 
@@ -75,12 +68,7 @@ func create(disk host.Disk, first wal.ID, snapshot *state.Snapshot) error {
 }
 
 // Wipe removes the log from a folder.
-func Wipe(disk host.Disk) error {
-	if err := disk.Remove(createdFile.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return wal.Wipe(disk)
-}
+func Wipe(disk host.Disk) error { return wal.Wipe(disk) }
 
 // Summary describes a sound folder.
 type Summary struct {

@@ -79,7 +79,6 @@ func newCluster(t *testing.T, seed uint64, sequencers int) *cluster {
 func prepareCluster(t *testing.T, seed uint64, sequencers int, genesis sequencer.Genesis) *cluster {
 	c := &cluster{World: sim.New(t, seed), t: t, log: newLayout(sequencers), signed: map[kt.Size]kt.SignedRoot{}}
 	c.Layout, genesis.Log = &layout.Cluster{Logs: []*layout.Log{c.log}}, c.log
-	genesis.Created = c.Now()
 	if os.Getenv("KEYFERRY_SIM_LOGS") != "" {
 		c.Logs = t.Output()
 	}

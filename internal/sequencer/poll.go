@@ -153,8 +153,12 @@ func (p poll) clears(now *state.Snapshot, log string, vouched bool) error {
 		return err
 	}
 	hoped := slices.DeleteFunc(slices.Concat(now.Panel.Seats, now.Panel.Outgoing), func(s state.Seat) bool { return !slices.Contains(silent, s.Name) })
-	if now.Panel.Quorum(append(hoped, agreeing...)) {
+	// A new log asks for the word only once it could sign, since the voucher that gives it is good once.
+	if now.Panel.Quorum(append(hoped, agreeing...)) || now.Unused() && len(p.answers) > 0 && !p.mostAnswer() {
 		return errSilentWitnesses(silent)
+	}
+	if now.Unused() {
+		return fmt.Errorf("the log is new, so %w; unless it has run before from these bundles, %s", errUnwitnessed, vouchAdvice(now, log))
 	}
 	return fmt.Errorf("%w; unless it was restored from a backup, %s", errUnwitnessed, vouchAdvice(now, log))
 }

@@ -141,7 +141,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering, Doubled: s.node.Roster().Doubled(),
 		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(), OutlastsRest: true,
 	}
-	status.CanReserve, status.Reserving = true, now.Panel.Reserving
+	status.CanReserve, status.Reserving, status.Unused = true, now.Panel.Reserving, now.Unused()
 	if now.Head != nil {
 		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp
 	}

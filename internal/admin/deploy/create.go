@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -80,6 +79,9 @@ func (d *deployment) createLogs() error {
 				return err
 			}
 		}
+		if err := voucherOf(d.dir, log.Name).issue(log); err != nil {
+			return err
+		}
 		keys := d.secrets.Logs[log.Name]
 		keys.Uncreated = false
 		d.secrets.Logs[log.Name] = keys
@@ -112,7 +114,7 @@ func (d *deployment) dropEmptyLogs() error {
 // Create puts an empty log in the bundle of each of its sequencers that has one under dir.
 func Create(dir, log string) error { return CreateAs(dir, log, sequencer.Genesis{}) }
 
-// CreateAs is Create from a genesis, of which it sets the log and the time.
+// CreateAs is Create from a genesis, of which it sets the log.
 func CreateAs(dir, log string, g sequencer.Genesis) error {
 	var m manifest
 	if err := load(filepath.Join(dir, manifestFile), &m); err != nil {
@@ -133,7 +135,7 @@ func CreateAs(dir, log string, g sequencer.Genesis) error {
 }
 
 func create(dir string, log *layout.Log, n *layout.Node, g sequencer.Genesis) error {
-	g.Log, g.Created = log, time.Now()
+	g.Log = log
 	data := Data(Bundle(dir, n.Name))
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return err

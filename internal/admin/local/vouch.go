@@ -79,13 +79,13 @@ func (c *Cluster) watchLogs(ctx context.Context, judge verdict) error {
 	}
 }
 
-// witnessesAgree reports whether most witnesses' disks end where the sequencers' do.
+// witnessesAgree reports whether most witnesses' disks end where the sequencers' do, or the log is new and has shown them nothing.
 func witnessesAgree(log *layout.Log, state *protocol.SequencerState) bool {
 	var lag kt.Size
 	if !state.Reserving { // they get each head after it is signed
 		lag = max(1, kt.Size(followingLag/log.Period))
 	}
-	return 2*countWitnesses(state, func(w protocol.WitnessStanding) bool { return w.Size+lag >= state.Head.Size }) > len(log.Witnesses)
+	return state.Unused || 2*countWitnesses(state, func(w protocol.WitnessStanding) bool { return w.Size+lag >= state.Head.Size }) > len(log.Witnesses)
 }
 
 // followingLag is how far a witness may trail a log that does not reserve its heads.

@@ -183,7 +183,7 @@ func (c *cluster) boot(node *layout.Node) {
 }
 
 func (c *cluster) initSequencer(m *sim.Machine) {
-	c.must(sequencer.Init(m.Disk, sequencer.Genesis{Log: c.Layout.Log(m.Log), Created: c.Now()}))
+	c.must(sequencer.Init(m.Disk, sequencer.Genesis{Log: c.Layout.Log(m.Log)}))
 }
 
 func (c *cluster) revive(m *sim.Machine) {

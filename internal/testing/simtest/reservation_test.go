@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -58,20 +57,26 @@ func TestSequencersThatWereReseededApartStartFromOneState(t *testing.T) {
 	}
 }
 
-// Every disk is as init left it, so only the clock could tell this from the first start.
-func TestFirstBundlesStartNoSecondLogWithinTheFirstHour(t *testing.T) {
-	knownbug.Expect(t, "the log started afresh")
+// Every disk is as init left it, so no node can tell this from the first start.
+func TestFirstBundlesStartNoSecondLogWithinTheFirstHour(t *testing.T) { returnToFirstBundles(t, 0) }
+
+func TestAFirstBundleStartsNoEmptyLogLater(t *testing.T) { returnToFirstBundles(t, time.Hour) }
+
+func returnToFirstBundles(t *testing.T, pause time.Duration) {
 	c := newCluster(t, sim.New(t, 1), witnessed)
-	c.unattended = true
 	restore := backUp(c.nodesOf("old"))
 	c.awaitServing()
-	c.accounts(3)
+	label := c.accounts(3)[0]
+	c.unattended = true
 	restore()
+	c.Sleep(pause)
 	c.oracle = newOracle(c)
 	c.reviveAll()
 	if c.Sleep(10 * time.Second); c.oracle.last["old"] > 0 {
 		t.Error("the log started afresh, with nobody vouching")
 	}
+	c.expectStandstill(label)
+	c.expectNoHead("keyferry vouch old 0")
 }
 
 // The objection is heard only while too few cells answer, so no attempt at clearance gets as far as the word.

@@ -110,6 +110,10 @@ func refusalsWithNoLeader(t *testing.T, logs ...string) (refusals int) {
 	labels := c.accounts(100)
 	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 4}))
 	c.eventually(time.Minute, "a fifth has moved", func() bool { return c.progress().Moved >= 20 })
+	// A label whose tombstone is still on its way to the server has been copied, and is rightly refused.
+	c.eventually(time.Second, "the lookup server has those tombstones", func() bool {
+		return status(c, protocol.ReplicaStatus, "old-lookup-1").Head.Size == c.oracle.last["old"]
+	})
 	for _, log := range logs {
 		for _, m := range c.machines(c.Layout.Log(log).Sequencers) {
 			m.Kill()

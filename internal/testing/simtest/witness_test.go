@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
-	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/internal/sim"
@@ -346,19 +345,6 @@ func TestALogThatIsClosedAtMostWitnessesSignsNothing(t *testing.T) {
 	c.expectStandstill(label)
 	set(protocol.Open)
 	c.saveAndWait(label, 0)
-}
-
-func TestAFirstBundleStartsNoEmptyLogLater(t *testing.T) {
-	c := newCluster(t, sim.New(t, 1), witnessed)
-	c.unattended = true
-	restore := backUp(c.nodesOf("old"))
-	c.awaitServing()
-	label := c.accounts(3)[0]
-	restore()
-	c.Sleep(sequencer.FirstStartLimit)
-	c.reviveAll()
-	c.expectStandstill(label)
-	c.expectNoHead("keyferry vouch old 0")
 }
 
 // startUnreserved returns a log in the format of release 0.5.0.

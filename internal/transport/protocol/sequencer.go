@@ -239,6 +239,8 @@ type SequencerState struct {
 	// Waiting is why a leader has yet to rule out a later head, or cannot reserve the next. If it is Unwitnessed, Vouch helps.
 	Waiting     string `json:"waiting,omitempty"`
 	Unwitnessed bool   `json:"unwitnessed,omitempty"`
+	// Unused says that, as far as this sequencer knows, the log has signed nothing since it was created.
+	Unused bool `json:"unused,omitempty"`
 	// CanReserve is false in release 0.5.0. Reserving says that the log asks its witnesses before it signs.
 	CanReserve bool `json:"can_reserve,omitempty"`
 	Reserving  bool `json:"reserving,omitempty"`

@@ -56,6 +56,10 @@ func install(t *testing.T) *release {
 	r.applySecrets()
 	r.run(r.keyferry("kubernetes", "first-start", "old"), "kubectl", "create", "-f", "-")
 	r.helm("keyferry:1")
+	r.await("status to start the log", func() bool {
+		_ = exec.CommandContext(t.Context(), r.program, "status", "--dir", r.Dir).Run() // it fails until the nodes are ready
+		return !r.HasVoucher(r.Layout().Log("old"))
+	})
 	r.awaitReady()
 	r.run("", "kubectl", "delete", "secret", "first-start.old")
 	o := r.ClientOptions()

@@ -103,5 +103,5 @@ func UsePermit(path, data string, log *layout.Log, now time.Time) (string, error
 	case now.After(p.Expires):
 		return "The permit for a first start has expired" + fromPeers, nil
 	}
-	return "Wrote the empty log.", sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log, Created: now})
+	return "Wrote the empty log.", sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log})
 }

@@ -188,7 +188,7 @@ func (b *build) takePart(ctx context.Context, h *holder) (*epoch.Head, error) {
 // finish seeds this machine's sequencers, and tells the foreman that its nodes are ready.
 func (b *build) finish(ctx context.Context, g *genesis) error {
 	for _, n := range b.sequencers {
-		if err := sequencer.Init(host.Dir(b.data(n)), sequencer.Genesis{Log: b.log, Head: &g.Head, Frontier: g.Frontier, Created: time.Now(), Unreserving: b.Unreserving}); err != nil {
+		if err := sequencer.Init(host.Dir(b.data(n)), sequencer.Genesis{Log: b.log, Head: &g.Head, Frontier: g.Frontier, Unreserving: b.Unreserving}); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 	}

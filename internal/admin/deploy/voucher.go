@@ -1,0 +1,135 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Nodes that have gone back to their first bundles look just like new ones, so a log's first start needs the operator's
+// word like any cold start. Init leaves that word in the operator's folder, outside every bundle, as a voucher.
+//
+// The invariant: a voucher is sent to a leader at most once. It is deleted durably before it is sent, and a copy of it is void.
+
+const (
+	vouchersDir = "vouchers"
+	// voucherLife bounds the harm of a voucher whose log was started from another folder, or that a snapshot of the disk brings back.
+	voucherLife = 24 * time.Hour
+
+	voucherCallLimit = 2 * time.Second
+	firstHeadLimit   = 5 * time.Second
+	// VoucherPoll is how often to ask whether a new log can start.
+	VoucherPoll = 100 * time.Millisecond
+)
+
+// voucher is the path of an empty file. A second file holds its stamp, which no copy of the first can match.
+type voucher string
+
+// voucherStamp ties a voucher to its log's keys, and to one file. No program can set a file's time of change.
+type voucherStamp struct {
+	Log     kt.Hash `json:"log"`
+	Inode   uint64  `json:"inode"`
+	Changed int64   `json:"changed_ns"`
+}
+
+func (*voucherStamp) format() string { return "keyferry voucher 1" }
+
+func voucherOf(dir, log string) voucher {
+	return voucher(filepath.Join(dir, vouchersDir, log+".unspent"))
+}
+
+func (v voucher) stampFile() string { return string(v) + ".json" }
+
+func (v voucher) stamp(log *layout.Log) (voucherStamp, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(string(v), &stat)
+	return voucherStamp{log.ID(), stat.Ino, stat.Ctim.Nano()}, err
+}
+
+func (v voucher) issue(log *layout.Log) error {
+	if err := Save(string(v), nil); err != nil {
+		return err
+	}
+	stamp, err := v.stamp(log)
+	if err != nil {
+		return err
+	}
+	return Save(v.stampFile(), encode(&stamp))
+}
+
+// valid reports whether the file is the very one that Init made for the log, and has not expired.
+func (v voucher) valid(log *layout.Log, now time.Time) bool {
+	var issued voucherStamp
+	found, err := v.stamp(log)
+	return err == nil && load(v.stampFile(), &issued) == nil && found == issued && now.Sub(time.Unix(0, issued.Changed)).Abs() <= voucherLife
+}
+
+// spend deletes the voucher durably. It reports true to at most one of any number of callers.
+func (v voucher) spend() (bool, error) {
+	if err := os.Remove(string(v)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	err := errors.Join(os.Remove(v.stampFile()), flushPath(filepath.Dir(string(v))))
+	return err == nil, err
+}
+
+// HasVoucher reports whether this folder can still give a log its first start.
+func (f *Folder) HasVoucher(log *layout.Log) bool {
+	return voucherOf(f.Dir, log.Name).valid(log, time.Now())
+}
+
+// OfferVoucher starts a new log if it waits only for the operator's word, and this folder has its voucher.
+// It then waits briefly for the first head. It discards the voucher of a log that has started without it.
+func (f *Folder) OfferVoucher(ctx context.Context, log *layout.Log) error {
+	if !f.HasVoucher(log) {
+		return nil
+	}
+	waiting, started := f.firstStartOf(ctx, log)
+	if waiting == "" && !started {
+		return nil
+	}
+	if spent, err := voucherOf(f.Dir, log.Name).spend(); !spent || started {
+		return err
+	}
+	// A crash here loses the word, and status then asks for `keyferry vouch`.
+	if _, err := protocol.Vouch.Call(context.WithoutCancel(ctx), f.Net(), waiting, new(kt.Size), firstHeadLimit); err != nil {
+		return fmt.Errorf("vouching for it at %s: %w", waiting, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstHeadLimit)
+	defer cancel()
+	for !started && host.Sleep(ctx, host.OS{}, VoucherPoll) == nil {
+		_, started = f.firstStartOf(ctx, log)
+	}
+	return nil
+}
+
+// firstStartOf returns the leader that waits for the operator's word, if any, and whether some sequencer has a head.
+func (f *Folder) firstStartOf(ctx context.Context, log *layout.Log) (waiting string, started bool) {
+	states := make([]protocol.SequencerState, len(log.Sequencers))
+	_ = host.Each(host.OS{}, len(states), len(states), func(i int) error { // a silent one stays zero
+		state, err := protocol.SequencerStatus.Call(ctx, f.Net(), log.Sequencers[i].Name, &rpc.None{}, voucherCallLimit)
+		if err == nil {
+			states[i] = *state
+		}
+		return err
+	})
+	if i := slices.IndexFunc(states, func(s protocol.SequencerState) bool { return s.Unwitnessed }); i >= 0 {
+		waiting = log.Sequencers[i].Name
+	}
+	return waiting, slices.ContainsFunc(states, func(s protocol.SequencerState) bool { return s.Head.Size > 0 })
+}
