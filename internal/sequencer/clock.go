@@ -33,6 +33,22 @@ const leapWait = time.Minute
 // clockSlack is by how much two times may differ and still agree.
 func (s *sequencer) clockSlack() time.Duration { return max(s.config.MaxAhead/4, time.Second) }
 
+// A gap of noticedPause between two looks at the clocks means that the process was paused. The peers' readings that
+// waited for it are then as old as the pause was long, and would agree with its own clock if that is slow by as much.
+// They have been replaced or forgotten after staleReadings.
+const noticedPause, staleReadings = 2 * time.Second, 3 * time.Second
+
+// wakefulness tells from the uptimes of its calls whether the process has lately been paused.
+type wakefulness struct{ last, settledFrom time.Duration }
+
+func (w *wakefulness) settled(uptime time.Duration) bool {
+	if w.last > 0 && uptime-w.last > noticedPause {
+		w.settledFrom = uptime + staleReadings
+	}
+	w.last = uptime
+	return uptime >= w.settledFrom
+}
+
 // confirmTime takes note of the time whenever this node's clock and another agree with the log. They are not both wrong,
 // so the earlier is not ahead. Two peers' would not do, since a node that has been paused receives their readings as late as the log's time.
 func (s *sequencer) confirmTime(now *view) {

@@ -99,10 +99,14 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 		since  time.Duration
 		rounds contest
 	)
+	var awake wakefulness
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
 		s.inheritTime(ctx)
 		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
-		if s.confirmTime(now); l != nil {
+		if awake.settled(uptime) {
+			s.confirmTime(now)
+		}
+		if l != nil {
 			s.yieldIfClockIsWrong(ctx, now)
 		}
 		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.clearance.granted.Load())
