@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/client"
 )
 
 // answeringInPart refuses all but the first items of one kind in each batch, as a server does that is short of memory.
@@ -78,7 +78,6 @@ func TestASleeperClosesAnArchivedLogThatIsSlowButServes(t *testing.T) {
 }
 
 func TestALookupLeavesNoHistoryUnverifiedInAnArchivedLogThatIsSlowButServes(t *testing.T) {
-	knownbug.Expect(t, "log 0 is history unverified")
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "mine")
@@ -91,6 +90,45 @@ func TestALookupLeavesNoHistoryUnverifiedInAnArchivedLogThatIsSlowButServes(t *t
 			t.Errorf("log 0 is %v", report.Logs[0].History)
 		}
 	})
+}
+
+func TestAnUpdateLeavesNoHistoryUnverifiedInAnArchivedLogThatIsSlowButServes(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.migrate()
+		d.retire(0)
+		d.logs[0].down = false
+		p.network = slowlyFromTheFirstLog
+		expectAnswer(t, p.update("alice", "next"), "next", 1)
+		p.restart()
+		if report := p.monitor(); !report.Closed(0) {
+			t.Errorf("log 0 is %v", report.Logs[0].History)
+		}
+	})
+}
+
+// With the archive alone, a wrong copy would pass for another device's update.
+func TestALogThatComesBackBeforeTheCopyIsReadHasThatChecked(t *testing.T) {
+	for _, copied := range []string{"another device's", "mine", "forged"} {
+		t.Run(copied, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "mine")
+				d.set("alice", "another device's")
+				d.declare()
+				d.moveAs("alice", user(copied))
+				d.finish()
+				d.retire(0)
+				p.expect("bob", "", 1)
+				if d.logs[0].down = false; copied != "another device's" {
+					p.alarmed("", client.LieCopy)
+				} else if report := p.monitor("another device's"); !report.Closed(0) {
+					t.Errorf("log 0 is %v", report.Logs[0].History)
+				}
+			})
+		})
+	}
 }
 
 // slowlyFromTheFirstLog has each of that log's replicas wait for a peer that is paused. One can still show its head at once.

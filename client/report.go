@@ -52,7 +52,7 @@ const (
 	// HistoryUnverified says that the log was retired first. The device's head is proven consistent
 	// with the final one, but what the log showed others while the device slept is not checked.
 	// Each Monitor tries the log again, and checks the rest if it answers. The history is then closed,
-	// unless an owned label has moved on meanwhile, since its copy can no longer be checked.
+	// unless Monitor or Own has meanwhile read an owned label in the next log, since its copy can no longer be checked.
 	HistoryUnverified
 	// HistoryNone says that the log was retired before this device had seen it or any earlier one.
 	// The device was shown nothing there, so there is nothing to verify.

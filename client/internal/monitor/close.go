@@ -204,10 +204,4 @@ func Revive(r *Round) error {
 // probe is the only question that may go to a retired log.
 type probe struct{ latestHead }
 
-func (*probe) apply(s *state.State, l *state.Log) {
-	skipped := func(a *state.Account) bool {
-		return a.Track(l.Index) != nil && a.Track(l.Index).Copy == state.CopySkipped
-	}
-	l.Retired, l.History, l.CopyUnchecked = false, state.Open, l.CopyUnchecked || s.AnyAccount(skipped)
-	s.TouchLog(l)
-}
+func (*probe) apply(s *state.State, l *state.Log) { state.Revive(s, l) }
