@@ -246,7 +246,11 @@ func (p *piped) Slow() bool { return p.slow }
 // Ready implements rpc.Work. A request that must wait at the gate does so with no goroutine.
 func (p *piped) Ready(call rpc.Call) bool {
 	p.call = call
-	return p.scheduler.Queue(&p.place, p.class, p.ticket.Account(), p)
+	lane := p.class
+	if p.guestOf != nil { // verifying its token makes a search as dear as an update
+		lane = max(lane, admission.Update)
+	}
+	return p.scheduler.Queue(&p.place, lane, p.ticket.Account(), p)
 }
 
 // Wake implements admission.Waker.
