@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 func (a *app) vouchCommand() *cobra.Command {
@@ -40,7 +43,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error 
 	if err != nil {
 		return usagef("%q is not a size", args[1])
 	}
-	if err := checkReopened(ctx, f, log); err != nil {
+	if err := cmp.Or(checkNoNotice(ctx, f, log), checkReopened(ctx, f, log)); err != nil {
 		return err
 	}
 	_, err = protocol.Vouch.CallAny(ctx, f.Net(), new(rpc.Rotation), layout.Names(log.Sequencers), new(kt.Size(size)), 2*time.Second)
@@ -49,4 +52,21 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error 
 	}
 	return a.print(map[string]any{"log": log.Name, "tree_size": size},
 		"Log %s goes on from size %d as soon as its voting cells agree.", log.Name, size)
+}
+
+// checkNoNotice refuses a log that a notice has ended, which no earlier cancellation undoes. It does not
+// wait long for a later log, since that may be down in the same blackout.
+func checkNoNotice(ctx context.Context, f *deploy.Folder, log *layout.Log) error {
+	shipped, err := deploy.ReadRecovery(f.Dir)
+	if err != nil {
+		return err
+	}
+	for _, later := range f.Layout().After(log.Name) {
+		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
+		_, unread := operator(f).Read(asking, later.Name, chain.TopicRecovery.Label(later.ID()))
+		if cancel(); unread == nil || shipped.LeadsTo(later) {
+			return fmt.Errorf("a recovery has sent phones to log %q, so %q has ended for good: stop its nodes", later.Name, log.Name)
+		}
+	}
+	return nil
 }

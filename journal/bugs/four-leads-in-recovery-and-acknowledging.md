@@ -21,6 +21,7 @@ Nothing held such a log closed, so it could save updates between the fill and th
 | **`vouch` refuses a log that a fill has left, until `recover --cancel`.** | Chosen. Such a log needs the operator's word at every cold start, and the fill has seen its sequencers stopped. |
 
 The fill's note is in its folder and at the new log's replicas before the first copy. `vouch` reads both. It also covers a log whose witnesses were stopped under `--without-witnesses`.
+A second reader found that a cancellation lifted the refusal for ever, even once that fill had been published after all. A notice now outranks it.
 It does not wait for silent keepers, since that would block the way out of a blackout. So a colleague who vouches from another folder, while every node that has the note is down, is not stopped.
 Nor is one who vouches between the fill's last check and its note, or `keyferry up --vouch` in a trial cluster, whose own folders the recovery compares again.
 
