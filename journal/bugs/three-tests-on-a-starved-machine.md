@@ -1,0 +1,13 @@
+# Three tests failed on a starved machine
+
+Each took a documented refusal for a failure. None showed a wrong answer.
+
+| Test | What it met |
+| --- | --- |
+| `TestNodesLetAViewerWatchAndNoMore` | One raw request made no progress for 2 s. A client would have repeated it. |
+| `TestADryRecoveryChangesNothingAndARealOneCountsEachLabelOnce` | A lookup ran out of its 750 ms. Beside a load we also saw `migrate wait` exit with 3, twice in two runs, since a replica had missed a lease of 500 ms. |
+| `TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt` | The seal was refused as `behind`, while the new log's only witness took seconds to reserve that head. We read this from the nodes' logs, and did not reproduce it. |
+
+They now repeat a step while it is refused for now, for up to two minutes, and assert what they did before. Nothing restarts a node, so one that a dry run had stopped would still fail its test.
+
+We ran two copies of each, with the race detector, beside 16 busy loops on two cores. Four of the six passed after the change. In the other two, which shared a process, whole clusters answered nothing for two minutes, and no sensible limit covers that.
