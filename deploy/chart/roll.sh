@@ -16,6 +16,7 @@ retry() {
 	until output=$("$@" 2>&1); do
 		if ((SECONDS > end)); then
 			echo "Gave up waiting for $what. $output" >&2
+			echo 'See "keyferry status". While a log waits for "keyferry vouch", its restarted nodes may not become ready.' >&2
 			exit 1
 		fi
 		sleep 1
@@ -52,9 +53,10 @@ restart() {
 	fi
 }
 
-# Sequencers go last, so that a release that cannot start is found on a node that matters less.
+# Sequencers go late, so that a release that cannot start is found on a node that matters less. Witnesses go last:
+# a restarted one is ready only once its log signs heads, and a log that does not needs those that have kept running.
 nodes=() revisions=()
-for role in witness mover registrar lookup replica sequencer; do
+for role in mover registrar lookup replica sequencer witness; do
 	found=$(k get statefulsets -l "keyferry/role=$role" -o 'jsonpath={.items[*].metadata.name}')
 	for node in $found; do
 		retry "the StatefulSet $node" observed "$node"
