@@ -45,7 +45,7 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 	}
 	records := uint64(snapshot.Cursor().Epochs + snapshot.Cursor().Heads)
 	for _, disk := range disks {
-		if err := create(disk, wal.ID{Term: records*termsPerRecord + seedRank(snapshot), Index: records}, snapshot); err != nil {
+		if err := create(disk, wal.ID{Term: records * termsPerRecord, Index: records + seedRank(snapshot)}, snapshot); err != nil {
 			return kt.SignedRoot{}, err
 		}
 	}
@@ -53,8 +53,9 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 }
 
 // seedRank orders the snapshots that separate runs can make from the same replicas, if a witness loses its disk between them.
-// Raft takes two snapshots with one term and index to be equal. So the one that knows more gets the later term, and every
-// sequencer adopts it when it starts. Their seats need no order, since two differ only where one of them is vacant.
+// Raft takes two snapshots with one term and index to be equal. So the one that knows more gets the later index, and every
+// sequencer adopts it when it starts. They share a term, so a log with any entry outranks them all.
+// Their seats need no order, since two differ only where one of them is vacant.
 func seedRank(snapshot *state.Snapshot) uint64 {
 	if !snapshot.Panel.Reserving {
 		return 0
@@ -65,7 +66,7 @@ func seedRank(snapshot *state.Snapshot) uint64 {
 // unusedSeed returns the snapshot in a folder that holds what Reseed writes and nothing more, or else nil.
 func unusedSeed(disk host.Disk) []byte {
 	held, err := wal.Read(disk)
-	if err != nil || held.Torn || len(held.Entries) > 0 || held.Term != held.Snapshot.Term || held.Term/termsPerRecord != held.Snapshot.Index {
+	if err != nil || held.Torn || len(held.Entries) > 0 || held.Term != held.Snapshot.Term || held.Term%termsPerRecord != 0 {
 		return nil
 	}
 	return held.Snapshot.Data

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // The first sequencer is reseeded before the only witness loses its disk, so its seed has the latest term.
 // An empty folder takes its place at the start, and the seed comes back in a later restart of the sequencers.
 func TestASeedThatMissedTheStartDoesNotOutrankTheRunningLog(t *testing.T) {
-	knownbug.Expect(t, "was signed that is not in the sequencers' log")
 	c, label, witnesses := startWitnessed(t, 1, 1)
 	c.distanceWitnesses(30 * time.Millisecond)
 	c.pad()
