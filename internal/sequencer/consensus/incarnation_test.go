@@ -66,7 +66,7 @@ func TestARefusalTravelsWithRaftsMessages(t *testing.T) {
 	}
 	var ending error
 	g.Net.Intercept, doubled.OnExit = nil, func(err error) { ending = err }
-	if g.Sleep(5 * time.Second); !errors.Is(ending, incarnation.ErrSuperseded) {
+	if g.Sleep(5 * time.Second); !errors.Is(ending, incarnation.ErrOutranked) { // no process has the later ID
 		t.Errorf("the superseded process ended with %v", ending)
 	}
 }

@@ -59,6 +59,7 @@ func (n *Node[Result]) answerSurvey(ctx context.Context, caller layout.Identity,
 	if n.roster.Learn(q.stamp.Known); q.stamp.ID.Legacy() {
 		n.roster.LearnRollback(caller.Name)
 	}
+	n.roster.Hear(caller.Name, q.stamp.ID)
 	stamp := n.roster.Stamp()
 	if err := cmp.Or(n.roster.Sync(ctx), n.roster.Err()); err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -59,7 +58,6 @@ func TestADeadStartWithAFastClockDoesNotSupersedeTheNext(t *testing.T) {
 }
 
 func TestADeadStartWithAFastClockDoesNotSupersedeAnEmptyReplacement(t *testing.T) {
-	knownbug.Expect(t, "old-a-1 was taken for doubled")
 	startUndoubled(t).restartAfterAHalfHeardStart("old-a-1", (*sim.Disk).Wipe)
 }
 

@@ -34,6 +34,7 @@ func (a *announcement) Code(c *wire.Codec) {
 
 func (r *Roster) answer(ctx context.Context, caller layout.Identity, a *announcement) (*ID, error) {
 	r.mu.Lock()
+	r.hear(caller.Name, a.id)
 	if r.learn(Table{caller.Name: a.id}); a.resigning {
 		r.noteDouble(caller.Name, true)
 	}
@@ -69,7 +70,7 @@ func (r *Roster) Announce(ctx context.Context) bool {
 
 // Watch returns when the process must stop, with Roster.Err. While needed reports true, a process that has joined
 // announces itself again and again, and so hears of a successor. Before it stops for that reason it tells
-// the sequencers, which report the node as doubled.
+// the sequencers, which report the node as doubled. If they no longer hear that successor, the error is ErrOutranked.
 func (r *Roster) Watch(ctx context.Context, needed func() bool) error {
 	for r.changed.Until(ctx, r.env.Host, watchPause, func() bool { return r.Err() != nil }) != nil {
 		if ctx.Err() != nil {
@@ -80,6 +81,9 @@ func (r *Roster) Watch(ctx context.Context, needed func() bool) error {
 		}
 	}
 	if errors.Is(r.Err(), ErrSuperseded) {
+		if r.successorIsGone(ctx) {
+			return ErrOutranked
+		}
 		r.Announce(ctx)
 	}
 	return r.Err()

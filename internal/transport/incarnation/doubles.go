@@ -21,11 +21,11 @@ type double struct {
 	resigned    bool // a superseded process said that it was stopping
 }
 
-// Admit refuses a message from a process that has been superseded.
+// Admit notes a message from a process, and refuses it if the process has been superseded.
 func (r *Roster) Admit(name string, id ID) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.known.Supersedes(name, id) {
+	if r.hear(name, id); !r.known.Supersedes(name, id) {
 		return nil
 	}
 	r.noteDouble(name, false)

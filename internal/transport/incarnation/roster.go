@@ -26,10 +26,11 @@ const maxWriters = 4096
 
 // Roster is a process's own ID, and the Table of what it knows.
 type Roster struct {
-	env     *role.Env
-	file    durable.File
-	writer  *host.Slots // one, for whoever writes the file
-	changed host.Signal
+	env       *role.Env
+	file      durable.File
+	writer    *host.Slots // one, for whoever writes the file
+	changed   host.Signal
+	contacted host.Signal // fired at each change to contacts
 
 	mu     sync.Mutex
 	own    ID
@@ -39,12 +40,13 @@ type Roster struct {
 	version, saved uint64
 	failure        error // of the last write to the file
 	doubles        map[string]double
+	contacts       map[string]contact
 }
 
 // New returns a Roster that is kept in the named file, and has yet to Load it.
 func New(env *role.Env, name string) *Roster {
 	file := durable.File{Name: name, Magic: "keyferry incarnations 1\n"}
-	return &Roster{env: env, file: file, writer: host.NewSlots(env.Host, 1, maxWriters), doubles: map[string]double{}}
+	return &Roster{env: env, file: file, writer: host.NewSlots(env.Host, 1, maxWriters), doubles: map[string]double{}, contacts: map[string]contact{}}
 }
 
 // Load reads the Roster's file. A lost or damaged file counts as empty, since a process that joins learns the table from its peers.
@@ -66,6 +68,7 @@ func Open(env *role.Env, name string) (*Roster, error) {
 	}
 	r.chooseID()
 	announce.HandleFrom(env.Mux, r.answer)
+	hearSuccessor.HandleFrom(env.Mux, r.answerHearing)
 	return r, nil
 }
 
