@@ -62,6 +62,9 @@ func (l *leader) describeWait(status *protocol.SequencerState) {
 	if cause := l.clearance.pending.Load(); cause != nil && status.Halted == "" {
 		status.Waiting, status.Unwitnessed = (*cause).Error(), errors.Is(*cause, errUnwitnessed)
 	}
+	if err := l.closed(); err != nil && status.Halted == "" && !status.Sealed {
+		status.Waiting, status.Unwitnessed = err.Error(), false
+	}
 	latest, polled := l.canvass.poll(layout.Names(l.env.Log().Witnesses)), l.clearance.polled.Load()
 	now := l.machine.view() // read last, so that no answer is ahead of it
 	if latest.wanted.Size > 0 && !now.Sealed() {
@@ -178,10 +181,16 @@ func (l *leader) vouch(ctx context.Context, latest *kt.Size) (*rpc.None, error) 
 	return &rpc.None{}, nil
 }
 
-// serving refuses the calls whose answers a log that has gone back would get wrong.
+// serving refuses the calls whose answers a log that has gone back, or has been abandoned, would get wrong.
 func (l *leader) serving() error {
-	if err := l.machine.view().refusal(); err != nil || l.clearance.granted.Load() {
+	if err := l.machine.view().refusal(); err != nil {
 		return err
 	}
-	return api.Errorf(api.Unavailable, "the sequencers have yet to rule out a later head")
+	if !l.clearance.granted.Load() {
+		return api.Errorf(api.Unavailable, "the sequencers have yet to rule out a later head")
+	}
+	if l.closed() != nil {
+		return api.Errorf(api.Unavailable, "a recovery has closed this log")
+	}
+	return nil
 }

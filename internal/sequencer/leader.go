@@ -76,6 +76,8 @@ func (l *leader) step(ctx context.Context) error {
 		return l.env.Host.Wait(ctx, nil, host.Forever)
 	case !l.clearance.granted.Load():
 		return l.seekClearance(ctx)
+	case l.closed() != nil:
+		return l.closed()
 	case now.Pending != nil:
 		return l.commitRoots(ctx, now)
 	default:

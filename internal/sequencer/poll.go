@@ -132,8 +132,8 @@ func (p poll) obstacle(now *state.Snapshot, log string) error {
 
 // objection returns what the operator's word cannot overrule: a witness that knows better.
 func (p poll) objection(now *state.Snapshot) error {
-	if names := p.names(standing(now, protocol.Closing)); len(names) > 0 {
-		return fmt.Errorf("a recovery has closed the log at %s; finish it, or run `keyferry recover --cancel`", strings.Join(names, ", "))
+	if err := errClosedAt(p.names(standing(now, protocol.Closing))); err != nil {
+		return err
 	}
 	if names := p.names(standing(now, protocol.Conflicting)); len(names) > 0 {
 		return fmt.Errorf("a head that the sequencers lack is reserved at %s, so their disks have gone back: put back their latest disks, or recover the log",

@@ -43,6 +43,7 @@ type sequencer struct {
 	leading  atomic.Pointer[leader] // nil unless this sequencer leads
 
 	booted        atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
+	closers       atomic.Pointer[[]string]  // the witnesses that hold the log closed; never nil
 	tokenKeyPolls tokenKeyPolls
 }
 
@@ -56,7 +57,7 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach, s.watchClosure); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -68,6 +69,7 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
 	}
 	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
+	s.closers.Store(new([]string))
 	var err error
 	s.auditor, err = audit.New(env, config)
 	if err != nil {
@@ -130,7 +132,7 @@ const successionWait, successionPoll = 350 * time.Millisecond, 10 * time.Millise
 // inSuccession reports whether a leader is being elected, or this one is at its first attempt at clearance.
 func (s *sequencer) inSuccession() bool {
 	if l := s.leading.Load(); l != nil {
-		return l.serving() != nil && l.machine.view().halted == "" && l.clearance.pending.Load() == nil
+		return !l.clearance.granted.Load() && l.machine.view().halted == "" && l.clearance.pending.Load() == nil
 	}
 	return s.node.Electing() || s.node.Status().Leader == s.env.Self.Name
 }
