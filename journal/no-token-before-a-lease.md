@@ -23,6 +23,9 @@ A drop is finished once every node has the new files. A process that ran at that
 A process that starts later honours no token for a user's label until a lease has named the keys. That lease was asked for after the start, and so after the drop,
 and its leader has heard most sequencers. The key is checked after the wait.
 
+A review by a model that had not written this found one gap. A sealed log needs no clearance, so its sequencers could all go back and still grant a lease, which a replica
+took while it caught up. They now grant none after a restart. `TestASealedLogsOwnLeaseDoesNotSpeakForTheTokenKeys` fails without that.
+
 The check is in the router, where a server takes on the queries that it will answer itself. So it covers searches, monitoring, closings and updates, alone or in
 a batch, on replicas and lookup servers. A query that is passed on is checked by its holder. A server of a running log has always had a lease by then, and pays one atomic load and one comparison of keys.
 

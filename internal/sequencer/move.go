@@ -67,6 +67,9 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	if now.Inherits() || uint64(now.Frontier.Size) < l.clearance.reserved.Load() { // a phone may hold that head, and tombstones in it
 		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}
+	if now.Sealed() && !now.warm { // a sealed log may have been restored whole, with old token keys, and its servers need no lease of its own
+		return nil, api.Errorf(api.Unavailable, "a sealed log's sequencers grant no lease after a restart")
+	}
 	if !l.knowsTokenKeys() {
 		return nil, errTokenKeysUnheard
 	}
