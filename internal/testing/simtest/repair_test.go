@@ -23,6 +23,10 @@ import (
 func withFiles(t *testing.T, s shape) *cluster {
 	c := start(t, 1, s)
 	c.accounts(200)
+	imported := c.oracle.last["old"]
+	for _, n := range c.Layout.Log("old").Replicas() { // or a new phone could take the label for absent, and lose to the import
+		c.eventually(time.Minute, n.Name+" has the import", func() bool { return status(c, protocol.ReplicaStatus, n.Name).Head.Size >= imported })
+	}
 	c.saveAndWait("user-0", 3*time.Second)
 	return c
 }
