@@ -316,6 +316,9 @@ func (c *Call) Withdraw(s *State) {
 
 // MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
 func (c *Call) MaybeSaved(s *State) bool {
+	if c.fresh && c.slot.Set && !c.began.Set && !c.mayHaveLanded() { // it made the only offer, and has seen that lose
+		return false
+	}
 	a := s.Attempts.repeatedBy(c.value)
 	if !a.Set { // a call beside this one has ended it
 		a = c.began
