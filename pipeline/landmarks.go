@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// landmarkUses is how many answers name a landmark before its top is fetched, and the fewest before it is asked for again.
-	landmarkUses = 64
+	// One top is fetched for every landmarkUses answers that name any, which is about how many it takes to save its bytes.
+	// A top costs the server as much as a hundred of those answers, and the first of a crowd name dozens together.
+	landmarkUses = 512
 	// The list of so many goes with every batch, in under 2 kB.
-	mostLandmarks   = 160
-	landmarkFetches = 8 // at once
-	landmarkBytes   = nodeBytes << kt.LandmarkDepth
+	mostLandmarks = 160
+	landmarkBytes = nodeBytes << kt.LandmarkDepth
 	// All are dropped once no answer has named any for this long.
 	landmarkLife = 10 * time.Minute
 )
@@ -30,7 +30,8 @@ type landmarks struct {
 	mu       sync.Mutex
 	byName   map[kt.TopName]*namedTop
 	offered  *frontier
-	fetching int
+	fetching bool
+	answers  int // that have named any since the last fetch began
 	used     time.Time
 }
 
@@ -50,20 +51,25 @@ func (l *landmarks) offer() *frontier {
 func (l *landmarks) use(names []kt.TopName) (wanted []*namedTop) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	var best *namedTop
 	for _, name := range names {
 		n := l.byName[name]
 		if n == nil && len(l.byName) == l.most {
 			continue
 		} else if n == nil {
-			n = &namedTop{name: name, due: landmarkUses}
+			n = &namedTop{name: name}
 			l.byName[name] = n
 		}
-		if n.uses++; n.uses >= n.due && n.top == nil && !n.fetching && l.fetching < landmarkFetches {
-			n.fetching, l.fetching, wanted = true, l.fetching+1, append(wanted, n)
+		if n.uses++; n.top == nil && n.uses >= landmarkUses && (best == nil || n.uses > best.uses) {
+			best = n
 		}
 		l.used = time.Now()
 	}
-	return wanted
+	if l.answers += min(len(names), 1); best == nil || l.fetching || l.answers < landmarkUses {
+		return nil
+	}
+	l.fetching, l.answers = true, 0
+	return []*namedTop{best}
 }
 
 func (l *landmarks) keep(n *namedTop, reply *api.Reply) {
@@ -73,7 +79,7 @@ func (l *landmarks) keep(n *namedTop, reply *api.Reply) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n.fetching, n.due, l.fetching = false, n.uses+max(landmarkUses, n.uses/8), l.fetching-1
+	l.fetching, n.uses = false, 0 // so that one which cannot be had keeps no other waiting
 	if top != nil && top.Name() == n.name && top.Shape().Depth > 0 {
 		n.top = top
 		l.offered = newFrontier(slices.Collect(maps.Values(l.byName)))

@@ -153,7 +153,7 @@ func TestATopThatIsLargerThanWasAskedForIsNotKept(t *testing.T) {
 	names, reply := kt.TopNamesAt(tree, 1), &api.Reply{Body: tree.whole(kt.LandmarkDepth + 1)}
 	kept, marks := newTops(1<<30), &landmarks{most: mostLandmarks}
 	marks.offer()
-	for range 2 * firstFetch {
+	for range 2 * max(firstFetch, landmarkUses) {
 		for _, q := range kept.use("replica", names) {
 			kept.keep(q, reply)
 		}
