@@ -85,7 +85,7 @@ func (p *puller) checkLeftBehind(ctx context.Context) error {
 	}
 	donors, reached := p.donorsAhead(ctx)
 	silence := unknown
-	if p.files != nil && len(donors) > 0 { // which have all just answered
+	if p.files != nil && len(donors) > 0 && p.store.Cursor().Heads > 0 { // they have all just answered; an empty replica loses nothing by a copy
 		if p.donorsFound = cmp.Or(p.donorsFound, now); now-p.donorsFound < slowDonorWait {
 			silence = awaited
 		}
