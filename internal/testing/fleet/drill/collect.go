@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -27,8 +28,28 @@ func collectEarly(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for percent > 0 && host.Sleep(ctx, host.OS{}, collectPeriod) == nil {
 		metrics.Read(heap)
-		if live, held := heap[0].Value.Uint64(), heap[1].Value.Uint64(); held > live+min(live/100*uint64(percent), uint64(host.Memory())/garbageShare) {
+		live, held, room := heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(host.Memory())/garbageShare
+		if !deferred.Load() {
+			room = min(room, live/100*uint64(percent))
+		}
+		if held > live+room {
 			runtime.GC()
 		}
+	}
+}
+
+// deferred is set while collections wait until garbage has its whole share of the machine's memory.
+var deferred atomic.Bool
+
+// DeferCollection collects garbage now, and as seldom as it can until resume is called. With thousands of devices
+// waiting, one collection makes lookups 100 ms late, which a short measurement would blame on the servers.
+// Only a scenario's Play may call it.
+func (*Drill) DeferCollection() (resume func()) {
+	deferred.Store(true)
+	percent := debug.SetGCPercent(-1)
+	runtime.GC()
+	return func() {
+		debug.SetGCPercent(percent)
+		deferred.Store(false)
 	}
 }

@@ -68,6 +68,7 @@ func (t *trial) strike(ctx context.Context, p planned) error {
 }
 
 func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
+	defer s.DeferCollection()()
 	surging, giveUp := context.WithCancel(ctx)
 	defer s.surges.Wait()
 	defer giveUp()
