@@ -24,17 +24,27 @@ func (c Class) pool() pool {
 	}
 }
 
-// The memory is divided in sixteenths. Each pool has half of one that the others cannot take, and one is kept for
-// requests that are under way. Otherwise those that wait would take it all, and none could finish.
+// The memory is divided in sixteenths, of which one is kept for requests that are under way.
+// Otherwise those that wait would take it all, and none could finish.
 const sixteenths = 16
 
+// kept returns the bytes of a pool that the others cannot take, given those of a sixteenth.
+func (p pool) kept(part int64) int64 {
+	if p == lookupPool {
+		return 4 * part
+	}
+	return part / 2
+}
+
 // mostParts returns how many sixteenths a pool may hold when it takes a request of this class. Monitoring stops
-// short of syncs, with which it shares a pool. Updates wait for heads, so they fill theirs whenever the log stalls.
+// short of syncs, with which it shares a pool. Each update waits for a head, so their pool sets how fast a backlog drains.
 func (c Class) mostParts() int64 {
 	switch {
+	case c == Update:
+		return 9
 	case c == Sync:
 		return 8
-	case c.bulk(), c == Update:
+	case c.bulk():
 		return 5
 	default:
 		return sixteenths
@@ -62,7 +72,7 @@ func (m *memory) fits(class Class, own int64, underWay bool) bool {
 	all := claimed
 	for other := range pools {
 		if other != class.pool() {
-			all += max(m.held[other].Load(), part/2)
+			all += max(m.held[other].Load(), other.kept(part))
 		}
 	}
 	return claimed <= class.mostParts()*part && all <= m.capacity
