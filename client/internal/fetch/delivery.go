@@ -28,6 +28,8 @@ const (
 	mostHint    = time.Hour
 	// mostRest is the longest wait of work that nobody waits for, after a busy log has refused it.
 	mostRest = 8 * time.Second
+	// mostUpdateRest is the same for an update.
+	mostUpdateRest = 3 * time.Second
 	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
 	BatchPatience = 5 * time.Second
 	// leastStall is the least time that a reply which has begun may stand still before it is hedged.
@@ -443,6 +445,9 @@ func (d *Delivery) nextAttempt() time.Duration {
 		// refusing them costs less and less. Asking elsewhere at once would only spread the load.
 		d.hint = max(d.hint, MostBackoff, min((d.now()-d.began)/4, mostRest))
 		d.hopeless = d.now() + 2*d.hint + d.retrying
+	case d.call == Update && d.last.Code == api.Overloaded && d.now()-d.began > MostBackoff:
+		// It is one of a backlog, whose repeats would take the processors that could drain it, and crowd out newer updates.
+		d.hint = max(d.hint, min((d.now()-d.began)/2, mostUpdateRest, (d.deadline-d.now())/2))
 	case !d.log.Health.extras.Spend(d.now()):
 		d.backoff = MostBackoff
 		if d.call == Lookup && d.last.Code == api.Overloaded { // so many are refused that their repeats would keep the log overloaded
