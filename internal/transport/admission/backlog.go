@@ -14,6 +14,7 @@ func (s *Scheduler) Backlogged(account *Account) error {
 	if !s.tooLong(Lookup, own+min(all, 8*own)) {
 		return nil
 	}
+	s.respite.extend(s.host.Uptime())
 	if s.stats.refused[Lookup].Add(1)%refusalsPerRound == 0 {
 		s.host.Yield()
 	}

@@ -38,11 +38,14 @@ type gate struct {
 // Each class of short work has a lane at the gate. Requests for bulk work share the last, since reading one is short work.
 const lanes = Sync + 1
 
+// laneOrder puts handshakes before updates. Most carry a lookup, and refusing one again and again costs more than serving it.
+var laneOrder = [lanes]Class{Urgent, Lookup, Handshake, Update, Sync}
+
 func (c Class) lane() Class { return min(c, Sync) }
 
 // awaited returns the cost of the work at the gate that somebody is waiting for.
 func (g *gate) awaited() int64 {
-	return g.backlog[Urgent].Load() + g.backlog[Lookup].Load() + g.backlog[Update].Load()
+	return g.backlog[Urgent].Load() + g.backlog[Lookup].Load() + g.backlog[Update].Load() + g.backlog[Handshake].Load()
 }
 
 func (s *Scheduler) fullCredit() time.Duration { return creditPerCore * time.Duration(s.cores) }
@@ -120,7 +123,7 @@ func (s *Scheduler) joinGate(w *waiter, now time.Duration) *fairQueue {
 }
 
 func (s *Scheduler) leaveGate(w *waiter) {
-	if s.gate.count(w, -1); w.class <= Update && s.gate.awaited() == 0 {
+	if s.gate.count(w, -1); w.class <= Handshake && s.gate.awaited() == 0 {
 		s.gate.cleared.Fire()
 	}
 }
@@ -143,7 +146,7 @@ func (s *Scheduler) startPacer() {
 // pace runs rounds until nothing waits.
 func (s *Scheduler) pace() {
 	last := s.host.Uptime()
-	for unqueued := last; ; { // when a round last left no lookup waiting
+	for unqueued, prompt := last, last; ; { // when a round last left no lookup waiting, and little short work
 		s.host.Yield()
 		last = s.countWaits(last)
 		s.gate.release(roundPerCore*time.Duration(s.cores), last)
@@ -151,6 +154,11 @@ func (s *Scheduler) pace() {
 			unqueued = last
 		}
 		s.noteQueue(unqueued, last)
+		if s.gate.awaited() <= int64(s.fullCredit()) {
+			prompt = last
+		} else if last-prompt >= longQueue {
+			s.respite.extend(last)
+		}
 		if !s.gate.empty() {
 			continue
 		}
@@ -176,10 +184,10 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 // left, so a flood of one cannot shut out the rest. On one core two floods leave nothing, so each has a little regardless.
 func (g *gate) release(round, now time.Duration) {
 	left := round
-	for class := range g.queues {
+	for _, class := range laneOrder {
 		left -= g.queues[class].releaseShare(max(left*3/4, leastAllowance), round, now)
 	}
-	for class := range g.queues {
+	for _, class := range laneOrder {
 		left -= g.queues[class].releaseUpTo(left, now)
 	}
 }

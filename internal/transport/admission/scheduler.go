@@ -94,12 +94,13 @@ var (
 
 // Scheduler shares one server's processors, and its memory for requests. It is safe for concurrent use.
 type Scheduler struct {
-	host   host.Host
-	cores  int
-	gate   gate
-	turns  turns
-	memory memory
-	stats  stats
+	host    host.Host
+	cores   int
+	gate    gate
+	turns   turns
+	memory  memory
+	respite respite
+	stats   stats
 
 	postponedUntil atomic.Int64 // the uptime by which all refused monitoring is due back
 	strainedUntil  atomic.Int64 // an uptime
@@ -134,5 +135,8 @@ func (s *Scheduler) await(ctx context.Context, withdraw func(*waiter) bool, w *w
 
 func (s *Scheduler) refuse(class Class, refusal *api.Error) error {
 	s.stats.refused[class].Add(1)
+	if !class.bulk() && refusal == errBusy {
+		s.respite.extend(s.host.Uptime())
+	}
 	return refusal
 }
