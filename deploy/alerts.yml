@@ -11,10 +11,13 @@ groups:
           group by (namespace, instance, node, role, log) (keyferry_node_ready)
           or on (namespace, instance)
           (topk by (namespace, instance) (1, last_over_time(keyferry:node[1d])) and on (namespace, instance) up{job="keyferry"})
+      # A shared lookup server belongs to no log. The metrics of each of its instances have those names already.
       - record: keyferry:head_age_seconds
-        expr: keyferry_replica_head_age_seconds * on (namespace, instance) group_left (node, log) keyferry:node
+        expr: >-
+          keyferry_replica_head_age_seconds{log!=""}
+          or keyferry_replica_head_age_seconds{log=""} * on (namespace, instance) group_left (node, log) keyferry:node
       - record: keyferry:sealed
-        expr: keyferry_replica_sealed * on (namespace, instance) group_left (node, log) keyferry:node
+        expr: keyferry_replica_sealed{log!=""} or keyferry_replica_sealed{log=""} * on (namespace, instance) group_left (node, log) keyferry:node
       - record: keyferry:stale_log
         expr: min by (namespace, log) (keyferry:head_age_seconds) > 10 unless max by (namespace, log) (keyferry:sealed) == 1
 
@@ -64,7 +67,7 @@ groups:
           summary: "No replica of log {{ $labels.log }} has a recent head, so no update is being saved."
 
       - alert: KeyferryReplicaLag
-        expr: (keyferry:head_age_seconds > 10 unless on (namespace, instance) keyferry:sealed == 1) unless on (namespace, log) keyferry:stale_log
+        expr: (keyferry:head_age_seconds > 10 unless on (namespace, instance, log) keyferry:sealed == 1) unless on (namespace, log) keyferry:stale_log
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -97,7 +100,7 @@ groups:
           summary: "Labels are frozen and not moving, so their owners cannot update them."
 
       - alert: KeyferrySealUnfinished
-        expr: max by (namespace, log) (keyferry_replica_seal_unrecorded * on (namespace, instance) group_left (log) keyferry:node) == 1
+        expr: max by (namespace, log) (keyferry_replica_seal_unrecorded{log=""} * on (namespace, instance) group_left (log) keyferry:node) == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -118,15 +121,19 @@ groups:
           summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its memory, and passes every request on once that is full."
 
       - alert: KeyferryNoLookupServer
-        expr: keyferry:expected_nodes{role="lookup"} unless on (namespace, log) keyferry_node_ready{role="lookup"} == 1
+        expr: >-
+          group by (namespace, log) (keyferry:expected_nodes{role="lookup"} or keyferry_lookup_ready)
+          unless on (namespace, log) (keyferry_node_ready{role="lookup"} == 1 or keyferry_lookup_ready == 1)
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "No lookup server of log {{ $labels.log }} is ready, so phones that know only those are refused."
+          summary: "No lookup server{{ with $labels.log }} of log {{ . }}{{ end }} is ready, so phones that know only those are refused."
 
       # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
-        expr: group by (namespace, instance) (up{job="keyferry"}) unless on (namespace, instance) keyferry_node_ready == 1
+        expr: >-
+          group by (namespace, instance) (up{job="keyferry"}) unless on (namespace, instance) keyferry_node_ready == 1
+          or group by (namespace, instance) (keyferry_lookup_ready == 0)
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -176,10 +183,10 @@ groups:
       # The replicas report this, since the auditor's own metrics belong to another organisation.
       - record: keyferry:audit_lag_seconds
         expr: >-
-          min by (namespace, log) ((keyferry_audit_lag_seconds and on (namespace, instance) keyferry_replica_serving == 1)
+          min by (namespace, log) ((keyferry_audit_lag_seconds{log=""} and on (namespace, instance) keyferry_replica_serving == 1)
           * on (namespace, instance) group_left (log) keyferry:node)
       - record: keyferry:audit_max_lag_seconds
-        expr: min by (namespace, log) (keyferry_audit_max_lag_seconds * on (namespace, instance) group_left (log) keyferry:node)
+        expr: min by (namespace, log) (keyferry_audit_max_lag_seconds{log=""} * on (namespace, instance) group_left (log) keyferry:node)
 
       - alert: KeyferryAuditorLags
         expr: keyferry:audit_lag_seconds > 300

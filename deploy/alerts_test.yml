@@ -425,6 +425,34 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryNoLookupServer"}', value: 1}
 
+  - name: a shared lookup server serves a sealed log, falls behind in the next, and then is not ready for it
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="l", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="l", node="l", role="lookup"}', values: 1x60}
+      - {series: 'keyferry_lookup_ready{instance="l", node="l.old", log="old"}', values: 1x60}
+      - {series: 'keyferry_lookup_ready{instance="l", node="l.new", log="new"}', values: 1x20 0x20}
+      - {series: 'keyferry_replica_sealed{instance="l", node="l.old", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_sealed{instance="l", node="l.new", log="new"}', values: 0x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="l", node="l.old", log="old"}', values: 900x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="l", node="l.new", log="new"}', values: 1x10 60x9 stale}
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="new"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: &whose group by (alertname, instance, log) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 19m
+        expr: *whose
+        exp_samples:
+          - {labels: '{alertname="KeyferryReplicaLag", instance="l", log="new"}', value: 1}
+      - eval_time: 30m
+        expr: *whose
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoLookupServer", log="new"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeDown", instance="l"}', value: 1}
+
   - name: one server refuses lookups, and another only monitoring
     interval: 1m
     input_series:

@@ -24,10 +24,11 @@ defaults:
   podAnnotations: {}
 roles:
   replica: {storage: 100Gi}
+  lookup: {storage: 100Gi}
   witness: {storage: 4Gi, cpu: 100m}
 overrides: {}       # by node
 
-# The Services for phones: one for each log, and one for the registrar.
+# The Services for phones: one for each log, one for the shared lookup servers, and one for the registrar.
 phones:
   type: ClusterIP
   port: 443

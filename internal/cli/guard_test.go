@@ -111,7 +111,7 @@ func TestAMoveSaysWhatHoldsItUp(t *testing.T) {
 	d.says(3, "no mover of the old log is running", "migrate", "start")
 	d.run(0, "up")
 	d.run(0, "migrate", "start", "--rate=5")
-	d.kill("new-lookup")
+	d.kill("lookup-1.new")
 	says, succeeds := d.background("migrate", "wait")
 	says("held up (log new: none of its lookup servers is ready")
 	d.says(3, "held up (log new: none", "status")
@@ -119,7 +119,7 @@ func TestAMoveSaysWhatHoldsItUp(t *testing.T) {
 	d.run(0, "up")
 	succeeds()
 	d.run(0, "migrate", "seal")
-	d.kill("new-lookup")
+	d.kill("lookup-1.new")
 	d.says(3, "the labels that have moved depend on log new", "migrate", "wait")
 }
 
@@ -134,9 +134,11 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 }
 
 func TestALookupServersMemoryHoldsBackAnImportAMoveAndASeal(t *testing.T) {
-	d := startRecoveryDrill(t, "--lookup-servers=1")
+	d := startRecoveryDrill(t)
 	const small, large = 64 << 20, 1 << 30
-	d.change("old-lookup", func(old, _ *deploy.LogSpec) { old.Lookups[0].Memory = small })
+	d.change("old-lookup", func(old, next *deploy.LogSpec) {
+		old.Lookups, next.Lookups = []*deploy.NodeSpec{{Name: "old-lookup-1", Memory: small}}, []*deploy.NodeSpec{{Name: "new-lookup-1"}}
+	})
 	var accounts bytes.Buffer
 	for i := range 10_000 {
 		fmt.Fprintf(&accounts, "{\"label\": \"large-%d\", \"value_base64\": %q}\n", i, base64.StdEncoding.EncodeToString(make([]byte, 4000)))

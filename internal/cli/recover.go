@@ -227,7 +227,7 @@ func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (*recover
 	if r.cluster == nil {
 		return r.fillFromCopies(ctx, job)
 	}
-	running := slices.DeleteFunc(layout.Names(r.folder.Layout().Nodes()), func(name string) bool { return r.cluster.PID(name) == 0 })
+	running := slices.DeleteFunc(layout.Names(r.folder.Layout().NodesAndInstances()), func(name string) bool { return r.cluster.PID(name) == 0 })
 	if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
 		return nil, err
 	}

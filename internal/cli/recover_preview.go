@@ -84,7 +84,7 @@ func (r *recovering) previewLocal(ctx context.Context, job *recovery.Recovery, r
 			end = recovery.Ending{Log: l.Name, Size: chosen.Size, Root: "to be read", Dropped: l.TreeSize - min(chosen.Size, l.TreeSize)}
 		}
 		run.Ends = append(run.Ends, end)
-		own := slices.DeleteFunc(cluster.Nodes(), func(n *layout.Node) bool { return n.Log != l.Name || !runs(n) })
+		own := slices.DeleteFunc(cluster.NodesAndInstances(), func(n *layout.Node) bool { return n.Log != l.Name || !runs(n) })
 		if slices.ContainsFunc(own, func(n *layout.Node) bool { return n.Role == layout.Replica || n.Role == layout.Sequencer }) {
 			run.Running = append(run.Running, layout.Names(own)...)
 		}

@@ -102,7 +102,7 @@ func (d *recoveryDrill) each(prefix string, do func(c *local.Cluster, node strin
 	c, err := local.Open(d.dir)
 	d.must(err)
 	defer c.Close()
-	for _, n := range c.Layout().Nodes() {
+	for _, n := range c.Layout().NodesAndInstances() {
 		if strings.HasPrefix(n.Name, prefix) {
 			d.must(do(c, n.Name))
 		}

@@ -68,7 +68,7 @@ func collect(ctx context.Context, f *deploy.Folder) *status.Report {
 	report := status.Collect(ctx, f.Net(), f.Layout())
 	if c := (local.Cluster{Folder: f}); local.Is(f.Dir) {
 		for _, n := range report.Nodes {
-			n.PID, n.Data = cmp.Or(n.PID, c.PID(n.Name)), cmp.Or(n.Data, deploy.Data(deploy.Bundle(c.Dir, n.Name)))
+			n.PID, n.Data = cmp.Or(n.PID, c.PID(n.Name)), cmp.Or(n.Data, c.Data(n.Name))
 		}
 	}
 	return report
@@ -99,7 +99,7 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 	_ = table.Flush() // as with the other writes, the caller sees out fail
 	for _, n := range nodes {
 		if trouble := cmp.Or(n.Waits(), n.Memory.Trouble()); trouble != "" {
-			fmt.Fprintf(out, "\n%s is %s.\n", n.Name, trouble)
+			fmt.Fprintf(out, "\n%s is %s.\n", n.Name, strings.Map(harmless, trouble))
 		}
 	}
 }
@@ -108,18 +108,21 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 // lacks, since there may then be logs and servers that were not asked.
 func writeRevisions(out io.Writer, f *deploy.Folder, nodes []*status.Node) (outdated error) {
 	var behind []string
+	seen := map[string]bool{}
 	for _, n := range nodes {
-		if n.Usage == nil {
+		name := cmp.Or(n.Server, n.Name) // of the bundle
+		if n.Usage == nil || seen[name] {
 			continue
 		}
-		if err := f.CheckNode(n.Name, n.Usage); err != nil {
-			fmt.Fprintf(out, "\n%s runs on a revision %d that this folder does not know.\n", n.Name, n.Usage.Revision)
+		seen[name] = true
+		if err := f.CheckNode(name, n.Usage); err != nil {
+			fmt.Fprintf(out, "\n%s runs on a revision %d that this folder does not know.\n", name, n.Usage.Revision)
 			outdated = cmp.Or(outdated, error(api.Errorf(api.Unfinished, "%v", err)))
 		} else if n.Usage.Revision < f.Revision() {
-			behind = append(behind, n.Name)
+			behind = append(behind, name)
 		}
 		if n.Usage.Trouble != "" {
-			fmt.Fprintf(out, "\n%s cannot take up its config/: %s.\n", n.Name, strings.Map(harmless, n.Usage.Trouble))
+			fmt.Fprintf(out, "\n%s cannot take up its config/: %s.\n", name, strings.Map(harmless, n.Usage.Trouble))
 		}
 	}
 	if len(behind) > 0 {

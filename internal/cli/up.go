@@ -34,7 +34,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Cells, "cells", 3, "voting cells in each log")
 	flags.IntVar(&shape.Followers, "followers", 0, "cells that only follow, in each log")
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
-	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "of each log, which answer lookups from memory")
+	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "each of which answers lookups and monitoring for both logs")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
 	flags.BoolVar(&shape.Audited, "audited", false, "put the new log in third-party auditing mode, and run its auditor")
 	flags.DurationVar(&shape.MaxAuditorLag, "max-auditor-lag", 0, "how far that auditor may fall behind before the log refuses phones (default 24h)")
@@ -80,7 +80,7 @@ func (a *app) up(ctx context.Context, shape local.Shape) error {
 	defer c.Close()
 	report := collect(ctx, c.Folder)
 	return a.print(report, "%d nodes are ready. Try:\n  keyferry update --dir %[2]s --device phone alice my-public-key\n  keyferry status --dir %[2]s\n  keyferry down --dir %[2]s",
-		len(report.Nodes), a.dir)
+		len(c.Layout().Nodes()), a.dir)
 }
 
 func (a *app) downCommand() *cobra.Command {

@@ -48,8 +48,13 @@ func (c *Cluster) After(name string) (later []*Log) {
 	return later
 }
 
-// Nodes returns every node.
+// Nodes returns every node that is a process, and so has a bundle.
 func (c *Cluster) Nodes() []*Node {
+	return slices.DeleteFunc(c.NodesAndInstances(), func(n *Node) bool { return n.Server != "" })
+}
+
+// NodesAndInstances returns everything that can be called by name, log by log.
+func (c *Cluster) NodesAndInstances() []*Node {
 	var nodes []*Node
 	for _, l := range c.Logs {
 		nodes = slices.Concat(nodes, l.Sequencers, l.Replicas(), l.Lookups, l.Movers, l.Witnesses)
@@ -57,15 +62,16 @@ func (c *Cluster) Nodes() []*Node {
 			nodes = append(nodes, l.Auditor)
 		}
 	}
+	nodes = append(nodes, c.Lookups...)
 	if c.Registrar != nil {
 		nodes = append(nodes, c.Registrar)
 	}
 	return nodes
 }
 
-// Node returns the node with that name, or nil.
+// Node returns the node or instance with that name, or nil.
 func (c *Cluster) Node(name string) *Node {
-	return find(c.Nodes(), func(n *Node) bool { return n.Name == name })
+	return find(c.NodesAndInstances(), func(n *Node) bool { return n.Name == name })
 }
 
 // Replicas returns the replicas of every cell.

@@ -39,7 +39,7 @@ type Identity struct {
 	Log  string `json:"log,omitempty"`
 }
 
-// Node is one process.
+// Node is one process, or else one log's instance in a shared lookup server.
 type Node struct {
 	Identity
 	Address string `json:"address"`           // host:port for other nodes and operators
@@ -47,10 +47,17 @@ type Node struct {
 	Metrics string `json:"metrics,omitempty"` // host:port for metrics and health checks
 	// Partitions is what a replica holds. A lookup server has the leaves of them all.
 	Partitions epoch.Range `json:"partitions,omitzero"`
+	// Server is set for an instance. It names the shared lookup server whose process and addresses the instance uses.
+	Server string `json:"server,omitempty"`
 }
 
 // URL returns the node's own address for phones.
-func (n *Node) URL() string { return "https://" + n.Public }
+func (n *Node) URL() string {
+	if n.Server != "" {
+		return "https://" + n.Public + PathOf(n.Log)
+	}
+	return "https://" + n.Public
+}
 
 // Cell is the replicas that together hold one whole copy of a log.
 type Cell struct {
@@ -85,7 +92,7 @@ type Log struct {
 	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
 	Witnesses  []*Node `json:"witnesses,omitempty"`
 	Auditor    *Node   `json:"auditor,omitempty"` // run by another organisation, if the log has one
-	Lookups    []*Node `json:"lookups,omitempty"` // answer lookups from memory
+	Lookups    []*Node `json:"lookups,omitempty"` // its own lookup servers, and its instance in each shared one
 }
 
 // EnoughWitnesses is the fewest with which a log outlives the loss of one.
@@ -117,6 +124,8 @@ func (l *Log) OpenVRF(seed [32]byte) (*kt.Configuration, *kt.VRFKey, error) {
 type Cluster struct {
 	Logs      []*Log `json:"logs"` // oldest first
 	Registrar *Node  `json:"registrar,omitempty"`
+	// Lookups are the shared lookup servers. Each belongs to no log, and has an instance in every log that has cells.
+	Lookups []*Node `json:"lookups,omitempty"`
 	// RegistrarFront, if set, is the URL that phones are given in place of the registrar's own address.
 	RegistrarFront string `json:"registrar_url,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -38,4 +39,13 @@ func (p memoryPlan) lookupBudget() int64 {
 	// The runtime collects 3% short of its limit. With every budget used up, a quarter of the usual room must remain below that.
 	alive := min(p.heapLimit()-p.collectorsRoom(), p.heapCeiling()/100*97-p.collectorsRoom()/4)
 	return alive - p.lookupGateway() - p.tokens()
+}
+
+// memoryShares returns into how many equal parts a lookup server divides that budget. A shared server keeps
+// a part for a second log from the start, so that adding the successor takes nothing from the running log.
+func memoryShares(cluster *layout.Cluster, server string) int64 {
+	if logs := len(cluster.Instances(server)); logs > 0 {
+		return int64(max(logs, 2))
+	}
+	return 1
 }

@@ -54,7 +54,8 @@ type node struct {
 	folder  *deploy.Folder
 	self    *layout.Node // as it was at the start
 	started time.Time
-	memory  int64 // the most that it has been given
+	memory  int64  // the most that it has been given
+	mirror  string // the cluster file's mirror_data, as it was at the start
 
 	scheduler *admission.Scheduler
 	mux       *rpc.Mux
@@ -62,6 +63,7 @@ type node struct {
 	gateway   *gateway.Gateway // nil unless the role serves phones
 	tokens    *token.Source    // likewise
 	service   *service
+	shared    *sharedServer // nil unless the node is one
 	// traffic has the gateway's metrics, and metrics the rest.
 	traffic, metrics *prometheus.Registry
 	stopping         atomic.Bool
@@ -98,7 +100,9 @@ func Run(ctx context.Context, bundle string, o Options) error {
 		n.Logger.Warn("this machine's clock is outside the life of the node's certificate: set the clock, or rotate the certificates")
 	}
 	n.limitRuntime()
-	if err := n.assemble(); err != nil {
+	held := new(closers)
+	defer held.close()
+	if err := n.assemble(held); err != nil {
 		return err
 	}
 	return n.run(ctx)
@@ -120,26 +124,37 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 		folder.Net().Dial = o.Dial
 	}
 	return &node{
-		Options: o, folder: folder, self: self, started: time.Now(),
+		Options: o, folder: folder, self: self, started: time.Now(), mirror: folder.Resources(self.Name).MirrorData,
 		mux: &rpc.Mux{Log: self.Log}, traffic: prometheus.NewRegistry(), metrics: prometheus.NewRegistry(),
 	}, nil
 }
 
-func (n *node) assemble() (err error) {
+func (n *node) assemble(held *closers) (err error) {
+	var mirror host.Disk
+	if !n.self.IsShared() { // each instance takes its own
+		if mirror, err = takeFolder(n.mirrorOf(n.self), n.folder.Layout(), n.self, held); err != nil {
+			return err
+		}
+	}
 	n.scheduler = admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
 	n.scheduler.Register(n.traffic)
-	n.service, err = newService(n.folder, &role.Env{
-		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Net: n.folder.Net(), Mux: n.mux,
+	n.service, err = n.newService(&role.Env{
+		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Mirror: mirror, Net: n.folder.Net(), Mux: n.mux,
 		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler,
 	})
 	if err != nil {
 		return err
 	}
 	n.peers = &rpc.Server{Mux: n.mux, Credentials: n.folder.Credentials, Node: n.folder.Node, Logger: n.Logger}
-	if n.service.backend != nil {
+	mount, useful := mountOf(n.self.Log, n.service.backend), n.service.ready
+	if n.shared != nil {
+		// One connection carries every log's requests, so it is kept while the server is ready for any.
+		n.peers.Instance, mount, useful = n.shared.callee, n.shared.mount, n.shared.ReadyForAny
+	}
+	if n.service.ops != nil {
 		n.tokens = n.newTokenSource()
 		n.gateway = gateway.New(gateway.Config{
-			Ops: n.service.ops, Mount: gateway.AtRoot(n.service.backend), Ready: n.ready, Loading: n.service.loading,
+			Ops: n.service.ops, Mount: mount, Ready: func() bool { return n.open() && useful() }, Loading: n.service.loading,
 			Verifier: n.tokens.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
 			TicketSecret: n.folder.TicketSecret, Scheduler: n.scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})
@@ -180,7 +195,17 @@ func (n *node) runRole(ctx context.Context) error {
 	return markIfSuperseded(n.Data, err)
 }
 
-func (n *node) ready() bool { return !n.stopping.Load() && n.expired() == "" && n.service.ready() }
+// open reports whether the process can take new callers, whatever the state of its role.
+func (n *node) open() bool { return !n.stopping.Load() && n.expired() == "" }
+
+func (n *node) ready() bool { return n.open() && n.service.ready() }
+
+func (n *node) readyFor(log string) bool {
+	if n.shared != nil {
+		return n.open() && n.shared.ReadyFor(log)
+	}
+	return log == n.self.Log && n.ready()
+}
 
 // drain lets phones go first, since their requests may still need the node's peers.
 func (n *node) drain(ctx context.Context) {

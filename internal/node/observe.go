@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -18,21 +19,43 @@ import (
 // observatory serves the metrics address. Nothing there holds a label, a value or a key.
 func (n *node) observatory() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{n.metrics, n.traffic}, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.GathererFunc(n.gather), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if n.ready() {
-			fmt.Fprintln(w, "ready")
-		} else {
-			http.Error(w, "not ready", http.StatusServiceUnavailable)
-		}
-	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { writeReadiness(w, n.ready()) })
+	mux.HandleFunc("GET /readyz/{log}", func(w http.ResponseWriter, r *http.Request) { writeReadiness(w, n.readyFor(r.PathValue("log"))) })
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	return mux
 }
 
+func writeReadiness(w http.ResponseWriter, ready bool) {
+	if ready {
+		fmt.Fprintln(w, "ready")
+	} else {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	}
+}
+
+// gather returns the metrics of the process, and of each instance that it runs.
+func (n *node) gather() ([]*dto.MetricFamily, error) {
+	all := prometheus.Gatherers{n.metrics, n.traffic}
+	for i := range n.shared.instances {
+		all = append(all, i.metrics)
+	}
+	return all.Gather()
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
 func (n *node) registerMetrics() {
+	if n.shared != nil {
+		n.metrics.MustRegister(prometheus.CollectorFunc(n.shared.collectReadiness))
+	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.metrics.MustRegister(prometheus.CollectorFunc(n.countDeployment))
 	gauge := func(name, help string, value func() float64) {
@@ -41,12 +64,7 @@ func (n *node) registerMetrics() {
 			ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "log": n.self.Log},
 		}, value)
 	}
-	gauge("ready", "1 if the node is ready.", func() float64 {
-		if n.ready() {
-			return 1
-		}
-		return 0
-	})
+	gauge("ready", "1 if the node is ready.", func() float64 { return oneIf(n.ready()) })
 	gauge("revision", "Revision of the deployment that the node last read.", func() float64 { return float64(n.folder.Revision()) })
 	gauge("config_refused", "1 if the node cannot take up the files in its config/.", func() float64 {
 		return float64(min(len(n.folder.Trouble()), 1))
@@ -62,7 +80,7 @@ func (n *node) registerMetrics() {
 	gauge("witnesses", "Witnesses that the deployment gives the node's log.", func() float64 {
 		return float64(len(cmp.Or(n.folder.Layout().Log(n.self.Log), new(layout.Log)).Witnesses))
 	})
-	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 { return float64(n.diskFree()) })
+	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 { return float64(diskFree(n.Data)) })
 }
 
 var deploymentNodes = prometheus.NewDesc("keyferry_deployment_nodes", "Nodes of the deployment that have a metrics address.", []string{"log", "role"}, nil)
@@ -80,8 +98,8 @@ func (n *node) countDeployment(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func (n *node) diskFree() uint64 {
+func diskFree(folder string) uint64 {
 	var disk unix.Statfs_t
-	_ = unix.Statfs(n.Data, &disk) // zero raises the same alert as a full disk
+	_ = unix.Statfs(folder, &disk) // zero raises the same alert as a full disk
 	return disk.Bavail * uint64(disk.Bsize)
 }

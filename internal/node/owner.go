@@ -54,20 +54,25 @@ func (o owner) describeTo(self owner) string {
 
 // Claim marks a locked data folder as a node's own. If it is another's, Claim fails and changes nothing.
 func Claim(data string, cluster *layout.Cluster, node *layout.Node) error {
-	self, disk := ownerOf(cluster, node.Identity), host.Dir(data)
-	var marked owner
-	switch err := ownerFile.Load(disk, &marked); {
-	case err == nil && marked == self:
-		return nil
+	if marked, err := checkOwner(data, cluster, node); marked || err != nil {
+		return err
+	}
+	return ownerFile.Save(host.Dir(data), new(ownerOf(cluster, node.Identity)))
+}
+
+// checkOwner fails if a folder is another node's, and otherwise reports whether it is marked as this one's.
+func checkOwner(data string, cluster *layout.Cluster, node *layout.Node) (marked bool, _ error) {
+	self := ownerOf(cluster, node.Identity)
+	var mark owner
+	switch err := ownerFile.Load(host.Dir(data), &mark); {
+	case err == nil && mark == self:
+		return true, nil
 	case err == nil:
-		return errForeign(data, node, "it belongs to "+marked.describeTo(self))
+		return false, errForeign(data, node, "it belongs to "+mark.describeTo(self))
 	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged):
-		return err
+		return false, err
 	}
-	if err := checkUnmarked(data, cluster, node); err != nil {
-		return err
-	}
-	return ownerFile.Save(disk, &self)
+	return false, checkUnmarked(data, cluster, node)
 }
 
 func errForeign(data string, node *layout.Node, why string) error {

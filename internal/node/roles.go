@@ -38,13 +38,18 @@ type service struct {
 	adopt func()
 	// A role that serves phones has these too.
 	ops     []api.Op
-	backend gateway.Backend
-	loading func() bool // may be nil
+	backend gateway.Backend // nil in a shared lookup server, whose instances have their own
+	loading func() bool     // may be nil
+	sealed  func() bool     // only a lookup server has it
 }
+
+// servedOps are the operations of a log's servers.
+var servedOps = api.Ops
 
 func always() bool { return true }
 
-func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
+func (n *node) newService(env *role.Env) (*service, error) {
+	folder := n.folder
 	env.TokenKeys = folder.NewTokenKeys()
 	switch env.Self.Role {
 	case layout.Sequencer:
@@ -52,7 +57,10 @@ func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	case layout.Replica:
 		return replicaService(folder, env)
 	case layout.Lookup:
-		return lookupService(folder, env)
+		if env.Self.IsShared() {
+			return n.sharedService(env), nil
+		}
+		return lookupService(folder, env, folder.Keys())
 	case layout.Registrar:
 		return registrarService(env)
 	case layout.Mover:
@@ -122,16 +130,17 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(folder, r.Router()), loading: r.Router().Follower.Loading}, nil
+	return &service{run: r.Run, ready: r.Ready, ops: servedOps, backend: backendOf(folder, r.Router()), loading: r.Router().Follower.Loading}, nil
 }
 
-func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
-	plan := memoryPlan(folder.Resources(env.Self.Name))
+func lookupService(folder *deploy.Folder, env *role.Env, keys deploy.LogKeys) (*service, error) {
+	process := folder.Credentials().Identity.Name
+	plan := memoryPlan(folder.Resources(process))
 	budget := func() int64 { // the reserves stay as they were at the start
-		return memoryPlan{Memory: folder.Resources(env.Self.Name).Memory, Reserves: plan.Reserves}.lookupBudget()
+		return memoryPlan{Memory: folder.Resources(process).Memory, Reserves: plan.Reserves}.lookupBudget() / memoryShares(env.Layout(), process)
 	}
 	s, err := lookup.New(env, lookup.Options{
-		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
+		VRFSeed: keys.VRF, Placement: keys.PlacementKey(),
 		Budget: budget(), MostCache: plan.lookupCache(), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
@@ -139,8 +148,21 @@ func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	}
 	return &service{
 		run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
-		ops: api.Ops, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
+		sealed: func() bool { return s.Router().Follower.State().Sealed },
+		ops:    servedOps, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
 	}, nil
+}
+
+// mountOf returns the gateway.Config.Mount of a server that belongs to one log, or of the registrar. It answers with
+// or without the log's path, so that a balancer can treat it as it does a shared lookup server.
+func mountOf(log string, backend gateway.Backend) func(gateway.Address) *gateway.Mount {
+	mount, path := &gateway.Mount{Backend: backend}, layout.PathOf(log)
+	return func(at gateway.Address) *gateway.Mount {
+		if len(at.Path) > 0 && string(at.Path) != path {
+			return nil
+		}
+		return mount
+	}
 }
 
 func backendOf(folder *deploy.Folder, router *route.Router) gateway.Backend {

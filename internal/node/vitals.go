@@ -21,6 +21,11 @@ import (
 )
 
 func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
+	return n.usage(n.Data, prometheus.GathererFunc(n.gather))
+}
+
+// usage describes the process, with the folder and the traffic of the whole or of one instance.
+func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, error) {
 	var used unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &used); err != nil {
 		return nil, err
@@ -28,8 +33,8 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(heap)
 	u := &deploy.Usage{
-		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: n.Data, DiskFree: n.diskFree(), Revision: n.folder.Revision(),
-		Digest: n.folder.Digest(), Bare: n.folder.BareDigest(), Trouble: n.folder.Trouble(),
+		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: data, DiskFree: diskFree(data), Revision: n.folder.Revision(),
+		Digest: n.folder.Digest(), Bare: n.folder.BareDigest(), Trouble: n.folder.Trouble(), KnowsSharing: true,
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		MachineCPUSeconds: machineCPUSeconds(),
@@ -44,7 +49,7 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 	if n.gateway == nil {
 		return u, nil
 	}
-	families, err := prometheus.Gatherers{n.metrics, n.traffic}.Gather()
+	families, err := traffic.Gather()
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			addTraffic(&u.Traffic, family.GetName(), metric)
@@ -70,23 +75,31 @@ func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	case gateway.SentBytes:
 		t.BytesSent += uint64(metric.GetCounter().GetValue())
 	case route.Updates:
-		t.Updates = uint64(metric.GetCounter().GetValue())
+		t.Updates += uint64(metric.GetCounter().GetValue())
 	case route.Questions:
-		t.Questions = uint64(metric.GetCounter().GetValue())
+		t.Questions += uint64(metric.GetCounter().GetValue())
 	case "keyferry_voter_read_calls_total":
 		t.VoterReads += uint64(metric.GetCounter().GetValue())
 	case route.Searches:
 		count := uint64(metric.GetCounter().GetValue())
 		t.Searches += count
-		if slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetName() == "local" && l.GetValue() == "true" }) {
+		if hasLabel(metric, "local", "true") {
 			t.SearchesLocal += count
 		}
 	case gateway.AnswerSeconds:
 		t.Answered += metric.GetHistogram().GetSampleCount()
-		if metric.GetLabel()[0].GetValue() == string(api.OpSearch) {
+		if hasLabel(metric, "op", string(api.OpSearch)) {
+			earlier := t.Waits
 			t.Waits, t.WaitBounds = waits(metric.GetHistogram())
+			for i, count := range earlier {
+				t.Waits[i] += count
+			}
 		}
 	}
+}
+
+func hasLabel(metric *dto.Metric, name, value string) bool {
+	return slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetName() == name && l.GetValue() == value })
 }
 
 func waits(h *dto.Histogram) (counts []uint64, bounds []time.Duration) {

@@ -4,7 +4,9 @@
 {{- if .cores }}{{ $_ := set $given "cpu" .cores }}{{ end }}
 {{- $role := get $.Values.roles .role | default dict }}
 {{- $s := mergeOverwrite (deepCopy $.Values.defaults) $given (deepCopy $role) (deepCopy (get $.Values.overrides .name | default dict)) }}
-{{- $keepsData := not (has .role (list "mover" "lookup")) }}
+{{- /* One log's own lookup server stays as earlier charts made it, since a StatefulSet cannot gain a claim. */}}
+{{- $ownLookup := and (eq .role "lookup") (not (empty .log)) }}
+{{- $keepsData := not (or (eq .role "mover") $ownLookup) }}
 {{- $linger := hasKey .ports "phones" | ternary (int $.Values.phones.lingerSeconds) 0 }}
 ---
 # The node's address. Its peers must reach it before it is ready, since that is how it becomes so.
@@ -64,7 +66,7 @@ spec:
             requests:
               cpu: {{ quote $s.cpu }}
               memory: {{ quote $s.memory }}
-              {{- if eq .role "lookup" }}
+              {{- if $ownLookup }}
               # For its scratch files, which it makes again at each start.
               ephemeral-storage: {{ quote $s.memory }}
               {{- end }}

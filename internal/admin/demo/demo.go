@@ -82,7 +82,7 @@ func Run(ctx context.Context, out io.Writer) (summary Summary, err error) {
 
 // build starts the cluster and hands out the phones.
 func (s *stage) build(ctx context.Context) (err error) {
-	s.cluster, err = local.Up(ctx, s.dir, local.Shape{Audited: true})
+	s.cluster, err = local.Up(ctx, s.dir, local.Shape{Audited: true, Lookups: 2})
 	if err != nil {
 		return err
 	}

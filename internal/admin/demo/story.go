@@ -228,7 +228,7 @@ func (s *stage) retire(ctx context.Context) error {
 		return err
 	}
 	var old []string
-	for _, n := range s.cluster.Layout().Nodes() {
+	for _, n := range s.cluster.Layout().NodesAndInstances() {
 		if n.Log == oldLog {
 			old = append(old, n.Name)
 		}

@@ -151,7 +151,7 @@ func checkWitnesses(before, after *layout.Log) error {
 
 func byName(c *layout.Cluster) map[string]*layout.Node {
 	nodes := map[string]*layout.Node{}
-	for _, n := range c.Nodes() {
+	for _, n := range c.NodesAndInstances() {
 		nodes[n.Name] = n
 	}
 	return nodes

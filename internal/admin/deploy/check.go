@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 )
 
@@ -130,6 +132,7 @@ func (r *review) node(m Member) {
 		r.address(m, "metrics", m.Metrics)
 	}
 	r.require(m.Memory == 0 || m.Memory >= minMemory, m.at.in("memory"), "memory must be at least %dMiB", minMemory>>20)
+	r.require(m.MirrorData == "" || m.Role == layout.Lookup && filepath.IsAbs(m.MirrorData), m.at.in("mirror_data"), "mirror_data is for lookup servers, and must be an absolute path")
 	r.require(m.Cores >= 0, m.at.in("cores"), "cores must not be negative")
 	r.require(m.Reserves == 0 || minReserves <= m.Reserves && m.Reserves <= 1, m.at.in("reserves"), "reserves must be from %v to 1", minReserves)
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -28,6 +29,8 @@ type config struct {
 	web         *tls.Certificate
 	keys        heldKeys
 	tickets     tickets
+	instances   map[string]*pki.Credentials // of a shared lookup server, by log
+	addresses   addressBook
 }
 
 func readConfig(dir string) (*config, error) {
@@ -40,7 +43,10 @@ func readConfig(dir string) (*config, error) {
 	if err := c.parseShared(); err != nil {
 		return nil, err
 	}
-	return c, c.readOwn(dir)
+	if err := c.readOwn(dir); err != nil {
+		return nil, err
+	}
+	return c, c.checkInstances()
 }
 
 // parseShared fills in what is the same for every node.
@@ -65,6 +71,7 @@ func (c *config) readOwn(dir string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", identityFile, err)
 	}
+	c.readInstances()
 	c.web, err = readWebCertificate(dir, c.credentials)
 	if err != nil {
 		return fmt.Errorf("%s: %w", webFile, err)
@@ -96,7 +103,7 @@ func (c *config) index() error {
 	if c.Authorities != nil && !c.stated { // every release that writes the one writes the other
 		return errDamaged
 	}
-	c.nodes, c.urls = byName(c.Layout), map[kt.Hash][]string{}
+	c.nodes, c.urls, c.addresses = byName(c.Layout), map[kt.Hash][]string{}, newAddressBook(c.Layout, c.Withdrawn)
 	for _, l := range c.Layout.Logs {
 		if _, err := kt.ParseConfiguration(l.Configuration); err != nil {
 			return err
@@ -132,7 +139,7 @@ func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, err
 
 func (c *config) sameAs(o *config) bool {
 	sameChain := func(a, b *tls.Certificate) bool { return slices.EqualFunc(a.Certificate, b.Certificate, bytes.Equal) }
-	return bytes.Equal(c.manifestText, o.manifestText) && bytes.Equal(c.authorities, o.authorities) && c.keys == o.keys && c.tickets == o.tickets &&
+	return bytes.Equal(c.manifestText, o.manifestText) && bytes.Equal(c.authorities, o.authorities) && reflect.DeepEqual(c.keys, o.keys) && c.tickets == o.tickets &&
 		sameChain(&c.credentials.Certificate, &o.credentials.Certificate) && sameChain(c.web, o.web)
 }
 

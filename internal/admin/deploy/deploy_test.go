@@ -194,7 +194,8 @@ func TestEachKeyIsOnlyWhereItIsNeeded(t *testing.T) {
 			holder = n.Identity
 		}
 		for role, secret := range map[layout.Role]Secret{layout.Sequencer: keys.Signing, layout.Replica: keys.VRF} {
-			want := path == secretsFile || holder.Role == role && holder.Log == "old" && strings.HasSuffix(path, keysFile)
+			needs := holder.Role == role && holder.Log == "old" || holder.IsShared() && role == layout.Replica
+			want := path == secretsFile || needs && strings.HasSuffix(path, keysFile)
 			if strings.Contains(content, fmt.Sprintf("%x", secret[:])) != want {
 				t.Errorf("%s: holding the %s's key should be %v", path, role, want)
 			}
@@ -203,7 +204,7 @@ func TestEachKeyIsOnlyWhereItIsNeeded(t *testing.T) {
 	if mode := must(os.Stat(filepath.Join(dir, ArchiveDir))).Mode().Perm(); mode != 0o755 {
 		t.Errorf("a web server cannot read an archive of mode %v", mode)
 	}
-	if public := must(ReadPublic(filepath.Join(dir, PublicFile))); len(public.Logs[0].URLs) != 5 || strings.Contains(public.Authorities, "PRIVATE") {
+	if public := must(ReadPublic(filepath.Join(dir, PublicFile))); len(public.Logs[0].URLs) != 2 || strings.Contains(public.Authorities, "PRIVATE") {
 		t.Errorf("the public file is %+v", public)
 	}
 }
@@ -221,7 +222,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 		"another node":    files(Bundle(dir, "b-1")),
 		"unknown":         {identityFile: files(Bundle(deployed(t), "a-1"))[identityFile]},
 		"end of JSON":     {manifestFile: good[manifestFile][:100]},
-		"program reads":   {manifestFile: strings.Replace(good[manifestFile], "cluster 1", "cluster 2", 1)},
+		"program reads":   {manifestFile: strings.Replace(good[manifestFile], "cluster 1", "cluster 3", 1)},
 		"it lists no log": {manifestFile: `{"format": "keyferry cluster 1"}`},
 	} {
 		for _, path := range []string{identityFile, keysFile, manifestFile} {

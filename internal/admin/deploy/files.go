@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"keyferry.example/keyferry/internal/host"
@@ -64,6 +65,9 @@ func Exists(dir string) bool {
 // document is a JSON file whose "format" field names its kind and version.
 type document interface{ format() string }
 
+// versionedDocument is read in any of some formats, and written in the earliest that can hold it.
+type versionedDocument interface{ formats() []string }
+
 type summedDocument interface{ sum() *summed }
 
 func encode(d document) []byte {
@@ -87,8 +91,12 @@ func decode(content []byte, d document) error {
 	if err := json.Unmarshal(content, &header); err != nil {
 		return err
 	}
-	if header.Format != d.format() {
-		return fmt.Errorf("its format is %q, and this program reads %q", header.Format, d.format())
+	known := []string{d.format()}
+	if v, several := d.(versionedDocument); several {
+		known = v.formats()
+	}
+	if !slices.Contains(known, header.Format) {
+		return fmt.Errorf("its format is %q, and this program reads %q", header.Format, known[len(known)-1])
 	}
 	if s, wanted := d.(summedDocument); wanted {
 		sum, err := digestOf(content)

@@ -53,13 +53,15 @@ func newFolder(dir string, c *config) (*Folder, error) {
 	}
 	f := &Folder{Dir: absolute}
 	f.config.Store(c)
-	f.net = rpc.NewClient(f.Credentials, func(name string) string {
-		if n := f.Node(name); n != nil {
-			return n.Address
-		}
-		return ""
-	})
+	f.net = rpc.NewClient(f.Credentials, f.addressOf)
 	return f, nil
+}
+
+func (f *Folder) addressOf(name string) string {
+	if n := f.Node(name); n != nil {
+		return n.Address
+	}
+	return ""
 }
 
 // Close ends the connections of Net.
@@ -124,7 +126,7 @@ func (f *Folder) readStamp() (stamp string) {
 // Layout is a layout.Source.
 func (f *Folder) Layout() *layout.Cluster { return f.config.Load().Layout }
 
-// Node returns the node with that name, or nil.
+// Node returns the node or instance with that name, or nil.
 func (f *Folder) Node(name string) *layout.Node { return f.config.Load().nodes[name] }
 
 // Revision counts the changes to the deployment.

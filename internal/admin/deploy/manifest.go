@@ -34,7 +34,17 @@ type manifest struct {
 	Earlier map[uint64]string `json:"earlier,omitempty"`
 }
 
-func (*manifest) format() string { return "keyferry cluster 1" }
+// The second format has shared lookup servers. Release 0.5.0 would misread their instances, and so must refuse the file.
+const manifestFormat, sharingManifestFormat = "keyferry cluster 1", "keyferry cluster 2"
+
+func (m *manifest) format() string {
+	if m.Layout != nil && len(m.Layout.Lookups) > 0 {
+		return sharingManifestFormat
+	}
+	return manifestFormat
+}
+
+func (*manifest) formats() []string { return []string{manifestFormat, sharingManifestFormat} }
 
 func (m *manifest) tokens() token.Policy {
 	policy := m.Accounts
@@ -44,9 +54,10 @@ func (m *manifest) tokens() token.Policy {
 
 // Resources is what one node may use.
 type Resources struct {
-	Memory   int64   `json:"memory"`
-	Cores    int     `json:"cores,omitempty"`    // all, if zero
-	Reserves float64 `json:"reserves,omitempty"` // see NodeSpec
+	Memory     int64   `json:"memory"`
+	Cores      int     `json:"cores,omitempty"`       // all, if zero
+	Reserves   float64 `json:"reserves,omitempty"`    // see NodeSpec
+	MirrorData string  `json:"mirror_data,omitempty"` // likewise
 }
 
 // manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
@@ -58,11 +69,20 @@ func (r *review) manifest(s *secrets) *manifest {
 			m.Layout.Logs[i].Predecessor = r.spec.Logs[i-1].Name
 		}
 	}
+	for _, n := range r.spec.Lookups {
+		server := n.layout(layout.Lookup, "")
+		m.Layout.Lookups = append(m.Layout.Lookups, server)
+		for _, log := range m.Layout.Logs {
+			if len(log.Cells) > 0 {
+				log.Lookups = append(log.Lookups, server.Instance(log))
+			}
+		}
+	}
 	if n := r.spec.Registrar; n != nil {
 		m.Layout.Registrar, m.Layout.RegistrarFront = n.layout(layout.Registrar, ""), baseURL(n.URL)
 	}
 	for _, n := range r.spec.Members() {
-		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores, n.Reserves}
+		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores, n.Reserves, n.MirrorData}
 	}
 	return m
 }

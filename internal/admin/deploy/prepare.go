@@ -59,7 +59,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before)); err != nil {
+		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseEarlySharing(before)); err != nil {
 			return err
 		}
 		if err := d.refuseEarlyRelease(before); err != nil {
@@ -250,17 +250,19 @@ func (d *deployment) saveSecrets() error {
 }
 
 func (d *deployment) writeConfig(folder string, n *layout.Node) error {
-	identity, err := d.certificate(filepath.Join(folder, identityFile), n)
+	held, _ := os.ReadFile(filepath.Join(folder, identityFile)) // init is how a damaged one is replaced
+	identity, err := d.certificate(held, n.Identity, publicHosts(d.manifest.Layout, n)...)
 	if err != nil {
 		return err
 	}
-	if err := d.writeTickets(folder, n); err != nil {
+	keys := d.secrets.heldBy(n.Identity)
+	if err := cmp.Or(d.addInstances(keys, folder, n), d.writeTickets(folder, n)); err != nil {
 		return err
 	}
 	for _, file := range []struct {
 		name    string
 		content []byte
-	}{{authoritiesFile, d.authorities}, {identityFile, identity}, {keysFile, encode(d.secrets.heldBy(n.Identity))}, {manifestFile, d.encoded}} {
+	}{{authoritiesFile, d.authorities}, {identityFile, identity}, {keysFile, encode(keys)}, {manifestFile, d.encoded}} {
 		if err := Save(filepath.Join(folder, file.name), file.content); err != nil {
 			return err
 		}
@@ -268,11 +270,10 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 	return nil
 }
 
-// certificate returns the one at path if it still serves, or else a new one.
-func (d *deployment) certificate(path string, n *layout.Node) ([]byte, error) {
-	hosts := publicHosts(d.manifest.Layout, n)
-	if pair, err := os.ReadFile(path); err == nil && d.rotation == "" && d.authority.Issued(pair, n.Identity, hosts...) {
-		return pair, nil
+// certificate returns the one that is held if it still serves, or else a new one.
+func (d *deployment) certificate(held []byte, id layout.Identity, hosts ...string) ([]byte, error) {
+	if d.rotation == "" && d.authority.Issued(held, id, hosts...) {
+		return held, nil
 	}
-	return d.authority.Issue(n.Identity, hosts...)
+	return d.authority.Issue(id, hosts...)
 }

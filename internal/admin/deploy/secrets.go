@@ -72,9 +72,13 @@ type heldKeys struct {
 	LogKeys
 	Token    Secret `json:"token,omitzero"`
 	Operator Secret `json:"operator,omitzero"`
+	// Instances has a shared lookup server's keys, by log. They are in this file so that copying it takes a retired log's keys away.
+	Instances map[string]instanceKeys `json:"instances,omitempty"`
 }
 
-func (*heldKeys) format() string { return "keyferry keys 1" }
+func (k *heldKeys) format() string { return k.formats()[min(len(k.Instances), 1)] }
+
+func (*heldKeys) formats() []string { return []string{"keyferry keys 1", "keyferry keys 2"} }
 
 // secrets is every key of a deployment.
 type secrets struct {
@@ -179,7 +183,7 @@ func (d *deployment) writeTickets(folder string, n *layout.Node) error {
 	if n.Role != layout.Replica && n.Role != layout.Lookup {
 		return nil
 	}
-	called := d.manifest.Layout.Log(n.Log).URLs
+	called := frontURLs(d.manifest.Layout, n)
 	if len(called) == 0 {
 		called = []string{n.URL()}
 	}

@@ -21,11 +21,13 @@ import (
 
 // Spec is a cluster file. A field left at zero takes its default.
 type Spec struct {
-	Archive   string     `toml:"archive,omitempty"` // the URL under which retired logs' archives will be published
-	Origins   []string   `toml:"origins,omitempty"` // whose web pages may call the nodes
-	Tokens    TokenSpec  `toml:"tokens,omitempty"`
-	Registrar *NodeSpec  `toml:"registrar,omitempty"`
-	Logs      []*LogSpec `toml:"log"` // each is the successor of the one before
+	Archive string   `toml:"archive,omitempty"` // the URL under which retired logs' archives will be published
+	Origins []string `toml:"origins,omitempty"` // whose web pages may call the nodes
+	// Lookups are the lookup servers that serve every log.
+	Lookups   []*NodeSpec `toml:"lookups,inline,multiline,omitempty"`
+	Tokens    TokenSpec   `toml:"tokens,omitempty"`
+	Registrar *NodeSpec   `toml:"registrar,omitempty"`
+	Logs      []*LogSpec  `toml:"log"` // each is the successor of the one before
 
 	source *source // nil unless it was read from a file
 }
@@ -70,7 +72,7 @@ type LogSpec struct {
 	Sequencers []*NodeSpec `toml:"sequencers,inline,multiline,omitempty"`
 	Movers     []*NodeSpec `toml:"movers,inline,multiline,omitempty"`
 	Witnesses  []*NodeSpec `toml:"witnesses,inline,multiline,omitempty"`
-	Lookups    []*NodeSpec `toml:"lookups,inline,multiline,omitempty"`
+	Lookups    []*NodeSpec `toml:"lookups,inline,multiline,omitempty"` // that serve only this log
 	Cells      []*CellSpec `toml:"cell,omitempty"`
 }
 
@@ -92,6 +94,8 @@ type NodeSpec struct {
 	Cores   int    `toml:"cores,omitempty"`
 	// Reserves multiplies the caps on the memory that the node keeps for requests, garbage and caches. Zero means 1.
 	Reserves float64 `toml:"reserves,omitempty"`
+	// MirrorData is a second folder on a lookup server's machine, for the pages that it mirrors.
+	MirrorData string `toml:"mirror_data,omitempty"`
 }
 
 const (
@@ -148,6 +152,7 @@ func (s *Spec) Members() []Member {
 			add(layout.Replica, at.in("cell").in(j).in("replicas"), cell.Replicas)
 		}
 	}
+	add(layout.Lookup, "lookups", s.Lookups)
 	if s.Registrar != nil {
 		members = append(members, Member{s.Registrar, layout.Registrar, "registrar"})
 	}

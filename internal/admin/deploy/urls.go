@@ -30,6 +30,7 @@ func (r *review) checkURLs() {
 		r.require(len(l.URLs) == 0 || len(l.Cells) > 0, at, "log %q has no cell to answer at its urls: remove them", l.Name)
 		for _, address := range l.URLs {
 			r.url(at, address)
+			r.checkPathIsOwn(at, l, address)
 		}
 	}
 	for _, m := range r.spec.Members() {
@@ -69,9 +70,19 @@ func publicHosts(c *layout.Cluster, n *layout.Node) []string {
 	if n.Role == layout.Registrar {
 		urls = append(urls, c.RegistrarURL())
 	} else {
-		urls = append(urls, c.Log(n.Log).URLs...)
+		urls = append(urls, frontURLs(c, n)...)
 	}
 	return hostsOf(urls)
+}
+
+// frontURLs returns the cluster file's urls of each log that a server answers for.
+func frontURLs(c *layout.Cluster, server *layout.Node) (urls []string) {
+	for _, l := range c.Logs {
+		if l.Name == server.Log || server.IsShared() {
+			urls = append(urls, l.URLs...)
+		}
+	}
+	return urls
 }
 
 func hostsOf(urls []string) (hosts []string) {

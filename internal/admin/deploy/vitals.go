@@ -24,6 +24,11 @@ type Usage struct {
 	Logs     []string  `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
+	// KnowsSharing says that its release can read a revision that has shared lookup servers.
+	KnowsSharing bool `json:"knows_sharing,omitempty"`
+	// Idle is why an instance in a shared lookup server is not running: the operator has stopped it, or it has failed.
+	// An instance reports its own start, readiness, folder and traffic. The other figures are the whole process's.
+	Idle string `json:"idle,omitempty"`
 
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell

@@ -113,7 +113,9 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 		err = c.awaitLogs(ctx, vouch)
 	}
 	if err != nil {
-		return errors.Join(err, c.each(stopped, c.Kill))
+		// An instance ends with its process. Stopped by itself, it would stay so when that is next started.
+		started := slices.DeleteFunc(stopped, func(name string) bool { return c.instance(name) != nil })
+		return errors.Join(err, c.each(started, c.Kill))
 	}
 	if upgrading {
 		return markVersion(c.Dir)
@@ -154,7 +156,7 @@ func (c *Cluster) leaderState(ctx context.Context, l *layout.Log) protocol.Seque
 	return slices.MaxFunc(states, func(a, b protocol.SequencerState) int { return int(a.Term - b.Term) })
 }
 
-func (c *Cluster) names() []string { return layout.Names(c.Layout().Nodes()) }
+func (c *Cluster) names() []string { return layout.Names(c.Layout().NodesAndInstances()) }
 
 func (c *Cluster) stopped() []string {
 	return slices.DeleteFunc(c.names(), func(name string) bool { return c.PID(name) != 0 })

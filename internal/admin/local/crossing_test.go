@@ -50,7 +50,7 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 		must(r.phone().Update(ctx, labels[i], labels[i]))
 	}
 	r.must(r.Change(func(s *deploy.Spec) {
-		next := local.Shape{Sequencers: 1, Cells: 1, Replicas: 2, Lookups: 1, Cores: 2, PartitionBits: 2, Period: 100 * time.Millisecond}
+		next := local.Shape{Sequencers: 1, Cells: 1, Replicas: 2, Cores: 2, PartitionBits: 2, Period: 100 * time.Millisecond}
 		s.Logs[0].Movers, s.Logs = replicas("mover"), append(s.Logs, next.Spec().Logs[1])
 	}))
 	r.settle()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,13 +31,40 @@ const (
 	portLimit = 5 * time.Second
 )
 
-func (c *Cluster) bundle(name string) string { return deploy.Bundle(c.Dir, name) }
+// The methods here also take the name of an instance in a shared lookup server. Start, Stop, Kill and Wipe
+// then leave the server's other instances alone. Pause and Cut strike the whole process.
+
+// instance returns the instance with a name, or nil if the name is not an instance's.
+func (c *Cluster) instance(name string) *layout.Node {
+	if n := c.Node(name); n != nil && n.Server != "" {
+		return n
+	}
+	return nil
+}
+
+func (c *Cluster) process(name string) string {
+	if n := c.instance(name); n != nil {
+		return n.Server
+	}
+	return name
+}
+
+func (c *Cluster) bundle(name string) string { return deploy.Bundle(c.Dir, c.process(name)) }
+
+// Data returns a node's data folder.
+func (c *Cluster) Data(name string) string {
+	data := deploy.Data(c.bundle(name))
+	if n := c.instance(name); n != nil {
+		return deploy.InstanceData(data, n.Log)
+	}
+	return data
+}
 
 // LogFile returns the file that a node's messages are appended to.
 func (c *Cluster) LogFile(name string) string { return filepath.Join(c.bundle(name), "node.log") }
 
 // PID returns a node's process, or zero if it is not running.
-func (c *Cluster) PID(name string) int { return node.Holder(deploy.Data(c.bundle(name))) }
+func (c *Cluster) PID(name string) int { return node.Holder(c.Data(name)) }
 
 // Start starts those of the named nodes that are not running, or of all nodes if none is named.
 // It runs this program as `node --dir BUNDLE`. The nodes may not be ready when it returns.
@@ -44,7 +72,16 @@ func (c *Cluster) Start(ctx context.Context, names ...string) error {
 	if len(names) == 0 {
 		names = c.names()
 	}
-	return c.each(names, func(name string) error {
+	processes := map[string]bool{}
+	for _, name := range names {
+		if processes[c.process(name)] = true; c.instance(name) == nil {
+			continue
+		}
+		if err := node.MarkStopped(c.Data(name), false); err != nil {
+			return err
+		}
+	}
+	return c.each(slices.Sorted(maps.Keys(processes)), func(name string) error {
 		if c.PID(name) != 0 {
 			return nil
 		}
@@ -120,6 +157,9 @@ func (c *Cluster) awaitNodes(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		names = c.names()
 	}
+	for _, name := range names { // a shared lookup server can be ready before all its logs are
+		names = slices.Concat(names, layout.Names(c.Layout().Instances(name)))
+	}
 	ctx, cancel := context.WithTimeout(ctx, readyLimit)
 	defer cancel()
 	waits := make([]func(context.Context) error, len(names))
@@ -134,8 +174,8 @@ func (c *Cluster) awaitReady(ctx context.Context, name string) error {
 		if usage, err := deploy.Vitals.Call(ctx, c.Net(), name, &rpc.None{}, time.Second); err == nil && usage.Ready {
 			return nil
 		}
-		if c.PID(name) == 0 {
-			return c.obituary(name)
+		if process := c.process(name); c.PID(process) == 0 {
+			return c.obituary(process)
 		}
 		if err := host.Sleep(ctx, host.OS{}, 5*pollInterval); err != nil {
 			return fmt.Errorf("%s is not ready (see %s): %w", name, c.LogFile(name), err)
@@ -164,18 +204,28 @@ func (c *Cluster) Kill(name string) error {
 }
 
 func (c *Cluster) end(ctx context.Context, name string, signals ...syscall.Signal) error {
+	if c.instance(name) != nil {
+		return cmp.Or(node.MarkStopped(c.Data(name), true), c.awaitEnd(ctx, name))
+	}
 	if c.PID(name) == 0 {
 		return nil
 	}
 	for _, s := range signals {
 		_ = c.signal(name, s) // it may have ended already, and the wait below tells
 	}
+	if err := c.awaitEnd(ctx, name); err != nil {
+		return err
+	}
+	c.awaitPorts(name)
+	return nil
+}
+
+func (c *Cluster) awaitEnd(ctx context.Context, name string) error {
 	for c.PID(name) != 0 {
 		if err := host.Sleep(ctx, host.OS{}, pollInterval); err != nil {
 			return fmt.Errorf("%s is still running: %w", name, err)
 		}
 	}
-	c.awaitPorts(name)
 	return nil
 }
 
@@ -213,6 +263,6 @@ func (c *Cluster) Wipe(name string) error {
 	if err := c.Kill(name); err != nil {
 		return err
 	}
-	data := deploy.Data(c.bundle(name))
+	data := c.Data(name)
 	return errors.Join(os.RemoveAll(data), os.Mkdir(data, 0o700))
 }

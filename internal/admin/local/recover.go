@@ -91,7 +91,7 @@ func (c *Cluster) AddLog() error {
 // RunFrom stops the nodes of the logs before one, and returns once that one is ready.
 func (c *Cluster) RunFrom(ctx context.Context, log string) error {
 	var earlier, own []string
-	for _, n := range c.Layout().Nodes() { // oldest first
+	for _, n := range c.Layout().NodesAndInstances() { // oldest first
 		if n.Log == log {
 			own = append(own, n.Name)
 		} else if len(own) == 0 {

@@ -17,9 +17,12 @@ type Shape struct {
 	Cells      int // 3, all voting
 	Followers  int // 0 more cells, which follow those
 	Replicas   int // 1 in each cell
-	Lookups    int // 0 lookup servers
+	Lookups    int // 0 lookup servers, which serve every log
 	Movers     int // 1 for each log that has a successor
 	Witnesses  int // 1
+	// Unshared gives each log that many lookup servers of its own, as release 0.5.0 needs. A crash then costs only one log a server.
+	// It is off because each log's processors idle while the other has the load. Set it to run that release. See journal/shared-lookup-servers.md.
+	Unshared bool
 	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch. It saves a process a log, which was
 	// not measured. It is off because a restored log could then fork, so set it only to test that. See journal/cold-start.md.
 	Unwitnessed bool
@@ -75,7 +78,13 @@ func (s Shape) Spec() *deploy.Spec {
 		if s.Audited && i > 0 {
 			l.Auditor, l.MaxAuditorLag = s.node(l.Name+"-auditor"), deploy.Duration(s.MaxAuditorLag)
 		}
+		if s.Unshared {
+			l.Lookups = s.lookups(l.Name + "-lookup")
+		}
 		spec.Logs = append(spec.Logs, l)
+	}
+	if !s.Unshared {
+		spec.Lookups = s.lookups("lookup")
 	}
 	return spec
 }
@@ -93,13 +102,12 @@ func (s Shape) log(index int) *deploy.LogSpec {
 		Name: name, Suite: suite, PartitionBits: s.PartitionBits, Period: deploy.Duration(s.Period), Window: deploy.Duration(s.Window),
 		IdleLease: deploy.Duration(idle), MoveLease: deploy.Duration(cmp.Or(s.MoveLease, min(shortLease, idle))),
 		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.witnesses(name), Cells: s.cells(name),
-		Lookups: s.lookups(name),
 	}
 }
 
-func (s Shape) lookups(log string) []*deploy.NodeSpec {
+func (s Shape) lookups(prefix string) []*deploy.NodeSpec {
 	s.Memory = max(s.Memory, s.LookupMemory)
-	return s.nodes(log+"-lookup", s.Lookups)
+	return s.nodes(prefix, s.Lookups)
 }
 
 func (s Shape) witnesses(log string) []*deploy.NodeSpec {

@@ -101,6 +101,9 @@ func TestRollingUpgrade(t *testing.T) {
 		if err == nil || !strings.Contains(string(said), "run this release") {
 			t.Errorf("before the roll, reserve said %q (%v)", said, err)
 		}
+		if said, err := exec.CommandContext(t.Context(), later, "init", r.sharingFile(), "--dir", r.Dir).CombinedOutput(); !strings.Contains(string(said), "upgrade every node first") {
+			t.Fatalf("before the roll, an init with shared lookup servers said %q (%v)", said, err)
+		}
 	}
 	r.roll(later, earlier, sequencersLast)
 	r.roll(earlier, later, sequencersLast)
@@ -128,6 +131,7 @@ func TestRollingUpgrade(t *testing.T) {
 	r.roll(later, earlier, sequencersLast)
 	r.command(later, "reserve", "new")
 	r.command(later, "update", "--device=newcomer", "signed-up-after-the-upgrade", "key")
+	r.shareLookups(later)
 
 	phone := r.phone()
 	for _, label := range erased {
@@ -141,6 +145,36 @@ func TestRollingUpgrade(t *testing.T) {
 			t.Fatalf("after the move, account %d is %q in log %d (%v)", i, found.Value, found.Log.Index, err)
 		}
 	}
+}
+
+// sharingFile writes a copy of the cluster file that has two shared lookup servers too.
+func (r *rig) sharingFile() string {
+	spec, path := must(deploy.ReadSpec(filepath.Join(r.Dir, "cluster.toml"))), filepath.Join(r.Dir, "sharing.toml")
+	spec.Lookups = replicas("lookup-1", "lookup-2")
+	for _, n := range spec.Lookups {
+		n.Address, n.Public = must(local.ReserveAddress(r.TempDir())), must(local.ReserveAddress(r.TempDir()))
+	}
+	r.must(deploy.WriteSpec(path, spec))
+	return path
+}
+
+// shareLookups replaces each log's own lookup servers as docs/shared-servers.md says, while a phone looks up.
+func (r *rig) shareLookups(program string) {
+	r.alice = r.phone()
+	r.update()
+	path, own := r.sharingFile(), layout.Names(slices.Concat(r.Layout().Logs[0].Lookups, r.Layout().Logs[1].Lookups))
+	r.underLoad(func() {
+		r.command(program, "init", path)
+		r.settle()
+		spec := must(deploy.ReadSpec(path))
+		spec.Logs[0].Lookups, spec.Logs[1].Lookups = nil, nil
+		r.must(deploy.WriteSpec(path, spec))
+		r.command(program, "init", path)
+		r.settle()
+		r.must(r.Stop(r.Context(), own...))
+		r.update()
+	})
+	r.command(program, "status")
 }
 
 var erased = []string{"erased-in-the-move", "erased-after-the-seal"}
@@ -169,7 +203,7 @@ const idleAccounts = 24_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
-	shape := local.Shape{Replicas: 2, Lookups: 2, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
+	shape := local.Shape{Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
 	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
 	defer draft.Close()
 	for _, m := range spec.Members() {

@@ -61,11 +61,12 @@ type Log struct {
 	moversTrouble string // which may be only their own network's
 }
 
-// Node is one process.
+// Node is one process, or one log's instance in a shared lookup server.
 type Node struct {
 	Name    string      `json:"name"`
 	Role    layout.Role `json:"role"`
 	Log     string      `json:"log"`
+	Server  string      `json:"server,omitempty"` // the process of an instance
 	Cell    string      `json:"cell,omitempty"`
 	PID     int         `json:"pid"` // zero if it did not answer
 	Data    string      `json:"data"`
@@ -92,7 +93,8 @@ type Node struct {
 
 // Collect asks every node at once. One that does not answer is reported as down.
 func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Report {
-	r, nodes := &Report{Time: time.Now()}, cluster.Nodes()
+	r := &Report{Time: time.Now()}
+	nodes := slices.DeleteFunc(cluster.NodesAndInstances(), (*layout.Node).IsShared) // its instances speak for it
 	r.Nodes = make([]*Node, len(nodes))
 	_ = host.Each(host.OS{}, len(nodes), callers, func(i int) error { // failures are in the report
 		r.Nodes[i] = ask(ctx, net, nodes[i])
@@ -170,7 +172,7 @@ func (r *Report) filled(ctx context.Context, o move.Operator, log *layout.Log) s
 }
 
 func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
-	n := &Node{Name: from.Name, Role: from.Role, Log: from.Log, Address: from.Address, Metrics: from.Metrics, State: "down"}
+	n := &Node{Name: from.Name, Role: from.Role, Log: from.Log, Server: from.Server, Address: from.Address, Metrics: from.Metrics, State: "down"}
 	if from.Public != "" {
 		n.URL = from.URL()
 	}
@@ -219,6 +221,8 @@ func (n *Node) state() string {
 	switch s := n.Sequencer; {
 	case n.Usage == nil:
 		return "down"
+	case n.Usage.Idle != "":
+		return "stopped"
 	case n.ready():
 		return "ready"
 	case n.Replica != nil && n.Replica.Phase != protocol.Serving:

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -28,10 +30,20 @@ func measure(before, now *Report) sample {
 	for _, l := range now.Logs {
 		used[l.Name] = new(deploy.Usage)
 	}
-	for _, n := range now.Nodes {
-		if was := earlier[n.Name]; was != nil && was.Usage != nil && n.Usage != nil && was.Usage.Started.Equal(n.Usage.Started) && used[n.Log] != nil {
-			addGrowth(used[n.Log], was.Usage, n.Usage)
-		}
+	steady := slices.DeleteFunc(slices.Clone(now.Nodes), func(n *Node) bool {
+		was := earlier[n.Name]
+		return was == nil || was.Usage == nil || n.Usage == nil || !was.Usage.Started.Equal(n.Usage.Started) || used[n.Log] == nil
+	})
+	// A shared lookup server's processor time is divided among its logs by their answers.
+	weight := func(n *Node) float64 {
+		return float64(1 + n.Usage.Traffic.Answered - earlier[n.Name].Usage.Traffic.Answered)
+	}
+	weights := map[string]float64{}
+	for _, n := range steady {
+		weights[cmp.Or(n.Server, n.Name)] += weight(n)
+	}
+	for _, n := range steady {
+		addGrowth(used[n.Log], earlier[n.Name].Usage, n.Usage, weight(n)/weights[cmp.Or(n.Server, n.Name)])
 	}
 	s := sample{now.Time, make(map[string]load)}
 	for _, l := range now.Logs {
@@ -43,8 +55,8 @@ func measure(before, now *Report) sample {
 	return s
 }
 
-func addGrowth(sum, before, now *deploy.Usage) {
-	sum.CPUSeconds += now.CPUSeconds - before.CPUSeconds
+func addGrowth(sum, before, now *deploy.Usage, processorShare float64) {
+	sum.CPUSeconds += (now.CPUSeconds - before.CPUSeconds) * processorShare
 	sum.Traffic.Answered += now.Traffic.Answered - before.Traffic.Answered
 	sum.Traffic.Refused += now.Traffic.Refused - before.Traffic.Refused
 	if len(sum.Traffic.Waits) == 0 {

@@ -115,8 +115,11 @@ func (l *Log) checkAbandoned(ctx context.Context, o move.Operator, of *layout.Lo
 	return err
 }
 
-// Waits says what keeps a server from copying or from voting, or is empty.
+// Waits says what keeps a server from running, from copying or from voting, or is empty.
 func (n *Node) Waits() string {
+	if n.Usage != nil && n.Usage.Idle != "" {
+		return n.Usage.Idle
+	}
 	if n.Replica == nil || n.Replica.Waiting == "" {
 		return ""
 	}

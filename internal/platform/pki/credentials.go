@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -84,6 +85,9 @@ func (c *Credentials) Accepting() *tls.Config {
 	config.ClientCAs, config.ClientAuth = c.roots, tls.RequireAndVerifyClientCert
 	return config
 }
+
+// Dialled returns the name of the node for which Dialling chose a TLS server name.
+func Dialled(tlsName string) string { return strings.TrimSuffix(tlsName, serverName("")) }
 
 func (c *Credentials) mutual() *tls.Config {
 	return &tls.Config{

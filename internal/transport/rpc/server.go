@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,6 +22,9 @@ type Server struct {
 	// Node finds a node in the layout. One that is not there may not call, whatever its certificate.
 	Node   func(name string) *layout.Node
 	Logger *slog.Logger
+	// Instance, if set, returns the calls and the credentials of an instance that shares this address, or else nils.
+	// A caller names the instance in its TLS handshake.
+	Instance func(name string) (*Mux, *pki.Credentials)
 
 	dispatcher Dispatcher
 }
@@ -55,31 +59,45 @@ func (s *Server) Flush(ctx context.Context) {
 }
 
 func (s *Server) converse(ctx context.Context, raw net.Conn) error {
-	config := s.Credentials().Accepting()
-	config.NextProtos = []string{protocolName}
-	conn := tlsconn.Server(raw, config)
+	conn := tlsconn.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		_, credentials := s.callee(pki.Dialled(hello.ServerName))
+		config := credentials.Accepting()
+		config.NextProtos = []string{protocolName}
+		return config, nil
+	}})
 	return s.dispatcher.Converse(ctx, conn, func(method string) (Clerk, error) {
-		caller, err := pki.Identify(conn.ConnectionState().PeerCertificates[0])
-		return s.clerk(caller, method), err
+		state := conn.ConnectionState()
+		caller, err := pki.Identify(state.PeerCertificates[0])
+		return s.clerk(caller, pki.Dialled(state.ServerName), method), err
 	})
+}
+
+// callee returns the instance with a name, or else the server itself.
+func (s *Server) callee(name string) (*Mux, *pki.Credentials) {
+	if s.Instance != nil {
+		if mux, credentials := s.Instance(name); mux != nil {
+			return mux, credentials
+		}
+	}
+	return s.Mux, s.Credentials()
 }
 
 var errStranger = errors.New("not in the layout")
 
 // clerk answers one method for another node, or an operator.
-func (s *Server) clerk(caller layout.Identity, method string) Clerk {
-	c := &desk{mux: s.Mux, caller: caller, method: method}
+func (s *Server) clerk(caller layout.Identity, callee, method string) Clerk {
+	c := &desk{caller: caller, method: method}
 	return func(request []byte) (Work, error) {
 		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil || n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
-		return nodeCall{c, request}, s.Mux.screen(method, request)
+		mux, _ := s.callee(callee) // an instance may restart while the connection lasts
+		return nodeCall{c, mux, request}, mux.screen(method, request)
 	}
 }
 
 // desk is what the calls on one connection share.
 type desk struct {
-	mux    *Mux
 	caller layout.Identity
 	method string
 	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
@@ -88,6 +106,7 @@ type desk struct {
 
 type nodeCall struct {
 	*desk
+	mux     *Mux
 	request []byte
 }
 

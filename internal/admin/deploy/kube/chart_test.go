@@ -162,7 +162,7 @@ func (r *release) metric(node, name string) (value float64) {
 }
 
 func (r *release) checkPhoneServices() {
-	for service, want := range map[string]string{"phones-old": "old-lookup-1-0 old-lookup-2-0", "registrar-phones": "registrar-0", "old-seq-2": "old-seq-2-0"} {
+	for service, want := range map[string]string{"phones": "lookup-1-0 lookup-2-0", "phones-old": "lookup-1-0 lookup-2-0", "registrar-phones": "registrar-0", "old-seq-2": "old-seq-2-0"} {
 		selector := r.run("", "kubectl", "get", "service", service, "-o", `go-template={{range $k, $v := .spec.selector}}{{$k}}={{$v}},{{end}}`)
 		if got := r.run("", "kubectl", "get", "pods", "-l", strings.TrimSuffix(selector, ","), "-o", "jsonpath={.items[*].metadata.name}"); got != want {
 			r.Errorf("the Service %s leads to %q, want %q", service, got, want)
@@ -245,7 +245,7 @@ func (r *release) rollTo(image string) {
 // rollCrashed starts with every lookup server and the last replica crashing, and their peers out of date.
 func (r *release) rollCrashed() {
 	r.helm(brokenImage)
-	for _, node := range []string{"old-lookup-1", "old-lookup-2", "old-c-2"} {
+	for _, node := range []string{"lookup-1", "lookup-2", "old-c-2"} {
 		r.run("", "kubectl", "delete", "pod", node+"-0")
 		r.await(node+" to crash", func() bool { return r.pod(node).Status.Message == "it crashes" })
 	}

@@ -44,7 +44,7 @@ func Select(f *deploy.Folder, names []string) (nodes []*layout.Node, err error) 
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		switch n := f.Node(name); {
-		case n == nil:
+		case n == nil || n.Server != "":
 			return nil, fmt.Errorf("there is no node called %q", name)
 		case n.Role == layout.Auditor:
 			return nil, fmt.Errorf("%s is an auditor, which the chart does not run: its key is not the operator's to hold", name)

@@ -62,9 +62,10 @@ var faults = []fault{
 	{"strand-replica", moving, func(t *trial) { t.strand(t.anyOf(t.old.Replicas())) }},
 	{"lose-new-log", moving, (*trial).loseNewLog},
 	{"pause-movers", moving, func(t *trial) { t.pause(outage, layout.Names(t.old.Movers)...); t.kill(t.anyOf(t.old.Movers)) }},
-	{"kill-lookups", moving, func(t *trial) { t.kill(t.lookupServers()...); t.sleep(outage) }},
+	{"kill-lookups", moving, func(t *trial) { t.kill(t.processes(t.lookupServers())...); t.sleep(outage) }},
 	{"pause-lookups", moving, func(t *trial) { t.pause(2*outage, t.lookupServers()...) }},
 	{"strand-lookups", moving, func(t *trial) { t.strand(t.lookupServers()...) }},
+	{"empty-lookup", moving, (*trial).emptyLookup},
 	{"fill-lookups", prepared, (*trial).fillLookups},
 	{"old-auditors", prepared, (*trial).oldAuditors},
 	{"empty-auditors", prepared, func(t *trial) { t.wipe(t.auditors()...); t.sleep(outage) }},
@@ -181,8 +182,11 @@ func (t *trial) restore(nodes []*layout.Node) {
 	t.expectHalt(names, func() {})
 }
 
-// lookupServers returns one of each log that has any.
+// lookupServers returns one of each log that has any. Of shared servers, those are the instances of one.
 func (t *trial) lookupServers() (names []string) {
+	if cluster := t.Site.Layout(); len(cluster.Lookups) > 0 {
+		return layout.Names(cluster.Instances(t.anyOf(cluster.Lookups)))
+	}
 	for _, log := range []*layout.Log{t.old, t.new} {
 		if len(log.Lookups) > 0 {
 			names = append(names, t.anyOf(log.Lookups))
@@ -191,13 +195,21 @@ func (t *trial) lookupServers() (names []string) {
 	return names
 }
 
+// emptyLookup takes one log's files from one lookup server. A shared server goes on with the other log.
+func (t *trial) emptyLookup() {
+	if names := t.lookupServers(); len(names) > 0 {
+		t.wipe(names[t.random.IntN(len(names))])
+		t.sleep(outage)
+	}
+}
+
 // fillLookups gives lookup servers too little memory for their labels, and then gives it back.
 func (t *trial) fillLookups() {
-	names, memory := t.lookupServers(), map[string]deploy.Bytes{}
+	names, memory := t.processes(t.lookupServers()), map[string]deploy.Bytes{}
 	for range 2 {
 		t.step(func() error {
 			return t.Site.Change(func(spec *deploy.Spec) {
-				for _, n := range slices.Concat(spec.Logs[0].Lookups, spec.Logs[1].Lookups) {
+				for _, n := range spec.Members() {
 					if slices.Contains(names, n.Name) {
 						n.Memory, memory[n.Name] = cmp.Or(memory[n.Name], 64<<20), n.Memory
 					}
@@ -222,7 +234,14 @@ func (t *trial) flipPartition() {
 }
 
 func (t *trial) loseNewLog() {
-	nodes := layout.Names(slices.Concat(t.new.Sequencers, t.new.Replicas(), t.new.Lookups))
+	var nodes []string
+	for _, n := range slices.Concat(t.new.Sequencers, t.new.Replicas(), t.new.Lookups) {
+		if n.Server != "" { // its process must go on serving the old log
+			t.kill(n.Name)
+		} else {
+			nodes = append(nodes, n.Name)
+		}
+	}
 	t.setCut(local.Cut{Deaf: true, Mute: true, Phones: true}, nodes...)
 	t.step(func() error { return t.probes.withoutNewLog(t.ctx) })
 	t.sleep(outage)

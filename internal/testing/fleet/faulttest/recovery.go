@@ -47,7 +47,7 @@ func (o *faultTest) playRecovery(ctx context.Context, d *drill.Drill) error {
 		})
 		t.die(cell)
 		t.sleep(2 * outage)
-		t.die(slices.DeleteFunc(o.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Log != o.old.Name || n.Role == layout.Witness }))
+		t.die(slices.DeleteFunc(o.Site.Layout().NodesAndInstances(), func(n *layout.Node) bool { return n.Log != o.old.Name || n.Role == layout.Witness }))
 		t.step(func() error {
 			return o.await(ctx, "the old log to stop", func() bool { return o.leaderState(ctx, o.old).Leader == "" })
 		})

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -60,7 +59,17 @@ func (t *trial) pause(d time.Duration, nodes ...string) {
 }
 
 func (t *trial) setCut(cut local.Cut, nodes ...string) {
-	t.each(nodes, func(node string) error { return t.Site.Cut(node, cut) })
+	t.each(t.processes(nodes), func(node string) error { return t.Site.Cut(node, cut) })
+}
+
+// processes names those that run the nodes, each once.
+func (t *trial) processes(names []string) (processes []string) {
+	for _, name := range names {
+		if n := t.Site.Node(name); n != nil && !slices.Contains(processes, n.Process()) { // a step that failed leaves an empty name
+			processes = append(processes, n.Process())
+		}
+	}
+	return processes
 }
 
 func (t *trial) cut(cut local.Cut, d time.Duration, nodes ...string) {
@@ -93,7 +102,7 @@ func without(nodes []*layout.Node, unwanted ...string) []string {
 	return slices.DeleteFunc(layout.Names(nodes), func(name string) bool { return slices.Contains(unwanted, name) })
 }
 
-func (t *trial) data(node string) string { return deploy.Data(deploy.Bundle(t.Dir, node)) }
+func (t *trial) data(node string) string { return t.Site.Data(node) }
 
 // The suffixes of folders beside a node's data.
 const (

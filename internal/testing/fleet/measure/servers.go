@@ -73,7 +73,7 @@ func voterReads(nodes map[string]Node) (calls uint64) {
 	for _, node := range nodes {
 		if node.Role == "lookup" {
 			calls += node.VoterReads
-		} else if !shielded[node.Log] {
+		} else if !shielded[node.Log] && !shielded[""] { // a shared lookup server names no log
 			calls += node.Searches + node.Questions
 		}
 	}

@@ -100,7 +100,7 @@ func (r *Run) roleOf(machine string) string {
 			}
 		}
 		if len(logs) > 0 {
-			return strings.Join(slices.Sorted(maps.Keys(logs)), "+") + " " + role
+			return strings.TrimSpace(strings.Join(slices.Sorted(maps.Keys(logs)), "+") + " " + role)
 		}
 	}
 	return "other"

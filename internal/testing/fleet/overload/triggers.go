@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -134,7 +135,7 @@ func (s *strike) pauseRange(ctx context.Context) error {
 }
 
 func (s *strike) slowLookup(ctx context.Context) error {
-	return s.slow(ctx, s.target.Lookups[s.choice%len(s.target.Lookups)].Name)
+	return s.slow(ctx, s.target.Lookups[s.choice%len(s.target.Lookups)].Process())
 }
 
 func (s *strike) slowCell(ctx context.Context) error {
@@ -173,10 +174,10 @@ func (s *strike) afflict(ctx context.Context, names []string, harm, mend func(na
 
 // restartLookups kills the lookup servers of both logs. They load again under their shares, and the trigger ends when all are ready.
 func (s *strike) restartLookups(ctx context.Context) error {
-	var servers, replicas []*layout.Node
-	for _, log := range s.Site.Layout().Logs {
-		servers, replicas = append(servers, log.Lookups...), append(replicas, log.Replicas()...)
+	withRole := func(role layout.Role) []*layout.Node {
+		return slices.DeleteFunc(s.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Role != role })
 	}
+	servers, replicas := withRole(layout.Lookup), withRole(layout.Replica)
 	s.outage.from = time.Now()
 	defer func() { s.outage.to = time.Now() }()
 	err := host.Each(host.OS{}, len(servers), len(servers), func(i int) error { return s.Site.Kill(servers[i].Name) })

@@ -103,7 +103,7 @@ func (in *Injector) Apply(ctx context.Context, f Fault) (*Hit, error) {
 		if node.Name == leading {
 			hit.Leader = log.Name
 		}
-		err = errors.Join(err, in.strike(f.Kind, node.Name))
+		err = errors.Join(err, in.strike(kindFor(f.Kind, node), node.Name))
 	}
 	return hit, err
 }
@@ -137,13 +137,13 @@ func candidates(log *layout.Log, choice, leading string) []*layout.Node {
 	return slices.Concat(log.Sequencers, log.Replicas(), log.Lookups)
 }
 
-// hold takes one or all of the nodes that no other fault holds.
+// hold takes one or all of the nodes that no other fault holds. One lookup server is always a whole process.
 func (in *Injector) hold(nodes []*layout.Node, every bool) []*layout.Node {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	nodes = slices.DeleteFunc(nodes, func(n *layout.Node) bool { return in.held[n.Name] })
+	nodes = slices.DeleteFunc(nodes, func(n *layout.Node) bool { return in.held[n.Name] || in.held[n.Process()] })
 	if !every && len(nodes) > 0 {
-		nodes = []*layout.Node{nodes[in.Random.IntN(len(nodes))]}
+		nodes = []*layout.Node{in.Cluster.Node(nodes[in.Random.IntN(len(nodes))].Process())}
 	}
 	if in.held == nil {
 		in.held = map[string]bool{}
@@ -152,6 +152,15 @@ func (in *Injector) hold(nodes []*layout.Node, every bool) []*layout.Node {
 		in.held[n.Name] = true
 	}
 	return nodes
+}
+
+// kindFor returns what a fault does to a node. An instance is hit only when its whole log is, and pausing
+// or cutting off its process would take the other log too. So the instance is stopped instead.
+func kindFor(kind FaultKind, node *layout.Node) FaultKind {
+	if node.Server != "" && kind != Wipe {
+		return Kill
+	}
+	return kind
 }
 
 func (in *Injector) strike(kind FaultKind, node string) error {
@@ -172,7 +181,7 @@ func (in *Injector) strike(kind FaultKind, node string) error {
 // Mend undoes a fault. It does not wait for the nodes to be ready.
 func (in *Injector) Mend(ctx context.Context, hit *Hit) (err error) {
 	for _, node := range hit.Nodes {
-		switch hit.Kind {
+		switch kindFor(hit.Kind, node) {
 		case Pause:
 			err = errors.Join(err, in.Cluster.Resume(node.Name))
 		case Cut:

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // Model is a spec's cluster in miniature, on this machine. Its replicas and lookup servers have the
@@ -40,10 +41,10 @@ const (
 func (s *Spec) Model(scale float64) (*Model, error) {
 	small, share := *s, scale/s.Scale
 	small.Old.Replicas.Count, small.New.Replicas.Count = modelReplicas, modelReplicas
-	m := &Model{lookupMemory: map[string]deploy.Bytes{}, spec: small.shape(&small.Old).Spec(), pools: map[[2]int]*pool{}}
-	m.spec.Logs[1] = small.shape(&small.New).Spec().Logs[1]
+	m := &Model{lookupMemory: map[string]deploy.Bytes{}, spec: small.cluster(), pools: map[[2]int]*pool{}}
+	m.addLookups(m.spec.Lookups, s.Lookups, share)
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
-		if l.Replicas.Cores == 0 || l.Lookups.Cores == 0 {
+		if l.Replicas.Cores == 0 || max(l.Lookups.Cores, s.Lookups.Cores) == 0 {
 			return nil, errors.New("a model needs the cores of the replicas and the lookup servers")
 		}
 		log, machines := m.spec.Logs[i], l.Replicas.Machines
@@ -55,13 +56,17 @@ func (s *Spec) Model(scale float64) (*Model, error) {
 				m.add(n, machines, cores)
 			}
 		}
-		for j, n := range log.Lookups {
-			n.Memory, n.Reserves = deploy.Bytes(share*float64(l.Lookups.Memory))+lookupFixed, min(share, 1)
-			m.add(n, [2]int{l.Lookups.Machines[0] + j, l.Lookups.Machines[0] + j}, share*float64(l.Lookups.Cores))
-			m.lookupMemory[n.Name] = n.Memory
-		}
+		m.addLookups(log.Lookups, l.Lookups, share)
 	}
 	return m, nil
+}
+
+func (m *Model) addLookups(servers []*deploy.NodeSpec, g Group, share float64) {
+	for i, n := range servers {
+		n.Memory, n.Reserves = deploy.Bytes(share*float64(g.Memory))+lookupFixed, min(share, 1)
+		m.add(n, [2]int{g.Machines[0] + i, g.Machines[0] + i}, share*float64(g.Cores))
+		m.lookupMemory[n.Name] = n.Memory
+	}
 }
 
 func (m *Model) add(n *deploy.NodeSpec, machines [2]int, cores float64) {
@@ -81,8 +86,8 @@ func (m *Model) Cluster(roomy bool) *deploy.Spec {
 }
 
 func (m *Model) sizeLookups(spec *deploy.Spec, times deploy.Bytes) {
-	for _, log := range spec.Logs {
-		for _, n := range log.Lookups {
+	for _, n := range spec.Members() {
+		if n.Role == layout.Lookup {
 			n.Memory = times * m.lookupMemory[n.Name]
 		}
 	}

@@ -116,7 +116,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	if access.Unpiped {
 		metered.Transport = s.Edge.HTTP
 	}
-	for _, n := range s.Layout().Nodes() {
+	for _, n := range s.Layout().NodesAndInstances() {
 		metered.Logs[n.URL()] = max(slices.Index(s.Logs(), n.Log), 0)
 	}
 	s.options.Transport, s.options.Tokens = metered, newTokens(cluster.Minter()).token

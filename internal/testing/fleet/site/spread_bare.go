@@ -17,7 +17,7 @@ func (m *Machine) echoes() (nodes []*layout.Node) {
 	for _, log := range m.Layout().Logs {
 		for _, n := range log.Entrances() {
 			if !slices.ContainsFunc(nodes, func(other *layout.Node) bool { return m.echoAddress(other) == m.echoAddress(n) }) {
-				nodes = append(nodes, n)
+				nodes = append(nodes, m.Node(n.Process()))
 			}
 		}
 	}

@@ -41,6 +41,8 @@ type Spec struct {
 
 	Old LogSpec `toml:"old"`
 	New LogSpec `toml:"new"`
+	// Lookups are the lookup servers that serve both logs.
+	Lookups Group `toml:"lookups"`
 	// Mirror, if it has a count, is the replicas of a second deployment with the same keys and the same past, on
 	// machines of its own. They build that past, and devices are made in it. No measured node knows of them.
 	Mirror Group `toml:"mirror"`
@@ -53,7 +55,7 @@ type LogSpec struct {
 	Followers  int   `toml:"followers"`
 	Sequencers Group `toml:"sequencers"`
 	Replicas   Group `toml:"replicas"`
-	Lookups    Group `toml:"lookups"`
+	Lookups    Group `toml:"lookups"` // that serve only this log
 	Movers     Group `toml:"movers"`
 	Witnesses  Group `toml:"witnesses"`
 	// Auditor, if it has a count, is the old log's closing auditor, or puts the new log in auditing mode.
@@ -62,10 +64,11 @@ type LogSpec struct {
 
 // Group is the nodes of one role, spread evenly and in order over a run of machines.
 type Group struct {
-	Count    int          `toml:"count"`
-	Machines [2]int       `toml:"machines"` // the first and the last
-	Memory   deploy.Bytes `toml:"memory"`
-	Cores    int          `toml:"cores"`
+	Count      int          `toml:"count"`
+	Machines   [2]int       `toml:"machines"` // the first and the last
+	Memory     deploy.Bytes `toml:"memory"`
+	Cores      int          `toml:"cores"`
+	MirrorData string       `toml:"mirror_data"` // see deploy.NodeSpec
 }
 
 const (
@@ -110,7 +113,8 @@ func (s *Spec) check() error {
 	case s.PastEnd.IsZero():
 		return errors.New("it needs a past_end, such as 2027-01-04T12:00:00Z, so that all machines build the same past")
 	}
-	return cmp.Or(population.CheckScale(s.Scale), s.Old.check("old"), s.New.check("new"), (&LogSpec{Cells: 1, Replicas: s.Mirror}).check("mirror"))
+	return cmp.Or(population.CheckScale(s.Scale), s.Old.check("old"), s.New.check("new"), (&LogSpec{Cells: 1, Replicas: s.Mirror}).check("mirror"),
+		(&LogSpec{Lookups: s.Lookups}).check("lookups"))
 }
 
 func (l *LogSpec) check(name string) error {
@@ -139,8 +143,7 @@ type placement struct {
 }
 
 func (s *Spec) place() *placement {
-	p := &placement{s.shape(&s.Old).Spec(), map[string]int{}, map[string]int{}}
-	p.Logs[1] = s.shape(&s.New).Spec().Logs[1]
+	p := &placement{s.cluster(), map[string]int{}, map[string]int{}}
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
 		var replicas []*deploy.NodeSpec
 		for _, cell := range p.Logs[i].Cells {
@@ -155,6 +158,7 @@ func (s *Spec) place() *placement {
 	// These take their ports last, so that they can be added to a cluster without moving other nodes.
 	p.deal(s, p.Logs[0].Lookups, s.Old.Lookups, true)
 	p.deal(s, p.Logs[1].Lookups, s.New.Lookups, true)
+	p.deal(s, p.Lookups, s.Lookups, true)
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
 		if auditor := p.Logs[i].Auditor; auditor != nil {
 			p.deal(s, []*deploy.NodeSpec{auditor}, l.Auditor, false)
@@ -192,10 +196,17 @@ func (p *placement) on(machine int) []string {
 	return nodes
 }
 
+// cluster returns the spec's nodes, with no addresses and no resources.
+func (s *Spec) cluster() *deploy.Spec {
+	spec := s.shape(&s.Old).Spec()
+	spec.Logs[1], spec.Lookups = s.shape(&s.New).Spec().Logs[1], local.Shape{Lookups: s.Lookups.Count}.Spec().Lookups
+	return spec
+}
+
 func (s *Spec) shape(l *LogSpec) local.Shape {
 	return local.Shape{
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
-		Lookups: l.Lookups.Count, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
+		Lookups: l.Lookups.Count, Unshared: true, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
 		ClosingAuditor: s.Old.Auditor.Count > 0, Audited: s.New.Auditor.Count > 0,
 		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
 	}
@@ -210,7 +221,7 @@ func (p *placement) deal(s *Spec, nodes []*deploy.NodeSpec, g Group, public bool
 			return net.JoinHostPort(host, strconv.Itoa(s.FirstPort+p.ports[host]-1))
 		}
 		p.machines[n.Name] = machine
-		n.Address, n.Metrics, n.Memory, n.Cores = address(), address(), g.Memory, g.Cores
+		n.Address, n.Metrics, n.Memory, n.Cores, n.MirrorData = address(), address(), g.Memory, g.Cores, g.MirrorData
 		if public {
 			n.Public = address()
 		}

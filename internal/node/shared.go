@@ -1,0 +1,172 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/lookup/shared"
+	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// sharedServer gives the instances of a shared lookup server their folders, keys and metrics, and its sockets.
+type sharedServer struct {
+	*shared.Server
+	node    *node
+	running sync.Map // *instance by log
+}
+
+// instance is one that is running.
+type instance struct {
+	*service
+	started time.Time
+	mux     *rpc.Mux
+	mount   *gateway.Mount
+	metrics *prometheus.Registry
+}
+
+func (n *node) sharedService(env *role.Env) *service {
+	s := &sharedServer{node: n}
+	s.Server = shared.New(env, shared.Options{
+		Open: s.open, Delete: n.deleteInstance,
+		Stopped: func(log string) bool { return IsStopped(deploy.InstanceData(n.Data, log)) },
+	})
+	StopInstance.Handle(env.Mux, s.serveStop)
+	n.shared = s
+	return &service{run: s.Run, ready: s.Ready, adopt: s.adopt, ops: servedOps, loading: s.loading}
+}
+
+// open implements shared.Options.Open.
+func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.Instance, err error) {
+	n, held := s.node, new(closers)
+	defer func() {
+		if err != nil {
+			held.close()
+		}
+	}()
+	keys, net, err := n.folder.OpenInstance(self.Log)
+	if err != nil {
+		return nil, err
+	}
+	held.add(net.Close)
+	i := &instance{started: time.Now(), mux: s.newMux(self.Log), metrics: prometheus.NewRegistry()}
+	env := &role.Env{
+		Self: self.Identity, Host: host.OS{}, Net: net, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler,
+		Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"node": self.Name, "log": self.Log}, i.metrics), TokenKeys: n.folder.NewTokenKeys(),
+	}
+	if env.Disk, err = takeFolder(deploy.InstanceData(n.Data, self.Log), source(), self, held); err != nil {
+		return nil, err
+	}
+	if env.Mirror, err = takeFolder(n.mirrorOf(self), source(), self, held); err != nil {
+		return nil, err
+	}
+	if i.service, err = lookupService(n.folder, env, keys); err != nil {
+		return nil, err
+	}
+	i.mount = &gateway.Mount{Backend: i.backend, Meters: gateway.NewMeters(i.ops, env.Metrics)}
+	return &shared.Instance{Ready: i.ready, Sealed: i.sealed, Run: func(ctx context.Context) error {
+		defer held.close()
+		s.running.Store(self.Log, i)
+		defer s.running.Delete(self.Log)
+		return i.run(ctx)
+	}}, nil
+}
+
+// newMux returns the calls that a log's instance answers even while it is not running.
+func (s *sharedServer) newMux(log string) *rpc.Mux {
+	mux := &rpc.Mux{Log: log}
+	deploy.Vitals.Handle(mux, func(context.Context, *rpc.None) (*deploy.Usage, error) {
+		i := cmp.Or(s.instance(log), &instance{metrics: prometheus.NewRegistry()})
+		u, err := s.node.usage(deploy.InstanceData(s.node.Data, log), i.metrics)
+		if err == nil {
+			u.Started, u.Ready, u.Idle = i.started, s.node.readyFor(log), s.Idle(log)
+		}
+		return u, err
+	})
+	return mux
+}
+
+// instance returns nil unless the log's is running.
+func (s *sharedServer) instance(log string) *instance {
+	found, _ := s.running.Load(log)
+	i, _ := found.(*instance)
+	return i
+}
+
+// instances yields those that are running. A nil server has none.
+func (s *sharedServer) instances(yield func(*instance) bool) {
+	if s != nil {
+		s.running.Range(func(_, i any) bool { return yield(i.(*instance)) })
+	}
+}
+
+// callee implements rpc.Server.Instance.
+func (s *sharedServer) callee(name string) (*rpc.Mux, *pki.Credentials) {
+	self := s.node.folder.Node(name)
+	if self == nil || self.Server != s.node.self.Name {
+		return nil, nil
+	}
+	switch i, credentials := s.instance(self.Log), s.node.folder.InstanceCredentials(self.Log); {
+	case credentials == nil:
+		return nil, nil
+	case i == nil:
+		return s.newMux(self.Log), credentials
+	default:
+		return i.mux, credentials
+	}
+}
+
+// notServing answers for a log whose instance is not running. Phones of every release take this refusal as they
+// take a closed port: they ask another server, and look for the log's archive or a recovery's notice.
+var notServing = &gateway.Mount{Backend: func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+	return api.Reply{}, api.Errorf(api.Unavailable, "this server is not serving that log")
+}}
+
+// mount implements gateway.Config.Mount.
+func (s *sharedServer) mount(at gateway.Address) *gateway.Mount {
+	log := s.node.folder.LogAt(at.Host, at.Path, at.Piped)
+	switch i := s.instance(log); {
+	case i != nil:
+		return i.mount
+	case log != "", len(at.Path) > 0: // the path may be of a log that a revision is about to bring
+		return notServing
+	}
+	return nil
+}
+
+// loading reports whether no instance has anything to answer from.
+func (s *sharedServer) loading() bool {
+	for i := range s.instances {
+		if !i.loading() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sharedServer) adopt() {
+	for i := range s.instances {
+		if i.adopt != nil {
+			i.adopt()
+		}
+	}
+}
+
+var instanceReady = prometheus.NewDesc("keyferry_lookup_ready", "1 if a shared lookup server is ready for a log.", []string{"node", "log"}, nil)
+
+func (s *sharedServer) collectReadiness(metrics chan<- prometheus.Metric) {
+	for _, self := range s.node.folder.Layout().Instances(s.node.self.Name) {
+		metrics <- prometheus.MustNewConstMetric(instanceReady, prometheus.GaugeValue, oneIf(s.node.readyFor(self.Log)), self.Name, self.Log)
+	}
+}
