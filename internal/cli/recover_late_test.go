@@ -96,7 +96,7 @@ func TestTheRepeatOfALateErasureAsksBeforeItDestroysALaterValue(t *testing.T) {
 	d.recoverBeforeATrailIsBrought()
 	d.run(0, "update", "--device=another", "leaver", "later")
 	d.says(1, "--including-later", "erase", "leaver")
-	d.phone("reader", "").sees("leaver", "later")
+	d.says(0, "later", "lookup", "--device=another", "leaver") // a new phone could be shown the head before
 	d.run(0, "erase", "account-0")
 	d.run(0, "erase", "leaver", "--including-later")
 	d.phone("second reader", "").sees("leaver", "erased")
