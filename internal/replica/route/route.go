@@ -45,6 +45,7 @@ type Router struct {
 	env     *role.Env
 	shared  sharedAnswers
 	classes *classes
+	arrears *arrears
 	writers rpc.Peers // an update's wait and its failure say little of how its replica reads
 	links   links
 
@@ -68,6 +69,7 @@ func New(env *role.Env, o Options) *Router {
 		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
 		classes: newClasses(env, len(o.Follower.Place().Log.Replicas())),
+		arrears: newArrears(env),
 		writers: rpc.Peers{Host: env.Host},
 		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
@@ -112,6 +114,9 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	}
 	x := &request{Router: r, question: *question}
 	open, err := x.parse(ctx, grant)
+	if err == nil && !question.Here && x.isInArrears(ctx, open) { // a part of a peer's request has waited there
+		err = r.enterInArrears(ctx)
+	}
 	it := &x.lone[0]
 	switch {
 	case err != nil:
