@@ -40,7 +40,12 @@ Only the chosen design was built.
 - `status` has one lasting effect, once, in the operator's original folder. In `viewer/` it has none.
 - Bundles that were copied to their machines, and the chart's pods, are not ready until one command has run. The first deployment in the manual of 0.5.0 runs `status` at that point, but its page on the chart does not.
 
+## A wrong guess
+
+The first version let a voucher last a day, and accepted that it outlived a start by `vouch` from another folder. A reviewer, a model, forked a real log that way: `vouch` in a copy, a reset, and then `status` in the original.
+The chart's page even advised that copy. Now `vouch` at size 0 spends the voucher, or refuses in a folder whose `config/` shows that another may hold one. A voucher lasts an hour, so it allows no start that the old rule refused.
+
 ## What is left
 
-A second start still needs no explicit word in two cases: the operator's disk is rolled back to a block-level snapshot from before the first start, or the log was started by `vouch` from another folder and the original has not been used since.
-Both also need every node and witness to be reset. A voucher expires after a day to bound them. `keyferry up` vouches for a trial cluster as before.
+Within that hour, a block-level snapshot of the operator's disk from before the first start brings the voucher back. If every node and witness is reset too, the whole world has gone back, and nothing could tell.
+`keyferry up` vouches for a trial cluster as before.

@@ -46,6 +46,11 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error 
 	if err := cmp.Or(checkNoNotice(ctx, f, log), checkReopened(ctx, f, log)); err != nil {
 		return err
 	}
+	if size == 0 {
+		if err := f.ForgoVoucher(log); err != nil {
+			return err
+		}
+	}
 	_, err = protocol.Vouch.CallAny(ctx, f.Net(), new(rpc.Rotation), layout.Names(log.Sequencers), new(kt.Size(size)), 2*time.Second)
 	if err != nil {
 		return err

@@ -23,11 +23,12 @@ import (
 // word like any cold start. Init leaves that word in the operator's folder, outside every bundle, as a voucher.
 //
 // The invariant: a voucher is sent to a leader at most once. It is deleted durably before it is sent, and a copy of it is void.
+// Nor does it outlast a first start that the operator vouches for: see Folder.ForgoVoucher.
 
 const (
 	vouchersDir = "vouchers"
-	// voucherLife bounds the harm of a voucher whose log was started from another folder, or that a snapshot of the disk brings back.
-	voucherLife = 24 * time.Hour
+	// voucherLife bounds the harm of a voucher that a snapshot of the disk brings back.
+	voucherLife = time.Hour
 
 	voucherCallLimit = 2 * time.Second
 	firstHeadLimit   = 5 * time.Second
@@ -35,8 +36,9 @@ const (
 	VoucherPoll = 100 * time.Millisecond
 )
 
-// voucher is the path of an empty file. A second file holds its stamp, which no copy of the first can match.
-type voucher string
+// voucher is the paths of an empty file and of its stamp, which no copy of that file can match.
+// The stamp is in config/, so that every operator's copy knows that a voucher is out.
+type voucher struct{ file, stampFile string }
 
 // voucherStamp ties a voucher to its log's keys, and to one file. No program can set a file's time of change.
 type voucherStamp struct {
@@ -48,49 +50,67 @@ type voucherStamp struct {
 func (*voucherStamp) format() string { return "keyferry voucher 1" }
 
 func voucherOf(dir, log string) voucher {
-	return voucher(filepath.Join(dir, vouchersDir, log+".unspent"))
+	return voucher{filepath.Join(dir, vouchersDir, log+".unspent"), filepath.Join(dir, configDir, "voucher-"+log+".json")}
 }
 
-func (v voucher) stampFile() string { return string(v) + ".json" }
+func (s *voucherStamp) expired(now time.Time) bool {
+	return now.Sub(time.Unix(0, s.Changed)).Abs() > voucherLife
+}
 
 func (v voucher) stamp(log *layout.Log) (voucherStamp, error) {
 	var stat unix.Stat_t
-	err := unix.Stat(string(v), &stat)
+	err := unix.Stat(v.file, &stat)
 	return voucherStamp{log.ID(), stat.Ino, stat.Ctim.Nano()}, err
 }
 
 func (v voucher) issue(log *layout.Log) error {
-	if err := Save(string(v), nil); err != nil {
+	if err := Save(v.file, nil); err != nil {
 		return err
 	}
 	stamp, err := v.stamp(log)
 	if err != nil {
 		return err
 	}
-	return Save(v.stampFile(), encode(&stamp))
+	return Save(v.stampFile, encode(&stamp))
 }
 
 // valid reports whether the file is the very one that Init made for the log, and has not expired.
 func (v voucher) valid(log *layout.Log, now time.Time) bool {
 	var issued voucherStamp
 	found, err := v.stamp(log)
-	return err == nil && load(v.stampFile(), &issued) == nil && found == issued && now.Sub(time.Unix(0, issued.Changed)).Abs() <= voucherLife
+	return err == nil && load(v.stampFile, &issued) == nil && found == issued && !issued.expired(now)
 }
 
 // spend deletes the voucher durably. It reports true to at most one of any number of callers.
 func (v voucher) spend() (bool, error) {
-	if err := os.Remove(string(v)); errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(v.file); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	err := errors.Join(os.Remove(v.stampFile()), flushPath(filepath.Dir(string(v))))
+	err := errors.Join(os.Remove(v.stampFile), flushPath(filepath.Dir(v.file)))
 	return err == nil, err
 }
 
 // HasVoucher reports whether this folder can still give a log its first start.
 func (f *Folder) HasVoucher(log *layout.Log) bool {
 	return voucherOf(f.Dir, log.Name).valid(log, time.Now())
+}
+
+// ForgoVoucher must succeed before the operator vouches for a log's first start. It spends this folder's voucher,
+// and fails if the folder is a copy of one that may still have its own.
+func (f *Folder) ForgoVoucher(log *layout.Log) error {
+	v := voucherOf(f.Dir, log.Name)
+	if f.HasVoucher(log) {
+		_, err := v.spend()
+		return err
+	}
+	var issued voucherStamp
+	if err := loadIfThere(v.stampFile, &issued); err != nil || issued.Log != log.ID() || issued.expired(time.Now()) {
+		return err
+	}
+	return fmt.Errorf("the folder in which init created log %q may still have its voucher, and could start the log a second time. "+
+		"Run `keyferry status` in that folder instead. If you cannot, delete its %s/, and then %s", log.Name, vouchersDir, v.stampFile)
 }
 
 // OfferVoucher starts a new log if it waits only for the operator's word, and this folder has its voucher.

@@ -33,7 +33,7 @@ func TestAVoucherIsSpentOnceAndInitGivesNoSecond(t *testing.T) {
 	}
 }
 
-func TestAVoucherIsVoidInACopyForAnotherLogAndAfterADay(t *testing.T) {
+func TestAVoucherIsVoidInACopyForAnotherLogAndOnceExpired(t *testing.T) {
 	f, copied, now := open(t, deployed(t, `"b:2"`, `"b:2"`+successor)), t.TempDir(), time.Now()
 	must(0, os.CopyFS(copied, os.DirFS(f.Dir)))
 	log, other := f.Layout().Logs[0], f.Layout().Logs[1]
@@ -44,10 +44,21 @@ func TestAVoucherIsVoidInACopyForAnotherLogAndAfterADay(t *testing.T) {
 	for what, valid := range map[string]bool{
 		"in a copy":       voucherOf(copied, log.Name).valid(log, now),
 		"for another log": original.valid(other, now),
-		"after a day":     original.valid(log, now.Add(voucherLife+time.Minute)),
+		"once expired":    original.valid(log, now.Add(voucherLife+time.Minute)),
 	} {
 		if valid {
 			t.Errorf("the voucher is valid %s", what)
+		}
+	}
+}
+
+// The word may be given before the log can start, and nobody need run a command afterwards.
+func TestVouchingForAFirstStartSpendsTheVoucher(t *testing.T) {
+	f := open(t, deployed(t))
+	log := f.Layout().Logs[0]
+	for range 2 {
+		if err := f.ForgoVoucher(log); err != nil || f.HasVoucher(log) {
+			t.Fatalf("it gave %v, and the voucher is left: %t", err, f.HasVoucher(log))
 		}
 	}
 }

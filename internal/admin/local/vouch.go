@@ -50,6 +50,11 @@ func (c *Cluster) watchUntilReady(ctx context.Context, names []string, judge ver
 	if err != nil && ctx.Err() != nil {
 		return cmp.Or(failureOf(ctx), err)
 	}
+	for _, log := range c.Layout().Logs { // a log that was vouched for here has no more use for its voucher
+		if err == nil {
+			err = c.OfferVoucher(ctx, log)
+		}
+	}
 	return err
 }
 
