@@ -223,15 +223,7 @@ func errNoMove(log string) error {
 func (o Operator) amend(ctx context.Context, log *layout.Log, a *protocol.Amendment) error {
 	sequencers := layout.Names(log.Sequencers)
 	_, err := insist(ctx, o, func() (*rpc.None, error) {
-		done, err := toAny(ctx, o.Net, protocol.Amend, sequencers, a, readLimit)
-		if err == nil || !retry.Passing(err) {
-			return done, err
-		}
-		state, errState := toAny(ctx, o.Net, protocol.Sweep, sequencers, &protocol.Swept{}, readLimit)
-		if errState != nil || state.Amends {
-			return nil, err
-		}
-		return toAny(ctx, o.Net, protocol.Steer, sequencers, new(a.Apply(state.Plan)), readLimit) // the leader is of 0.4.0
+		return toAny(ctx, o.Net, protocol.Amend, sequencers, a, readLimit)
 	})
 	return err
 }

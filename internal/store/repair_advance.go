@@ -194,11 +194,7 @@ func (r *repair) sequencersFeed(ctx context.Context, after kt.Size, part epoch.R
 
 func (r *repair) feedOf(ctx context.Context, s source, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
 	q := &feedRequest{epoch.Cursor{Epochs: after, Heads: after}, part}
-	feed, err := ask(ctx, r, s, feedCall, donor.feed, q)
-	if err != nil && after < s.offered && rpc.Answered(err) { // 0.4.0 refuses what it has trimmed
-		return r.feedOf(ctx, s, s.offered, part)
-	}
-	return feed, err
+	return ask(ctx, r, s, feedCall, donor.feed, q)
 }
 
 // feedBefore takes the epoch after the head from the sequencers, if a replica's next one vouches for it.

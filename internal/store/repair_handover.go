@@ -101,9 +101,7 @@ func (r *repair) askToVouch(ctx context.Context, c claim) error {
 		q.heads, q.root = head.Size(), head.Root
 	}
 	_, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper.name, q, cloneLimit)
-	if vouchCall.Unknown(err) {
-		return fmt.Errorf("it keeps partition %d until %s is upgraded, and can check its copy", c.part.First, c.keeper.name)
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper.name, err)
 	}
 	return nil

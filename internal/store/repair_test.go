@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -247,26 +246,6 @@ func TestCopyingTheLogHoldsBackNoJournal(t *testing.T) {
 	if s.keepUntil.Load() != 0 {
 		t.Fatal("the donor keeps its journal")
 	}
-}
-
-// olderNetwork makes every donor one of release 0.4.0.
-type olderNetwork struct{ rpc.Network }
-
-func (n olderNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	if method == stockCall.Name {
-		_, err := n.Network.Call(ctx, node, "unknown", request, limit)
-		refusal := *api.AsError(err)
-		refusal.Message = strings.Replace(refusal.Message, "unknown", method, 1)
-		return nil, &refusal
-	}
-	return n.Network.Call(ctx, node, method, request, limit)
-}
-
-func TestARepairFromTheLastRelease(t *testing.T) {
-	m, config := repairModel()
-	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, config, 20))
-	must(t, clone(t, w, olderNetwork{w.Operator.Net}, disk, config, []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 40), config, false)}))
-	m.isWholeAt(t, disk, config, 40)
 }
 
 func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {

@@ -26,8 +26,6 @@ type stock struct {
 
 	// keeps is the part of held that it is not giving up. Only a vouch says that this is sound.
 	keeps epoch.Range
-
-	offered kt.Size // from a replica of 0.4.0: where its feed is sure to be had
 }
 
 func (s *stock) Code(c *wire.Codec) {
@@ -65,17 +63,7 @@ type source struct {
 }
 
 func (d Donors) stockOf(ctx context.Context, name string) (*stock, error) {
-	ctx = rpc.WhileHeard(ctx, longestClone)
-	s, err := stockCall.Call(ctx, d.Net, name, &rpc.None{}, stockLimit)
-	if !stockCall.Unknown(err) {
-		return s, err
-	}
-	o, err := offerCall.Call(ctx, d.Net, name, &rpc.None{}, stockLimit) // it runs 0.4.0
-	if err != nil {
-		return nil, err
-	}
-	size := o.head.Size()
-	return &stock{head: &o.head, epochs: size, held: o.held, keeps: o.held, offered: o.from}, nil
+	return stockCall.Call(rpc.WhileHeard(ctx, longestClone), d.Net, name, &rpc.None{}, stockLimit)
 }
 
 // InStep is how many heads a replica may trail another by merely because it was asked a moment earlier.

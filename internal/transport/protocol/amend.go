@@ -9,7 +9,7 @@ import (
 )
 
 // Amend is Steer for only some fields of the plan, so that two operators cannot undo each other's
-// changes. Only the leading sequencer answers it, and one of 0.4.0 lacks it.
+// changes. Only the leading sequencer answers it.
 var Amend = rpc.Method[Amendment, rpc.None]{Name: "amend"}
 
 // The paces of a move, in labels a second.

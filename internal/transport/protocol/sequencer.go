@@ -212,7 +212,7 @@ type Move struct {
 	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
 	// Attended has the first partition of each mover that has lately sent a Hold that counts. Only Sweep sets it.
 	Attended []epoch.Partition `json:"attended,omitempty"`
-	// Amends says that the leader takes Amend. Only Sweep sets it.
+	// Amends is always true in the answer to Sweep. Release 0.5.0 reads it, to learn that the leader takes Amend.
 	Amends bool `json:"amends,omitempty"`
 }
 
