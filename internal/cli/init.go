@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 func (a *app) initCommand() *cobra.Command {
 	o := deploy.Options{AskNodes: true}
+	var dry bool
 	cmd := &cobra.Command{
 		Use: "init --dir D CLUSTER.toml", Short: "Make keys, certificates and each node's bundle from a cluster file", Args: cobra.ExactArgs(1),
 		Long: `Make keys, certificates and each node's bundle from a cluster file, and create its logs.
@@ -26,6 +28,9 @@ It lets a log's sequencers or its last cell go only if the later logs answer tha
 			spec, err := deploy.ReadSpec(args[0])
 			if err != nil {
 				return err
+			}
+			if dry {
+				return a.previewInit(spec, o)
 			}
 			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
 Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
@@ -43,8 +48,34 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&dry, "dry-run", false, "make every check, print what would change, and write nothing")
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed `log` whose data is lost, so that its cells may go although it cannot retire")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
+}
+
+func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {
+	preview, err := deploy.DryRun(a.dir, spec, o)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("It would make revision %d:", preview.Revision)
+	if len(preview.Changes) == 0 {
+		text = fmt.Sprintf("The file differs in no setting from revision %d.", preview.From)
+	}
+	for _, c := range preview.Changes {
+		switch {
+		case c.Setting != "":
+			text += fmt.Sprintf("\n  ~ %s, %s: %s -> %s", c.Of, c.Setting, cmp.Or(c.From, "none"), cmp.Or(c.To, "none"))
+		case c.To != "":
+			text += fmt.Sprintf("\n  + %s: %s", c.Of, c.To)
+		default:
+			text += fmt.Sprintf("\n  - %s: %s", c.Of, c.From)
+		}
+		if c.Restart {
+			text += " (restart it)"
+		}
+	}
+	return a.print(preview, "This is a dry run, and nothing was changed.\n\n%s", text)
 }
 
 const copyAdvice = `Copy only %[1]s/nodes/NAME/config to each running node, which takes it up within a second.

@@ -31,7 +31,8 @@ type Options struct {
 	// Only, if set, selects the nodes whose bundles are written.
 	Only func(node string) bool
 
-	create bool // see Init
+	create  bool     // see Init
+	preview *Preview // see DryRun
 }
 
 func (o Options) asksLogs() bool { return o.AskNodes || o.AskLogs }
@@ -65,6 +66,9 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		if err := d.refuseEarlyRelease(before); err != nil {
 			return err
 		}
+		if o.preview != nil { // the next step writes to a log
+			return nil
+		}
 		return d.noteMissedErasures(before)
 	})
 }
@@ -87,14 +91,16 @@ type deployment struct {
 
 // edit applies change to the deployment in dir, and writes nothing if that fails.
 func edit(dir string, o Options, change func(*deployment) error) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
+	if o.preview == nil {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		lock, err := lockFolder(dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
-	lock, err := lockFolder(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
 	d := &deployment{dir: dir, options: o, manifest: new(manifest)}
 	if err := d.read(); err != nil {
 		return err
@@ -108,6 +114,10 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	}
 	if err := d.derive(&before); err != nil {
 		return err
+	}
+	if o.preview != nil {
+		*o.preview = Preview{before.Revision, d.manifest.Revision, changes(&before, d.manifest)}
+		return nil
 	}
 	return d.write()
 }
