@@ -23,6 +23,8 @@ Only code that deals in processes had to learn the difference: `Nodes` returns t
 
 **The log is named by the URL's path.** Phones of every release append `/v1/OPERATION` to a URL that may have a path, so they needed no change.
 A pipeline dropped the path, so a request now carries it. The pipeline of 0.5.0 asks again over HTTP after one particular refusal, and a shared server gives it that one.
+We built a phone from each of the five releases, and took it through a move, a seal and a retirement on shared servers. All five passed over HTTP, and so did the pipelines of 0.4.0 and 0.5.0.
+Those of 0.2.0 and 0.3.0 have no such fallback, and are refused unless the host's name tells the log.
 
 We first meant to send a request with no path to the only log, or to the oldest. That is unsafe: a phone takes another log's answer for a lie.
 So an address leads to a log only if exactly one log has it. The trap is an old pipeline to `https://host/new` while the old log is at `https://host`.

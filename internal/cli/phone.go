@@ -38,6 +38,7 @@ type handset struct {
 func (a *app) asPhone(cmd *cobra.Command, run func(ctx context.Context, h handset, args []string) error) *cobra.Command {
 	device := cmd.Flags().String("device", "", "the `name` of a phone, whose state is kept under the folder")
 	cobra.CheckErr(cmd.MarkFlagRequired("device"))
+	direct := cmd.Flags().Bool("direct", false, "call the servers' own addresses, in place of the URLs that phones are given")
 	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if name := *device; name == "" || name[0] == '.' || len(name) > maxDeviceName {
 			return usagef("a device's name has 1 to %d bytes, and does not start with a dot", maxDeviceName)
@@ -48,7 +49,7 @@ func (a *app) asPhone(cmd *cobra.Command, run func(ctx context.Context, h handse
 			return err
 		}
 		defer state.Close()
-		if err := h.start(state); err != nil {
+		if err := h.start(state, *direct); err != nil {
 			return err
 		}
 		return h.keepEvidence(run(ctx, h, args))
@@ -56,12 +57,17 @@ func (a *app) asPhone(cmd *cobra.Command, run func(ctx context.Context, h handse
 	return a.dirFlag(cmd)
 }
 
-func (h *handset) start(state client.Storage) error {
+func (h *handset) start(state client.Storage, direct bool) error {
 	recovery, err := deploy.ReadRecovery(h.folder.Dir)
 	if err != nil {
 		return err
 	}
 	o := h.folder.ClientOptions()
+	if !direct {
+		if o, err = h.folder.PhoneOptions(); err != nil {
+			return err
+		}
+	}
 	o.Storage, o.Archive = state, archive.FS(os.DirFS(filepath.Join(h.folder.Dir, deploy.ArchiveDir)))
 	o.RecoveryKeys, o.Notice = recovery.RecoveryKeys, recovery.Notice
 	h.Client, err = client.New(o)

@@ -18,14 +18,18 @@ import (
 )
 
 func (a *app) statusCommand() *cobra.Command {
-	return a.dirFlag(&cobra.Command{
+	var direct bool
+	cmd := &cobra.Command{
 		Use: "status --dir D", Short: "Show the nodes, the heads and the move's progress", Args: cobra.NoArgs,
 		Long: `Show the nodes, the heads and the move's progress.
 
-It exits with 0 if every log can answer lookups and save updates, even with some nodes down.
+It exits with 0 if every log can answer lookups and save updates, even with some nodes down, and answers at a URL that phones are given.
 It exits with 3 if one cannot for now, or if the folder is too old to tell, and with 1 if one has halted.`,
 		RunE: a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			report, text := status.Confirm(ctx, func() *status.Report { return collect(ctx, f) }), new(strings.Builder)
+			if !direct {
+				report.ProbeURLs(ctx, f)
+			}
 			writeNodes(text, report.Nodes)
 			outdated := writeRevisions(text, f, report.Nodes)
 			for _, l := range report.Logs {
@@ -45,7 +49,9 @@ It exits with 3 if one cannot for now, or if the folder is too old to tell, and 
 			}{report, missing, seals.unconfirmed}
 			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
 		}),
-	})
+	}
+	cmd.Flags().BoolVar(&direct, "direct", false, "ask only the nodes, as on a machine that cannot reach the URLs that phones are given")
+	return a.dirFlag(cmd)
 }
 
 // checklist returns what a deployment lacks for its first app. A cluster made by `up` is for no app.
@@ -76,9 +82,9 @@ func collect(ctx context.Context, f *deploy.Folder) *status.Report {
 
 func writeNodes(out io.Writer, nodes []*status.Node) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDATA")
+	fmt.Fprintln(table, "NODE\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDISK FREE\tFULL IN\tDATA")
 	for _, n := range nodes {
-		state, pid, revision := n.State, "-", "-"
+		state, pid, revision, free, fullIn := n.State, "-", "-", "-", "-"
 		if n.Leader {
 			state += ", leader"
 		}
@@ -92,9 +98,9 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 			pid = fmt.Sprint(n.PID)
 		}
 		if n.Usage != nil {
-			revision = fmt.Sprint(n.Usage.Revision)
+			revision, free, fullIn = fmt.Sprint(n.Usage.Revision), fmt.Sprintf("%.1f GiB", float64(n.Usage.DiskFree)/(1<<30)), describeDays(n.Usage.DiskDays)
 		}
-		fmt.Fprintln(table, strings.Join([]string{n.Name, string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, cmp.Or(n.Data, "-")}, "\t"))
+		fmt.Fprintln(table, strings.Join([]string{n.Name, string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, free, fullIn, cmp.Or(n.Data, "-")}, "\t"))
 	}
 	_ = table.Flush() // as with the other writes, the caller sees out fail
 	for _, n := range nodes {
@@ -131,12 +137,31 @@ func writeRevisions(out io.Writer, f *deploy.Folder, nodes []*status.Node) (outd
 	return outdated
 }
 
+// describeDays takes nil for something that is not filling.
+func describeDays(days *float64) string {
+	switch {
+	case days == nil:
+		return "-"
+	case *days >= 1000:
+		return "years"
+	}
+	return fmt.Sprintf("%.1f days", *days)
+}
+
 func writeLog(out io.Writer, l *status.Log) {
 	if l.TreeSize == 0 {
 		fmt.Fprintf(out, "\nLog %s: no node reports a head.\n", l.Name)
 	} else {
 		fmt.Fprintf(out, "\nLog %s: head %d, signed %v ago; %d labels, %d versions.\n  Root: %s\n",
 			l.Name, l.TreeSize, age(l.Timestamp), l.Census.Labels, l.Census.Versions, l.Root)
+	}
+	if l.Room != nil && l.Room.Days != nil {
+		fmt.Fprintf(out, "  Room: %d more versions, which at the recent rate last %s.\n", l.Room.Versions, describeDays(l.Room.Days))
+	} else if l.Room != nil {
+		fmt.Fprintf(out, "  Room: %d more versions.\n", l.Room.Versions)
+	}
+	for _, failure := range l.Unreachable {
+		fmt.Fprintf(out, "  UNREACHABLE: %s\n", strings.Map(harmless, failure))
 	}
 	if l.Move != nil {
 		fmt.Fprintf(out, "  Move: %s.\n", describeMove(*l.Move))

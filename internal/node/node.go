@@ -67,6 +67,7 @@ type node struct {
 	// traffic has the gateway's metrics, and metrics the rest.
 	traffic, metrics *prometheus.Registry
 	stopping         atomic.Bool
+	forecast         atomic.Pointer[forecast] // nil at first
 }
 
 // Run runs the node whose bundle is given. When ctx ends, it finishes what it was asked and returns nil.
@@ -177,6 +178,7 @@ func (n *node) run(stop context.Context) error {
 	}
 	tasks.Go(func() error { return n.runRole(ctx) })
 	tasks.Go(func() error { n.reload(ctx); return nil })
+	tasks.Go(func() error { n.watchRoom(ctx); return nil })
 	n.Logger.Info("started", "role", n.self.Role, "log", n.self.Log, "address", n.self.Address, "revision", n.folder.Revision())
 	select {
 	case <-stop.Done():

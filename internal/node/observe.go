@@ -80,7 +80,13 @@ func (n *node) registerMetrics() {
 	gauge("witnesses", "Witnesses that the deployment gives the node's log.", func() float64 {
 		return float64(len(cmp.Or(n.folder.Layout().Log(n.self.Log), new(layout.Log)).Witnesses))
 	})
-	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 { return float64(diskFree(n.Data)) })
+	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 {
+		return n.tightest(func(folder string) float64 { return float64(diskFree(folder)) })
+	})
+	gauge("disk_days", "Days until that space is used up, at the last day's rate.", func() float64 {
+		return n.tightest(func(folder string) float64 { return orForever(n.latestForecast().disk[folder]) })
+	})
+	n.metrics.MustRegister(prometheus.CollectorFunc(n.collectLogRoom))
 }
 
 var deploymentNodes = prometheus.NewDesc("keyferry_deployment_nodes", "Nodes of the deployment that have a metrics address.", []string{"log", "role"}, nil)

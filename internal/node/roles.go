@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/replica"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/retire"
@@ -37,10 +38,10 @@ type service struct {
 	// adopt, if set, takes up a configuration that has been reloaded.
 	adopt func()
 	// A role that serves phones has these too.
-	ops     []api.Op
-	backend gateway.Backend // nil in a shared lookup server, whose instances have their own
-	loading func() bool     // may be nil
-	sealed  func() bool     // only a lookup server has it
+	ops      []api.Op
+	backend  gateway.Backend  // nil in a shared lookup server, whose instances have their own
+	loading  func() bool      // may be nil
+	follower *follow.Follower // of a replica, or of one log's lookup server
 }
 
 // servedOps are the operations of a log's servers.
@@ -130,7 +131,10 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: servedOps, backend: backendOf(folder, r.Router()), loading: r.Router().Follower.Loading}, nil
+	return &service{
+		run: r.Run, ready: r.Ready, follower: r.Router().Follower,
+		ops: servedOps, backend: backendOf(folder, r.Router()), loading: r.Router().Follower.Loading,
+	}, nil
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env, keys deploy.LogKeys) (*service, error) {
@@ -148,8 +152,8 @@ func lookupService(folder *deploy.Folder, env *role.Env, keys deploy.LogKeys) (*
 	}
 	return &service{
 		run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
-		sealed: func() bool { return s.Router().Follower.State().Sealed },
-		ops:    servedOps, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
+		follower: s.Router().Follower,
+		ops:      servedOps, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
 	}, nil
 }
 

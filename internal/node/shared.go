@@ -75,7 +75,8 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 		return nil, err
 	}
 	i.mount = &gateway.Mount{Backend: i.backend, Meters: gateway.NewMeters(i.ops, env.Metrics)}
-	return &shared.Instance{Ready: i.ready, Sealed: i.sealed, Run: func(ctx context.Context) error {
+	sealed := func() bool { return i.follower.State().Sealed }
+	return &shared.Instance{Ready: i.ready, Sealed: sealed, Run: func(ctx context.Context) error {
 		defer held.close()
 		s.running.Store(self.Log, i)
 		defer s.running.Delete(self.Log)

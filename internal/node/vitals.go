@@ -35,6 +35,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 	u := &deploy.Usage{
 		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: data, DiskFree: diskFree(data), Revision: n.folder.Revision(),
 		Digest: n.folder.Digest(), Bare: n.folder.BareDigest(), Trouble: n.folder.Trouble(), KnowsSharing: true,
+		DiskDays: n.latestForecast().disk[data], LogRoom: n.logRoom(),
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		MachineCPUSeconds: machineCPUSeconds(),

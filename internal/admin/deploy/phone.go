@@ -19,7 +19,7 @@ import (
 )
 
 // ClientOptions returns those of a phone that knows only the first log's configuration and the auditors' keys,
-// with the operator's folder standing in for the account service. They keep no state.
+// with the operator's folder standing in for the account service. They keep no state, and call the nodes' own addresses.
 func (f *Folder) ClientOptions() client.Options {
 	c := f.config.Load()
 	o := client.Options{
@@ -39,6 +39,17 @@ func (f *Folder) ClientOptions() client.Options {
 		o.Pins = append(o.Pins, client.Pin{Log: kt.Hash(pin.Log), Size: pin.Size, Root: kt.Hash(pin.Root)})
 	}
 	return o
+}
+
+// PhoneOptions is ClientOptions for a phone that uses the URLs and the authorities that an app does, and so goes through any balancer.
+func (f *Folder) PhoneOptions() (client.Options, error) {
+	o := f.ClientOptions()
+	roots, err := f.phoneRoots()
+	o.Transport, o.Registrar = api.NewHTTPTransport(api.HTTPOptions{Roots: roots}), f.Layout().RegistrarURL()
+	o.Locate = func(log client.Log) []string {
+		return cmp.Or(f.Layout().LogWithID(log.ID), new(layout.Log)).PhoneURLs()
+	}
+	return o, err
 }
 
 const (
@@ -77,26 +88,41 @@ const probePatience = 5 * time.Second
 // TryAsPhone looks a label up at the URLs that phones will be given for a log, and verifies the answers.
 // Each of the cluster file's urls must work. Of the servers' own addresses, any one is enough.
 func (f *Folder) TryAsPhone(ctx context.Context, log *layout.Log) error {
-	roots, err := f.phoneRoots()
-	if err != nil {
+	own, try := f.Minter().Key(), f.tryLookup
+	if !slices.ContainsFunc(f.config.Load().OperatorKeys, func(key token.Key) bool { return slices.Equal(key.X, own.X) }) {
+		try = headProbe(time.Now)
+	}
+	failures, err := f.probeURLs(ctx, log, try)
+	if err != nil || len(log.URLs) == 0 && slices.Contains(failures, nil) {
 		return err
 	}
-	urls, own, try := log.IntroducedURLs(), f.Minter().Key(), f.tryLookup
-	if !slices.ContainsFunc(f.config.Load().OperatorKeys, func(key token.Key) bool { return slices.Equal(key.X, own.X) }) {
-		try = tryHead
+	return cmp.Or(ctx.Err(), cmp.Or(failures...))
+}
+
+// ProbeURLs asks for a head at each URL that phones are given for a log, and returns an error or nil for each.
+// It needs no token. The heads are verified as of a time, so that a sealed log's passes.
+func (f *Folder) ProbeURLs(ctx context.Context, log *layout.Log, asOf time.Time) ([]error, error) {
+	return f.probeURLs(ctx, log, headProbe(func() time.Time { return asOf }))
+}
+
+type probe = func(ctx context.Context, via api.Transport, log *layout.Log, url string) error
+
+func (f *Folder) probeURLs(ctx context.Context, log *layout.Log, try probe) ([]error, error) {
+	roots, err := f.phoneRoots()
+	if err != nil {
+		return nil, err
 	}
+	urls, via := log.IntroducedURLs(), api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
+	defer via.Close()
 	failures := make([]error, len(urls))
 	_ = host.Each(host.OS{}, len(urls), len(urls), func(i int) error { // each has its own failure
-		err := try(ctx, api.NewHTTPTransport(api.HTTPOptions{Roots: roots}), log, urls[i])
+		err := try(ctx, via, log, urls[i])
 		if err != nil { // not wrapped: a URL that leads to another log is the operator's mistake, and no lie
 			failures[i] = api.Errorf(api.Unfinished, "a phone could not use the %s log at %s: %v", log.Name, urls[i], err)
 		}
 		return nil
 	})
-	if len(log.URLs) == 0 && slices.Contains(failures, nil) {
-		return nil
-	}
-	return cmp.Or(ctx.Err(), cmp.Or(failures...))
+	return failures, nil
 }
 
 func (f *Folder) tryLookup(ctx context.Context, via api.Transport, log *layout.Log, url string) error {
@@ -110,16 +136,18 @@ func (f *Folder) tryLookup(ctx context.Context, via api.Transport, log *layout.L
 	return err
 }
 
-// tryHead needs no token. It is for a backup whose token key the nodes have since dropped.
-func tryHead(ctx context.Context, via api.Transport, log *layout.Log, url string) error {
-	ctx, cancel := context.WithTimeout(ctx, probePatience)
-	defer cancel()
-	verifier, errConfig := kt.NewVerifier(log.Config(), nil)
-	reply, err := via.RoundTrip(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
-	if err = cmp.Or(errConfig, err); err == nil {
-		_, err = verifier.Head(kt.Basis{Now: time.Now()}, reply.Body)
+// headProbe needs no token, so it suits a viewer, and a backup whose token key the nodes have since dropped.
+func headProbe(now func() time.Time) probe {
+	return func(ctx context.Context, via api.Transport, log *layout.Log, url string) error {
+		ctx, cancel := context.WithTimeout(ctx, probePatience)
+		defer cancel()
+		verifier, errConfig := kt.NewVerifier(log.Config(), nil)
+		reply, err := via.RoundTrip(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+		if err = cmp.Or(errConfig, err); err == nil {
+			_, err = verifier.Head(kt.Basis{Now: now()}, reply.Body)
+		}
+		return err
 	}
-	return err
 }
 
 // phoneRoots returns the authorities that an app trusts: the system's and the deployment's own.

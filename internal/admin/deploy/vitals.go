@@ -16,12 +16,15 @@ type Usage struct {
 	Started  time.Time `json:"started"`
 	Release  string    `json:"release"`
 	Ready    bool      `json:"ready"`
-	Data     string    `json:"data"`                  // its folder
-	DiskFree uint64    `json:"disk_free"`             // bytes, there
-	Revision uint64    `json:"revision"`              // of the deployment, as it last read it
-	Digest   string    `json:"digest,omitempty"`      // of that revision
-	Bare     string    `json:"bare_digest,omitempty"` // see Revision
-	Logs     []string  `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
+	Data     string    `json:"data"`      // its folder
+	DiskFree uint64    `json:"disk_free"` // bytes, there
+	// DiskDays is how long that will last at the recent rate. It is nil if the disk is not filling, or the node has only just started.
+	DiskDays *float64 `json:"disk_days,omitempty"`
+	LogRoom  *LogRoom `json:"log_room,omitempty"`    // from a replica of a log that is not sealed
+	Revision uint64   `json:"revision"`              // of the deployment, as it last read it
+	Digest   string   `json:"digest,omitempty"`      // of that revision
+	Bare     string   `json:"bare_digest,omitempty"` // see Revision
+	Logs     []string `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
 	// KnowsSharing says that its release can read a revision that has shared lookup servers.
@@ -42,6 +45,12 @@ type Usage struct {
 }
 
 func (u *Usage) revision() Revision { return Revision{u.Revision, u.Digest, u.Bare} }
+
+// LogRoom is how many more versions a log takes, and how long that will last at the recent rate.
+type LogRoom struct {
+	Versions uint64   `json:"versions"`
+	Days     *float64 `json:"days,omitempty"` // nil if it is not filling, or that is not known yet
+}
 
 // Traffic counts phones' requests since a node started.
 type Traffic struct {

@@ -38,20 +38,23 @@ type Report struct {
 
 // Log is one log's latest head, and the move out of it.
 type Log struct {
-	Name      string         `json:"name"`
-	Leader    string         `json:"leader"`
-	TreeSize  kt.Size        `json:"tree_size"`
-	Root      string         `json:"root"` // in hex
-	Timestamp kt.Timestamp   `json:"timestamp_ms"`
-	Sealed    bool           `json:"sealed"`
-	Unended   bool           `json:"unended,omitempty"` // it signs no more, but no later log has taken over
-	Halted    string         `json:"halted,omitempty"`  // the reason
-	Waiting   string         `json:"waiting,omitempty"` // what its leader needs before it signs
-	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
-	Full      bool           `json:"full,omitempty"`    // it refuses values, but can be moved
-	Doubled   []string       `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
-	Census    epoch.Census   `json:"census"`
-	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
+	Name      string          `json:"name"`
+	Leader    string          `json:"leader"`
+	TreeSize  kt.Size         `json:"tree_size"`
+	Root      string          `json:"root"` // in hex
+	Timestamp kt.Timestamp    `json:"timestamp_ms"`
+	Sealed    bool            `json:"sealed"`
+	Unended   bool            `json:"unended,omitempty"` // it signs no more, but no later log has taken over
+	Halted    string          `json:"halted,omitempty"`  // the reason
+	Waiting   string          `json:"waiting,omitempty"` // what its leader needs before it signs
+	Outage    string          `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
+	Full      bool            `json:"full,omitempty"`    // it refuses values, but can be moved
+	Doubled   []string        `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
+	Census    epoch.Census    `json:"census"`
+	Move      *move.Progress  `json:"move,omitempty"` // nil without a successor, or nodes that can tell
+	Room      *deploy.LogRoom `json:"room,omitempty"` // nil once it is sealed, or if no replica can tell
+	// Unreachable has a line for each URL at which phones cannot use the log. See ProbeURLs.
+	Unreachable []string `json:"unreachable,omitempty"`
 
 	// Reserving says that the log asks its witnesses before it signs. The rest is also its leader's word.
 	Reserving     bool                       `json:"reserving"`
@@ -249,11 +252,25 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 		}
 		l.Census = freshest.Census
 		l.Full = !l.Sealed && l.Census.Live > 0 && move.Vacancies(of, l.Census) == 0
+		if !l.Sealed {
+			l.Room = &deploy.LogRoom{Versions: move.Vacancies(of, l.Census), Days: daysLeft(of, nodes)}
+		}
 		if moves && (l.Sealed || plan.Size > 0) {
 			l.Move = new(move.Describe(plan, freshest))
 		}
 	}
 	return l
+}
+
+// daysLeft takes the word of the replica that has watched the log for longest.
+func daysLeft(of *layout.Log, nodes map[string]*Node) (days *float64) {
+	var earliest time.Time
+	for _, n := range of.Replicas() {
+		if u := nodes[n.Name].Usage; u != nil && u.LogRoom != nil && (earliest.IsZero() || u.Started.Before(earliest)) {
+			earliest, days = u.Started, u.LogRoom.Days
+		}
+	}
+	return days
 }
 
 // noteSequencers returns the state of the move, as the sequencer that is furthest on has it, or nil.

@@ -1,0 +1,45 @@
+package status
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// ProbeURLs tries each working log where phones do. A log that answers at none of those URLs has an outage.
+// A server that is down is reported as such, so its own URL is not named unless no other works.
+func (r *Report) ProbeURLs(ctx context.Context, f *deploy.Folder) {
+	_ = host.Each(host.OS{}, len(r.Logs), len(r.Logs), func(i int) error { // failures are in the report
+		if l, of := r.Logs[i], f.Layout().Log(r.Logs[i].Name); l.Outage == "" && len(of.Cells) > 0 {
+			l.probeURLs(ctx, f, of)
+		}
+		return nil
+	})
+}
+
+func (l *Log) probeURLs(ctx context.Context, f *deploy.Folder, of *layout.Log) {
+	probe := func() ([]error, error) {
+		if l.Sealed {
+			return f.ProbeURLs(ctx, of, time.UnixMilli(int64(l.Timestamp)))
+		}
+		return f.ProbeURLs(ctx, of, time.Now())
+	}
+	failures, err := probe()
+	if !slices.Contains(failures, nil) && host.Sleep(ctx, host.OS{}, lookPause) == nil { // a phone would ask again too
+		failures, err = probe()
+	}
+	reached := slices.Contains(failures, nil)
+	for _, failure := range append(failures, err) {
+		if failure != nil && (!reached || len(of.URLs) > 0) {
+			l.Unreachable = append(l.Unreachable, api.AsError(failure).Message)
+		}
+	}
+	if !reached {
+		l.Outage = "its nodes work, but it answers at no URL that phones are given. If only this machine cannot reach those, add --direct"
+	}
+}
