@@ -1,0 +1,161 @@
+openapi: 3.1.0
+info:
+  title: Keyferry publishing
+  version: "1"
+  summary: An account service saves its accounts' values in the directory.
+  description: >-
+    `keyferry publisher` serves this API beside the account service. It follows moves, and reports a row as saved
+    only once it has verified a signed head that includes the value. Any request is safe to repeat, at any later time.
+  license:
+    name: Apache-2.0
+    identifier: Apache-2.0
+servers:
+  - url: http://127.0.0.1:8470
+security:
+  - token: []
+paths:
+  /v1/publish:
+    post:
+      operationId: publish
+      summary: Save a batch of rows
+      description: >-
+        Each row has its own outcome, and a bad row spoils no other. The status is 200 only if no row needs anything
+        more of the caller. A request waits for a signed head, so put thousands of rows in each.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Batch"
+            example:
+              rows:
+                - {label: alice, value: YWxpY2UncyBrZXlz, revision: 7}
+      responses:
+        "200":
+          description: Every row is `saved`, `unchanged` or `stale`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Report"}
+        "422":
+          description: Some row is `invalid`, and none is `conflict` or `retry`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Report"}
+        "409":
+          description: Some row is `conflict`, and none is `retry`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Report"}
+        "503":
+          description: Some row is `retry`.
+          headers:
+            Retry-After: {$ref: "#/components/headers/Retry-After"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Report"}
+        "400":
+          description: The body is not a batch. Nothing was saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Refusal"}
+        "401":
+          description: The token is missing or wrong. Nothing was saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Refusal"}
+        "413":
+          description: The batch has more than 10,000 rows or 16 MiB. Nothing was saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Refusal"}
+        "429":
+          description: Too many rows are already waiting for the log. Nothing was saved.
+          headers:
+            Retry-After: {$ref: "#/components/headers/Retry-After"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Refusal"}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The text of the file that `keyferry publisher` names when it starts.
+  headers:
+    Retry-After:
+      description: Seconds to wait.
+      schema: {type: integer}
+  schemas:
+    Batch:
+      type: object
+      required: [rows]
+      properties:
+        rows:
+          type: array
+          maxItems: 10000
+          description: In any order. A label may appear more than once.
+          items: {$ref: "#/components/schemas/Row"}
+    Row:
+      type: object
+      description: It has exactly one of the three `label` fields, and one of the three `value` fields. Other fields are ignored.
+      required: [revision]
+      properties:
+        label: {type: string, description: Text of 1 to 255 bytes in UTF-8.}
+        label_base64: {type: string}
+        label_hex: {type: string}
+        value: {type: string, description: "Base64 of at most 65,536 bytes. Text that looks like hex or base32 is refused."}
+        value_base64: {type: string, description: "Base64, however it looks."}
+        value_hex: {type: string}
+        revision:
+          type: [integer, string]
+          minimum: 0
+          maximum: 9223372036854775807
+          pattern: "^[0-9]+$"
+          description: Grows with each change to the label in the source. Write it as a string if your JSON would round it.
+        replaces:
+          type: [string, "null"]
+          description: The `replaces` of a `conflict`. Set it only on a row that you read from the source after that conflict.
+    Report:
+      type: object
+      required: [saved, unchanged, stale, conflict, invalid, retry, results]
+      properties:
+        saved: {type: integer}
+        unchanged: {type: integer}
+        stale: {type: integer}
+        conflict: {type: integer}
+        invalid: {type: integer}
+        retry: {type: integer}
+        results:
+          type: array
+          description: One for each row, in the same order.
+          items: {$ref: "#/components/schemas/Result"}
+    Result:
+      type: object
+      required: [outcome]
+      properties:
+        outcome:
+          type: string
+          enum: [saved, unchanged, stale, conflict, invalid, retry]
+          description: |
+            - `saved`: the value is a new version, under a verified head.
+            - `unchanged`: the label already had this value, under a verified head. The revision is committed, and no version was added.
+            - `stale`: the label has had a greater revision. Drop the row.
+            - `conflict`: the label was changed by other means. Read the source again, and send that row with `replaces`.
+            - `invalid`: the row can never be saved. `error` says why.
+            - `retry`: the log is busy or down, and the row may or may not be saved. Send it again.
+        log: {type: string, description: "The log in which the label lives. Absent for `invalid` and `retry`."}
+        version: {type: integer, description: The label's greatest version in that log. Absent if it has none.}
+        revision: {type: integer, format: int64, description: The label's greatest revision. Absent if it has had none.}
+        tree_size: {type: integer, format: int64, description: "The size of the verified head, for `saved` and `unchanged`."}
+        reason:
+          type: string
+          enum: [erased, written, recovered]
+          description: Why there is a `conflict`. The label was erased, a phone wrote it, or a recovery may have lost its latest value.
+        replaces: {type: string, description: "With `conflict`, the name of the label's version, such as `new:3` or `new:none`."}
+        error: {type: string, description: "With `conflict`, `invalid` and `retry`. It holds neither the label nor the value."}
+    Refusal:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
