@@ -53,4 +53,7 @@ func fitOverload(f *drillFlags, o *overload.Options) {
 	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
 	shape := &f.setting.Shape
 	shape.LookupMemory, shape.Reserves, shape.MoveLease = 0, overload.Reserves, moveLease
+	if !shape.Unshared { // each log gets half
+		shape.LookupMemory = 2 * shape.Memory
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"keyferry.example/keyferry/internal/layout"
 )
 
 func example(t testing.TB) []byte {
@@ -102,4 +104,22 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestASpecCanShareItsLookupServers(t *testing.T) {
+	spec, err := ReadSpec("../../../../deploy/fleet/128-shared.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := spec.Prepare(t.TempDir(), 51)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	if urls := layout.URLs(m.Layout().Instances(m.Nodes[0])); len(m.Nodes) != 1 || !slices.Equal(urls, []string{"https://machine51:7002/old", "https://machine51:7002/new"}) {
+		t.Errorf("the last lookup machine has %v, at %v", m.Nodes, urls)
+	}
+	if model, err := spec.Model(0.01); err != nil || len(model.lookupMemory) != 10 {
+		t.Errorf("its model is %v (%v)", model, err)
+	}
 }
