@@ -98,14 +98,8 @@ func (r dryRun) write(out io.Writer) {
 		fmt.Fprintln(out, `The move is paused, and would stay so until "keyferry migrate resume".`)
 	}
 	fmt.Fprintln(out, "Disk, for the server of each log that would have least to spare:")
-	for _, d := range tightest(r.Disks, func(d status.Disk) string { return d.Log }) {
+	for _, d := range tightest(r.Disks) {
 		fmt.Fprintf(out, "  %s would grow by about %s, and has %s free.\n", d.Node, gigabytes(d.Growth), gigabytes(d.Free))
-	}
-	if len(r.Memories) > 0 {
-		fmt.Fprintln(out, "Memory, for the lookup server of each log that would have least to spare:")
-	}
-	for _, m := range tightest(r.Memories, func(m status.Memory) string { return m.Log }) {
-		fmt.Fprintf(out, "  %s would hold about %s, and may hold %s.\n", m.Node, gigabytes(uint64(m.Peak)), gigabytes(uint64(m.Usable)))
 	}
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(out, "These did not answer: %s.\n", strings.Join(r.Silent, ", "))
@@ -114,9 +108,9 @@ func (r dryRun) write(out io.Writer) {
 }
 
 // tightest returns the node of each log that has least to spare. A log's nodes must be neighbours.
-func tightest[T interface{ Spare() int64 }](nodes []T, logOf func(T) string) (least []T) {
+func tightest(nodes []status.Disk) (least []status.Disk) {
 	for _, n := range nodes {
-		if last := len(least) - 1; last < 0 || logOf(least[last]) != logOf(n) {
+		if last := len(least) - 1; last < 0 || least[last].Log != n.Log {
 			least = append(least, n)
 		} else if n.Spare() < least[last].Spare() {
 			least[last] = n

@@ -13,8 +13,8 @@ import (
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/store/past"
-	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -77,8 +77,7 @@ func (h *holdings) current() *shares {
 	return known
 }
 
-// share returns the records that the layout now gives this server. It keeps those that it has loaded
-// until it loads again, so that a change of layout does not stop all the servers at once.
+// share returns the records that the layout now gives this server.
 func (h *holdings) share() (share epoch.Share) {
 	now := h.current()
 	for p, holders := range now.holders {
@@ -90,27 +89,19 @@ func (h *holdings) share() (share epoch.Share) {
 	return share
 }
 
-// readsPresent reports whether a query needs nothing of the log's past, at about a view's size.
-func readsPresent(v *follow.View, q *query.Query) bool {
-	switch q.Op {
-	case api.OpTop:
-		return !q.Closing
-	case api.OpHead:
-		return storeOf(v).Reaches(q.Head.Last, v.Size())
-	case api.OpSearch:
-		return !q.Search.Version.Set && storeOf(v).Reaches(q.Search.Last, v.Size())
-	}
-	return false
+// readsPresent reports whether a query needs no tree but those that searches read.
+func readsPresent(q *query.Query) bool {
+	return q.Op == api.OpHead || q.Op == api.OpTop && !q.Closing || q.Op == api.OpSearch && !q.Search.Version.Set
 }
 
-func storeOf(v *follow.View) *present.Store { return v.Store.(*present.Store) }
+func storeOf(v *follow.View) *paged.Store { return v.Store.(*paged.Store) }
 
 func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 	store := storeOf(v)
-	if store.IsHollow() || q.Writes() || q.Labelled && !store.Holds(q.Hash) {
+	if q.Writes() || q.Labelled && !store.Holds(q.Hash) {
 		return false
 	}
-	return readsPresent(v, q) || h.past.Load().Of(store)
+	return readsPresent(q) || h.past.Load().Of(store)
 }
 
 // holders implements route.Options.Holders.

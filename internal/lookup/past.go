@@ -3,16 +3,12 @@ package lookup
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/store/past"
-	"keyferry.example/keyferry/internal/store/present"
-	"keyferry.example/keyferry/kt"
 )
 
 const (
@@ -32,12 +28,10 @@ func (s *Server) keepPast(ctx context.Context) error {
 			s.replacePast(nil) // or it would keep the last store in memory beside the next
 		}
 		v, err := s.follower.Await(ctx, 0, 0)
-		if err != nil || began < rested || storeOf(v).IsHollow() || current.Of(storeOf(v)) && !current.IsDue() {
+		if err != nil || began < rested || current.Of(storeOf(v)) && !current.IsDue() {
 			continue
 		}
-		config := s.pastConfig
-		config.Reach.Life = min(config.Reach.Life, storeOf(v).Span()/2)
-		next, err := past.Build(ctx, storeOf(v), config, s.copyLog)
+		next, err := past.Build(ctx, storeOf(v), s.pastConfig, storeOf(v).CopyLog)
 		took := s.env.Host.Uptime() - began
 		rested = began + took + pastRest + 2*took
 		switch {
@@ -45,7 +39,7 @@ func (s *Server) keepPast(ctx context.Context) error {
 			s.replacePast(next)
 			s.holdings.pastFailure.Store(nil)
 			s.env.Logger.Info("ready for monitoring", "disk_mib", next.DiskBytes()>>20, "took", took)
-		case (errors.Is(err, syscall.ENOSPC) || errors.Is(err, present.ErrFull)) && s.holdings.past.Load() != nil: // there may be room for one
+		case (errors.Is(err, syscall.ENOSPC) || errors.Is(err, paged.ErrNoMemory)) && s.holdings.past.Load() != nil: // there may be room for one
 			s.replacePast(nil)
 			rested = 0
 		case storeOf(v).Err() != nil: // the next store needs one at once, and nothing is known against it
@@ -59,15 +53,3 @@ func (s *Server) keepPast(ctx context.Context) error {
 }
 
 func (s *Server) replacePast(next *past.Past) { s.holdings.past.Swap(next).Close() }
-
-// copyLog implements past.LogCopier. All servers ask one replica for a part, so that it is read from disk only once.
-func (s *Server) copyLog(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
-	donors := layout.Names(s.follower.Place().Log.Replicas())
-	first := int(to/max(to-from, 1)) % len(donors)
-	return s.router.Peers.Any(ctx, slices.Concat(donors[first:], donors[:first]), func(donor string) error {
-		return store.Donors{Host: s.env.Host, Net: s.env.Net}.CopyLog(ctx, donor, from, to, func(entry kt.LogEntry) error {
-			from++
-			return add(entry)
-		})
-	})
-}

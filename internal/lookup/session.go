@@ -10,8 +10,8 @@ import (
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/store/past"
-	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -20,9 +20,9 @@ import (
 type session struct {
 	holdings *holdings
 	query    *query.Query
-	present  present.Reader
+	present  paged.Reader
 	past     past.Reader
-	history  present.History
+	history  paged.History
 	excerpt  protocol.Excerpt // empty unless the query shows values before the last
 }
 
@@ -38,7 +38,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		return read.Readers{}, err
 	}
 	readers := read.Readers{Log: v.Store.Log(), Prefix: &s.present, Label: &s.present}
-	if readsPresent(v, q) {
+	if readsPresent(q) {
 		return readers, nil
 	}
 	earlier := s.holdings.past.Load()
@@ -52,9 +52,10 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	return read.Readers{Log: s.past.Log(), Prefix: &s.past, Label: &s.history}, s.fetchValues(ctx, v)
 }
 
-func (s *session) openPresent(store *present.Store, size kt.Size) error {
+func (s *session) openPresent(store *paged.Store, size kt.Size) error {
 	if !s.query.Labelled {
-		return s.present.OpenTree(store, size)
+		s.present.OpenTree(store, size)
+		return nil
 	}
 	if err := s.present.Open(store, s.query.Hash, size); err != nil {
 		return err
@@ -70,7 +71,7 @@ func (s *session) Judge(err error) error {
 }
 
 // headsRace reports whether the heads since some size have come so fast that even an idle server may be late for one.
-func headsRace(store *present.Store, size kt.Size) bool {
+func headsRace(store *paged.Store, size kt.Size) bool {
 	const racingMillis = 250
 	head := store.Head()
 	return head.Size() > size && head.Timestamp-store.Log().Entry(size.Last()).Timestamp < racingMillis*kt.Timestamp(head.Size()-size)
@@ -79,7 +80,7 @@ func headsRace(store *present.Store, size kt.Size) bool {
 // outrun sends a query to a replica if err says that its head has passed, since a repeat would fare no better.
 // A search is quick unless the server is overloaded, and the replicas must then be spared it.
 func (s *session) outrun(err error) error {
-	if errors.Is(err, present.ErrPassed) && s.query.Op != api.OpSearch {
+	if errors.Is(err, paged.ErrPassed) && s.query.Op != api.OpSearch {
 		return read.ErrOutrun
 	}
 	return err
@@ -150,7 +151,7 @@ func (s *session) fetchPaths(ctx context.Context, queries cell.PathQueries, path
 	return s.query.Turn.Begin()
 }
 
-// Step implements present.Earlier. It evaluates the VRF only as a last resort.
+// Step implements paged.Earlier. It evaluates the VRF only as a last resort.
 func (s *session) Step(v kt.Version) kt.Step {
 	if step, ok := s.excerpt.Step(v); ok {
 		return step
@@ -165,5 +166,5 @@ func (s *session) Step(v kt.Version) kt.Step {
 	return s.query.Step(s.holdings.vrf, v)
 }
 
-// Value implements present.Earlier.
+// Value implements paged.Earlier.
 func (s *session) Value(v kt.Version) (kt.Opening, []byte, bool) { return s.excerpt.Value(v) }

@@ -3,122 +3,118 @@ package lookup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// storage is a follow.Storage that keeps nothing: each store is loaded, and then opened once.
-// Only the follower's task calls Open and Copy, and it pulls only between them.
+// storage is the follow.Loader of a lookup server. Only the follower's task calls Open and Copy, and it pulls only between them.
 type storage struct {
 	env      *role.Env
 	holdings *holdings
-	config   present.Config
-	loaded   *present.Store
-	open     atomic.Pointer[present.Store]
-	lacked   atomic.Pointer[allowance] // what the last store to go hollow did not fit in
+	config   paged.Config
+	refusal  error                       // why the last Open failed, until Copy has acted on that
+	open     atomic.Pointer[paged.Store] // which may have failed since
+	full     atomic.Bool                 // the server is waiting for room on its disk
 }
 
-// allowance is a budget, and how many partitions' records it has to hold.
-type allowance struct {
-	bytes      int64
-	partitions int
-}
-
-// keepFilling has a hollow store loaded again once the server has more memory, or a smaller share.
-func (s *storage) keepFilling(ctx context.Context) error {
-	for host.Sleep(ctx, s.env.Host, time.Second) == nil {
-		open, lacked := s.open.Load(), s.lacked.Load()
-		if open != nil && open.IsHollow() && (s.config.Budget() > lacked.bytes || len(s.holdings.share().Partitions) < lacked.partitions) {
-			s.env.Logger.Info("loading again, with more memory or a smaller share")
-			open.Abandon(follow.ErrEmpty)
-		}
-	}
-	return nil
-}
-
-func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
+func newStorage(env *role.Env, held *holdings, config paged.Config) *storage {
 	s := &storage{env: env, holdings: held, config: config}
-	gauge := func(name, help string, read func() int64) {
+	gauge := func(name, help string, read func(*protocol.Room) int64) {
 		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "lookup", Name: name, Help: help}
-		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 { return float64(read()) })
-	}
-	gauge("budget_bytes", "Memory past which the lookup server passes every request on.", config.Budget)
-	gauge("held_bytes", "Memory that leaves, hashes and records take. It is the whole budget once the log has outgrown that.", func() int64 {
-		switch open := s.open.Load(); {
-		case open == nil:
-			return 0
-		case open.IsHollow():
-			return config.Budget()
-		default:
-			return open.Bytes()
-		}
-	})
-	gauge("past_bytes", "Disk that the hashes of earlier entries take. While it is zero, the server passes monitoring on.", func() int64 {
-		if past := held.past.Load(); past != nil {
-			return past.DiskBytes()
-		}
-		return 0
-	})
-	protocol.ReadRoom.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.Room, error) {
-		if open := s.open.Load(); open != nil {
-			room := open.Room()
-			room.Monitors = held.past.Load().Of(open)
-			if failure := held.pastFailure.Load(); failure != nil {
-				room.PastFailure = *failure
+		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 {
+			if room, err := s.room(); err == nil {
+				return float64(read(room))
 			}
-			return room, nil
-		}
-		return nil, api.Errorf(api.Unavailable, "this lookup server is loading")
-	})
-	present.ServePeers(env.Mux, env.Scheduler, s.open.Load)
+			return 0
+		})
+	}
+	gauge("budget_bytes", "Size of the lookup server's files at which its disk is full.", func(r *protocol.Room) int64 { return r.Budget })
+	gauge("held_bytes", "Disk that leaves, hashes and records take.", func(r *protocol.Room) int64 { return r.Held })
+	gauge("past_bytes", "Disk that the hashes of earlier entries take. While it is zero, the server passes monitoring on.", func(r *protocol.Room) int64 { return r.PastBytes })
+	protocol.ReadRoom.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.Room, error) { return s.room() })
 	return s
 }
 
-func (s *storage) Open() (follow.Store, error) {
-	loaded := s.loaded
-	if last := s.open.Load(); last != nil && errors.Is(last.Err(), present.ErrFull) {
-		loaded = last.Hollow()
+func (s *storage) room() (*protocol.Room, error) {
+	open := s.open.Load()
+	switch {
+	case s.full.Load():
+		return paged.FullRoom(s.config.Bits, s.env.Disk, s.env.Mirror), nil
+	case open == nil || open.Err() != nil:
+		return nil, api.Errorf(api.Unavailable, "this lookup server is loading")
 	}
-	if loaded == nil {
-		return nil, follow.ErrEmpty
+	room, err := open.Room()
+	if err != nil {
+		return nil, err
 	}
-	if loaded.IsHollow() {
-		s.lacked.Store(&allowance{loaded.Outgrown(), len(s.config.Share.Partitions)})
-		s.config.Share = epoch.Share{}
+	if past := s.holdings.past.Load(); past.Of(open) {
+		room.Monitors, room.PastBytes = true, past.DiskBytes()
+		room.Held, room.Budget = room.Held+room.PastBytes, room.Budget+room.PastBytes
 	}
-	s.loaded = nil
-	s.holdings.pastFailure.Store(nil)
-	s.open.Store(loaded)
-	return loaded, nil
+	if failure := s.holdings.pastFailure.Load(); failure != nil {
+		room.PastFailure = *failure
+	}
+	return room, nil
 }
 
-func (s *storage) Copy(ctx context.Context, from *layout.Cell) (err error) {
+// Open takes up the share that the layout now gives. A store that stays open keeps the one that it has, so that a
+// change of layout does not stop all the servers at once.
+func (s *storage) Open() (follow.Store, error) {
 	s.open.Store(nil) // or the last store would stay in memory beside the next
 	s.config.Share = s.holdings.share()
 	began := s.env.Host.Uptime()
-	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, present.Sources{Cell: from, Peers: s.holdings.peers, Spares: s.holdings.locator.Place().Holders})
-	if err != nil {
-		return err
+	opened, err := paged.Open(s.env.Host, s.config)
+	if s.refusal = err; errors.Is(err, paged.ErrIncomplete) {
+		s.env.Logger.Info("loading", "cause", err)
+		return nil, fmt.Errorf("%w: %w", follow.ErrEmpty, err)
+	} else if err != nil {
+		return nil, err
 	}
-	if loaded.IsHollow() {
-		s.env.Logger.Error("passing every request on", "cause", present.ErrFull)
-	}
-	s.env.Logger.Info("loaded", "cell", from.Name, "size", loaded.Head().Size(), "mib", loaded.Bytes()>>20, "took", s.env.Host.Uptime()-began)
-	s.loaded = loaded
-	return nil
+	s.env.Logger.Info("opened its files", "size", opened.Head().Size(), "took", s.env.Host.Uptime()-began)
+	s.holdings.pastFailure.Store(nil)
+	s.open.Store(opened)
+	s.full.Store(false)
+	return opened, nil
 }
+
+// Copy first drops what the last failure has put in doubt. A store that was closed with no failure was left behind by the feed.
+func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
+	if last := s.open.Swap(nil); last != nil {
+		s.refusal = last.Err()
+	}
+	if cause := s.refusal; cause != nil {
+		if err := paged.Discard(s.config, cause); err != nil {
+			return err
+		}
+		if s.refusal = nil; errors.Is(cause, paged.ErrFull) { // so the follower rests before it tries again
+			s.full.Store(true)
+			return cause
+		}
+	}
+	s.config.Share = s.holdings.share()
+	began := s.env.Host.Uptime()
+	err := paged.Load(ctx, s.env.Host, s.config, &paged.Donors{
+		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.peers, Spares: s.holdings.locator.Place().Holders,
+	})
+	if s.full.Store(errors.Is(err, paged.ErrFull)); err == nil {
+		s.env.Logger.Info("loaded", "cell", from.Name, "took", s.env.Host.Uptime()-began)
+	}
+	return err
+}
+
+func (s *storage) Head() *epoch.Head { return paged.LastHead(s.env.Host, s.config) }
 
 func (s *storage) Share() *epoch.Share { return &s.config.Share }

@@ -122,7 +122,7 @@ func (in *Intake) survey(ctx context.Context) (room uint64, outage, full string)
 		if some(func(state *protocol.ReplicaState) bool { return state.Sealed }) {
 			continue
 		}
-		fits, full := s.Memory(log)
+		fits, full := s.LookupRoom(log)
 		if outage := s.Outage(log); outage != "" {
 			return 0, inLog(log, outage), full
 		} else if full != "" {

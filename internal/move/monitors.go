@@ -22,9 +22,10 @@ func (o Operator) AwaitMonitors(ctx context.Context, log string, waiting func(se
 		survey := o.Survey(ctx, logs.from, logs.to)
 		for _, name := range slices.Sorted(maps.Keys(survey)) {
 			switch state, room := survey[name].State, survey[name].Room; {
-			case state != nil && state.Phase != protocol.Serving && o.Layout().Node(name).Role == layout.Lookup: // it tells nothing of its memory until it has loaded
+			case room != nil && room.Full:
+			case state != nil && state.Phase != protocol.Serving && o.Layout().Node(name).Role == layout.Lookup: // it tells nothing of its room until it has loaded
 				building = append(building, name)
-			case room == nil || room.Full || room.Monitors:
+			case room == nil || room.Monitors:
 			case room.Trouble() != "":
 				return api.Errorf(api.Unavailable, "%s is %s", name, room.Trouble())
 			default:

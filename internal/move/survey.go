@@ -20,7 +20,7 @@ const (
 
 	// A version is taken to cost a lookup server twice what its own have, with priorVersions of priorCost
 	// among them. Too high a guess only slows the last steps before it is full, since each is measured afresh.
-	priorVersions, priorCost = 4096, 512
+	priorVersions, priorCost = 4096, 1024
 	// A server with room for fewer than leastRoom versions is full.
 	leastRoom = 128
 )
@@ -70,7 +70,7 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 	if vacant < leastRoom {
 		return 0, inLog(to, "it is full, or nearly: "+Overflow)
 	}
-	labels, obstacle = s.Memory(from, to)
+	labels, obstacle = s.LookupRoom(from, to)
 	return min(labels, vacant), obstacle
 }
 
@@ -88,8 +88,8 @@ func (s Server) answers() bool {
 // Ready reports whether the server says that phones should be sent to it.
 func (s Server) Ready() bool { return s.answers() && !s.State.Unready }
 
-// Memory returns how many more versions fit in every lookup server of some logs. If none does, it says where.
-func (s Survey) Memory(logs ...*layout.Log) (versions uint64, obstacle string) {
+// LookupRoom returns how many more versions fit in every lookup server of some logs. If none does, it says where.
+func (s Survey) LookupRoom(logs ...*layout.Log) (versions uint64, obstacle string) {
 	versions = math.MaxUint32
 	for _, log := range logs {
 		for _, n := range log.Lookups {
@@ -100,7 +100,7 @@ func (s Survey) Memory(logs ...*layout.Log) (versions uint64, obstacle string) {
 			cost := 2 * (r.Held + priorVersions*priorCost) / (r.Leaves + priorVersions)
 			room := (r.Usable() - r.Held) / max(cost, 1)
 			if r.Full || room < leastRoom {
-				return 0, fmt.Sprintf("the memory of %s is full, or nearly: raise it, or add lookup servers", n.Name)
+				return 0, fmt.Sprintf("the disk of %s is full, or nearly: add room, or add lookup servers", n.Name)
 			}
 			versions = min(versions, uint64(room))
 		}

@@ -40,10 +40,10 @@ func TestRoomForAMove(t *testing.T) {
 		"lookup servers behind": {func(s Survey) { s["new-1"], s["new-2"].State.Timestamp = Server{}, 9e5 }, 0, "none of its lookup servers"},
 		"a nearly full log":     {func(s Survey) { s["new-c"].State.Census.Versions = protocol.MostVersions<<10 - 1000 }, 500, ""},
 		"a full log":            {func(s Survey) { s["new-c"].State.Census.Versions = protocol.MostVersions << 10 }, 0, "log new: it is full"},
-		"an empty server":       {holds("new-2", protocol.Room{}), 29_700_000_000 / 1024, ""},
+		"an empty server":       {holds("new-2", protocol.Room{}), 29_700_000_000 / 2048, ""},
 		"96% full":              {holds("old-2", protocol.Room{Held: 28.8e9, Leaves: 240e6}), 900e6 / 240, ""},
-		"99% full":              {holds("new-1", protocol.Room{Held: 29.7e9, Leaves: 240e6}), 0, "memory of new-1"},
-		"passing requests on":   {holds("old-1", protocol.Room{Full: true}), 0, "memory of old-1"},
+		"99% full":              {holds("new-1", protocol.Room{Held: 29.7e9, Leaves: 240e6}), 0, "disk of new-1"},
+		"passing requests on":   {holds("old-1", protocol.Room{Full: true}), 0, "disk of old-1"},
 	} {
 		s := Survey{}
 		from, to := surveyedLog("old", s), surveyedLog("new", s)

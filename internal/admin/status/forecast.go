@@ -14,8 +14,7 @@ const (
 	versionBytes   = 426     // beside the value, where labels have several versions
 	copyBytes      = 475     // beside the value, for a label's only version
 	tombstoneBytes = 500     // with its value
-	recordBytes    = 450     // in a lookup server's memory, beside the value
-	pastBytes      = 64      // on a lookup server's disk, for a version that it follows
+	recordBytes    = 450     // on a lookup server's disk, beside the value
 	deadAllowance  = 9.0 / 8 // files hold dead bytes until they are merged
 )
 
@@ -28,8 +27,6 @@ type Forecast struct {
 	// Least is the time that the leases and the rate impose. Busy replicas make it longer.
 	Least time.Duration `json:"least_ns"`
 	Disks []Disk        `json:"disks"` // of the replicas and lookup servers that answered
-	// Memories are of the lookup servers that did.
-	Memories []Memory `json:"memories"`
 	// Silent are the replicas and lookup servers that did not.
 	Silent []string `json:"silent"`
 }
@@ -40,37 +37,21 @@ type Disk struct {
 	Log    string `json:"log"`
 	Growth uint64 `json:"growth_bytes"`
 	Free   uint64 `json:"free_bytes"`
+	// Trouble says why a lookup server cannot answer monitoring, which a move adds to.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // Spare returns the bytes that would be left, which are negative if the disk would fill.
 func (d Disk) Spare() int64 { return int64(d.Free) - int64(d.Growth) }
 
-// Memory is an estimate of the most that one lookup server would hold, and how much it may.
-type Memory struct {
-	Node   string `json:"node"`
-	Log    string `json:"log"`
-	Peak   int64  `json:"peak_bytes"`
-	Usable int64  `json:"usable_bytes"`
-	// Trouble says why it cannot answer monitoring, which a move adds to.
-	Trouble string `json:"trouble,omitempty"`
-}
-
-// Spare returns the bytes that would be left, which are negative if the server would fill.
-func (m Memory) Spare() int64 { return m.Usable - m.Peak }
-
-// Err refuses a move that would fill a disk or a lookup server, or leave its monitoring to the replicas.
+// Err refuses a move that would fill a disk, or leave a lookup server's monitoring to the replicas.
 func (f *Forecast) Err() error {
 	for _, d := range f.Disks {
+		if d.Trouble != "" {
+			return api.Errorf(api.Unfinished, "%s is %s", d.Node, d.Trouble)
+		}
 		if d.Spare() < 0 {
-			return api.Errorf(api.Unfinished, "the disk of %s would fill: add room or replicas, or move a smaller share", d.Node)
-		}
-	}
-	for _, m := range f.Memories {
-		if m.Trouble != "" {
-			return api.Errorf(api.Unfinished, "%s is %s", m.Node, m.Trouble)
-		}
-		if m.Spare() < 0 {
-			return api.Errorf(api.Unfinished, "the memory of %s would fill, by about %d MiB: raise it, add lookup servers, or move a smaller share", m.Node, -m.Spare()>>20+1)
+			return api.Errorf(api.Unfinished, "the disk of %s would fill: add room or servers, or move a smaller share", d.Node)
 		}
 	}
 	return nil
@@ -78,7 +59,7 @@ func (f *Forecast) Err() error {
 
 // Forecast estimates the move between two logs, given the progress that it would have under its new plan.
 func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
-	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Memories: []Memory{}, Silent: []string{}}
+	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Silent: []string{}}
 	if f.Labels > 0 {
 		f.Least = time.Duration(float64(f.Labels) / float64(p.Limit) * float64(time.Second))
 	}
@@ -87,29 +68,26 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	}
 	nodes := r.byName()
 	f.addDisks(from, nodes, tombstoneBytes)
+	f.addLookups(from, nodes, 0)
 	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
-	f.addMemories(from, nodes, 0)
 	record := meanRecord(from, nodes)
 	if p.Moved >= fairSample { // the old log's records are then partly tombstones, which are smaller than what is left to move
 		record = max(record, meanRecord(to, nodes))
 	}
-	f.addMemories(to, nodes, record)
+	f.addLookups(to, nodes, record)
 	return f
 }
 
-// addMemories gives each server a version for every label that moves, and a record of some bytes for those in its share.
-func (f *Forecast) addMemories(log *layout.Log, nodes map[string]*Node, record int64) {
+// addLookups gives each server a version for every label that moves, and a record of some bytes for those in its share.
+func (f *Forecast) addLookups(log *layout.Log, nodes map[string]*Node, record int64) {
 	for _, server := range log.Lookups {
 		room := nodes[server.Name].Memory
 		if room == nil {
 			f.Silent = append(f.Silent, server.Name)
 			continue
 		}
-		peak := max(room.Forecast(int64(f.Labels), int64(f.Labels), record), room.Held)
-		if room.Full {
-			peak = max(peak, room.Budget)
-		}
-		f.Memories = append(f.Memories, Memory{server.Name, log.Name, peak, room.Usable(), room.Trouble()})
+		growth, free := room.Growth(int64(f.Labels), int64(f.Labels), record), max(room.Usable()-room.Held, 0)
+		f.Disks = append(f.Disks, Disk{server.Name, log.Name, uint64(growth), uint64(free), room.Trouble()})
 	}
 }
 
@@ -131,12 +109,7 @@ func (f *Forecast) addDisks(log *layout.Log, nodes map[string]*Node, bytesPerLab
 			continue
 		}
 		growth := float64(f.Labels) * share(log, replica) * bytesPerLabel * deadAllowance
-		f.Disks = append(f.Disks, Disk{replica.Name, log.Name, uint64(growth), usage.DiskFree})
-	}
-	for _, server := range log.Lookups {
-		if usage := nodes[server.Name].Usage; usage != nil {
-			f.Disks = append(f.Disks, Disk{server.Name, log.Name, f.Labels * pastBytes, usage.DiskFree})
-		}
+		f.Disks = append(f.Disks, Disk{replica.Name, log.Name, uint64(growth), usage.DiskFree, ""})
 	}
 }
 

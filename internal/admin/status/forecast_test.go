@@ -52,10 +52,9 @@ func TestAMoveIsRefusedIfALookupServerCouldNotKeepItsPast(t *testing.T) {
 	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new")
 	to.Lookups = []*layout.Node{{Identity: layout.Identity{Name: "lookup"}}}
 	for why, lack := range map[string]func(*Node){
-		"":                     func(*Node) {},
-		"no space left":        func(n *Node) { n.Memory.PastFailure = "no space left" },
-		"the disk of lookup":   func(n *Node) { n.Usage.DiskFree = 1 << 20 },
-		"the memory of lookup": func(n *Node) { n.Memory.PastBytes = 30 << 20 },
+		"":                   func(*Node) {},
+		"no space left":      func(n *Node) { n.Memory.PastFailure = "no space left" },
+		"the disk of lookup": func(n *Node) { n.Memory.Held = 30 << 20 },
 	} {
 		server := &Node{Name: "lookup", Usage: &deploy.Usage{DiskFree: 1 << 30}, Memory: &protocol.Room{Budget: 40 << 20, Partitions: 1}}
 		lack(server)
@@ -76,8 +75,8 @@ func TestLateInAMoveTheForecastGoesByTheRecordsThatHaveMoved(t *testing.T) {
 		{Name: "before", Memory: &protocol.Room{Records: labels, RecordBytes: moved*tombstone + (labels-moved)*value, Share: 1, Partitions: 1}},
 		{Name: "after", Memory: &protocol.Room{Records: moved, RecordBytes: moved * value, Share: 1, Partitions: 1}},
 	}}
-	if f := report.Forecast(from, to, move.Progress{Total: labels, Moved: moved, Until: 100, Limit: 1}); f.Memories[1].Peak < labels*value {
-		t.Errorf("the values alone will take %d bytes, and it foresaw %d", labels*value, f.Memories[1].Peak)
+	if f := report.Forecast(from, to, move.Progress{Total: labels, Moved: moved, Until: 100, Limit: 1}); f.Disks[1].Growth < (labels-moved)*value {
+		t.Errorf("the values alone will take %d bytes, and it foresaw %d", (labels-moved)*value, f.Disks[1].Growth)
 	}
 }
 

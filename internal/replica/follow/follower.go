@@ -18,7 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -103,7 +103,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
 	}
 	store.ServeDonor(mux, unlessForked(f, &f.open), unlessForked(f, &f.salvage))
-	present.ServeCopies(mux, f.env.Scheduler, f.open.Load)
+	paged.ServeCopies(mux, f.env.Scheduler, f.open.Load)
 }
 
 // unlessForked keeps what may be on another branch from being copied.
@@ -141,17 +141,16 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 			return nil
 		case errors.Is(err, errRejoined), errors.Is(err, errRetracted), errors.Is(err, errRecut):
 			f.env.Logger.Info("catching up again", "cause", err)
-		case errors.Is(err, present.ErrFull):
-			f.env.Logger.Error("passing every request on from now", "cause", err)
+			continue
+		case errors.Is(err, paged.ErrFull):
+			f.env.Logger.Error("passing every request on until the disk has room", "cause", err)
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged), errors.Is(err, errLeftBehind):
 			f.env.Logger.Warn("rebuilding from another cell", "cause", err)
 			f.update(func(s *protocol.ReplicaState) { s.Rebuilds++ })
-			fallthrough
-		case errors.Is(err, ErrEmpty):
-			if err := f.rebuild(ctx, place); err != nil && ctx.Err() == nil {
-				return err
-			}
-		default:
+		case !errors.Is(err, ErrEmpty):
+			return err
+		}
+		if err := f.rebuild(ctx, place); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
@@ -184,7 +183,7 @@ func (f *Follower) live(ctx context.Context) (err error) {
 type life struct {
 	*Follower
 	store Store
-	files *store.Store // the same, or nil if it is in memory
+	files *store.Store // the same, or nil if it is a lookup server's
 	held  epoch.Range
 
 	latest atomic.Pointer[View] // published as Follower.view once serving

@@ -30,6 +30,12 @@ func (f *Follower) rebuild(ctx context.Context, failed *cell.Place) (err error) 
 	defer func() { f.wait(""); f.sample = 0 }()
 	files, onDisk := f.options.Storage.(Files)
 	if !onDisk {
+		if head := f.options.Storage.(Loader).Head(); head != nil && f.State().Cursor.Heads == 0 {
+			f.update(func(s *protocol.ReplicaState) {
+				s.Cursor, s.Chain = epoch.Cursor{Epochs: head.Size(), Heads: head.Size()}, head.Chain()
+				describe(s, head)
+			})
+		}
 		return f.keepTrying(ctx, f.load)
 	}
 	salvage, err := store.OpenSalvage(f.env.Host, f.env.Disk, files.configAt(failed))

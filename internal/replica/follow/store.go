@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Store is what a Follower keeps in step with its log: a replica's files, or a lookup server's memory.
+// Store is what a Follower keeps in step with its log: a replica's files, or a lookup server's.
 // Package store says what each method does.
 type Store interface {
 	Cursor() epoch.Cursor
@@ -38,8 +38,10 @@ type Storage interface {
 // Loader is a Storage that keeps nothing that the log depends on.
 type Loader interface {
 	Storage
-	// Copy replaces all that there is with a copy from some replicas, which may be of several cells.
+	// Copy replaces whatever is missing, wrong or left behind with a copy from some replicas, which may be of several cells.
 	Copy(ctx context.Context, from *layout.Cell) error
+	// Head returns the latest signed head in files that could not be opened, or nil.
+	Head() *epoch.Head
 }
 
 // ErrEmpty reports that a Storage needs a copy, through no fault.

@@ -7,7 +7,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -53,15 +52,6 @@ func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration)
 		return nil, api.Errorf(api.Behind, "this replica has reached size %d, not %d", v.Size(), size)
 	}
 	return v, nil
-}
-
-// AwaitErasure succeeds once no view before the given size will be served again. It returns no view
-// if no store is open, since the follower then asks how far the log has come before it serves.
-func (f *Follower) AwaitErasure(ctx context.Context, size kt.Size) (*View, error) {
-	if phase := f.State().Phase; phase == protocol.Opening || phase == protocol.Copying {
-		return nil, nil
-	}
-	return f.Await(ctx, size, LagLimit)
 }
 
 // spread is how long a new head may take to reach a replica's peers.

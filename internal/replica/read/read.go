@@ -12,13 +12,13 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
-	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
 // ErrNotHeld refuses a query that another server has to answer. A Session may find that out only as it reads.
-var ErrNotHeld = present.ErrNotHeld
+var ErrNotHeld = paged.ErrNotHeld
 
 // ErrOutrun refuses a proof that took longer than a lookup server keeps a head. Only a replica keeps them all.
 var ErrOutrun = api.Outrun.Refusal("")

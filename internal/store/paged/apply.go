@@ -70,9 +70,9 @@ func (s *Store) Confirm(head *epoch.Head) error {
 	if span := s.Span(); kt.Size(len(c.log.entries)) >= 2*span {
 		c.log = c.log.from(head.Size() - span)
 	}
+	s.mu.Lock()
 	s.confirmed.Store(c)
 	s.pending.Store(nil)
-	s.mu.Lock()
 	s.unrecorded = append(s.unrecorded, signedEpoch{e, head})
 	s.mu.Unlock()
 	s.changed.Fire()

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/store/tree"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -24,6 +25,7 @@ type partitionCopy struct {
 	end     epoch.Partition // the shard after the partition's last
 	bits    epoch.Bits      // that choose a shard
 	note    note
+	turn    admission.Turn // held while leaves are hashed, and not while the network or the disk is awaited
 
 	leaves []stamped.Leaf // that have come, and are yet to be written
 	items  []item         // likewise
@@ -42,6 +44,13 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 	c := &partitionCopy{
 		fetch: l.from.shards(ctx, p), request: shardsRequest{l.at.Size(), p << extra, l.config.Share}, end: (p + 1) << extra,
 		bits: shardBits(l.config.Bits), note: l.config.noteFor(p), room: l.config.heap() / int64(l.tasks()), skipped: p << extra,
+	}
+	if l.config.Scheduler != nil {
+		c.turn = l.config.Scheduler.Turn(ctx, admission.Peer)
+	}
+	defer c.turn.End()
+	if err := checkRoom(l.config); err != nil { // another log's store may share the disk
+		return err
 	}
 	if err := c.more(true); err != nil {
 		return err
@@ -66,6 +75,7 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 
 // more fetches the next shards. It keeps their leaves if asked to, and otherwise keeps their records whatever the room.
 func (c *partitionCopy) more(leaves bool) error {
+	c.turn.End()
 	copies, err := c.fetch(&c.request)
 	if err != nil {
 		return err
@@ -113,7 +123,13 @@ func (c *partitionCopy) appendLeaves(to stamped.Leaves, node int) (stamped.Leave
 				return nil, err
 			}
 		}
-		if len(c.leaves) == 0 || nodeOf(c.leaves[0].Key[:], depth) != node {
+		if len(c.leaves) == 0 {
+			c.turn.End()
+			return to, nil
+		}
+		if nodeOf(c.leaves[0].Key[:], depth) != node {
+			_ = c.turn.Begin() // after a refusal it has waited long enough, and hashes this page without a turn
+			c.turn.Yield()
 			return to, nil
 		}
 		to = append(to, &c.leaves[0])

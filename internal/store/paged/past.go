@@ -3,10 +3,12 @@ package paged
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/store/stamped"
@@ -20,6 +22,25 @@ var ErrNoMemory = errors.New("this lookup server has too little memory for the p
 
 // Tail implements past.Tree.
 func (s *Store) Tail() (log kt.LogReader, first kt.Size) { return s.Log(), 0 }
+
+// CopyLog implements past.LogCopier.
+func (s *Store) CopyLog(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
+	recorded := func() bool { return s.Head().Size()-kt.Size(len(s.backlog())) >= to }
+	if err := s.changed.Until(ctx, s.host, host.Forever, recorded); err != nil {
+		return err
+	}
+	for ; from < to; from += entriesPerFlush {
+		entries, err := s.log.Entries(kt.Position(from), min(from+entriesPerFlush, to))
+		err = cmp.Or(s.fail(in(errLogTree, err)), ctx.Err())
+		for i := 0; err == nil && i < len(entries); i++ {
+			err = add(entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // ShardBits implements past.Tree.
 func (s *Store) ShardBits() epoch.Bits { return shardBits(s.config.Bits) }

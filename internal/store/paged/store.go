@@ -24,6 +24,7 @@ import (
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/store/tree"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	Memory int64
 	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.
 	Workers, Loaders int
+	// Scheduler, if set, has Load hash in turns that give way to requests.
+	Scheduler *admission.Scheduler
 	// Applied, if set, is told how long each step of an epoch took. It may wait.
 	Applied func(used time.Duration)
 }

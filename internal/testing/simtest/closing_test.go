@@ -130,7 +130,7 @@ func TestMonitoringOutlastsLookupServersDisks(t *testing.T) {
 	await := func() error { return c.operator.AwaitMonitors(ctx, "old", func([]string) {}) }
 	for failed := 0; ; failed++ {
 		c.Sleep(70 * time.Second) // in which each has to build its past again
-		if asked, err := c.monitorsOnReplicas(owner), await(); (err != nil) != (failed > 0) || failed < 2 && asked > 0 || failed == len(servers) && asked == 0 {
+		if asked, err := c.monitorsOnReplicas(owner), await(); err != nil || failed < 2 && asked > 0 || failed == len(servers) && asked == 0 {
 			t.Errorf("with %d failed disks replicas were asked %d times, and a seal gets %v", failed, asked, err)
 		}
 		if failed == len(servers) {
@@ -141,7 +141,9 @@ func TestMonitoringOutlastsLookupServersDisks(t *testing.T) {
 	for _, m := range servers {
 		m.Disk.Mend()
 	}
-	c.eventually(time.Minute, "they are ready again", func() bool { return await() == nil })
+	c.eventually(time.Minute, "they are ready again", func() bool {
+		return !slices.ContainsFunc(servers, func(m *sim.Machine) bool { return !status(c, protocol.ReadRoom, m.Name).Monitors })
+	})
 	if asked := c.monitorsOnReplicas(owner); asked > 0 {
 		t.Errorf("afterwards replicas were asked %d times", asked)
 	}
@@ -160,7 +162,7 @@ func TestALookupServerWithNoMemoryForItsPastGoesOnSearching(t *testing.T) {
 		return status(c, protocol.ReadRoom, "old-lookup-1")
 	}
 	ample := restart(0)
-	room := restart((ample.Held - ample.PastBytes) * 11 / 10)
+	room := restart(16 << 10)
 	err := c.operator.AwaitMonitors(ctx, "old", func([]string) { t.Fatal("a seal waits for it") })
 	if !ample.Monitors || room.Full || room.Monitors || !api.Is(err, api.Unavailable) {
 		t.Errorf("it went from %+v to %+v, and a seal gets %v", ample, room, err)

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -48,6 +49,7 @@ var faults = slices.Concat(diskSparing, []fault{
 	{"old or empty disk", (*nemesis).loseDisk},
 	{"two empty disks of five", (*nemesis).loseTwoDisks},
 	{"flipped bit", (*nemesis).flipBit},
+	{"a lookup server's files", (*nemesis).harmLookupFiles},
 })
 
 func (c *cluster) unleash(strands int) *crowd { return c.unleashSome(faults, strands) }
@@ -220,7 +222,8 @@ func diskOf(m *sim.Machine) string { return "disk of a " + string(m.Role) + " of
 func keepsLog(m *sim.Machine) bool { return m.Role == layout.Sequencer || m.Role == layout.Replica }
 
 func (n *nemesis) loseDisk(m *sim.Machine) func() {
-	if m.Role != layout.Witness && (!keepsLog(m) || !n.take(diskOf(m))) {
+	anyNumber := m.Role == layout.Witness || m.Role == layout.Lookup // of these may lose their disks
+	if !anyNumber && (!keepsLog(m) || !n.take(diskOf(m))) {
 		return harmless
 	}
 	m.Kill()
@@ -229,7 +232,7 @@ func (n *nemesis) loseDisk(m *sim.Machine) func() {
 	} else {
 		m.Disk.Restore(n.backups[m.Name])
 	}
-	if m.Role == layout.Witness { // any number of them may lose their disks
+	if anyNumber {
 		return n.reviver(m)
 	}
 	return n.recoverer(m)
@@ -271,9 +274,37 @@ func (n *nemesis) recovered(m *sim.Machine) bool {
 	return !state.Recovering && state.Leader != ""
 }
 
+// harmLookupFiles aims a fault of the disk at a lookup server, which is seldom the victim otherwise.
+func (n *nemesis) harmLookupFiles(*sim.Machine) func() {
+	servers := n.machines(pick(n.cluster, n.Layout.Logs).Lookups)
+	if len(servers) == 0 {
+		return harmless
+	}
+	harms := []func(*sim.Machine) func(){n.loseDisk, n.flipBit, n.failDisk, n.cutPowerBetweenWrites, n.mixFiles}
+	return pick(n.cluster, harms)(pick(n.cluster, servers))
+}
+
+// mixFiles leaves a machine with some files missing, and some from a backup.
+func (n *nemesis) mixFiles(m *sim.Machine) func() {
+	m.Kill()
+	files, old := m.Disk.Snapshot(), n.backups[m.Name]
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if n.Chance(0.05) {
+			delete(files, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(old)) {
+		if n.Chance(0.2) {
+			files[name] = old[name]
+		}
+	}
+	m.Disk.Restore(files)
+	return n.reviver(m)
+}
+
 // flipBit never gives the disk back, since the damage may lie unnoticed.
 func (n *nemesis) flipBit(m *sim.Machine) func() {
-	if !keepsLog(m) || !n.take(diskOf(m)) {
+	if m.Role != layout.Lookup && (!keepsLog(m) || !n.take(diskOf(m))) {
 		return harmless
 	}
 	m.Disk.FlipAnyBit()

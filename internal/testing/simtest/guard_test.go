@@ -75,35 +75,12 @@ func TestATrialAtRestOutlivesItsSequencers(t *testing.T) {
 func TestAMoveWaitsBeforeALookupServerIsFull(t *testing.T) {
 	c := start(t, 2, withLookups)
 	c.accounts(2000)
-	restart := func(budget int64) {
-		c.lookupBudget = budget
-		c.Machine("new-lookup-1").Kill()
-		c.revive(c.Machine("new-lookup-1"))
-		c.awaitServing()
-	}
-	restart(500 << 10)
+	c.Machine("new-lookup-1").Disk.Fill(1 << 20)
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.Sleep(time.Minute)
 	if p := c.progress(); p.Moved == 0 || p.Done || p.Frozen > 0 || status(c, protocol.ReadRoom, "new-lookup-1").Full {
 		t.Fatalf("the move is at %+v, and the server at %+v", p, status(c, protocol.ReadRoom, "new-lookup-1"))
 	}
-	restart(0)
-	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
-}
-
-func TestARunningLookupServerTakesMoreMemoryButNotLess(t *testing.T) {
-	c := start(t, 2, withLookups)
-	c.accounts(2000)
-	c.lookupBudget = 500 << 10
-	c.Machine("new-lookup-1").Kill()
-	c.revive(c.Machine("new-lookup-1"))
-	c.awaitServing()
-	c.lastLookup.RaiseBudget(1)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
-	c.Sleep(time.Minute)
-	if p, room := c.progress(), status(c, protocol.ReadRoom, "new-lookup-1"); p.Moved == 0 || p.Done || room.Full {
-		t.Fatalf("the move is at %+v, and the server at %+v", p, room)
-	}
-	c.lastLookup.RaiseBudget(16 << 20)
+	c.Machine("new-lookup-1").Disk.Mend()
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 }

@@ -113,19 +113,17 @@ func TestALookupServerThatIsFedAWrongLeafLoadsAgain(t *testing.T) {
 	}
 }
 
-// One server outgrows its budget while it runs, and another is too small when it starts. Phones know only those two.
+// One server outgrows its disk while it runs, and another is too small when it starts. Phones know only those two.
 func TestFullLookupServersPassRequestsOn(t *testing.T) {
 	c := start(t, 8, withLookups)
 	labels := c.accounts(4)
 	c.Sleep(2 * time.Second)
-	restart := func(name string, budget int64) {
-		c.lookupBudget = budget
-		c.Machine(name).Kill()
-		c.revive(c.Machine(name))
-		c.awaitServing()
-	}
-	restart("old-lookup-1", status(c, protocol.ReadRoom, "old-lookup-1").Held*11/10)
-	restart("old-lookup-2", 1)
+	c.Machine("old-lookup-1").Disk.Fill(int(status(c, protocol.ReadRoom, "old-lookup-1").Held / 10))
+	small := c.Machine("old-lookup-2")
+	small.Kill()
+	small.Disk.Wipe()
+	small.Disk.Fill(500)
+	small.Restart()
 	c.Machine("old-lookup-3").Kill()
 	phone := c.newPhone("old-lookup-1", "old-lookup-2")
 	for before := len(labels); !status(c, protocol.ReadRoom, "old-lookup-1").Full || len(labels) == before; {

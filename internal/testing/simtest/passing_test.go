@@ -15,11 +15,10 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -51,11 +50,24 @@ func (c *cluster) restartLookups(budget int64, names ...string) {
 	c.awaitServing()
 }
 
+// fillLookups fills the named lookup servers' disks.
+func (c *cluster) fillLookups(names ...string) {
+	for _, name := range names {
+		c.Machine(name).Disk.Fill(0)
+	}
+	for _, name := range names {
+		c.eventually(time.Minute, name+" says that it is full", func() bool { return status(c, protocol.ReadRoom, name).Full })
+	}
+}
+
+// spoilStore ends the use of a lookup server's store, as a wrong head does.
+func spoilStore(v *follow.View) { _ = v.Store.Confirm(new(epoch.Head)) }
+
 func TestAFullLookupServerAnswersAPhoneThatIsCrossing(t *testing.T) {
 	c := start(t, 1, withLookups)
 	labels := c.accounts(4)
 	c.migrate("old", move.Pace{})
-	c.restartLookups(1, "new-lookup-1")
+	c.fillLookups("new-lookup-1")
 	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(labels[0])}.Encode(), Short: true}
 	answer, err := askCrossing.Call(ctx, c.Operator.Net, "new-lookup-1", &protocol.Question{Request: search}, time.Second)
 	if err != nil || answer.Absent {
@@ -143,22 +155,19 @@ func isLoad(m sim.Message) bool { return strings.HasPrefix(m.Method, "present-")
 func TestLookupServersInAnyStateGetEveryRequestAnswered(t *testing.T) {
 	restart := func(c *cluster, names []string) {
 		for _, name := range names {
+			c.Machine(name).Kill()
+			c.Machine(name).Disk.Wipe()
 			c.Machine(name).Restart()
 		}
 	}
 	for name, spoil := range map[string]func(c *cluster, names []string){
 		"well": func(*cluster, []string) {},
-		"full": func(c *cluster, names []string) { c.restartLookups(1, names...) },
+		"full": func(c *cluster, names []string) { c.fillLookups(names...) },
 		"loading": func(c *cluster, names []string) {
 			c.Net.Intercept = func(m sim.Message) bool { return !isLoad(m) }
 			restart(c, names)
 		},
-		"with no past": func(c *cluster, names []string) {
-			for _, name := range names {
-				c.Machine(name).Disk.Fill(0)
-			}
-			c.restartLookups(0, names...)
-		},
+		"with no past": func(c *cluster, names []string) { c.restartLookups(1, names...) },
 		"stopped but for one": func(c *cluster, names []string) {
 			for _, name := range names[1:] {
 				c.Machine(name).Kill()
@@ -283,7 +292,7 @@ func TestALookupServerThatLosesItsPastAsksNoPeerForValues(t *testing.T) {
 			return true
 		}
 		if calls++; calls == 1 {
-			c.After(0, func() { v.Store.(*present.Store).Abandon(store.ErrDiverged) })
+			c.After(0, func() { spoilStore(v) })
 		} else if m.To.Role != layout.Replica {
 			t.Errorf("it asked %s", m.To.Name)
 		}
@@ -294,23 +303,20 @@ func TestALookupServerThatLosesItsPastAsksNoPeerForValues(t *testing.T) {
 	}
 }
 
-func TestAFullLookupServerLoadsAgainOnceItHasMoreMemory(t *testing.T) {
+func TestAFullLookupServerGoesOnFromItsFilesOnceItHasRoom(t *testing.T) {
 	c := start(t, 1, withLookups)
-	c.accounts(8)
-	c.restartLookups(1, "old-lookup-1")
-	loads := 0
+	labels := c.accounts(8)
 	c.Net.Intercept = func(m sim.Message) bool {
-		if m.Method == "present-edge" && !m.Answer {
-			loads++
+		if isLoad(m) {
+			t.Errorf("it called %s", m.Method)
 		}
 		return true
 	}
-	c.lastLookup.RaiseBudget(2)
-	if c.Sleep(10 * time.Second); loads != 1 || !status(c, protocol.ReadRoom, "old-lookup-1").Full {
-		t.Fatalf("with too little more it loaded %d times", loads)
-	}
-	c.lastLookup.RaiseBudget(16 << 20)
-	c.eventually(10*time.Second, "it holds the log", func() bool { return status(c, protocol.ReadRoom, "old-lookup-1").Leaves > 0 })
+	c.fillLookups("old-lookup-1")
+	c.Sleep(10 * time.Second)
+	c.Machine("old-lookup-1").Disk.Mend()
+	c.eventually(10*time.Second, "it serves", c.ready["old-lookup-1"])
+	c.tryEverything("old-lookup-1", labels)
 }
 
 func TestALoadGoesOnFromAnotherCellWhenItsDonorDies(t *testing.T) {
@@ -318,7 +324,7 @@ func TestALoadGoesOnFromAnotherCellWhenItsDonorDies(t *testing.T) {
 	labels := c.accounts(30)
 	loads, calls := 0, 0
 	c.Net.Intercept = func(m sim.Message) bool {
-		if m.Method == "present-edge" && !m.Answer {
+		if m.Method == "clone-entries" && !m.Answer {
 			loads++
 		}
 		if m.Method == "present-shards" && !m.Answer {
@@ -328,6 +334,8 @@ func TestALoadGoesOnFromAnotherCellWhenItsDonorDies(t *testing.T) {
 		}
 		return true
 	}
+	c.Machine("old-lookup-1").Kill()
+	c.Machine("old-lookup-1").Disk.Wipe()
 	c.Machine("old-lookup-1").Restart()
 	c.eventually(time.Minute, "it serves", c.ready["old-lookup-1"])
 	c.Sleep(5 * time.Second)
@@ -361,7 +369,7 @@ func TestALookupServerThatLoadsAgainReportsNoFailureOfItsPast(t *testing.T) {
 	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
 	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
 	c.must(err)
-	c.After(0, func() { v.Store.(*present.Store).Abandon(store.ErrDiverged) })
+	c.After(0, func() { spoilStore(v) })
 	c.Sleep(time.Second)
 	c.eventually(time.Minute, "it has another", func() bool {
 		if failure := room().PastFailure; failure != "" {
@@ -369,19 +377,4 @@ func TestALookupServerThatLoadsAgainReportsNoFailureOfItsPast(t *testing.T) {
 		}
 		return room().Monitors
 	})
-}
-
-func TestALookupServerWithMemoryForOnePastRenewsIt(t *testing.T) {
-	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
-	c.accounts(500)
-	room := func() *protocol.Room { return status(c, protocol.ReadRoom, "old-lookup-1") }
-	c.restartLookups(0, "old-lookup-1")
-	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
-	c.Sleep(2 * time.Second)
-	c.restartLookups((room().Held+room().PastBytes)*32/31, "old-lookup-1") // a build takes more than it keeps
-	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
-	c.Sleep(90 * time.Second) // the simulation's pasts live for 48 entries
-	if r := room(); !r.Monitors || r.PastFailure != "" {
-		t.Errorf("it says %+v", r)
-	}
 }

@@ -144,10 +144,12 @@ func TestNoReadReachesAVoterWhileALookupServerCanAnswerIt(t *testing.T) {
 				return d
 			}
 			if name == "loading" {
+				c.Machine(entrance).Kill()
+				c.Machine(entrance).Disk.Wipe()
 				c.Machine(entrance).Restart()
 			}
 			if name == "slow peers" {
-				c.restartLookups(1, entrance)
+				c.fillLookups(entrance)
 			}
 			c.Sleep(3 * time.Second)
 			var searches []api.Request

@@ -6,14 +6,14 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// ReadRoom asks a lookup server about its memory. One that is still loading refuses, and one of 0.3.0 lacks the call.
+// ReadRoom asks a lookup server about its disk. One that is still loading refuses, and one of 0.5.0 tells of its memory instead.
 var ReadRoom = rpc.Method[rpc.None, Room]{Name: "room", Foreign: true, Callers: []layout.Role{layout.Mover, layout.Viewer}}
 
-// Room is what a lookup server holds, and how much it may.
+// Room is the size of a lookup server's files, and the size at which its disk is full.
 type Room struct {
 	Budget int64 `json:"budget_bytes"`
 	Held   int64 `json:"held_bytes"`
-	// Full says that the log has outgrown the budget. The server then holds nothing, and passes requests on.
+	// Full says that the disk is full. The server then follows the log no further, and passes requests on.
 	Full bool `json:"full"`
 	// Monitors says that the server has built its past, and so answers monitoring.
 	Monitors bool `json:"monitors"`
@@ -42,20 +42,16 @@ func (r *Room) Code(c *wire.Codec) {
 	c.Require(r.Partitions > 0)
 }
 
-// movingLeafBytes is a leaf and its part of the hashes at the height of a move, when the entries that lookups read differ most.
-const movingLeafBytes = 90
-
-// A past buffers each new version's changes, until it has about a block for each shard.
-const pastVersionBytes, mostPastGrowth = 111, 48 << 20
+// leafBytes is the disk that a leaf takes, with its part of the hashes at every entry.
+const leafBytes = 190
 
 // MeanRecord returns the bytes that a label's record takes on average.
 func (r *Room) MeanRecord() int64 { return r.RecordBytes / max(r.Records, 1) }
 
-// Forecast returns the most that the server will hold while its log quickly gains some versions.
+// Growth returns how much the server's files grow while its log gains some versions.
 // Some of those are the first of new labels, whose records take recordBytes each.
-func (r *Room) Forecast(versions, labels, recordBytes int64) int64 {
-	past := r.PastBytes + min(versions*pastVersionBytes, mostPastGrowth)
-	return (r.Leaves+versions)*movingLeafBytes + past + r.RecordBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
+func (r *Room) Growth(versions, labels, recordBytes int64) int64 {
+	return versions*leafBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
 }
 
 // Trouble says why the server cannot answer monitoring, and what to do, if it has failed to. A nil Room has none.
@@ -63,7 +59,7 @@ func (r *Room) Trouble() string {
 	if r == nil || r.Full || r.PastFailure == "" {
 		return ""
 	}
-	return "not ready for monitoring (" + r.PastFailure + "): it keeps trying, and needs spare memory and about as much free disk as memory"
+	return "not ready for monitoring (" + r.PastFailure + "): it keeps trying, and needs spare memory and free disk"
 }
 
 // Usable returns the part of the budget that a move or an import may fill. A hundredth is left for users' updates.

@@ -1,4 +1,4 @@
-package present
+package paged
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -68,21 +69,17 @@ func (w watchedStore) Watch(show func(*epoch.Epoch, past.Nodes)) (stop func()) {
 	return w.Store.Watch(show)
 }
 
+// Tail leaves the past to read its own archive.
+func (w watchedStore) Tail() (kt.LogReader, kt.Size) { return w.Log(), w.opened.Size() &^ 255 }
+
 // Leaves overstates them, so that the table has the levels of a large log.
-func (w watchedStore) Leaves() int { return 128 << w.bits << w.levels / 2 }
+func (w watchedStore) Leaves() int { return 128 << w.ShardBits() << w.levels / 2 }
 
 func (m *model) advance(s *Store, epochs, most int) {
 	for range epochs {
 		e, head := m.commit(m.writes(most)...)
 		must(0, m.follow(s, e, head))
 	}
-}
-
-// forgetTail leaves a store as little of the log tree as one has whose log is far longer than LogSpan.
-func forgetTail(s *Store) {
-	c := *s.confirmed.Load()
-	c.log = c.log.trimmed(c.head.Size()%256 + c.head.Size()/1024*3)
-	s.confirmed.Store(&c)
 }
 
 // replicaRecord is an Earlier that has everything.
@@ -181,7 +178,6 @@ func TestMonitoringIsAReplicasByteForByte(t *testing.T) {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			m := newModel(t, byte(seed), c.bits).grow(c.before, c.most)
 			s := must(m.load(m.config()))
-			forgetTail(s)
 			p, _, err := m.buildPast(s, c.reach, c.levels, c.most, honest)
 			must(0, err)
 			m.advance(s, c.after, c.most)
@@ -231,7 +227,6 @@ func TestEarlierPathsAreAReplicas(t *testing.T) {
 func TestDamagedFilesGiveNoWrongAnswer(t *testing.T) {
 	m := newModel(t, 1, 0).grow(270, 6)
 	s := must(m.load(m.config()))
-	forgetTail(s)
 	for i, file := range []string{"live tiles", "archive", "table", "built tiles"} {
 		p, disk, err := m.buildPast(s, wholeReach, 4, 6, honest)
 		must(0, err)
@@ -257,11 +252,17 @@ func TestAPastThatDoesNotFitTheHeadIsRefused(t *testing.T) {
 	if _, _, err := m.buildPast(s, wholeReach, 4, 5, func(e *kt.LogEntry) { e.Timestamp &^= 8 }); err == nil {
 		t.Error("wrong entries were taken")
 	}
-	for i := range s.shards {
-		for j := range s.shards[i].sorted {
-			s.shards[i].sorted[j].Added /= 2
+	m.tamper = func(method string, answer []byte) { // no entry that a search reads shows this
+		var copies shardCopies
+		if method == shardsCall.Name && wire.Parse(answer, &copies) == nil {
+			for leaves := copies[5].leaves; len(leaves) > 0; leaves = leaves[leafSize:] {
+				if added := le.Uint32(leaves[64:]); added < 200 {
+					le.PutUint32(leaves[64:], added/2)
+				}
+			}
 		}
 	}
+	s = must(m.load(m.config()))
 	if _, _, err := m.buildPast(s, wholeReach, 4, 0, honest); err == nil {
 		t.Error("wrong stamps were taken")
 	}
@@ -278,21 +279,5 @@ func TestAnEarlierValueMustFitItsLeaf(t *testing.T) {
 	history.Open(&now, r.label, replicaRecord{r})
 	if history.Value(0); !history.Lacking() {
 		t.Error("a wrong value was taken")
-	}
-}
-
-func TestAPastThatTheLogsTailHasLeftBehindEnds(t *testing.T) {
-	m := newModel(t, 3, 0).grow(20, 20)
-	s := must(m.load(m.config()))
-	p, _, err := m.buildPast(s, wholeReach, 0, 5, func(*kt.LogEntry) {})
-	must(0, err)
-	m.advance(s, 2*lag, 5)
-	c := *s.confirmed.Load()
-	c.log = c.log.trimmed(lag)
-	s.confirmed.Store(&c)
-	for deadline := time.Now().Add(30 * time.Second); p.Err() == nil; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("it still passes for the store's past")
-		}
 	}
 }

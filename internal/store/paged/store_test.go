@@ -1,4 +1,4 @@
-package present
+package paged
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -49,6 +50,7 @@ func TestAHeadThatIsNoLongerKeptIsRefused(t *testing.T) {
 		e, head := m.commit(m.writes(20)...)
 		must(0, m.follow(s, e, head))
 	}
+	must(0, s.changed.Until(t.Context(), m.host, time.Minute, func() bool { return s.tree.Settled() > 5 }))
 	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, ErrPassed) {
 		t.Errorf("a size %d heads ago gave %v", lag, err)
 	}
@@ -65,7 +67,7 @@ func TestReadersRunBesideTheWriter(t *testing.T) {
 			wants[label] = must(m.prove(s, label, size, 0))
 		}
 		e, head := m.commit(m.writes(80)...)
-		for i := range 2 * len(wants) { // two for each label, which share its trails
+		for i := range 2 * len(wants) {
 			readers.Go(func() {
 				for range 4 {
 					if got, err := prove(s, i/2, kt.Step{}, size, 0); err != nil || !slices.Equal(got, wants[i/2]) {
@@ -135,7 +137,7 @@ func TestALoadChecksStampsAtEveryKeptEntry(t *testing.T) {
 	}
 }
 
-func TestAnErasureShowsAtEverySizeAndLeavesMemory(t *testing.T) {
+func TestAnErasureShowsAtEverySize(t *testing.T) {
 	m := newModel(t, 6, 0).grow(4, 9)
 	s := must(m.load(m.config()))
 	secret := m.write(0, epoch.Value, 1)
@@ -146,53 +148,23 @@ func TestAnErasureShowsAtEverySizeAndLeavesMemory(t *testing.T) {
 	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, ErrPassed) {
 		t.Errorf("the head before the erasure gave %v", err)
 	}
-	for _, block := range s.tables[s.bits.OfLabel(hashOf(0))].arena.Blocks {
-		if bytes.Contains(block, secret.Values[0].Opening[:]) {
-			t.Error("the opening is still in memory")
-		}
-	}
 	m.compare(s, 6, 50)
 }
 
-func TestAFullStoreGoesOnWithTheHeadsAlone(t *testing.T) {
-	m := newModel(t, 7, 1).grow(9, 50)
-	config := m.config()
-	config.Budget = fixed(must(m.load(config)).Bytes())
-	s := must(m.load(config))
-	e, head := m.commit(m.writes(500)...)
-	if err := m.follow(s, e, head); !errors.Is(err, ErrFull) {
-		t.Errorf("an epoch past the budget gave %v", err)
-	}
-	hollow := s.Hollow()
-	must(0, m.follow(hollow, e, head))
-	for _, s := range []*Store{hollow, must(m.load(config))} {
-		if room := s.Room(); !room.Full || room.Held != 0 || s.Holds(hashOf(0)) || kt.LogRoot(s.Log(), 10) != head.Root {
-			t.Errorf("past the budget, a store at size %d has %+v", s.Head().Size(), room)
-		}
-	}
-	e, head = m.commit(m.writes(5)...)
-	head.States[0].Root.Hash[0]++
-	if err := m.follow(hollow, e, head); !errors.Is(err, store.ErrDiverged) {
-		t.Errorf("a head whose partitions do not add up gave %v", err)
-	}
-}
-
 func TestALogTailProvesWhatTheWholeLogDoes(t *testing.T) {
-	whole := newLogTail(new(logEdge))
+	var whole logTree
+	whole.file = &whole
 	for size := range kt.Size(70) {
 		whole.append(kt.LogEntry{Timestamp: kt.Timestamp(size), PrefixRoot: kt.Hash{byte(size)}})
 		for span := range size + 2 {
-			tail := whole.trimmed(span)
+			tail := whole.from(span)
 			for last := range size + 2 {
-				if last > 0 && last < tail.first {
-					continue
-				}
 				prove := func(log kt.LogReader) []byte {
 					source := &kt.Source{Head: kt.TreeHead{Size: size + 1}, Window: window, Log: log}
 					return must(new(kt.Prover).Head(nil, source, kt.HeadRequest{Last: last}))
 				}
 				if !slices.Equal(prove(&tail), prove(&whole)) {
-					t.Fatalf("the last %d of %d entries prove otherwise from size %d", span, size+1, last)
+					t.Fatalf("the entries from %d of %d prove otherwise from size %d", span, size+1, last)
 				}
 			}
 		}
@@ -214,8 +186,8 @@ func TestACopyFromAPeerCatchesUpWithIt(t *testing.T) {
 		}
 	}
 	s := must(m.load(config))
-	if ahead, behind := s.tables[0].loaded, s.tables[31].loaded; ahead <= 30 || behind != 30 {
-		t.Fatalf("the records are of sizes %d and %d, so not from the peer and the replica", ahead, behind)
+	if _, err := m.prove(s, 0, 30, 0); s.recordsFrom <= 30 || !errors.Is(err, ErrPassed) {
+		t.Fatalf("the records are of size %d, and a read at the leaves' size gave %v", s.recordsFrom, err)
 	}
 	for i := range feed.Epochs {
 		must(0, m.follow(s, &feed.Epochs[i], &feed.Heads[i]))
@@ -223,7 +195,7 @@ func TestACopyFromAPeerCatchesUpWithIt(t *testing.T) {
 	m.compare(s, m.frontier.Size, 500)
 }
 
-// The present reads a top as a level, and skips the siblings that a held top has. The replica does neither.
+// The store reads a top as a level, and skips the siblings that a held top has. The replica does neither.
 func TestTopsAndShortProofsAreAReplicas(t *testing.T) {
 	m := newModel(t, 9, 0).grow(20, 400)
 	s := must(m.load(m.config()))
@@ -265,120 +237,31 @@ func TestTopsAndShortProofsAreAReplicas(t *testing.T) {
 	}
 }
 
-// The same few labels are asked for again and again, while their buckets fill and their shards are laid out again.
-func TestARememberedTrailIsNeverOutOfDate(t *testing.T) {
-	for _, room := range []int64{0, 1 << 20} {
-		m := newModel(t, 4, 0).grow(9, 30)
-		config := m.config()
-		config.TrailBytes = room
-		s := must(m.load(config))
-		loaded := m.frontier.Size
-		for range 100 {
-			size := m.frontier.Size
-			e, head := m.commit(m.writes(12)...)
-			must(0, s.Apply(new(s.config.Share.Of(*e))))
-			for i := range 24 {
-				m.compareLabel(s, i/3, max(loaded, size-kt.Size(m.IntN(lag))))
-			}
-			must(0, s.Confirm(head))
-		}
-		if key := m.step(name(0), 0).Key; room > 0 && s.trails.slotOf(&key).key != start(&key) {
-			t.Error("the trail of a key in demand was not kept")
-		}
-	}
-}
-
-func TestReplacedRecordsLeaveATableThatIsNoLongerWritten(t *testing.T) {
-	m := newModel(t, 6, 0).grow(20, 100)
-	s := must(m.load(m.config()))
-	var writes []epoch.Write
-	for label := 0; label < len(m.counts); label += 3 {
-		writes = append(writes, m.write(label, epoch.Tombstone, 1))
-	}
-	e, head := m.commit(writes...)
-	must(0, m.follow(s, e, head))
-	m.advance(s, lag+compactEpochs, 0)
-	for i := range s.tables {
-		if table := &s.tables[i]; table.garbage > table.arena.Bytes()/8 {
-			t.Errorf("table %d has %d bytes of garbage in %d", i, table.garbage, table.arena.Bytes())
-		}
-	}
-	for label := range 2 {
-		if count, tombstoned, err := s.Outline(hashOf(label), m.frontier.Size); count != int(m.counts[label]) || tombstoned != (label == 0) || err != nil {
-			t.Errorf("label %d has %d versions, tombstoned %t, and %v", label, count, tombstoned, err)
-		}
-	}
-	m.compare(s, m.frontier.Size, 50)
-}
-
-func TestANearlyFullStoreGivesUpALevel(t *testing.T) {
-	m := newModel(t, 5, 0).grow(20, 500)
-	s := must(m.load(m.config()))
-	for _, full := range []float64{nearlyFull + 0.01, 0.8} {
-		for range resizeEpochs {
-			s.lent.Store(int64(full*(1<<30)) - s.bytes.Load())
-			var writes []epoch.Write
-			if at := int(m.frontier.Size) % resizeEpochs; at == 0 || at > resizeEpochs-len(s.shards) { // some shard's turn
-				writes = m.writes(60)
-			}
-			e, head := m.commit(writes...)
-			must(0, s.Apply(new(s.config.Share.Of(*e))))
-			m.compare(s, head.Size()-1, len(writes)/8)
-			must(0, s.Confirm(head))
-		}
-		huge := 0
-		for i := range s.shards {
-			if shard := &s.shards[i]; shard.levels == levelsFor(len(shard.sorted), hugeBuckets) {
-				huge++
-			}
-		}
-		if (huge > len(s.shards)/2) != (full > nearlyFull) {
-			t.Errorf("at %.2f of its budget, %d shards have huge buckets", full, huge)
-		}
-		m.compare(s, m.frontier.Size, 100)
-	}
-}
-
 func TestAStoreRefusesWhatItDoesNotHold(t *testing.T) {
-	m := newModel(t, 6, 0).grow(20, 100)
-	whole := must(m.load(m.config()))
-	size := whole.Head().Size()
+	m := newModel(t, 6, 2).grow(20, 100)
+	m.commit(m.write(0, epoch.Tombstone, 1))
+	s := must(m.load(m.config()))
 	var r Reader
-	defer r.Close()
-	if err := r.OpenTree(whole.Hollow(), size); !errors.Is(err, ErrNotHeld) {
-		t.Errorf("a hollow store opened its tree with %v", err)
-	}
-	for _, s := range []*Store{whole, whole.Hollow()} {
-		for label := range m.counts {
-			_, _, outlining := s.Outline(hashOf(label), size)
-			opening := r.Open(s, hashOf(label), size)
-			if lacks := !s.Holds(hashOf(label)); errors.Is(opening, ErrNotHeld) != lacks || errors.Is(outlining, ErrNotHeld) != lacks {
-				t.Fatalf("label %d is lacking: %t, and reads gave %v and %v", label, lacks, opening, outlining)
-			}
+	for label := range m.counts {
+		count, tombstoned, outlining := s.Outline(hashOf(label), m.frontier.Size)
+		opening := r.Open(s, hashOf(label), m.frontier.Size)
+		r.Close()
+		if lacks := !s.Holds(hashOf(label)); errors.Is(opening, ErrNotHeld) != lacks || errors.Is(outlining, ErrNotHeld) != lacks {
+			t.Fatalf("label %d is lacking: %t, and reads gave %v and %v", label, lacks, opening, outlining)
+		} else if !lacks && (count != int(m.counts[label]) || tombstoned != (label == 0)) {
+			t.Fatalf("label %d has %d versions, and is tombstoned: %t", label, count, tombstoned)
 		}
 	}
 }
 
-func TestASmallStoreKeepsAShortLogTree(t *testing.T) {
-	const budget = 8 << 20
+func TestASmallStoreReadsMostOfTheLogTreeFromItsFile(t *testing.T) {
 	m := newModel(t, 8, 0).grow(4, 9)
 	config := m.config()
-	config.Budget = fixed(budget)
+	config.Memory = 8 << 20
 	s := must(m.load(config))
-	for range 2*leastSpan + 100 {
-		e, head := m.commit()
-		must(0, m.follow(s, e, head))
+	m.advance(s, 2*shortestSpan+100, 0)
+	if held := len(s.confirmed.Load().log.entries); held >= 2*shortestSpan {
+		t.Errorf("its heap has %d entries", held)
 	}
-	size := s.Head().Size()
-	for name, s := range map[string]*Store{"followed": s, "loaded": must(m.load(config)), "hollow": s.Hollow()} {
-		if held := len(s.confirmed.Load().log.entries); held >= 2*budget/budgetPerEntry {
-			t.Errorf("%s: it holds %d entries", name, held)
-		}
-		if !s.Reaches(size-leastSpan/2, size) || s.Reaches(size-leastSpan, size) {
-			t.Errorf("%s: it does not know how far it reaches", name)
-		}
-	}
-	if s := newStore(nil, m.config()); s.Span() != LogSpan {
-		t.Errorf("a large store keeps %d entries", s.Span())
-	}
+	m.compare(s, m.frontier.Size, 100)
 }

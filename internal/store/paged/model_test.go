@@ -1,4 +1,4 @@
-package present
+package paged
 
 import (
 	"bytes"
@@ -8,22 +8,25 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
 const window = 20 * time.Second
 
-// model is a log in a replica's store, which is the reference for the present.
+// model is a log in a replica's store, which is the reference for the store under test.
 type model struct {
 	testing.TB
 	*rand.Rand
+	host     host.Host
 	random   *rand.ChaCha8
 	bits     epoch.Bits
 	replica  *store.Store
@@ -33,17 +36,32 @@ type model struct {
 	// tamper, if set, may change each answer that a loader gets.
 	tamper func(method string, answer []byte)
 	mux    rpc.Mux
+	// feed has every epoch, but a loader is told that those before trimmed have gone.
+	feed    []signedEpoch
+	trimmed kt.Size
+	sealing bool // the next epoch is the last
 	// peer answers for another lookup server.
 	peer rpc.Mux
 }
 
+// timeless is a host on which no head grows old, however slowly the test runs.
+type timeless struct{ host.OS }
+
+func (timeless) Uptime() time.Duration { return 0 }
+
 func newModel(t testing.TB, seed byte, bits epoch.Bits) *model {
-	m := &model{TB: t, random: rand.NewChaCha8([32]byte{seed}), bits: bits, steps: map[string]kt.Step{}}
+	m := &model{TB: t, host: timeless{}, random: rand.NewChaCha8([32]byte{seed}), bits: bits, steps: map[string]kt.Step{}}
 	m.Rand = rand.New(m.random)
 	m.replica = must(store.Open(host.OS{}, sim.NewDisk(1), store.Config{Bits: bits, Range: bits.All()}))
 	t.Cleanup(func() { m.replica.Close() })
 	store.ServeClones(&m.mux, func() *store.Store { return m.replica })
 	ServeCopies(&m.mux, admission.New(host.OS{}, 2, admission.Unlimited), func() *store.Store { return m.replica })
+	protocol.Pull.Handle(&m.mux, func(_ context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
+		if q.After.Heads < m.trimmed {
+			return nil, api.Errorf(api.NotFound, "trimmed")
+		}
+		return new(epoch.Feed), nil
+	})
 	return m
 }
 
@@ -53,8 +71,6 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
-
-func fixed(bytes int64) func() int64 { return func() int64 { return bytes } }
 
 func name(label int) []byte { return fmt.Append(nil, "label ", label) }
 
@@ -112,7 +128,7 @@ func (m *model) writes(most int) (writes []epoch.Write) {
 // commit adds an entry to the replica, and returns what a lookup server would pull.
 func (m *model) commit(writes ...epoch.Write) (*epoch.Epoch, *epoch.Head) {
 	e := &epoch.Epoch{Range: m.bits.All(), Slices: make([]epoch.Slice, m.bits.All().Len())}
-	e.Position, e.Previous = kt.Position(m.frontier.Size), m.replica.Chain()
+	e.Position, e.Previous, e.Final = kt.Position(m.frontier.Size), m.replica.Chain(), m.sealing
 	e.Timestamp = kt.Timestamp(1e12 + 1000*e.Position)
 	for _, w := range writes {
 		slice := &e.Slices[m.bits.OfLabel(w.Hash)]
@@ -127,6 +143,7 @@ func (m *model) commit(writes ...epoch.Write) (*epoch.Epoch, *epoch.Head) {
 	m.frontier.Append(kt.LogEntry{Timestamp: e.Timestamp, PrefixRoot: head.Top().Root()})
 	head.Root = m.frontier.Root()
 	must(0, m.replica.Confirm(head))
+	m.feed = append(m.feed, signedEpoch{e, head})
 	return e, head
 }
 
@@ -139,7 +156,10 @@ func (m *model) grow(epochs, most int) *model {
 
 // config holds every other partition's records, and the first few labels'.
 func (m *model) config() Config {
-	c := Config{Bits: m.bits, Window: window, Budget: fixed(1 << 30), TrailBytes: 1 << 18, Workers: 2, Loaders: 2}
+	c := Config{
+		VerifyHead: func(kt.SignedRoot) error { return nil }, Bits: m.bits, Window: window,
+		Disk: sim.NewDisk(m.Uint64()), Mirror: sim.NewDisk(m.Uint64()), Memory: 1 << 30, Workers: 2, Loaders: 2,
+	}
 	for p := epoch.Partition(0); p < m.bits.All().End; p += 2 {
 		c.Share.Partitions = append(c.Share.Partitions, p)
 	}
@@ -147,11 +167,35 @@ func (m *model) config() Config {
 	return c
 }
 
+func (m *model) donors() *Donors {
+	return &Donors{
+		Donors: store.Donors{Host: m.host, Net: m}, Cell: &layout.Cell{Replicas: []*layout.Node{{Partitions: m.bits.All()}}},
+		Peers: func(epoch.Partition) []*layout.Node { return []*layout.Node{{Identity: layout.Identity{Name: "peer"}}} },
+	}
+}
+
+// load returns a store that runs until the test ends.
 func (m *model) load(c Config) (*Store, error) {
-	cell := &layout.Cell{Replicas: []*layout.Node{{Partitions: m.bits.All()}}}
-	return Load(m.Context(), host.OS{}, m, c, Sources{Cell: cell, Peers: func(epoch.Partition) []*layout.Node {
-		return []*layout.Node{{Identity: layout.Identity{Name: "peer"}}}
-	}})
+	if err := Load(m.Context(), m.host, c, m.donors()); err != nil {
+		return nil, err
+	}
+	s, err := Open(m.host, c)
+	if err == nil {
+		m.Cleanup(m.run(s))
+	}
+	return s, err
+}
+
+// run runs a store, and returns what stops and closes it.
+func (m *model) run(s *Store) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	m.host.Go(func() { s.Run(ctx); close(done) })
+	return func() {
+		cancel()
+		m.host.Wait(context.Background(), done, host.Forever)
+		s.Close()
+	}
 }
 
 func (m *model) follow(s *Store, e *epoch.Epoch, head *epoch.Head) error {
@@ -189,7 +233,7 @@ func search(log kt.LogReader, size, last kt.Size, name []byte, prefix kt.PrefixR
 	return response, err
 }
 
-// prove lets the present evaluate the VRF only for an absent label.
+// prove lets the store evaluate the VRF only for an absent label.
 func (m *model) prove(s *Store, label int, size, last kt.Size) ([]byte, error) {
 	return prove(s, label, m.step(name(label), 0), size, last)
 }
@@ -206,7 +250,7 @@ func prove(s *Store, label int, first kt.Step, size, last kt.Size) ([]byte, erro
 	return search(s.Log(), size, last, name(label), &r, &r)
 }
 
-// compare requires the present to give the replica's very bytes, for some labels, of which some are absent.
+// compare requires the store to give the replica's very bytes, for some labels, of which some are absent.
 func (m *model) compare(s *Store, size kt.Size, samples int) {
 	m.Helper()
 	for range samples {
@@ -218,13 +262,22 @@ func (m *model) compare(s *Store, size kt.Size, samples int) {
 
 func (m *model) compareLabel(s *Store, label int, size kt.Size) {
 	m.Helper()
+	if err := m.tryLabel(s, label, size); err != nil {
+		m.Fatal(err)
+	}
+}
+
+// tryLabel lets the store fail, which voids its answer.
+func (m *model) tryLabel(s *Store, label int, size kt.Size) error {
+	m.Helper()
 	r, last := &reference{model: m, label: name(label)}, kt.Size(m.Uint64N(uint64(size)+1))
 	must(0, m.replica.Label(hashOf(label), size, &r.Record))
 	want := must(search(m.replica.Log(), size, last, r.label, r, r))
 	r.Release()
-	if got, err := m.prove(s, label, size, last); err != nil || !bytes.Equal(got, want) {
+	if got, err := m.prove(s, label, size, last); s.Err() == nil && (err != nil || !bytes.Equal(got, want)) {
 		m.Fatalf("label %d at size %d, from %d: got %d bytes and %v, not the replica's %d", label, size, last, len(got), err, len(want))
 	}
+	return s.Err()
 }
 
 // Call makes the model the network that a loader calls.

@@ -1,4 +1,4 @@
-package present
+package paged
 
 import (
 	"sync/atomic"

@@ -1,0 +1,3 @@
+package lookup
+
+func (s *Server) RaiseBudget(int64) {}
