@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"keyferry.example/keyferry/kt"
 )
 
 func TestAnEpochGivesWayAfterEachPartition(t *testing.T) {
@@ -19,5 +21,25 @@ func TestAnEpochGivesWayAfterEachPartition(t *testing.T) {
 	}
 	if steps.Load() != 16 {
 		t.Errorf("it gave way %d times in 16 partitions", steps.Load())
+	}
+}
+
+// The same few labels are asked for again and again, while their pages fill and their shards are swept.
+func TestARememberedTrailIsNeverOutOfDate(t *testing.T) {
+	for _, memory := range []int64{1 << 16, 1 << 20, 1 << 24} {
+		m := newModel(t, 4, 0).grow(9, 30)
+		config := m.config()
+		config.Memory = memory
+		s := must(m.load(config))
+		loaded := m.frontier.Size
+		for range 100 {
+			size := m.frontier.Size
+			e, head := m.commit(m.writes(12)...)
+			must(0, s.Apply(new(s.config.Share.Of(*e))))
+			for i := range 24 {
+				m.compareLabel(s, i/3, max(loaded, size-kt.Size(m.IntN(lag))))
+			}
+			must(0, s.Confirm(head))
+		}
 	}
 }

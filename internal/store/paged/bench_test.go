@@ -153,7 +153,7 @@ func newBenchStore(t *testing.B, l fullLog) *benchStore {
 	loader := loader{config: b.config, from: from, at: c.head, entries: kt.SearchEntries(b, l.size, week)}
 	must(0, host.Each(b.host, 256, 4, func(p int) error { return loader.loadPartition(t.Context(), epoch.Partition(p)) }))
 	b.tree = must(tree.Open(b.host, b.config.diskOf, tree.Config{
-		Bits: 8, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, Cache: config.Memory, Workers: 1,
+		Bits: 8, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, Cache: config.Memory, TrailBytes: config.trailBytes(), Workers: 1,
 	}))
 	t.Cleanup(b.tree.Close)
 	for _, entry := range loader.entries {

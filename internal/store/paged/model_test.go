@@ -158,7 +158,7 @@ func (m *model) grow(epochs, most int) *model {
 func (m *model) config() Config {
 	c := Config{
 		VerifyHead: func(kt.SignedRoot) error { return nil }, Bits: m.bits, Window: window,
-		Disk: sim.NewDisk(m.Uint64()), Mirror: sim.NewDisk(m.Uint64()), Memory: 1 << 30, Workers: 2, Loaders: 2,
+		Disk: sim.NewDisk(m.Uint64()), Mirror: sim.NewDisk(m.Uint64()), Memory: 1 << 26, Workers: 2, Loaders: 2,
 	}
 	for p := epoch.Partition(0); p < m.bits.All().End; p += 2 {
 		c.Share.Partitions = append(c.Share.Partitions, p)

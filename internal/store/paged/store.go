@@ -74,6 +74,9 @@ const mostHeap = 3 << 30
 // heap returns the bytes for leaves and records that no sweep has reached.
 func (c *Config) heap() int64 { return min(c.Memory/3, mostHeap) }
 
+// trailBytes returns the heap for the paths that are in demand.
+func (c *Config) trailBytes() int64 { return min(c.Memory/32, 384<<20) }
+
 // Store is an open store.
 type Store struct {
 	host    host.Host

@@ -210,10 +210,17 @@ type storedPage struct {
 }
 
 func (h *hot) page(index int) storedPage {
+	p := h.unverifiedPage(index)
+	p.head = checked.Open(p.head, p.tag)
+	return p
+}
+
+// unverifiedPage is page for a caller that only touches its memory. The head still ends in its checksum.
+func (h *hot) unverifiedPage(index int) storedPage {
 	piece, tag := h.pieces(index, 1), pieceTag(h.seed, index)
 	values := int(le.Uint16(checked.Cut(piece, countsSize-2, countsSize)))
 	head := checked.Cut(piece, 0, countsSize+values*valueSize+checked.Overhead)
-	return storedPage{checked.Open(head, tag), piece[len(head):], tag}
+	return storedPage{head, piece[len(head):], tag}
 }
 
 func (p *storedPage) values(bucket int) series {

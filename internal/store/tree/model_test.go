@@ -219,7 +219,7 @@ func newWorld(t *testing.T, seed uint64, size int) *world {
 	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 2)), disk: sim.NewDisk(seed)}
 	bits := epoch.Bits(w.IntN(3))
 	w.model, w.config = newModel(w.Rand, bits, size), Config{
-		Bits: bits, Range: bits.All(), Budget: 1 << 40, Cache: int64(w.IntN(2)) << 40, Workers: 1, Follow: follow, Supersede: supersede, Redact: redact,
+		Bits: bits, Range: bits.All(), Budget: 1 << 40, Cache: int64(w.IntN(2)) << 40, TrailBytes: 1 << 18, Workers: 1, Follow: follow, Supersede: supersede, Redact: redact,
 		shape: shape{pageLeaves: []int{1, 4, 16, 64}[w.IntN(4)], shardLevels: []int{2, 3, 6, 14}[w.IntN(4)], smallShard: 4 << w.IntN(8), frontBytes: 512 << w.IntN(6)},
 	}
 	w.history = w.IntN(16) | w.IntN(16)

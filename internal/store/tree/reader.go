@@ -13,6 +13,7 @@ import (
 // Reader reads a tree for one request at a time, and keeps its buffers for the next.
 type Reader struct {
 	tree *Tree
+	view *view // while it descends
 
 	// These have an element for each path that is being read.
 	entries []stamp
@@ -26,6 +27,7 @@ type Reader struct {
 	plan   stamped.Plan
 	lines  lines
 	page   page
+	found  stamped.Leaf
 	leaves stamped.Leaves
 	paths  []kt.Path
 	past   *rewinder // nil until an earlier entry is read
@@ -113,6 +115,10 @@ func (r *Reader) Find(keys []kt.SearchKey, size kt.Size, visit func(i int, leaf 
 	done := 0
 	return r.eachBatch(func(some []descent) {
 		for i := range some {
+			if at := &r.spots[i]; at.cached && at.slot.find(at.key, &r.found) && kt.Size(r.found.Added) < size {
+				visit(done+i, &r.found)
+				continue
+			}
 			r.page.open(r.spots[i].shard, r.spots[i].page)
 			r.leaves = r.page.appendLeaves(r.leaves[:0], r.spots[i].bucket, stamp(size.Last()))
 			for _, l := range r.leaves {
@@ -151,7 +157,9 @@ func (r *Reader) start() { r.entries, r.known, r.descents = r.entries[:0], r.kno
 
 // finish completes the descents, whose entries a view keeps. It fails if Settle has let one go meanwhile.
 func (r *Reader) finish(v *view) error {
-	if err := r.eachBatch(r.descend); err != nil {
+	r.view = v
+	err := r.eachBatch(r.descend)
+	if r.view = nil; err != nil {
 		return err
 	}
 	if now := r.tree.view.Load(); now != v && !now.horizon.keepsAll(r.entries) {
@@ -202,7 +210,7 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
 			return err
 		}
-		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard}
+		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
 		if at.page, at.bucket = at.shard.place(d.key); r.tree.outgrowsCache() {
 			at.shard.ask(at.page)
 		}
@@ -225,12 +233,23 @@ func (r *Reader) descend(some []descent) {
 			d.paths[k].Siblings = slices.Grow(siblings, max(depth-len(siblings), 0))[:depth]
 		}
 		d.readAbovePage(at)
-		r.planPage(&r.trails[i], d, at)
+		if recalled, wanted := at.slot.recall(&r.trails[i], d.key, at.state); !recalled {
+			// A page that a later epoch has reached would give a trail that lacks some of its state's leaves.
+			if r.page.open(at.shard, at.page); wanted && r.page.endsBy(r.view.entries[len(r.view.entries)-1]) {
+				r.plan.Entries, at.keep = r.view.entries, true
+			} else {
+				r.plan.Entries = d.entries
+			}
+			r.planPage(&r.trails[i], at)
+		}
 		r.trails[i].SetEnds(d.entries, d.paths, depth)
 	}
 	r.plan.Run()
 	for i := range some {
 		d := &some[i]
+		if at := &r.spots[i]; at.keep && r.tree.view.Load() == r.view { // or some of its entries may have been let go
+			at.slot.keep(&r.trails[i], d.key, at.state)
+		}
 		r.trails[i].SetSiblings(d.entries, d.paths)
 		for k := 0; k < len(d.paths) && len(d.paths[k].Siblings) == r.spots[i].shard.pageDepth()+bucketLevels; k++ {
 			d.raise(k)
@@ -266,18 +285,16 @@ func (d *descent) setSiblings(depth int, values series) {
 	}
 }
 
-// planPage plans the trail through the key's page. It hashes the key's own bucket, and joins the other seven.
-func (r *Reader) planPage(trail *stamped.Trail, d *descent, at *spot) {
+// planPage plans the trail through r.page, at the plan's entries. It hashes the key's own bucket, and joins the other seven.
+func (r *Reader) planPage(trail *stamped.Trail, at *spot) {
 	trail.Reset()
-	r.page.open(at.shard, at.page)
-	r.plan.Entries = d.entries
 	depth := at.shard.pageDepth()
 	for count := pageBuckets / 2; count > 0; count, depth = count/2, depth+1 {
 		r.page.push(&r.plan, at.bucket&^(count-1)^count, count)
 		r.plan.PopSibling(trail, depth)
 	}
-	r.leaves = r.page.appendLeaves(r.leaves[:0], at.bucket, d.entries[len(d.entries)-1])
-	r.plan.Trace(trail, r.leaves, d.key, depth)
+	r.leaves = r.page.appendLeaves(r.leaves[:0], at.bucket, r.plan.Entries[len(r.plan.Entries)-1])
+	r.plan.Trace(trail, r.leaves, at.key, depth)
 }
 
 // raise shortens the i-th path, which has ended at its bucket. A search ends at the highest node that has fewer

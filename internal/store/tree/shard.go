@@ -179,6 +179,11 @@ func (p *page) open(s *shard, index int) {
 	slices.Reverse(p.fresh)
 }
 
+// endsBy reports whether the page has no fresh leaf after an entry.
+func (p *page) endsBy(entry stamp) bool {
+	return len(p.fresh) == 0 || p.fresh[len(p.fresh)-1].Added <= entry
+}
+
 // appendLeaves appends, in order of key, the leaves that a bucket has at an entry.
 func (p *page) appendLeaves(to stamped.Leaves, bucket int, entry stamp) stamped.Leaves {
 	first, stored := len(to), p.leaves(bucket)

@@ -1,6 +1,10 @@
 package tree
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"keyferry.example/keyferry/kt"
+)
 
 // Most of a path's time would go on waiting for memory, one address after another. So before a batch of keys is
 // read or inserted, its memory is touched in loops whose waits overlap. Nothing here affects a result.
@@ -78,6 +82,13 @@ type spot struct {
 	page, bucket int
 	siblings     int // how many will be read, from the page's upwards
 
+	// These are unset for a writer.
+	key    *kt.SearchKey
+	slot   *trailSlot
+	state  pageState // as of the touch
+	cached bool      // the slot had the key's trail then
+	keep   bool      // the slot is to get the trail that is planned
+
 	fresh freshLeaves
 	next  int // the number of the page's next fresh leaf to touch
 }
@@ -91,8 +102,10 @@ func (l *lines) touchBuckets(spots []spot) {
 		l.touch()
 	}
 	for i := range spots {
-		page := spots[i].shard.page(spots[i].page)
-		l.want(page.bucket(spots[i].bucket))
+		if at := &spots[i]; !at.cached {
+			page := at.shard.unverifiedPage(at.page)
+			l.want(page.bucket(at.bucket))
+		}
 	}
 	for round := 0; round < longestChase && (round == 0 || len(l.bytes) > 0); round++ {
 		if round > 0 {
@@ -118,6 +131,9 @@ func (l *lines) wantPlaces(at *spot) {
 	if wantStart(l, &s.offsets[4*at.page]); s.latest != nil {
 		wantStart(l, &s.latest[at.page])
 	}
+	if at.slot != nil {
+		wantStart(l, at.slot)
+	}
 	for level := range at.siblings {
 		l.wantOffset(s, (s.pages()+at.page)>>level^1)
 	}
@@ -125,10 +141,13 @@ func (l *lines) wantPlaces(at *spot) {
 
 func (l *lines) wantHead(at *spot) {
 	s := at.shard
-	page := s.pieces(at.page, 1)
-	l.want(page[:min(len(page), usualHead)])
-	at.fresh = s.fresh
-	l.wantFresh(at, s.lastFresh(at.page))
+	at.state = s.stateOf(at.page)
+	if at.cached = at.slot != nil && l.wantTrail(at.slot, at.key, at.state); !at.cached {
+		page := s.pieces(at.page, 1)
+		l.want(page[:min(len(page), usualHead)])
+		at.fresh = s.fresh
+		l.wantFresh(at, at.state.fresh)
+	}
 	for level := range at.siblings {
 		l.wantSeries(s, (s.pages()+at.page)>>level^1)
 	}

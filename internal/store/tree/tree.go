@@ -45,6 +45,8 @@ type Config struct {
 	// Cache is how many bytes of hot files the system can keep in memory. While the files are larger, every
 	// read asks the disk for all its pages before it touches any, which costs a system call for each.
 	Cache int64
+	// TrailBytes is heap, beside the budget, for the lower ends of the paths that are in demand.
+	TrailBytes int64
 	// Workers is how many cores Open and Apply may keep busy.
 	Workers int
 	// Pace, if set, is told of each stretch of a hot file that is written. No lock is then held.
@@ -78,6 +80,7 @@ type Tree struct {
 	host       host.Host
 	config     Config
 	partitions []partition
+	trails     trails
 
 	view       atomic.Pointer[view]
 	freshBytes atomic.Int64
@@ -115,7 +118,7 @@ func On(disk host.Disk) Disks { return func(epoch.Partition) host.Disk { return 
 // Partitions are saved one by one, so they may open at different sizes. The caller applies the entries from
 // Size on, and must compare the roots with a signed head's before it serves them.
 func Open(h host.Host, disks Disks, config Config) (*Tree, error) {
-	t := &Tree{host: h, config: config.withDefaults(), partitions: make([]partition, config.Range.Len())}
+	t := &Tree{host: h, config: config.withDefaults(), trails: newTrails(config.TrailBytes), partitions: make([]partition, config.Range.Len())}
 	if err := t.open(disks); err != nil {
 		t.Close()
 		return nil, err
