@@ -34,7 +34,7 @@ func (p memoryPlan) lookupGateway() int64 { return p.reserve(4, 512<<20) }
 // lookupCache is the most of a lookup server's budget that may go to popular labels.
 func (p memoryPlan) lookupCache() int64 { return p.reserve(1, lookup.MostCacheBytes) }
 
-// lookupBudget is what is left for a lookup server's data, once the collector, the phones and their tokens have theirs.
+// lookupBudget is what is left for a lookup server's store and the cache of its files, once the collector, the phones and their tokens have theirs.
 func (p memoryPlan) lookupBudget() int64 {
 	// The runtime collects 3% short of its limit. With every budget used up, a quarter of the usual room must remain below that.
 	alive := min(p.heapLimit()-p.collectorsRoom(), p.heapCeiling()/100*97-p.collectorsRoom()/4)

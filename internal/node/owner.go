@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -91,8 +92,11 @@ func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) erro
 	if err != nil {
 		return err
 	}
-	for role, pattern := range roleFiles {
-		if i := slices.IndexFunc(names, pattern.MatchString); i >= 0 && role != node.Role {
+	if own := roleFiles[node.Role]; own != nil { // a replica and a lookup server have some names in common
+		names = slices.DeleteFunc(names, own.MatchString)
+	}
+	for _, role := range slices.Backward(slices.Sorted(maps.Keys(roleFiles))) { // so those count as a replica's
+		if i := slices.IndexFunc(names, roleFiles[role].MatchString); i >= 0 {
 			return errForeign(data, node, fmt.Sprintf("it holds a %s's file %q", role, names[i]))
 		}
 	}
@@ -109,6 +113,7 @@ func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) erro
 var roleFiles = map[layout.Role]*regexp.Regexp{
 	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`),
 	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|journal-.*)$`),
+	layout.Lookup:    regexp.MustCompile(`^(log-tree|tree-.*|journal-.*)$`),
 	layout.Witness:   regexp.MustCompile(`^witnessed$`),
 	layout.Auditor:   regexp.MustCompile(`^audit$`),
 	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`),

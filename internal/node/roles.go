@@ -140,20 +140,16 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 func lookupService(folder *deploy.Folder, env *role.Env, keys deploy.LogKeys) (*service, error) {
 	process := folder.Credentials().Identity.Name
 	plan := memoryPlan(folder.Resources(process))
-	budget := func() int64 { // the reserves stay as they were at the start
-		return memoryPlan{Memory: folder.Resources(process).Memory, Reserves: plan.Reserves}.lookupBudget() / memoryShares(env.Layout(), process)
-	}
 	s, err := lookup.New(env, lookup.Options{
 		VRFSeed: keys.VRF, Placement: keys.PlacementKey(),
-		Budget: budget(), MostCache: plan.lookupCache(), Workers: runtime.GOMAXPROCS(0),
+		Budget: plan.lookupBudget() / memoryShares(env.Layout(), process), MostCache: plan.lookupCache(), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &service{
-		run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
-		follower: s.Router().Follower,
-		ops:      servedOps, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
+		run: s.Run, ready: s.Ready, follower: s.Router().Follower,
+		ops: servedOps, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
 	}, nil
 }
 

@@ -67,7 +67,7 @@ spec:
               cpu: {{ quote $s.cpu }}
               memory: {{ quote $s.memory }}
               {{- if $ownLookup }}
-              # For its scratch files, which it makes again at each start.
+              # For its files, which each new pod loads again.
               ephemeral-storage: {{ quote $s.memory }}
               {{- end }}
             limits: {memory: {{ quote $s.memory }}}

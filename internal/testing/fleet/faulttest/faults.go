@@ -67,6 +67,8 @@ var faults = []fault{
 	{"strand-lookups", moving, func(t *trial) { t.strand(t.lookupServers()...) }},
 	{"empty-lookup", moving, (*trial).emptyLookup},
 	{"fill-lookups", prepared, (*trial).fillLookups},
+	{"old-lookups", prepared, (*trial).oldLookups},
+	{"flip-lookups", prepared, (*trial).flipLookups},
 	{"old-auditors", prepared, (*trial).oldAuditors},
 	{"empty-auditors", prepared, func(t *trial) { t.wipe(t.auditors()...); t.sleep(outage) }},
 	{"old-registrar", prepared, (*trial).oldRegistrar},
@@ -203,7 +205,7 @@ func (t *trial) emptyLookup() {
 	}
 }
 
-// fillLookups gives lookup servers too little memory for their labels, and then gives it back.
+// fillLookups gives lookup servers so little memory that their heaps are always full, and then gives it back.
 func (t *trial) fillLookups() {
 	names, memory := t.processes(t.lookupServers()), map[string]deploy.Bytes{}
 	for range 2 {
@@ -219,6 +221,21 @@ func (t *trial) fillLookups() {
 		t.kill(names...)
 		t.start()
 		t.sleep(2 * outage)
+	}
+}
+
+func (t *trial) oldLookups() {
+	names := t.lookupServers()
+	t.backUp(names...)
+	t.swap(backupSuffix, names...)
+}
+
+// flipLookups damages one kind of file in each. The server may find that as it opens, in a search, or in a later scrub.
+func (t *trial) flipLookups() {
+	patterns := []string{"journal-*", store.LogFile, "tree-????", "tree-*.hot", "tree-*.tail"}
+	for _, name := range t.lookupServers() {
+		t.kill(name)
+		t.flipBit(name, t.largest(name, patterns[t.random.IntN(len(patterns))]))
 	}
 }
 

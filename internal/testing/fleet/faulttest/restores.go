@@ -47,6 +47,7 @@ func (t *trial) rewindCell() {
 // rewindLog takes all of the old log back to before the move, but for its witnesses. They return last.
 func (t *trial) rewindLog() {
 	t.kill(layout.Names(slices.Concat(t.old.Witnesses, t.old.Lookups))...)
+	t.wipe(layout.Names(t.old.Lookups)...) // or the heads in their files would halt the log
 	t.rewind(t.oldKeepers()...)
 	restarted := slices.Concat(t.oldKeepers(), layout.Names(t.old.Lookups))
 	t.expectHalt(t.oldKeepers(), func() {

@@ -1,3 +1,0 @@
-package lookup
-
-func (s *Server) RaiseBudget(int64) {}
