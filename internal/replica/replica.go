@@ -83,7 +83,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 // assemble makes the parts that share the budget and the cores.
 func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Options) (err error) {
 	tops, proofs := o.Budget/topShare, o.Budget/proofShare
-	r.cell = cell.New(r.env, locator, r.ownPartitions, tops)
+	r.cell = cell.New(r.env, locator, r.ownPartitions, nil, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures,

@@ -89,7 +89,7 @@ const (
 // rest allows a batcher one call in each batch interval. An idle one leaves at once. Busy ones all leave
 // together, so a lookup waits once however many peers it needs, and its reply has company.
 func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
-	peers := max(len(c.Place().Own().Replicas)-1, 1)
+	peers := max(c.width()-1, 1)
 	interval := min(time.Duration(peers)*intervalPerPeer, longestInterval)
 	if lane.ReadsPast() {
 		interval *= pastIntervals
@@ -128,6 +128,9 @@ func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 
 // call notes how the peer answered, since nobody may be waiting. It times the calls that lookups wait for.
 func (c *Cell) call(to route, asked *blobs) (answers *blobs, err error) {
+	if to.peer == nobody {
+		return nil, ErrNoKeeper
+	}
 	ctx, limit := context.Background(), slices.Max(patience[to.lane])
 	method, serve := c.method(to)
 	if to.lane != Urgent || to.tops || to.peer == c.env.Self.Name {

@@ -13,29 +13,31 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Holdings is the part of the prefix tree on a replica's own disk.
+// Holdings is the part of the prefix tree on a server's own disk.
 type Holdings interface {
 	Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error
 	Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error
 }
 
-// Local returns a replica's holdings once they include a range and are confirmed up to a size.
+// Local returns a server's holdings once they include a range and are confirmed up to a size.
 type Local func(ctx context.Context, r epoch.Range, size kt.Size) (Holdings, error)
 
-// Cell is one replica's access to the rest of its log.
+// Cell is one server's access to the rest of its log.
 type Cell struct {
 	*Locator
 	env      *role.Env
 	local    Local
+	sharing  Sharing // nil in a replica
 	peers    *rpc.Peers
 	classes  [lanes]rpc.Class // of the proofs that wait for peers
 	tops     *topCache
 	batchers sync.Map // a route to its *batcher
 }
 
-// New returns a replica's Cell, and starts answering its peers. It caches about budget bytes of tops.
-func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, peers: &rpc.Peers{Host: env.Host}}
+// New returns a server's Cell, and starts answering its peers. It caches about budget bytes of tops.
+// Only a lookup server has a sharing.
+func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget int64) *Cell {
+	c := &Cell{Locator: locator, env: env, local: local, sharing: sharing, peers: &rpc.Peers{Host: env.Host}}
 	c.tops = newTopCache(budget, locator.Place().Log.PartitionBits.All().Len())
 	for lane := range lanes {
 		c.classes[lane].Calls, c.classes[lane].RetryAfter = lane.mostWaiting(env.Scheduler), lane.RetryAfter()

@@ -25,7 +25,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	}
 	return c.peers.Scatter(r.ctx, rpc.Job{
 		Pieces: r.remote, Patience: limits,
-		Split: func(pieces []int, tried []string) []rpc.Share { return s.share(c.Place().Cells, pieces, tried, avoid) },
+		Split: func(pieces []int, tried []string) []rpc.Share { return c.share(&s, pieces, tried, avoid) },
 		Send: func(share *rpc.Share) func(time.Duration) error {
 			var least time.Duration
 			if slow(share.Node) { // there is no quicker peer, so giving up early would gain nothing

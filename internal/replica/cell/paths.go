@@ -16,7 +16,7 @@ import (
 )
 
 // pathsCall takes encoded searches, and returns the encoded bottom of each.
-var pathsCall = rpc.Method[blobs, blobs]{Name: "paths", Callers: []layout.Role{layout.Replica}}
+var pathsCall = rpc.Method[blobs, blobs]{Name: "paths", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 
 type blobs [][]byte
 

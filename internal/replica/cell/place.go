@@ -1,5 +1,6 @@
-// Package cell lets a replica read the whole prefix tree although it holds only a part.
-// It asks the peers in its cell, and borrows from another cell when one is slow or down.
+// Package cell lets a server read the whole prefix tree, at any entry, although it holds only a part.
+// A replica asks the peers in its cell, and borrows from another cell when one is slow or down.
+// A lookup server asks other lookup servers, and never a replica.
 package cell
 
 import (

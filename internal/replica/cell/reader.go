@@ -58,12 +58,11 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if err := r.descendTops(queries, paths); err != nil {
 		return err
 	}
-	place := r.cell.Place()
-	bits := place.Log.PartitionBits
+	bits := r.cell.Place().Log.PartitionBits
 	r.remote = r.remote[:0]
 	for i := range r.searches {
 		r.turn.Yield()
-		if s := &r.searches[i]; !place.Holds(bits.OfKey(&s.key)) {
+		if s := &r.searches[i]; !r.cell.holds(bits.OfKey(&s.key)) {
 			r.remote = append(r.remote, i)
 		} else if err := r.held.Paths(&s.key, s.entries, s.paths); err != nil {
 			return err

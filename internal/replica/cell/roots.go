@@ -14,7 +14,7 @@ import (
 )
 
 // rootsCall takes encoded rootsRequests, and returns the encoded answer to each.
-var rootsCall = rpc.Method[blobs, blobs]{Name: "roots", Callers: []layout.Role{layout.Replica}}
+var rootsCall = rpc.Method[blobs, blobs]{Name: "roots", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 
 const (
 	// partitionsPerStep is how many are read between two chances for lookups to go first.

@@ -35,7 +35,7 @@ func (c *Cell) Scatter(ctx context.Context, s Scatter) error {
 	failed := func(n *layout.Node) bool { return n.Name != c.env.Self.Name && c.peers.Avoid(n.Name, rpc.AnyWait) }
 	return c.peers.Scatter(ctx, rpc.Job{
 		Pieces: s.Pieces, Patience: s.Patience,
-		Split: func(pieces []int, tried []string) []rpc.Share { return s.share(c.Place().Cells, pieces, tried, failed) },
+		Split: func(pieces []int, tried []string) []rpc.Share { return c.share(&s, pieces, tried, failed) },
 		Call: func(_ context.Context, share *rpc.Share, limit time.Duration) error {
 			return s.Do(Group{share.Node, s.span(share.Pieces), share.Pieces}, limit)
 		},

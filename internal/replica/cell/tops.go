@@ -84,21 +84,24 @@ func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error 
 	return nil
 }
 
-// askCell returns one answer for each replica that took part.
+// askCell returns one answer for each run of partitions that one server holds.
 func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
-	if len(g.cell.Place().Own().Replicas) == 1 { // nothing is waited for, so the request keeps its turn
+	if g.cell.holdsAll() { // nothing is waited for, so the request keeps its turn
 		share, err := g.cell.answerRoots(g.ctx, &q, g.turn)
 		return []rootsAnswer{share}, err
 	}
-	shares := make([]rootsAnswer, q.partitions.Len())
+	shares := make([]rootsAnswer, q.partitions.Len()) // by each run's first partition
 	job := Scatter{
 		Pieces:    Count(len(shares)),
 		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
 		Patience:  patience[g.lane],
 		class:     &g.cell.classes[g.lane],
-		Do: func(group Group, limit time.Duration) (err error) {
-			clear(shares[group.Range.First:group.Range.End]) // of a failed attempt, in a cell that is cut otherwise
-			shares[group.Range.First], err = g.ask(group.Holder, &rootsRequest{q.entries, group.Range, q.searched}, limit)
+		Do: func(group Group, limit time.Duration) error {
+			runs := runsOf(group.Members)
+			answers, err := g.ask(group.Holder, q, runs, limit)
+			for i := 0; err == nil && i < len(runs); i++ {
+				shares[runs[i].First] = answers[i]
+			}
 			return err
 		},
 	}
@@ -106,23 +109,43 @@ func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 	return slices.DeleteFunc(shares, func(share rootsAnswer) bool { return share == nil }), err
 }
 
-func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (share rootsAnswer, err error) {
-	c := g.cell
+// runsOf returns the fewest ranges that make up some partitions, which ascend.
+func runsOf(partitions []int) (runs []epoch.Range) {
+	for _, p := range partitions {
+		if last := len(runs) - 1; last >= 0 && runs[last].End == epoch.Partition(p) {
+			runs[last].End++
+		} else {
+			runs = append(runs, epoch.Partition(p).Range())
+		}
+	}
+	return runs
+}
+
+// ask has one server answer q for each of some runs.
+func (g *gathering) ask(holder string, q rootsRequest, runs []epoch.Range, limit time.Duration) ([]rootsAnswer, error) {
+	c, shares := g.cell, make([]rootsAnswer, len(runs))
 	if holder == c.env.Self.Name {
-		err = c.each(g.ctx, g.lane, 1, 1, func(_ int, turn *admission.Turn) (err error) {
-			share, err = c.answerRoots(g.ctx, q, turn)
+		return shares, c.each(g.ctx, g.lane, 1, 1, func(_ int, turn *admission.Turn) (err error) {
+			for i := 0; err == nil && i < len(runs); i++ {
+				shares[i], err = c.answerRoots(g.ctx, &rootsRequest{q.entries, runs[i], q.searched}, turn)
+			}
 			return err
 		})
-		return share, err
 	}
-	answers, index, err := c.batcher(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
+	asked := make(blobs, len(runs))
+	for i, run := range runs {
+		asked[i] = wire.Append(nil, &rootsRequest{q.entries, run, q.searched})
+	}
+	answers, index, err := c.batcher(route{holder, g.lane, true}).Join(g.ctx, asked, limit)
 	if err != nil {
 		return nil, err
 	}
-	if wire.Parse(answers[index][0], &share) != nil || !share.fits(len(q.entries), c.Place().Log.PartitionBits.All()) {
-		return nil, api.Errorf(api.Unavailable, "%s gave roots that were not asked for", holder)
+	for i, answer := range answers[index] {
+		if wire.Parse(answer, &shares[i]) != nil || !shares[i].fits(len(q.entries), c.Place().Log.PartitionBits.All()) {
+			return nil, api.Errorf(api.Unavailable, "%s gave roots that were not asked for", holder)
+		}
 	}
-	return share, nil
+	return shares, nil
 }
 
 func (a rootsAnswer) fits(entries int, all epoch.Range) bool {
