@@ -15,8 +15,6 @@ const (
 	Leaderless Reason = "leaderless"
 	// NotHeld says that the server is well, but lacks data that another server has.
 	NotHeld Reason = "not-held"
-	// Outrun says that a proof took longer than a lookup server keeps a head. Only a replica keeps every head.
-	Outrun Reason = "outrun"
 	// TurnedAway says that a server accepted a connection and closed it before the handshake's end, as a full one does.
 	// Only a Transport gives this reason. The code is Unavailable, since a balancer with nothing behind it does the same.
 	TurnedAway Reason = "turned-away"
@@ -36,7 +34,6 @@ var wordings = []struct {
 }{
 	{Leaderless, Unavailable, "waiting for the log's leader"},
 	{NotHeld, Unavailable, "this server does not hold what that request needs"},
-	{Outrun, Unavailable, "that proof takes longer than this lookup server keeps a head"},
 	{TurnedAway, Unavailable, "a new connection was closed by "},
 	{UnknownCall, Unavailable, "this node does not answer "},
 	{UnknownPath, NotFound, "no such operation"},

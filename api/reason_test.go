@@ -18,7 +18,6 @@ func TestAReasonSurvivesEveryEncodingAndKeepsItsWords(t *testing.T) {
 	}{
 		{api.Leaderless, "", api.Error{Code: api.Unavailable, Message: "waiting for the log's leader"}},
 		{api.NotHeld, "", api.Error{Code: api.Unavailable, Message: "this server does not hold what that request needs"}},
-		{api.Outrun, "", api.Error{Code: api.Unavailable, Message: "that proof takes longer than this lookup server keeps a head"}},
 		{api.UnknownCall, "echo", api.Error{Code: api.Unavailable, Message: "this node does not answer echo"}},
 		{api.UnknownPath, ": POST to /v1/OPERATION", api.Error{Code: api.NotFound, Message: "no such operation: POST to /v1/OPERATION"}},
 	} {

@@ -202,7 +202,7 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 	seal := o.Seal
 	if now {
 		seal = o.SealNow
-	} else if err := a.awaitMonitors(ctx, o, log); err != nil {
+	} else if err := a.awaitLoading(ctx, o, log); err != nil {
 		return err
 	}
 	var final kt.SignedRoot
@@ -215,20 +215,20 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 		"The %s log is sealed. Its final head has size %d and root %s.\nAn app that pins this head names the log %s.", log, final.Size, root, id)
 }
 
-// awaitMonitors delays only a seal that would be made: not a refusal, nor the end of one that was interrupted.
-func (a *app) awaitMonitors(ctx context.Context, o move.Operator, log string) error {
+// awaitLoading delays only a seal that would be made: not a refusal, nor the end of one that was interrupted.
+func (a *app) awaitLoading(ctx context.Context, o move.Operator, log string) error {
 	if p, err := o.Progress(ctx, log); err != nil || !p.Done || p.Sealed {
 		return err
 	}
 	for name, server := range o.Survey(ctx, o.Layout().Log(log), o.Layout().Successor(log)) {
 		if server.Room != nil && server.Room.Full { // it would pass every closing phone on to the replicas
-			return api.Errorf(api.Unavailable, "the memory of %s is full, so it cannot answer monitoring: raise it, or add lookup servers", name)
+			return api.Errorf(api.Unavailable, "the disk of %s is full, so it cannot answer monitoring: add room, or add lookup servers", name)
 		}
 	}
 	m := a.progress("preparing")
 	defer m.Done()
-	return o.AwaitMonitors(ctx, log, func(servers []string) {
-		m.Say("waiting for " + strings.Join(servers, ", ") + " to be ready for monitoring; their logs say why, and --now does not wait")
+	return o.AwaitLoading(ctx, log, func(servers []string) {
+		m.Say("waiting for " + strings.Join(servers, ", ") + " to finish loading; their logs say why, and --now does not wait")
 	})
 }
 

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -9,13 +10,11 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/erasure"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
-	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/store/paged"
-	"keyferry.example/keyferry/internal/store/past"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -26,13 +25,14 @@ type holdings struct {
 	vrf     *kt.VRFKey
 	// reserved has the labels about this log and those before it. Every phone asks for them, so
 	// every server holds them, with the one step that shows each to be absent.
-	reserved    map[epoch.LabelHash]kt.Step
-	shares      atomic.Pointer[shares]
-	past        atomic.Pointer[past.Past]
-	pastFailure atomic.Pointer[string]
-	// These reach the replicas.
-	router *route.Router
-	net    rpc.Network
+	reserved map[epoch.LabelHash]kt.Step
+	shares   atomic.Pointer[shares]
+
+	follower *follow.Follower
+	cell     *cell.Cell
+	erasures *erasure.Reader
+	// withholding is the store that the last reading of a sealed log's erasures reached, or nil if that failed.
+	withholding atomic.Pointer[paged.Store]
 }
 
 // shares is the holders of each partition's records, in one layout.
@@ -101,7 +101,30 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 	if q.Writes() || q.Labelled && !store.Holds(q.Hash) {
 		return false
 	}
-	return readsPresent(q) || h.past.Load().Of(store)
+	return readsPresent(q) || !q.NeedsHolder() || store.HasVersions(h.locator.Place().Log.PartitionBits.OfLabel(q.Hash)) || !showsEarlier(store, q)
+}
+
+// showsEarlier reports whether the answer to a query may show a value before its label's last.
+func showsEarlier(store *paged.Store, q *query.Query) bool {
+	if _, shows := q.FirstShown(); !shows {
+		return false
+	}
+	count, _, err := store.Outline(q.Hash, store.Head().Size())
+	return err != nil || q.ShowsEarlier(uint64(count))
+}
+
+// serving returns the store once it has caught up, which shows that its files are not from a fork of the log.
+func (h *holdings) serving() *paged.Store {
+	if v, err := h.follower.Await(context.Background(), 0, 0); err == nil {
+		return storeOf(v)
+	}
+	return nil
+}
+
+// versionDonors implements paged.Backfill.Donors. Lookup servers come first, which spares the voters.
+func (h *holdings) versionDonors(p epoch.Partition) []string {
+	now := h.current()
+	return slices.Concat(now.others[p], now.place.HolderNames(p))
 }
 
 // holders implements route.Options.Holders.

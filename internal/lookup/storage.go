@@ -28,10 +28,12 @@ type storage struct {
 	refusal  error                       // why the last Open failed, until Copy has acted on that
 	open     atomic.Pointer[paged.Store] // which may have failed since
 	full     atomic.Bool                 // the server is waiting for room on its disk
+	unfilled atomic.Pointer[error]       // how the open store's last attempt at a backfill went
 }
 
 func newStorage(env *role.Env, held *holdings, config paged.Config) *storage {
 	s := &storage{env: env, holdings: held, config: config}
+	s.config.Backfill = &paged.Backfill{Net: env.Net, Donors: held.versionDonors, Ended: s.noteBackfill}
 	gauge := func(name, help string, read func(*protocol.Room) int64) {
 		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "lookup", Name: name, Help: help}
 		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 {
@@ -43,9 +45,17 @@ func newStorage(env *role.Env, held *holdings, config paged.Config) *storage {
 	}
 	gauge("budget_bytes", "Size of the lookup server's files at which its disk is full.", func(r *protocol.Room) int64 { return r.Budget })
 	gauge("held_bytes", "Disk that leaves, hashes and records take.", func(r *protocol.Room) int64 { return r.Held })
-	gauge("past_bytes", "Disk that the hashes of earlier entries take. While it is zero, the server passes monitoring on.", func(r *protocol.Room) int64 { return r.PastBytes })
+	gauge("past_bytes", "The part of that which earlier trees and earlier versions take.", func(r *protocol.Room) int64 { return r.PastBytes })
 	protocol.ReadRoom.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.Room, error) { return s.room() })
 	return s
+}
+
+func (s *storage) noteBackfill(err error) {
+	if last := s.unfilled.Swap(&err); err == nil {
+		s.env.Logger.Info("copied its labels' earlier versions")
+	} else if last == nil {
+		s.env.Logger.Warn("some earlier versions could not be copied yet, so others answer for them", "cause", err)
+	}
 }
 
 func (s *storage) room() (*protocol.Room, error) {
@@ -60,12 +70,8 @@ func (s *storage) room() (*protocol.Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	if past := s.holdings.past.Load(); past.Of(open) {
-		room.Monitors, room.PastBytes = true, past.DiskBytes()
-		room.Held, room.Budget = room.Held+room.PastBytes, room.Budget+room.PastBytes
-	}
-	if failure := s.holdings.pastFailure.Load(); failure != nil {
-		room.PastFailure = *failure
+	if failure := s.unfilled.Load(); failure != nil && *failure != nil {
+		room.BackfillFailure = (*failure).Error()
 	}
 	return room, nil
 }
@@ -84,7 +90,7 @@ func (s *storage) Open() (follow.Store, error) {
 		return nil, err
 	}
 	s.env.Logger.Info("opened its files", "size", opened.Head().Size(), "took", s.env.Host.Uptime()-began)
-	s.holdings.pastFailure.Store(nil)
+	s.unfilled.Store(nil)
 	s.open.Store(opened)
 	s.full.Store(false)
 	return opened, nil

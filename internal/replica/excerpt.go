@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// serveLookupServers answers the calls for what a lookup server lacks. A full replica refuses them as it reads them.
+// serveLookupServers answers the calls for what a lookup server of 0.5.0 lacks. A full replica refuses them as it reads them.
 func (r *Replica) serveLookupServers(mux *rpc.Mux) {
 	protocol.ReadExcerpt.Screen(mux, func(q *protocol.ExcerptRequest) error { return r.env.Scheduler.Screen(excerptClass(q)) })
 	protocol.ReadExcerpt.Handle(mux, r.serveExcerpt)

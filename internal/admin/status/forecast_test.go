@@ -53,7 +53,7 @@ func TestAMoveIsRefusedIfALookupServerCouldNotKeepItsPast(t *testing.T) {
 	to.Lookups = []*layout.Node{{Identity: layout.Identity{Name: "lookup"}}}
 	for why, lack := range map[string]func(*Node){
 		"":                   func(*Node) {},
-		"no space left":      func(n *Node) { n.Memory.PastFailure = "no space left" },
+		"no space left":      func(n *Node) { n.Memory.BackfillFailure = "no space left" },
 		"the disk of lookup": func(n *Node) { n.Memory.Held = 30 << 20 },
 	} {
 		server := &Node{Name: "lookup", Usage: &deploy.Usage{DiskFree: 1 << 30}, Memory: &protocol.Room{Budget: 40 << 20, Partitions: 1}}

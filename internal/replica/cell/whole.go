@@ -1,9 +1,6 @@
 package cell
 
 import (
-	"context"
-	"time"
-
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -11,7 +8,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// WholePaths asks any replica for paths from the root, in entries that a lookup server lacks.
+// WholePaths asks any replica for paths from the root, in entries that a lookup server of 0.5.0 lacks. No later one calls it.
 var WholePaths = rpc.Method[PathQueries, protocol.Blob]{Name: "whole-paths", Callers: []layout.Role{layout.Lookup}}
 
 // MostWholePaths take about a megabyte.
@@ -47,13 +44,4 @@ func (q PathQueries) Answer(from kt.PrefixReader) (*protocol.Blob, error) {
 		return nil, err
 	}
 	return new(protocol.Blob(wire.Append(nil, &bottom{paths: paths}))), nil
-}
-
-// Ask calls WholePaths, and answers q[i] in paths[i].
-func (q PathQueries) Ask(ctx context.Context, net rpc.Network, replica string, paths []kt.Path, limit time.Duration) error {
-	answer, err := WholePaths.Call(ctx, net, replica, &q, limit)
-	if err != nil {
-		return err
-	}
-	return wire.Parse(*answer, &bottom{paths: paths})
 }

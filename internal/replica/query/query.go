@@ -49,8 +49,6 @@ type Query struct {
 	Head          kt.HeadRequest
 	Consistency   kt.ConsistencyRequest
 	Top           kt.TopRequest
-
-	excerpts *excerpts // nil unless it is part of a batch
 }
 
 // Freshness says whether a query may be answered at the head for which it was checked.

@@ -20,9 +20,6 @@ import (
 // ErrNotHeld refuses a query that another server has to answer. A Session may find that out only as it reads.
 var ErrNotHeld = paged.ErrNotHeld
 
-// ErrOutrun refuses a proof that took longer than a lookup server keeps a head. Only a replica keeps them all.
-var ErrOutrun = api.Outrun.Refusal("")
-
 // Holdings is the data that a server proves from.
 type Holdings interface {
 	// NewSession returns what reads for one proof at a time.

@@ -112,7 +112,7 @@ func (x *request) enter(ctx context.Context, open []int) error {
 	}
 	err := enter(ctx, x.items[open[0]].Class())
 	if err == nil {
-		err = x.ticket.Grow(min(1+(len(open)-1)/x.runLength(), batchTasks) * taskCost)
+		err = x.ticket.Grow(min(1+(len(open)-1)/x.runLength(open), batchTasks) * taskCost)
 	}
 	return err
 }
@@ -147,23 +147,19 @@ func (x *request) queries(indexes []int) []*query.Query {
 
 // answerRuns is answerHere for a batch. It first does the work that the items can share.
 func (x *request) answerRuns(ctx context.Context, own []int) {
-	queries := x.queries(own)
-	if x.isLookupServer() {
-		query.ShareExcerpts(x.env.Host, queries)
-	}
-	searches := slices.DeleteFunc(queries, func(q *query.Query) bool { return !q.AsksCurrent() })
+	searches := slices.DeleteFunc(x.queries(own), func(q *query.Query) bool { return !q.AsksCurrent() })
 	x.Read.Check(ctx, x.view, &x.question, searches...)
 	x.proveAbsent(ctx, searches)
-	runs := slices.Collect(slices.Chunk(own, x.runLength()))
+	runs := slices.Collect(slices.Chunk(own, x.runLength(own)))
 	_ = host.Each(x.env.Host, len(runs), batchTasks, func(i int) error { // each item holds its own error
 		x.answerRun(ctx, runs[i])
 		return nil
 	})
 }
 
-// runLength is how many queries one task answers in a row. Only a replica waits for peers as a rule.
-func (x *request) runLength() int {
-	if x.isLookupServer() {
+// runLength is how many of some items one task answers in a row. A lookup server waits for peers only if it reads the past.
+func (x *request) runLength(items []int) int {
+	if x.isLookupServer() && len(items) > 0 && !x.items[items[0]].Lane.ReadsPast() {
 		return queriesPerRun
 	}
 	return 1

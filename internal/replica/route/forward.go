@@ -53,7 +53,7 @@ func (x *request) forward(ctx context.Context, away []int) {
 	_ = peers.Scatter(ctx, job) // x.fail has given each item its own error
 }
 
-// split implements rpc.Job.Split. Neighbouring items about one label stay together, so that they share its excerpts.
+// split implements rpc.Job.Split. Neighbouring items about one label stay together, so that one disk reads its versions.
 func (x *request) split(pieces []int, tried []string) (shares []rpc.Share) {
 	var last int // the index of the share that took the piece before
 	for n, piece := range pieces {
@@ -108,9 +108,6 @@ func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Durati
 			it.reply, it.err = api.Reply(*answer), nil
 			it.reply.Body = append(x.out, answer.Body...)
 		}
-		if it.Op != api.OpSearch && api.ReasonOf(err) == api.Outrun { // only a search is hedged
-			it.obstacle = lacking
-		}
 		return err
 	}
 }
@@ -143,9 +140,7 @@ func (x *request) delegate(ctx context.Context, s *rpc.Share, limit time.Duratio
 		case refusal == nil:
 			x.keep(it, results[i].Reply)
 		case refusal.Code == api.Unavailable && !api.IsLeaderless(refusal): // another may hold it, or have a lease
-			if open, unavailable = append(open, piece), refusal; api.ReasonOf(refusal) == api.Outrun {
-				it.obstacle = lacking
-			}
+			open, unavailable = append(open, piece), refusal
 		case refusal.Code == api.Overloaded:
 			it.err, busy = refusal, refusal
 		default:
@@ -154,15 +149,4 @@ func (x *request) delegate(ctx context.Context, s *rpc.Share, limit time.Duratio
 	}
 	s.Pieces = open
 	return cmp.Or(unavailable, busy)
-}
-
-// CallReplica fetches what a lookup server lacks for a query that it is answering. It gives up the query's turn.
-func (r *Router) CallReplica(ctx context.Context, q *query.Query, call func(replica string, limit time.Duration) error) error {
-	q.Remote = true
-	q.Turn.End()
-	return r.Peers.Scatter(ctx, rpc.Job{
-		Patience: patienceFor(q, false),
-		Split:    func(_ []int, tried []string) []rpc.Share { return []rpc.Share{r.choose(q, replicas, tried)} },
-		Call:     func(_ context.Context, s *rpc.Share, limit time.Duration) error { return call(s.Node, limit) },
-	})
 }

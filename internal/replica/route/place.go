@@ -10,7 +10,7 @@ const (
 	notHeld           // the query needs data that the layout gives to others, or that this server has dropped
 	headless          // the server is loading, or lacks the auditor's heads
 	late              // the query needs a head that exists, and that this server has not reached
-	lacking           // the query needs what no lookup server keeps
+	lacking           // the query needs history or erasures that no lookup server can get just now
 )
 
 // situation is all that placing a query depends on.
@@ -49,7 +49,7 @@ func place(s situation) placing {
 // holding the query meanwhile. Only a lone lookup is worth passing on for being late: a batch's head is its own.
 func obstacleIn(refusal error, stillHeld, loneLookup bool) obstacle {
 	switch reason := api.ReasonOf(refusal); {
-	case reason == api.Outrun, reason == api.NotHeld && stillHeld:
+	case reason == api.NotHeld && stillHeld:
 		return lacking
 	case reason == api.NotHeld:
 		return notHeld

@@ -41,8 +41,6 @@ func TestObstacleIn(t *testing.T) {
 	}{
 		{read.ErrNotHeld, true, false, lacking},
 		{read.ErrNotHeld, false, false, notHeld},
-		{read.ErrOutrun, true, false, lacking},
-		{read.ErrOutrun, false, false, lacking},
 		{behind, true, true, late},
 		{behind, true, false, none},
 		{api.ErrLeaderless, true, true, none},

@@ -34,7 +34,7 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		return s.fail(err)
 	}
 	s.pending.Store(e)
-	return s.fail(s.showWatchers(e))
+	return nil
 }
 
 func (s *Store) applyToTree(e *epoch.Epoch) error {

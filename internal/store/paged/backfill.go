@@ -95,8 +95,8 @@ func (q *versionsRequest) answer(scheduler *admission.Scheduler, scan func(add f
 	})
 }
 
-// DonateVersions lets lookup servers backfill from whichever replica's store current returns. That may be nil.
-func DonateVersions(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *store.Store) {
+// donateVersions lets lookup servers backfill from whichever replica's store current returns. That may be nil.
+func donateVersions(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *store.Store) {
 	versionsCall.Handle(mux, func(_ context.Context, q *versionsRequest) (*versionsPage, error) {
 		s := current()
 		if s == nil || s.Cursor().Heads < q.size {
@@ -130,8 +130,8 @@ func scanVersions(s *store.Store, q *versionsRequest, add func(tree.Place, []byt
 	})
 }
 
-// LendVersions lets other lookup servers backfill from whichever store current returns. That may be nil.
-func LendVersions(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *Store) {
+// lendVersions lets other lookup servers backfill from whichever store current returns. That may be nil.
+func lendVersions(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *Store) {
 	versionsCall.Handle(mux, func(_ context.Context, q *versionsRequest) (*versionsPage, error) {
 		s := current()
 		if s == nil || s.Head().Size() < q.size || !s.HasVersions(s.config.Bits.OfLabel(q.from.Hash)) {
@@ -155,8 +155,8 @@ type Backfill struct {
 // An attempt at a backfill is followed by a pause, which doubles each time.
 const firstBackfillPause, longestBackfillPause = 250 * time.Millisecond, 30 * time.Second
 
-// Backfilling reports whether the first attempt at a backfill has yet to end.
-func (s *Store) Backfilling() bool { return !s.backfilled.Load() && len(s.unfilled()) > 0 }
+// backfilling reports whether the first attempt at a backfill has yet to end.
+func (s *Store) backfilling() bool { return !s.backfilled.Load() && len(s.unfilled()) > 0 }
 
 func (s *Store) unfilled() []epoch.Partition {
 	return slices.DeleteFunc(slices.Clone(s.config.Share.Partitions), s.HasVersions)

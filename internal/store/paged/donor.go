@@ -76,6 +76,7 @@ func (c *shardCopy) addRecord(hash epoch.LabelHash, record []byte) {
 
 // ServeCopies lets lookup servers load from whichever store current returns. That may be nil.
 func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *store.Store) {
+	donateVersions(mux, scheduler, current)
 	store.Donate(mux, current, headCall, func(s *store.Store, _ *rpc.None) (*epoch.Head, error) { return s.Head(), nil })
 	store.Donate(mux, current, edgeCall, func(s *store.Store, size *kt.Size) (*logEdge, error) {
 		if *size > s.Cursor().Heads {

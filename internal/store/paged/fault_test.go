@@ -267,6 +267,8 @@ func TestAnErasedValueLeavesTheFiles(t *testing.T) {
 		"in a sealed log, which no epoch tells of": func(s *server) {
 			s.sealing = true
 			s.commit(s.write(0, epoch.Tombstone, 1))
+			s.catchUp()
+			must(0, s.store.Withhold(s.Context(), []epoch.LabelHash{hashOf(0)}))
 		},
 	} {
 		for _, age := range []time.Duration{0, 7 * time.Second, time.Minute} {
@@ -336,9 +338,9 @@ func TestAHeadThatTheReplicasLackIsKept(t *testing.T) {
 
 func TestTheHeapStaysWithinItsBudget(t *testing.T) {
 	s := newServer(t, 6, 1)
-	s.config.Memory = 2 << 20
+	s.config.Memory = 3 << 20 // of which the epochs that are not yet settled take most
 	s.catchUp()
-	for range 60 {
+	for range 90 {
 		s.grow(1, 200)
 		must(0, s.try())
 		if s.world.Sleep(time.Second); s.store.tree.Fullness() > 1 {

@@ -12,12 +12,9 @@ import (
 // Label is a kt.LabelReader for all of a label's versions, at any size. Each version that it reads costs the same
 // however many the label has. It serves one request at a time, and keeps its buffers for the next.
 type Label struct {
-	front    *Reader
-	label    []byte
-	hash     epoch.LabelHash
-	evaluate func(kt.Version) kt.Step
-	yield    func()
-	count    int
+	front *Reader
+	query LabelQuery
+	count int
 
 	versions tree.Versions
 	opened   bool
@@ -33,11 +30,22 @@ type foundVersion struct {
 	isHeld                   bool
 }
 
-// Open readies l for the label of a Reader that is complete, as it was at a size up to the Reader's. It is given the
-// VRF for any step that the store lacks, and a function to call between versions. The caller must call Close.
-func (l *Label) Open(r *Reader, label []byte, hash epoch.LabelHash, size kt.Size, evaluate func(kt.Version) kt.Step, yield func()) {
-	l.front, l.label, l.hash, l.evaluate, l.yield, l.count = r, label, hash, evaluate, yield, r.Count()
-	later := func(v int) bool { return l.Position(kt.Version(v)).Size() > size }
+// LabelQuery is what a request needs of a label.
+type LabelQuery struct {
+	Label []byte
+	Hash  epoch.LabelHash
+	Size  kt.Size
+	// ShowsEarlier allows the values before the last to be read. They count as not held otherwise.
+	ShowsEarlier bool
+	// Evaluate is the VRF, for any step that the store lacks. Yield is called between versions.
+	Evaluate func(kt.Version) kt.Step
+	Yield    func()
+}
+
+// Open readies l for the label of a Reader that is complete, at a size up to the Reader's. The caller must call Close.
+func (l *Label) Open(r *Reader, q LabelQuery) {
+	l.front, l.query, l.count = r, q, r.Count()
+	later := func(v int) bool { return l.Position(kt.Version(v)).Size() > q.Size }
 	if l.count > 0 && later(l.count-1) {
 		l.count = sort.Search(l.count-1, later)
 	}
@@ -87,10 +95,10 @@ func (l *Label) read(v kt.Version) *foundVersion {
 	if found.isRead || int(v)+1 >= l.front.Count() || l.err != nil {
 		return found
 	}
-	l.yield()
+	l.query.Yield()
 	if found.isRead = true; !l.opened {
 		l.opened = true
-		if l.fail(refusal(l.versions.Open(l.front.store.tree, l.hash, l.front.size))); l.err != nil {
+		if l.fail(refusal(l.versions.Open(l.front.store.tree, l.query.Hash, l.front.size))); l.err != nil {
 			return found
 		}
 	}
@@ -114,7 +122,7 @@ func (l *Label) Step(v kt.Version) kt.Step {
 	found := l.find(v)
 	if step := &found.rung[0].step; !found.hasStep {
 		if *step, found.hasStep = l.read(v).record.step(); !found.hasStep {
-			*step, found.hasStep = l.evaluate(v), true
+			*step, found.hasStep = l.query.Evaluate(v), true
 		}
 	}
 	return found.rung[0].step
@@ -147,9 +155,9 @@ func (l *Label) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) 
 	}
 	found := l.read(v)
 	switch opening, value = found.record.opening, found.record.value; {
-	case !found.isHeld:
+	case !found.isHeld || !l.query.ShowsEarlier:
 		l.fail(ErrNotHeld)
-	case len(value) > 0 && kt.Commit(opening, l.label, v, value) != l.Commitment(v) && l.err == nil:
+	case len(value) > 0 && kt.Commit(opening, l.query.Label, v, value) != l.Commitment(v) && l.err == nil:
 		l.misfit()
 	}
 	return opening, value, len(value) > 0

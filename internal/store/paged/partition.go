@@ -2,6 +2,7 @@ package paged
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -152,4 +153,9 @@ func (c *partitionCopy) eachRecord(node int, add func(epoch.LabelHash, []byte) e
 			return err
 		}
 	}
+}
+
+// nodeOf returns the node at a depth that a key, or a label's hash, is under.
+func nodeOf(key []byte, depth int) int {
+	return 1<<depth | int(binary.BigEndian.Uint64(key)>>(64-depth))
 }

@@ -17,6 +17,7 @@ var errNotLent = api.Errorf(api.Unavailable, "this lookup server does not have t
 
 // ServePeers lets other lookup servers load from whichever store current returns. That may be nil.
 func ServePeers(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *Store) {
+	lendVersions(mux, scheduler, current)
 	shardsCall.Handle(mux, func(_ context.Context, q *shardsRequest) (*shardCopies, error) {
 		s := current()
 		if s == nil || s.Head().Size() < max(q.size, s.recordsFrom) || q.first >= shardBits(s.config.Bits).All().End {

@@ -24,7 +24,6 @@ type Reader struct {
 	encoded []byte      // that the record points into
 	found   []foundRung // those that Complete has added to the record
 	keys    []kt.SearchKey
-	earlier earlierPaths
 }
 
 type foundRung struct {

@@ -24,7 +24,7 @@ func (s *Store) Room() (*protocol.Room, error) {
 	c := &s.config
 	room := &protocol.Room{Budget: math.MaxInt64, Share: len(c.Share.Partitions), Partitions: c.Bits.All().Len()}
 	held := map[host.Disk]int64{c.Disk: s.log.DiskBytes() + s.journal.DiskBytes()}
-	room.Held = held[c.Disk]
+	room.Held, room.Loaded = held[c.Disk], !s.backfilling()
 	weights, total := map[host.Disk]int64{}, int64(room.Partitions+recordsWeight*room.Share)
 	weights[c.Disk] = int64(recordsWeight * room.Share)
 	for p := range c.Bits.All().End {
@@ -32,7 +32,8 @@ func (s *Store) Room() (*protocol.Room, error) {
 		held[c.diskOf(p)] += e.DiskBytes
 		weights[c.diskOf(p)]++
 		room.Held, room.Leaves = room.Held+e.DiskBytes, room.Leaves+e.Leaves
-		room.Records, room.RecordBytes = room.Records+e.Fronts, room.RecordBytes+e.FrontBytes
+		room.Records, room.RecordBytes = room.Records+e.Fronts, room.RecordBytes+e.FrontBytes-e.VersionBytes
+		room.PastBytes += e.HistoryBytes + e.VersionBytes
 	}
 	for _, disk := range c.disks() {
 		free, err := disk.Free()

@@ -94,7 +94,6 @@ type Store struct {
 	confirmed  atomic.Pointer[confirmed]
 	pending    atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
 	backfilled atomic.Bool                 // an attempt at a backfill has ended
-	lent       atomic.Int64                // bytes of memory that its pasts take
 
 	mu         sync.Mutex
 	unrecorded []signedEpoch    // in order, from the journal's end up to the confirmed head
@@ -104,9 +103,6 @@ type Store struct {
 
 	opened  *epoch.Head      // the journal's last, when the store was opened
 	erasing journal.Erasures // those recorded since rotated, which only keepRecording uses
-
-	watching sync.Mutex
-	watchers []*watcher
 
 	life context.Context // whose cause is the failure
 	end  context.CancelCauseFunc

@@ -19,7 +19,6 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/witness"
@@ -205,9 +204,8 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	case layout.Witness:
 		return witness.Run(ctx, env)
 	case layout.Lookup:
-		// The past is so short that it often lacks an entry, and is built again all the time.
-		reach := past.Reach{Distinguished: 48, Stride: 4, Recent: 32, Life: 48}
-		s, err := lookup.New(env, lookup.Options{Reach: reach, VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: cmp.Or(c.lookupBudget, 16<<20), Workers: 2})
+		// The second server mirrors all history, and the others gather it.
+		s, err := lookup.New(env, lookup.Options{Gathers: env.Self.Name != env.Self.Log+"-lookup-2", VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: cmp.Or(c.lookupBudget, 16<<20), Workers: 2})
 		if err != nil {
 			return err
 		}

@@ -72,10 +72,10 @@ func (c *cluster) reveals(replica, label string) bool {
 	})
 }
 
-// revealers returns the replicas of any log that show a label's secret.
+// revealers returns the replicas and lookup servers of any log that show a label's secret.
 func (c *cluster) revealers(label string) (names []string) {
 	for _, log := range c.Layout.Logs {
-		for _, name := range layout.Names(log.Replicas()) {
+		for _, name := range layout.Names(slices.Concat(log.Replicas(), log.Lookups)) {
 			if c.reveals(name, label) {
 				names = append(names, name)
 			}
@@ -365,7 +365,7 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 }
 
 // TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
-// moment that an erasure has succeeded, no replica may show the value again, and keepers that claim to have
+// moment that an erasure has succeeded, no replica or lookup server may show the value again, and keepers that claim to have
 // every record have its record. The folder that it was made from is never read again.
 // Any number of witnesses are emptied, restored and replaced meanwhile.
 func TestErasureSeeds(t *testing.T) {
@@ -381,7 +381,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	c.awaitServing()
 	labels, erased := c.confide(8), []string(nil)
 	nemesis, load := c.unleash(1+w.Rand.IntN(2)), &crowd{cluster: c}
-	for _, replica := range slices.Concat(c.Layout.Log("old").Replicas(), c.Layout.Log("new").Replicas()) {
+	for _, replica := range slices.Concat(c.Layout.Log("old").Replicas(), c.Layout.Log("new").Replicas(), c.Layout.Log("old").Lookups, c.Layout.Log("new").Lookups) {
 		load.every(300*time.Millisecond, func() {
 			if len(erased) == 0 {
 				return

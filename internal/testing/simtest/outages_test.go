@@ -128,7 +128,6 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 		c.must(second(phone.Own(ctx, []byte("label"))))
 		c.must(second(c.save(phone, "label")))
 	}
-	c.eventually(time.Minute, "it has a past", func() bool { return status(c, protocol.ReadRoom, "old-lookup-1").Monitors })
 	env := c.Machine("old-a-1").Env()
 	jam := func(d time.Duration) {
 		env.Host.Go(func() {
@@ -136,15 +135,14 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 		})
 		c.Sleep(10 * time.Millisecond)
 	}
-	missed := kt.UpdateRequest{Label: []byte("label"), Greatest: kt.Some[kt.Version](0)}.Encode()
-	ask := func(op api.Op) error {
-		return second(c.RoundTrip(ctx, "old-lookup-1", &api.Request{Op: op, Body: missed}))
+	ask := func() error { // as a lookup server of 0.5.0 does
+		return second(protocol.ReadExcerpt.Call(ctx, c.Machine("old-lookup-1").Env().Net, "old-a-1", excerptOf("label"), 2*time.Second))
 	}
 
 	// A sleeper's values are asked for first, then the jam is prolonged, and they must wait for that too.
 	jam(300 * time.Millisecond)
 	began, took := c.Elapsed(), time.Duration(0)
-	c.Operator.Host.Go(func() { c.must(ask(api.OpOwnerRecap)); took = c.Elapsed() - began })
+	c.Operator.Host.Go(func() { c.must(ask()); took = c.Elapsed() - began })
 	c.Sleep(100 * time.Millisecond)
 	jam(300 * time.Millisecond)
 	if c.Sleep(2 * time.Second); took < 550*time.Millisecond {
@@ -161,11 +159,11 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 		return true
 	}
 	jam(6 * time.Second)
-	if _ = ask(api.OpOwnerRecap); longest == 0 || longest > 1600*time.Millisecond {
+	if _ = ask(); longest == 0 || longest > 1600*time.Millisecond {
 		t.Errorf("the replica kept a call for %v, where its caller waits for 2 s", longest)
 	}
 	c.Sleep(6 * time.Second)
-	c.must(ask(api.OpOwnerRecap))
+	c.must(ask())
 }
 
 // A label that is absent and below the fence has no lease, so it needs the leader.

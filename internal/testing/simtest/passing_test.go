@@ -15,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/sim"
@@ -59,9 +58,6 @@ func (c *cluster) fillLookups(names ...string) {
 		c.eventually(time.Minute, name+" says that it is full", func() bool { return status(c, protocol.ReadRoom, name).Full })
 	}
 }
-
-// spoilStore ends the use of a lookup server's store, as a wrong head does.
-func spoilStore(v *follow.View) { _ = v.Store.Confirm(new(epoch.Head)) }
 
 func TestAFullLookupServerAnswersAPhoneThatIsCrossing(t *testing.T) {
 	c := start(t, 1, withLookups)
@@ -167,7 +163,10 @@ func TestLookupServersInAnyStateGetEveryRequestAnswered(t *testing.T) {
 			c.Net.Intercept = func(m sim.Message) bool { return !isLoad(m) }
 			restart(c, names)
 		},
-		"with no past": func(c *cluster, names []string) { c.restartLookups(1, names...) },
+		"with no earlier versions": func(c *cluster, names []string) {
+			c.denyBackfills()
+			c.reload(names...)
+		},
 		"stopped but for one": func(c *cluster, names []string) {
 			for _, name := range names[1:] {
 				c.Machine(name).Kill()
@@ -202,8 +201,8 @@ func TestALookupServerThatLacksTheAuditorsHeadsPassesRequestsOn(t *testing.T) {
 	c.must(err)
 }
 
-// The proof waits for a replica's values for longer than the server keeps its head.
-func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
+// The proof waits for its peers for longer than searches can read its head.
+func TestAProofThatOutlastsItsHeadIsStillAnswered(t *testing.T) {
 	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 4, cells: []int{1}, bits: 2, window: time.Hour})
 	c.accounts(2000) // so that paths go deeper than the files do
 	owner := c.newPhone()
@@ -216,20 +215,18 @@ func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
 	c.Layout.Logs[0].Period = 50 * time.Millisecond
 	c.Sleep(time.Second)
 	c.restartLookups(0, layout.Names(c.Layout.Logs[0].Lookups)...)
-	c.eventually(time.Minute, "each has a past", func() bool {
-		return !slices.ContainsFunc(c.Layout.Logs[0].Lookups, func(n *layout.Node) bool { return !status(c, protocol.ReadRoom, n.Name).Monitors })
-	})
-	c.Net.Intercept = func(m sim.Message) bool {
-		if m.Method == protocol.ReadExcerpt.Name && m.Answer {
-			c.Net.MinDelay, c.Net.MaxDelay = 400*time.Millisecond, 400*time.Millisecond
-		} else {
-			c.Net.MinDelay, c.Net.MaxDelay = time.Millisecond, time.Millisecond
+	c.spareVoters(nil)
+	arrivesLate := false // at the label's holder, which a search could not bear
+	c.Net.Delay = func(m sim.Message) (d time.Duration) {
+		if isGathering(m) || arrivesLate && m.Method == protocol.Ask.Name && m.From.Role == layout.Lookup && !m.Answer {
+			d = 400 * time.Millisecond
 		}
-		return true
+		return d
 	}
 	missed := api.Request{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{Label: []byte("label"), Greatest: kt.Some[kt.Version](0)}.Encode()}
 	batch := api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{missed, missed})}
 	for _, server := range c.Layout.Logs[0].Lookups {
+		arrivesLate = true
 		_, alone := c.RoundTrip(ctx, server.Name, &missed) // with no phone to ask again
 		reply, err := c.RoundTrip(ctx, server.Name, &batch)
 		if alone != nil || err != nil {
@@ -238,6 +235,7 @@ func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
 		if results, _ := api.ParseBatchResults(reply.Body); len(results) != 2 || results[0].Err != nil || results[1].Err != nil {
 			t.Errorf("%s refused part of a batch", server.Name)
 		}
+		arrivesLate = false
 		phone, err := c.newPhone(server.Name).Restore(owner.Export())
 		c.must(err)
 		if report, err := phone.Monitor(ctx); err != nil || len(report.Changes) != 2 {
@@ -246,61 +244,13 @@ func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
 	}
 }
 
-// withMissedVersions returns a cluster whose lookup servers have a past, and a request for which they need a replica's values.
+// withMissedVersions returns a cluster whose lookup servers cannot backfill, and a request that they must therefore pass on.
 func withMissedVersions(t *testing.T, lookups int) (*cluster, *api.Request) {
 	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: lookups, cells: []int{1, 1, 1}, window: time.Hour})
-	c.accounts(2000) // so that paths go deeper than the files do
-	c.Layout.Logs[0].Period = 50 * time.Millisecond
-	c.Sleep(time.Second)
-	c.restartLookups(0, layout.Names(c.Layout.Logs[0].Lookups)...)
-	c.eventually(time.Minute, "each has a past", func() bool {
-		return !slices.ContainsFunc(c.Layout.Logs[0].Lookups, func(n *layout.Node) bool { return !status(c, protocol.ReadRoom, n.Name).Monitors })
-	})
-	values := slices.Repeat([][]byte{[]byte("\x00key")}, api.MaxUpdateValues) // so that the proof has many paths
-	update := kt.UpdateRequest{Label: []byte("user-0"), Greatest: kt.Some[kt.Version](0), Values: values}
-	c.must(second(c.RoundTrip(ctx, "old-a-1", &api.Request{Op: api.OpUpdate, Body: update.Encode()})))
-	c.Sleep(10 * time.Millisecond)
-	update.Values = nil
-	return c, &api.Request{Op: api.OpUpdate, Body: update.Encode()}
-}
-
-// Two calls for the values are lost, and nine heads pass before the third.
-func TestAProofThatLosesItsHeadHalfWayGoesToAReplica(t *testing.T) {
-	c, missed := withMissedVersions(t, 1)
-	var calls []string
-	c.Net.Intercept = func(m sim.Message) bool {
-		if m.From.Role != layout.Lookup || m.Answer || m.Method != protocol.ReadExcerpt.Name && m.Method != protocol.Ask.Name {
-			return true
-		}
-		calls = append(calls, m.Method)
-		return len(calls) > 2
-	}
-	_, err := c.RoundTrip(ctx, "old-lookup-1", missed)
-	if want := append(slices.Repeat([]string{protocol.ReadExcerpt.Name}, 3), protocol.Ask.Name); err != nil || !slices.Equal(calls, want) {
-		t.Errorf("the server made the calls %v, and gave %v", calls, err)
-	}
-}
-
-// Two calls for the values are lost, and the server loses its past meanwhile.
-func TestALookupServerThatLosesItsPastAsksNoPeerForValues(t *testing.T) {
-	c, missed := withMissedVersions(t, 2)
-	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
-	c.must(err)
-	server, calls := c.lastLookup.Router().Follower.Place().Self.Name, 0
-	c.Net.Intercept = func(m sim.Message) bool {
-		if m.Method != protocol.ReadExcerpt.Name || m.Answer || m.From.Name != server {
-			return true
-		}
-		if calls++; calls == 1 {
-			c.After(0, func() { spoilStore(v) })
-		} else if m.To.Role != layout.Replica {
-			t.Errorf("it asked %s", m.To.Name)
-		}
-		return calls > 2
-	}
-	if _, _ = c.RoundTrip(ctx, server, missed); calls < 3 { // its store has gone, so it may refuse
-		t.Errorf("it asked for the values %d times", calls)
-	}
+	c.addVersions(c.accounts(20)[0], 1, []byte("\x00key"))
+	c.denyBackfills()
+	c.reload(layout.Names(c.Layout.Logs[0].Lookups)...)
+	return c, &api.Request{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: []byte("user-0"), Greatest: kt.Some[kt.Version](0)}.Encode()}
 }
 
 func TestAFullLookupServerGoesOnFromItsFilesOnceItHasRoom(t *testing.T) {
@@ -361,20 +311,4 @@ func TestALookupServerLeavesAHeadThatItCannotMatchToAReplica(t *testing.T) {
 	if c.must(err); !slices.Equal(reporters, []string{"old-a-1"}) || c.logState("old").Halted == "" {
 		t.Errorf("%v showed the head to the leader, which says %+v", reporters, c.logState("old"))
 	}
-}
-
-func TestALookupServerThatLoadsAgainReportsNoFailureOfItsPast(t *testing.T) {
-	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
-	room := func() *protocol.Room { return status(c, protocol.ReadRoom, "old-lookup-1") }
-	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
-	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
-	c.must(err)
-	c.After(0, func() { spoilStore(v) })
-	c.Sleep(time.Second)
-	c.eventually(time.Minute, "it has another", func() bool {
-		if failure := room().PastFailure; failure != "" {
-			t.Fatalf("a seal would be refused for this: %s", failure)
-		}
-		return room().Monitors
-	})
 }

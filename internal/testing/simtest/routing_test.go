@@ -39,20 +39,19 @@ func plainSearch(label string) api.Request {
 	return api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode()}
 }
 
-func isExcerptCall(m sim.Message) bool { return m.Method == protocol.ReadExcerpt.Name && !m.Answer }
-
 func isReadOfAVoter(m sim.Message) bool {
 	return m.Method == protocol.Ask.Name && !m.Answer && m.From.Role == layout.Lookup && m.To.Role == layout.Replica
 }
 
-func TestABatchFetchesALabelsEarlierValuesOnceAndWithinABound(t *testing.T) {
-	c, _ := withMissedVersions(t, 4)
-	c.Net.MinDelay, c.Net.MaxDelay = time.Millisecond, time.Millisecond
+func TestABatchShowsALabelsEarlierValuesWithinABound(t *testing.T) {
+	c := start(t, 1, gathering)
+	c.accounts(200)
+	c.spareVoters(nil)
 	for _, test := range []struct {
-		label                   string
-		valueBytes, mostFetches int
-		whole                   bool
-	}{{"user-1", 4, 1, true}, {"user-2", 60 << 10, 4, false}} {
+		label      string
+		valueBytes int
+		whole      bool
+	}{{"user-1", 4, true}, {"user-2", 60 << 10, false}} {
 		c.addVersions(test.label, 20, make([]byte, test.valueBytes))
 		var requests []api.Request
 		for entry := range kt.Version(20) {
@@ -60,20 +59,17 @@ func TestABatchFetchesALabelsEarlierValuesOnceAndWithinABound(t *testing.T) {
 			requests = append(requests, api.Request{Op: api.OpUpdate, Body: known.Encode()})
 		}
 		for _, server := range layout.Names(c.Layout.Logs[0].Lookups) {
-			fetches := 0
-			c.Net.Intercept = func(m sim.Message) bool {
-				if isExcerptCall(m) || isReadOfAVoter(m) {
-					fetches++
+			refused := 0
+			for i, result := range c.askBatch(server, slices.Repeat(requests, 3)...) {
+				if result.Err == nil {
+					continue
 				}
-				return true
-			}
-			for i, result := range c.askBatch(server, requests...) {
-				if result.Err != nil && (result.Err.Code != api.Overloaded || i == 0 || test.whole) {
+				if refused++; result.Err.Code != api.Overloaded || i == 0 {
 					t.Errorf("%s refused entry %d of %s: %v", server, i, test.label, result.Err)
 				}
 			}
-			if fetches == 0 || fetches > test.mostFetches {
-				t.Errorf("%s called replicas %d times for %s", server, fetches, test.label)
+			if test.whole != (refused == 0) {
+				t.Errorf("%s refused %d questions about %s", server, refused, test.label)
 			}
 		}
 	}
@@ -84,10 +80,10 @@ func TestABacklogOfMonitoringReachesTheVotersAFewCallsAtATime(t *testing.T) {
 	missed.Op = api.OpOwnerRecap
 	calls := 0
 	c.Net.Intercept = func(m sim.Message) bool {
-		if isExcerptCall(m) {
+		if takesAReadToAVoter(m) {
 			calls++
 		}
-		return !isExcerptCall(m)
+		return !takesAReadToAVoter(m)
 	}
 	waiting := 1000
 	for range waiting {
@@ -108,10 +104,10 @@ func TestARefusalForLoadGoesToNoOtherCell(t *testing.T) {
 	c, missed := withMissedVersions(t, 1)
 	calls := 0
 	c.Net.Intercept = func(m sim.Message) bool {
-		if isExcerptCall(m) {
+		if takesAReadToAVoter(m) {
 			calls++
 			clear(m.Body) // so that there is a refusal to replace
-		} else if m.Method == protocol.ReadExcerpt.Name {
+		} else if m.Method == protocol.Ask.Name && m.From.Role == layout.Replica {
 			*m.Refusal = api.Error{Code: api.Overloaded, RetryAfter: time.Second}
 		}
 		return true

@@ -152,10 +152,10 @@ func TestASealWaitsForALookupServerThatIsLoading(t *testing.T) {
 	c.revive(c.Machine(loading))
 	c.Sleep(time.Minute)
 	awaited := false
-	c.must(c.operator.AwaitMonitors(ctx, "old", func(servers []string) {
+	c.must(c.operator.AwaitLoading(ctx, "old", func(servers []string) {
 		awaited, c.Net.Intercept = awaited || servers[len(servers)-1] == loading, nil
 	}))
-	if !awaited || !status(c, protocol.ReadRoom, loading).Monitors {
+	if !awaited || !status(c, protocol.ReadRoom, loading).Loaded {
 		t.Error("the seal did not wait for it")
 	}
 }

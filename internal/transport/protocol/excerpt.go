@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -12,7 +11,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// ReadExcerpt asks the holder of a label.
+// ReadExcerpt asks the holder of a label. Only lookup servers of 0.5.0 call it.
 var ReadExcerpt = rpc.Method[ExcerptRequest, Excerpt]{Name: "excerpt", Callers: []layout.Role{layout.Lookup}}
 
 // ExcerptRequest says which versions are wanted, and how soon.
@@ -79,26 +78,4 @@ func (e *Excerpt) Code(c *wire.Codec) {
 		c.Bytes(&v.value)
 	})
 	wire.Slice(c, &e.steps, epoch.CodeStep)
-}
-
-// Value opens a version, if the excerpt has it. The value is empty if it was erased.
-func (e *Excerpt) Value(v kt.Version) (opening kt.Opening, value []byte, known bool) {
-	if v < e.first || uint64(v-e.first) >= uint64(len(e.versions)) {
-		return opening, nil, false
-	}
-	return e.versions[v-e.first].opening, e.versions[v-e.first].value, true
-}
-
-// HasEntryOf reports whether the excerpt has a version, and every later one that the same entry added.
-func (e *Excerpt) HasEntryOf(v kt.Version) bool {
-	_, _, known := e.Value(v)
-	return known && (!e.partial || e.versions[v-e.first].position < e.versions[len(e.versions)-1].position)
-}
-
-// Step returns a step, if it is on one of the versions' ladders.
-func (e *Excerpt) Step(v kt.Version) (_ kt.Step, known bool) {
-	if i, found := slices.BinarySearchFunc(e.steps, v, func(s kt.Step, v kt.Version) int { return cmp.Compare(s.Version, v) }); found {
-		return e.steps[i], true
-	}
-	return kt.Step{}, false
 }

@@ -24,7 +24,7 @@ var (
 	}
 	// ReadRecord returns the record under one reserved label, without its envelope or a proof,
 	// from a head that was the latest during the call. It fails with api.NotFound if there is none.
-	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Mover, layout.Registrar, layout.Viewer}}
+	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Mover, layout.Registrar, layout.Viewer}}
 	// RootAt describes the head at a size that the replica has reached.
 	RootAt = rpc.Method[kt.Size, PastHead]{Name: "root-at"}
 	// ReplicaStatus is answered at any time, even before the replica serves.

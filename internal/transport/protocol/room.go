@@ -15,10 +15,10 @@ type Room struct {
 	Held   int64 `json:"held_bytes"`
 	// Full says that the disk is full. The server then follows the log no further, and passes requests on.
 	Full bool `json:"full"`
-	// Monitors says that the server has built its past, and so answers monitoring.
-	Monitors bool `json:"monitors"`
-	// PastFailure says why it last failed to build its past, unless it has since built one or loaded again.
-	PastFailure string `json:"past_failure,omitempty"`
+	// Loaded says that the server has copied its labels' earlier versions, or has tried to.
+	Loaded bool `json:"monitors"`
+	// BackfillFailure says why it still lacks some of those.
+	BackfillFailure string `json:"past_failure,omitempty"`
 
 	Leaves      int64 `json:"leaves"`
 	Records     int64 `json:"records"`
@@ -35,8 +35,8 @@ func (r *Room) Code(c *wire.Codec) {
 		wire.Uint(c, n)
 	}
 	c.Bool(&r.Full)
-	c.Bool(&r.Monitors)
-	wire.String(c, &r.PastFailure)
+	c.Bool(&r.Loaded)
+	wire.String(c, &r.BackfillFailure)
 	wire.Uint(c, &r.Share)
 	wire.Uint(c, &r.Partitions)
 	c.Require(r.Partitions > 0)
@@ -54,12 +54,12 @@ func (r *Room) Growth(versions, labels, recordBytes int64) int64 {
 	return versions*leafBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
 }
 
-// Trouble says why the server cannot answer monitoring, and what to do, if it has failed to. A nil Room has none.
+// Trouble says why the server passes some monitoring on, if it does. A nil Room has none.
 func (r *Room) Trouble() string {
-	if r == nil || r.Full || r.PastFailure == "" {
+	if r == nil || r.Full || r.BackfillFailure == "" {
 		return ""
 	}
-	return "not ready for monitoring (" + r.PastFailure + "): it keeps trying, and needs spare memory and free disk"
+	return "without some earlier versions (" + r.BackfillFailure + "): it keeps trying, and others answer for them meanwhile"
 }
 
 // Usable returns the part of the budget that a move or an import may fill. A hundredth is left for users' updates.

@@ -96,7 +96,7 @@ func outcome(ctx context.Context, err error) peer.Outcome {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return peer.Abandoned
-	case api.ReasonOf(err) == api.NotHeld, api.ReasonOf(err) == api.Outrun: // it is well, but must not seem quick
+	case api.ReasonOf(err) == api.NotHeld: // it is well, but must not seem quick
 		return peer.Busy
 	case api.Is(err, api.Behind): // a node, unlike a phone, asks only for heads that exist
 		return peer.Failed

@@ -144,7 +144,7 @@ func nextStep(err error, cheap, repeated bool) step {
 		return stop
 	case reason == api.Leaderless: // the others lack the leader too, and the phone must hear so in time
 		return stop
-	case !repeated && (reason == api.NotHeld || reason == api.Outrun || cheap && code == api.Unavailable):
+	case !repeated && (reason == api.NotHeld || cheap && code == api.Unavailable):
 		return redirect
 	default:
 		return retry

@@ -153,7 +153,7 @@ func (d *Drill) prepareDevices(ctx context.Context, scenario *Scenario) error {
 	if err != nil {
 		return err
 	}
-	return d.awaitMonitors(ctx)
+	return d.awaitLoading(ctx)
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {

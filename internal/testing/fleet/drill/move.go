@@ -75,7 +75,7 @@ func (s *Session) recordMove() {
 func (s *Session) Seal(ctx context.Context) error {
 	var final kt.SignedRoot
 	err := s.operate(ctx, "sealing", func(log string) (err error) {
-		if err := s.awaitMonitors(ctx); err != nil {
+		if err := s.awaitLoading(ctx); err != nil {
 			return err
 		}
 		final, err = s.Site.Operator.SealNow(ctx, log) // a fault may have taken a lookup server down
@@ -93,22 +93,22 @@ func (s *Session) Seal(ctx context.Context) error {
 	return nil
 }
 
-// awaitMonitors has the leading shard wait until the lookup servers answer monitoring themselves.
-func (s *Session) awaitMonitors(ctx context.Context) error {
+// awaitLoading has the leading shard wait until no lookup server is loading.
+func (s *Session) awaitLoading(ctx context.Context) error {
 	if !s.Leads() || len(s.Site.Logs()) == 1 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.StallLimit)
 	defer cancel()
 	said := time.Now()
-	err := s.Site.Operator.AwaitMonitors(ctx, s.Site.Logs()[0], func(servers []string) {
+	err := s.Site.Operator.AwaitLoading(ctx, s.Site.Logs()[0], func(servers []string) {
 		if time.Since(said) > progressPeriod*time.Second {
 			said = time.Now()
-			s.Say("waiting for %v to be ready for monitoring", servers)
+			s.Say("waiting for %v to finish loading", servers)
 		}
 	})
 	if err != nil {
-		return fmt.Errorf("waiting for the lookup servers to be ready for monitoring: %w", err)
+		return fmt.Errorf("waiting for the lookup servers to finish loading: %w", err)
 	}
 	return nil
 }

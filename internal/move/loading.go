@@ -1,0 +1,37 @@
+package move
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// AwaitLoading waits until no running lookup server of a log or its successor is loading, since after a seal every
+// phone comes to them. Until then it shows waiting those that are.
+func (o Operator) AwaitLoading(ctx context.Context, log string, waiting func(servers []string)) error {
+	logs, err := findPair(o.Layout(), log)
+	for err == nil {
+		var loading []string
+		survey := o.Survey(ctx, logs.from, logs.to)
+		for _, name := range slices.Sorted(maps.Keys(survey)) {
+			switch state, room := survey[name].State, survey[name].Room; {
+			case room != nil && room.Full:
+			case state != nil && state.Phase != protocol.Serving && o.Layout().Node(name).Role == layout.Lookup: // it tells nothing of its room until it has loaded
+				loading = append(loading, name)
+			case room != nil && !room.Loaded:
+				loading = append(loading, name)
+			}
+		}
+		if len(loading) == 0 {
+			return ctx.Err()
+		}
+		waiting(loading)
+		err = host.Sleep(ctx, o.Host, time.Second)
+	}
+	return err
+}
