@@ -44,7 +44,7 @@ type Options struct {
 type Server struct {
 	follower *follow.Follower
 	router   *route.Router
-	holdings *holdings
+	storage  *storage
 }
 
 // New returns a lookup server and registers its calls. They are refused until Run has caught up.
@@ -70,7 +70,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Storage: storage, Confirmed: held.cell.Remember, ReadErasures: held.readErasures,
 	})
-	s := &Server{follower: held.follower, holdings: held}
+	s := &Server{follower: held.follower, storage: storage}
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes),
 		Placement: o.Placement,

@@ -3,6 +3,7 @@ package lookup
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
@@ -54,6 +55,11 @@ func (t *anyTree) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		return read.ErrNotHeld
 	}
 	return err
+}
+
+// ReadLevel implements kt.LevelReader, for a landmark.
+func (t *anyTree) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
+	return under == 1 && t.history.Level(entry, nodes) == nil && !slices.Contains(nodes, kt.Hash{})
 }
 
 // readSome has a reader answer the queries about earlier entries, or else the others.

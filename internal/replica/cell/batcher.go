@@ -60,10 +60,20 @@ var patience = [lanes]rpc.Patience{
 }
 
 type route struct {
-	peer string
-	lane Lane
-	tops bool // for the tops of past entries, which must not hold up paths
+	peer  string
+	lane  Lane
+	cargo cargo
 }
+
+// cargo is what a route's calls ask for. Each kind has its own, so that the longer ones do not hold up paths.
+type cargo int
+
+const (
+	forPaths cargo = iota
+	forTops
+	forLevels
+	cargoes
+)
 
 // batcher answers each of several lists of searches with as many bottoms.
 type batcher = host.Rounds[blobs, []blobs]
@@ -101,8 +111,11 @@ func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 // method returns the call for a route, and what answers it. Its name tells a peer which work may wait.
 func (c *Cell) method(to route) (rpc.Method[blobs, blobs], func(context.Context, *blobs) (*blobs, error)) {
 	call, serve := pathsCall, c.servePaths
-	if to.tops {
+	switch to.cargo {
+	case forTops:
 		call, serve = rootsCall, c.serveRoots
+	case forLevels:
+		call, serve = levelsCall, c.serveLevels
 	}
 	if to.lane.ReadsPast() {
 		call.Name += "-background"
@@ -133,7 +146,7 @@ func (c *Cell) call(to route, asked *blobs) (answers *blobs, err error) {
 	}
 	ctx, limit := context.Background(), slices.Max(patience[to.lane])
 	method, serve := c.method(to)
-	if to.lane != Urgent || to.tops || to.peer == c.env.Self.Name {
+	if to.lane != Urgent || to.cargo != forPaths || to.peer == c.env.Self.Name {
 		answers, err = Ask(ctx, c, method, serve, to.peer, asked, limit)
 		return answers, c.peers.Judge(ctx, to.peer, err)
 	}

@@ -43,8 +43,8 @@ func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget i
 		c.classes[lane].Calls, c.classes[lane].RetryAfter = lane.mostWaiting(env.Scheduler), lane.RetryAfter()
 	}
 	for _, lane := range []Lane{Urgent, Background} {
-		for _, tops := range []bool{false, true} {
-			call, serve := c.method(route{lane: lane, tops: tops})
+		for cargo := range cargoes {
+			call, serve := c.method(route{lane: lane, cargo: cargo})
 			call.Handle(env.Mux, serve)
 		}
 	}

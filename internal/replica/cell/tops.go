@@ -136,7 +136,7 @@ func (g *gathering) ask(holder string, q rootsRequest, runs []epoch.Range, limit
 	for i, run := range runs {
 		asked[i] = wire.Append(nil, &rootsRequest{q.entries, run, q.searched})
 	}
-	answers, index, err := c.batcher(route{holder, g.lane, true}).Join(g.ctx, asked, limit)
+	answers, index, err := c.batcher(route{holder, g.lane, forTops}).Join(g.ctx, asked, limit)
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,11 @@ func (s *Store) Roots(p epoch.Partition, entries []kt.Position, visit func(i int
 	return s.readEarlier(func(r *tree.Reader) error { return r.Roots(p, entries, visit) })
 }
 
+// Level implements cell.LevelHoldings, for confirmed entries.
+func (s *Store) Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) error {
+	return s.readEarlier(func(r *tree.Reader) error { return r.Level(p, entry, nodes) })
+}
+
 // HasHistory reports whether Paths and Roots serve every entry of a partition, and not only those that searches read.
 func (s *Store) HasHistory(p epoch.Partition) bool { return s.tree.HasHistory(p) }
 

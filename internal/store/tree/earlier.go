@@ -74,6 +74,47 @@ func (r *Reader) Roots(p epoch.Partition, entries []kt.Position, visit func(i in
 	})
 }
 
+// Level sets nodes to the level of a partition that has so many, at any entry. The partition must have history.
+func (r *Reader) Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) error {
+	if err := r.tree.view.Load().admit([]kt.Position{entry}); err != nil {
+		return err
+	}
+	return r.readEarlier(p, func(root *branch) { r.earlierLevel(root, stamp(entry), nodes) })
+}
+
+func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []kt.Hash) {
+	switch s, half := b.shard, len(nodes)/2; {
+	case half == 0:
+		nodes[0] = b.earlierValue(entry).Hash
+	case s == nil:
+		r.earlierLevel(b.children[0], entry, nodes[:half])
+		r.earlierLevel(b.children[1], entry, nodes[half:])
+	case len(nodes) <= s.slots(upperTile):
+		r.tileLevel(s, upperTile, entry, nodes)
+	case len(nodes) <= s.pages():
+		each := len(nodes) / s.slots(upperTile)
+		for i := range s.slots(upperTile) {
+			r.tileLevel(s, firstLowerTile+i, entry, nodes[i*each:][:each])
+		}
+	default:
+		for i := range nodes {
+			r.leaves = s.appendUnder(r.leaves[:0], len(nodes)+i, entry, &r.page)
+			nodes[i] = r.leaves.Root(s.depth() + depthOf(len(nodes))).Hash
+		}
+	}
+}
+
+func (r *Reader) tileLevel(s *shard, tile int, entry stamp, nodes []kt.Hash) {
+	block, _ := s.locate(tile, entry)
+	host.Prefetch(block)
+	slots, hashed := r.past.slots[:s.slots(tile)], &r.past.lower
+	s.readTile(slots, tile, entry)
+	hashed.set(slots, &r.plan)
+	for i := range nodes {
+		nodes[i] = hashed.nodes[len(nodes)+i].Hash
+	}
+}
+
 func (v *view) admit(entries []kt.Position) error {
 	switch {
 	case !slices.IsSorted(entries):

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -207,4 +208,26 @@ func TestAQuietShardsTableIsRenewed(t *testing.T) {
 		}
 		must(t, errors.Join(w.compare(), w.check()))
 	}
+}
+
+func TestEarlierLevelsFollowFromTheLeaves(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 100)
+		w.history = 15
+		w.build(70, 70)
+		must(t, w.advance(100))
+		for depth := range 9 {
+			entry, nodes := kt.Position(w.IntN(100)), make([]kt.Hash, 1<<depth)
+			must(t, w.reader.Level(0, entry, nodes))
+			for i, got := range nodes {
+				var leaves stamped.Leaves
+				for _, l := range w.under(len(nodes)<<w.config.Bits+i, entry.Size()) {
+					leaves = append(leaves, &l)
+				}
+				if got != leaves.Root(int(w.config.Bits)+depth).Hash {
+					t.Fatalf("node %d of %d is wrong at entry %d", i, len(nodes), entry)
+				}
+			}
+		}
+	})
 }

@@ -20,7 +20,7 @@ import (
 func isBackfill(m sim.Message) bool { return m.Method == "earlier-versions" }
 
 func isGathering(m sim.Message) bool {
-	return m.From.Role == layout.Lookup && !m.Answer && (strings.HasPrefix(m.Method, "paths") || strings.HasPrefix(m.Method, "roots"))
+	return m.From.Role == layout.Lookup && !m.Answer && slices.Contains([]string{"paths", "roots", "levels"}, strings.TrimSuffix(m.Method, "-background"))
 }
 
 // takesAReadToAVoter reports whether a message is a lookup server's call to a replica for anything that a phone reads.
@@ -198,4 +198,26 @@ func TestAReplicaStillGivesExcerptsAndWholePaths(t *testing.T) {
 
 func excerptOf(label string) *protocol.ExcerptRequest {
 	return &protocol.ExcerptRequest{Closing: kt.OwnerCloseRequest{Label: []byte(label), Start: kt.Some[kt.Position](0)}.Encode(), Monitoring: true}
+}
+
+func TestAGatheredLandmarkIsAReplicas(t *testing.T) {
+	c := start(t, 1, withLookups)
+	c.accounts(300)
+	c.migrate("old", move.Pace{})
+	c.reload("old-lookup-1")
+	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
+	c.must(err)
+	last, levels := v.Store.Log().Entry(v.Head.Position).Value(), 0
+	c.spareVoters(func(m sim.Message) bool {
+		if strings.HasPrefix(m.Method, "levels") {
+			levels++
+		}
+		return true
+	})
+	request := api.Request{Op: api.OpTop, Closing: true, Body: kt.TopRequest{Name: kt.TopName(last[:])}.Encode()}
+	want, err := c.RoundTrip(ctx, "old-b-1", &request)
+	c.must(err)
+	if got, err := c.RoundTrip(ctx, "old-lookup-1", &request); err != nil || !slices.Equal(got.Body, want.Body) || levels == 0 || len(want.Body) < 500 {
+		t.Errorf("a landmark of %d bytes differs, or gave %v after %d calls", len(want.Body), err, levels)
+	}
 }
