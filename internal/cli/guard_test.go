@@ -13,6 +13,8 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // change edits the cluster file, and restarts the nodes that have a prefix.
@@ -133,36 +135,29 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 	d.eventually(`"frozen":0`, func() string { return d.run(0, "status", "--json") })
 }
 
-func TestALookupServersMemoryHoldsBackAnImportAMoveAndASeal(t *testing.T) {
+func TestALookupServerHoldsMoreThanItsMemory(t *testing.T) {
 	d := startRecoveryDrill(t)
-	const small, large = 64 << 20, 1 << 30
+	const small = 64 << 20
 	d.change("old-lookup", func(old, next *deploy.LogSpec) {
-		old.Lookups, next.Lookups = []*deploy.NodeSpec{{Name: "old-lookup-1", Memory: small}}, []*deploy.NodeSpec{{Name: "new-lookup-1"}}
+		old.Lookups, next.Lookups = []*deploy.NodeSpec{{Name: "old-lookup-1", Memory: small}}, []*deploy.NodeSpec{{Name: "new-lookup-1", Memory: small}}
 	})
 	var accounts bytes.Buffer
 	for i := range 10_000 {
 		fmt.Fprintf(&accounts, "{\"label\": \"large-%d\", \"value_base64\": %q}\n", i, base64.StdEncoding.EncodeToString(make([]byte, 4000)))
 	}
 	d.must(os.WriteFile(d.path("large"), accounts.Bytes(), 0o600))
-	says, succeeds := d.background("import", d.path("large"))
-	says("waiting, since the memory of old-lookup-1")
-	d.says(0, `"full":false`, "status", "--json")
-	if strings.Contains(d.run(0, "status"), "memory full") {
-		t.Fatal("the import filled the server")
-	}
-	d.change("old-lookup", func(old, _ *deploy.LogSpec) { old.Lookups[0].Memory = large })
-	succeeds()
-
-	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = small })
-	d.refusesToMove("the memory of new-lookup-1 would fill")
-	d.says(0, "new-lookup-1 would hold about", "migrate", "start", "--dry-run", "--percent=10")
-
-	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = large })
+	d.run(0, "import", d.path("large"))
 	d.run(0, "migrate", "start")
 	d.run(0, "migrate", "wait")
-	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = small })
-	d.says(3, "the memory of new-lookup-1 is full", "migrate", "seal")
-	d.run(0, "migrate", "seal", "--now")
+	d.insist("migrate", "seal")
+	d.insist("lookup", "--device=phone", "large-9999")
+	d.each("new-lookup", func(c *local.Cluster, name string) error {
+		d.eventually("true", func() string {
+			room, err := protocol.ReadRoom.Call(t.Context(), c.Net(), name, &rpc.None{}, time.Second)
+			return fmt.Sprint(err == nil && room.RecordBytes > 10_000*4000)
+		})
+		return nil
+	})
 }
 
 // insist repeats a command for as long as it is refused for now, as the manual tells a script to. On a starved

@@ -89,7 +89,7 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 			state += ", leader"
 		}
 		if n.Memory != nil && n.Memory.Full {
-			state += ", memory full"
+			state += ", disk full"
 		}
 		if n.Lag > 1 { // one may have been signed while the nodes were being asked
 			state += fmt.Sprintf(", %d heads behind", n.Lag)

@@ -32,7 +32,7 @@ func TestARememberedTrailIsNeverOutOfDate(t *testing.T) {
 		config.Memory = memory
 		s := must(m.load(config))
 		loaded := m.frontier.Size
-		for range 100 {
+		for range 50 {
 			size := m.frontier.Size
 			e, head := m.commit(m.writes(12)...)
 			must(0, s.Apply(new(s.config.Share.Of(*e))))

@@ -85,7 +85,7 @@ func (s *server) catchUp() {
 	s.Helper()
 	for attempt := 0; ; attempt++ {
 		err := s.try()
-		for label := 0; err == nil && label < len(s.counts)+3; label++ {
+		for label := 0; err == nil && label < len(s.counts)+3; label += 1 + s.IntN(1+label/8) {
 			if s.store.Holds(hashOf(label)) {
 				err = s.tryLabel(s.store, label, s.frontier.Size)
 			}

@@ -2,6 +2,8 @@ package simtest
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,4 +124,22 @@ func TestAnErasureReachesALookupServerThatWasDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnImportWaitsBeforeALookupServersDiskIsFull(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}, bits: 2})
+	disk, items := c.Machine("old-lookup-1").Disk, make([]protocol.Item, 400)
+	for i := range items {
+		items[i] = protocol.Item{Label: fmt.Append(nil, "large-", i), Value: make([]byte, 4000)}
+	}
+	disk.Fill(1 << 20)
+	var obstacle string
+	intake, done := move.Intake{Operator: c.operator, Waiting: func(why string) { obstacle = why }}, false
+	c.Operator.Host.Go(func() { c.must(second(intake.Import(ctx, items))); done = true })
+	c.Sleep(2 * time.Minute)
+	if room := status(c, protocol.ReadRoom, "old-lookup-1"); done || room.Full || room.Leaves == 0 || !strings.Contains(obstacle, "the disk of old-lookup-1") {
+		t.Fatalf("the import waits for %q, and the server has %+v", obstacle, room)
+	}
+	disk.Mend()
+	c.eventually(time.Minute, "the import ends", func() bool { return done })
 }
