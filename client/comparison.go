@@ -31,6 +31,7 @@ type comparison struct {
 	log *state.Identity
 
 	stranger *fetch.Delivery
+	held     bool          // the first request waits for the log's other monitoring
 	done     chan struct{} // closed once the first request has ended; nil until that is sent
 	// The outcome of the latest request.
 	theirs fork.Shown
@@ -38,19 +39,33 @@ type comparison struct {
 }
 
 // startComparison sends the anonymous request at once if it is likely to be needed, so that it travels
-// beside the log's other monitoring.
+// beside the log's other monitoring. After a long sleep it leaves that to proceed. Such devices return in crowds,
+// and a server can put off their monitoring, but must pay for a handshake before it knows what that is for.
 func startComparison(ctx context.Context, d *device, log int) *comparison {
 	l, _ := d.snapshot(log)
 	m := &comparison{d: d, log: l.Identity}
-	if !l.Retired && !l.Audited && (l.View == nil || l.OwesComparison() || expectsDistinguished(&l, d.options.Runtime.Now())) {
+	switch now := d.options.Runtime.Now(); {
+	case l.Retired, l.Audited:
+	case l.View == nil, l.OwesComparison():
+		m.start(ctx)
+	case expectsDistinguished(&l, now.Add(-l.Config.Window)):
+		m.held = true
+	case expectsDistinguished(&l, now):
 		m.start(ctx)
 	}
 	return m
 }
 
-func expectsDistinguished(l *state.Log, now time.Time) bool {
+// proceed sends a request that has been held until the log's other monitoring ended.
+func (m *comparison) proceed(ctx context.Context) {
+	if m.held {
+		m.start(ctx)
+	}
+}
+
+func expectsDistinguished(l *state.Log, by time.Time) bool {
 	_, due := l.Verifier.NextDistinguished(l.View)
-	return l.Final == nil && kt.Timestamp(now.UnixMilli()) >= due
+	return l.Final == nil && kt.Timestamp(max(by.UnixMilli(), 0)) >= due
 }
 
 func (m *comparison) start(ctx context.Context) {

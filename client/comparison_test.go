@@ -335,3 +335,28 @@ func TestOneRequestWithNoStateForEachDistinguishedHead(t *testing.T) {
 		}
 	})
 }
+
+// Each anonymous request is a handshake, which a server cannot put off as it does monitoring.
+func TestALongSleeperAsksAnonymouslyOnlyOnceItsMonitoringIsAnswered(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
+		owner.monitor()
+		d.sleep(30)
+		var named, anonymous atomic.Int64
+		const refusals = 3
+		owner.network = byAnonymity(func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if anonymous.Load() > 0 {
+				t.Error("the anonymous request came before the monitoring had ended")
+			}
+			if named.Add(1) <= refusals {
+				return nil, api.Errorf(api.Overloaded, "a crowd")
+			}
+			return deliver()
+		}, func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			anonymous.Add(1)
+			return deliver()
+		})
+		if report := owner.monitor(); anonymous.Load() != 1 || report.Logs[0].Uncompared != nil {
+			t.Errorf("%d anonymous requests left %+v", anonymous.Load(), report.Logs[0])
+		}
+	})
+}

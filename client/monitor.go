@@ -166,10 +166,12 @@ func (m *monitoring) excuse(log int, failure error) error {
 func (m *monitoring) checkLogs(ctx context.Context, first int) (err error) {
 	var comparisons []*comparison
 	for log := first; log < m.d.logs() && ctx.Err() == nil; log++ {
-		comparisons = append(comparisons, startComparison(ctx, m.d, log))
+		comparison := startComparison(ctx, m.d, log)
+		comparisons = append(comparisons, comparison)
 		var own, meanwhile error
 		hurried, before := meterOf(ctx).hurries(), read(m.d, monitor.MovesMark)
 		fetch.Overtake(ctx, m.d.options.Runtime, hurried, func() { own = m.checkLog(ctx, log) }, func() { meanwhile = m.checkLogs(ctx, log+1) })
+		comparison.proceed(ctx)
 		if err = worse(err, worse(own, meanwhile)); hurried && read(m.d, monitor.MovesMark) == before {
 			break
 		}
