@@ -409,8 +409,8 @@ func (d *Delivery) grace(refusal *api.Error) time.Duration {
 	switch api.ReasonOf(refusal) {
 	case api.Leaderless:
 		return api.ElectionLimit
-	case api.TurnedAway: // as long as handshakes that meet silence get
-		return passLength * d.options.ReadPatience
+	case api.TurnedAway: // no server can tell its handshake from a crowd's, so it must outlast the crowd's own tries
+		return 2 * passLength * d.options.ReadPatience
 	default:
 		return 0
 	}
@@ -426,6 +426,9 @@ func (d *Delivery) note(refusal *api.Error) {
 		d.deadline, d.hopeless = max(d.deadline, d.began+grace), max(d.hopeless, d.began+grace)
 	}
 	if api.ReasonOf(refusal) == api.TurnedAway {
+		if d.backoff > turnedAwayBackoff { // a whole pass has been turned away, so each further try gets a wait of its own
+			d.refusals = passLength
+		}
 		d.backoff = max(d.backoff, turnedAwayBackoff)
 	}
 	if refusal.Code == api.RateLimited {

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/client/internal/clock"
 )
 
-// Servers that close new connections for a second are full and not down. A lookup outlasts that with few tries,
+// Servers that close new connections for a few seconds are full and not down. A lookup outlasts that with few tries,
 // and gives up none of the connections that its transport has. One that finds the servers down still ends promptly.
 func TestALookupOutlastsServersThatTurnItAway(t *testing.T) {
 	const patience = 750 * time.Millisecond
@@ -17,8 +17,8 @@ func TestALookupOutlastsServersThatTurnItAway(t *testing.T) {
 		refusal      *api.Error
 		lasts, limit time.Duration
 	}{
-		"a burst":         {api.TurnedAway.Refusal("it"), 1200 * time.Millisecond, 3 * patience},
-		"a lasting flood": {api.TurnedAway.Refusal("it"), time.Hour, 3 * patience},
+		"a burst":         {api.TurnedAway.Refusal("it"), 3 * time.Second, 6 * patience},
+		"a lasting flood": {api.TurnedAway.Refusal("it"), time.Hour, 6 * patience},
 		"an outage":       {api.Errorf(api.Unavailable, "connection refused"), time.Hour, patience},
 	} {
 		synctest.Test(t, func(t *testing.T) {
