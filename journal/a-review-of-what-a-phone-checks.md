@@ -84,3 +84,11 @@ Each seed was played with both kinds of operator. The machine was crowded, so th
 | 11000000 to 11005999 | Before the fixes | 11001497, above |
 | 11006000 to 11009999 | 9bb6fdbd | None |
 | 11010000 to 11013999, and 11100000 to 11102999 | 168bbf22, which lacked the excuse of an unconfirmed seal | 11013851, above. It passes with that excuse. |
+
+A later run added 79,000, with no failure. With about 45,000 from before, some 76,000 of the 200,000 are still owed. The next fresh seed is 11276000.
+
+| Seeds | Code |
+| --- | --- |
+| 11200000 to 11227999 | d76085e9 |
+| 11228000 to 11257999 | 4af4042e, before its last rebase. It fixes [the open fault above](bugs/a-slow-archived-log-stayed-unverified.md). |
+| 11258000 to 11275999, and 11400000 to 11402999 | 9e10a55c |
