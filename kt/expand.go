@@ -20,6 +20,8 @@ type expander struct {
 
 	keys     []SearchKey
 	trails   []trail
+	passed   []trail // of the receiver of RestoreTops
+	numbers  []int   // of the keys of the last PrefixProof
 	paths    []Path
 	searches []KeyPath
 	sorted   []*KeyPath
@@ -45,8 +47,8 @@ func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 	proofs := readNumber[uint8](&x.in)
 	x.out = append(x.out, proofs)
 	x.readKeys()
-	for ; proofs > 0 && !x.in.failed; proofs-- {
-		x.expandPrefixProof()
+	for ; proofs > 0 && x.readPrefixProof(); proofs-- {
+		x.out = ProvePrefix(x.out, x.searches)
 		x.in.require(len(x.out) <= limit)
 	}
 	x.expandRest(closing)
@@ -106,7 +108,8 @@ func (x *expander) readKeys() {
 	}
 }
 
-func (x *expander) expandPrefixProof() {
+// readPrefixProof sets x.searches to those of the next PrefixProof, and reports whether they are well formed.
+func (x *expander) readPrefixProof() bool {
 	var top *Top
 	if number := int(readNumber[uint8](&x.in)); number > 0 {
 		if number <= len(x.tops) {
@@ -114,20 +117,18 @@ func (x *expander) expandPrefixProof() {
 		}
 		x.in.require(top != nil)
 	}
-	x.paths, x.searches = resize(x.paths, int(readNumber[uint8](&x.in))), x.searches[:0]
+	x.paths, x.searches, x.numbers = resize(x.paths, int(readNumber[uint8](&x.in))), x.searches[:0], x.numbers[:0]
 	for i := range x.paths {
 		number := int(readNumber[uint8](&x.in))
 		x.in.require(number < len(x.keys))
 		if x.in.failed {
-			return
+			return false
 		}
 		x.paths[i] = x.trails[number].readPath(&x.in, &x.keys[number], top)
-		x.searches = append(x.searches, KeyPath{x.keys[number], &x.paths[i]})
+		x.searches, x.numbers = append(x.searches, KeyPath{x.keys[number], &x.paths[i]}), append(x.numbers, number)
 	}
 	x.in.require(x.inOneTree())
-	if !x.in.failed {
-		x.out = ProvePrefix(x.out, x.searches)
-	}
+	return !x.in.failed
 }
 
 // inOneTree reports whether the searches have distinct keys, and none goes on past another's end.

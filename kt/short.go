@@ -158,14 +158,18 @@ func (s *depthSet) has(depth int) bool {
 // run together the lowest key's serves, and where they part there is no element.
 func (r *recorder) needs(key *SearchKey, lookups []plannedLookup) (depths depthSet) {
 	for _, l := range lookups {
-		other := &r.versions[l.version].Key
-		if fork := SharedBits(key, other); bytes.Compare(other[:], key[:]) < 0 {
-			depths.from = max(depths.from, fork+1)
-		} else {
-			depths.except[fork/64] |= 1 << (fork % 64)
-		}
+		depths.beside(key, &r.versions[l.version].Key)
 	}
 	return depths
+}
+
+// beside removes the depths at which a key's path gives no element, because another key is in the same PrefixProof.
+func (s *depthSet) beside(key, other *SearchKey) {
+	if fork := SharedBits(key, other); bytes.Compare(other[:], key[:]) < 0 {
+		s.from = max(s.from, fork+1)
+	} else {
+		s.except[fork/64] |= 1 << (fork % 64)
+	}
 }
 
 // appendEnd appends how a search ends, as the draft does, unless that would repeat a leaf.

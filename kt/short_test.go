@@ -68,6 +68,9 @@ func TestShortSearchExpandsToTheDraftsBytes(t *testing.T) {
 				if got, err := kt.ExpandSearch(response, tops, len(plain)); !bytes.Equal(got, plain) {
 					t.Fatalf("at size %d, %+v expanded to other bytes: %v", log.Size(), q, err)
 				}
+				if got, err := kt.RestoreTops(response, tops, len(short)); !bytes.Equal(got, short) || kt.UnverifiedShortSize(response) != kt.UnverifiedSize(plain) {
+					t.Fatalf("at size %d, %+v was restored to other bytes: %v", log.Size(), q, err)
+				}
 			}
 			if _, err := kt.ExpandSearch(short, nil, len(plain)-1); !errors.Is(err, kt.ErrMalformed) {
 				t.Fatalf("past the limit: %v", err)
@@ -123,6 +126,9 @@ func FuzzShortForm(f *testing.F) {
 		const limit = 8 << 10
 		if out, err := kt.ExpandSearch(in, tops, limit); len(out) > limit || err != nil && !errors.Is(err, kt.ErrMalformed) {
 			t.Fatalf("%d bytes, %v", len(out), err)
+		}
+		if out, err := kt.RestoreTops(in, tops, limit); len(out) > limit || err != nil && !errors.Is(err, kt.ErrMalformed) {
+			t.Fatalf("restored to %d bytes, %v", len(out), err)
 		}
 		_, _ = kt.ParseTop(in)
 		shortSearch(new(kt.Prover), nil, log, kt.SearchRequest{Label: []byte("0"), Last: 5}, in)
