@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"sync/atomic"
-	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -16,10 +16,6 @@ import (
 
 // A phone must see the records that link two logs before it can use some answers. They are the same for
 // every phone, so their paths come from the cache, and they are sent without being asked for.
-
-// recordTime is how long after its seal a log goes on searching for tombstones. The seal is of no use to a
-// lookup until the next log has recorded the final head, which takes a second or two.
-const recordTime = 5 * time.Second
 
 // links has the labels of a log's seal, and of the record of its predecessor's final head if it has one.
 type links struct {
@@ -58,7 +54,7 @@ func (x *request) answerWithSeal(ctx context.Context, it *item, out []byte) (api
 }
 
 func (r *Router) showsSeal(v *follow.View) bool {
-	return v.Head.Final && r.env.Host.Now().Sub(time.UnixMilli(int64(v.Head.Timestamp))) >= recordTime
+	return v.Head.Final && seal.AnswersLookups(v.Head.Timestamp, r.env.Host.Now())
 }
 
 // refuseAsMoved spares a sealed log each of a batch's queries but that for the seal, after which the phone asks less.
