@@ -60,8 +60,10 @@ type Request struct {
 	// Anonymous asks a Transport to send the request so that the replica cannot tell whose it is: with no
 	// cookie, on a connection of its own, and through a relay if there is one. It has no token.
 	Anonymous bool
-	// Short lets a search or a batch be answered in the short form, without the hashes in Tops.
-	// Both are for a server, which learns them from the wire. A Transport ignores them.
+	// WantsOutcome asks a pipeline for Reply.Outcome, which HTTP always gives. A server of 0.5.0 refuses it as malformed.
+	WantsOutcome bool
+	// Short lets a search or a batch be answered in the short form, without the hashes in Tops. A server learns both from
+	// the wire. A Transport ignores Tops, and with Short may leave its reply in that form, for an edge to pass on.
 	Short bool
 	Tops  kt.HeldTops
 	// Landmarks is the same for the requests of a batch that close a sealed log. It goes no further than the first server.
@@ -86,12 +88,12 @@ type Reply struct {
 	Absent bool
 	// Sealed says that the head is the log's final one.
 	Sealed bool
-	// Short says that Body and Attached are in the short form. A Transport expands them, and so never sets this.
+	// Short says that Body and Attached are in the short form. A Transport expands them unless the request was Short.
 	Short bool
 	// Attached may come with a search. It answers the one that a client which holds Body's head would make next: for the
 	// record of the previous log's final head if the request was Crossing, or else for the seal after an absence.
 	Attached []byte
-	// Outcome says what became of an update's values. It is empty if the server cannot tell, and on a pipeline.
+	// Outcome says what became of an update's values. It is empty if the server cannot tell, and on a pipeline without WantsOutcome.
 	Outcome Outcome
 }
 

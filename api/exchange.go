@@ -134,8 +134,10 @@ func (t senderTransport) exchange(ctx context.Context, url string, request *Requ
 	if request.Received != nil {
 		request.Received(len(body))
 	}
-	if err == nil {
-		err = reply.Decode(request.Op, cmp.Or(response.Header(HeaderEncoding), response.Header("Content-Encoding")), body)
+	if encoding := cmp.Or(response.Header(HeaderEncoding), response.Header("Content-Encoding")); request.Short && encoding == ShortEncoding {
+		reply.Body, reply.Short = body, true
+	} else if err == nil {
+		err = reply.Decode(request.Op, encoding, body)
 	}
 	switch {
 	case err != nil: // not a refusal, since the request may have been carried out

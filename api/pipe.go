@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -16,13 +17,18 @@ const (
 )
 
 const (
-	flagThenSearch = 2   // of a request
-	flagPath       = 4   // says that a request has a Path
-	flagCompact    = 8   // asks for the compact encoding, or says that a reply is in it
-	flagCrossing   = 16  // counts only with flagShort, since edge servers of 0.2.0 set it for another purpose
-	flagOperation  = 64  // says that a request names its operation, and so need not be a search
-	flagAttached   = 128 // says that a reply is as AppendAttached writes it
+	flagThenSearch = 2      // of a request
+	flagPath       = 4      // says that a request has a Path
+	flagCompact    = 8      // asks for the compact encoding, or says that a reply is in it
+	flagCrossing   = 16     // counts only with flagShort, since edge servers of 0.2.0 set it for another purpose
+	flagOperation  = 64     // says that a request names its operation, and so need not be a search
+	flagAttached   = 128    // says that a reply is as AppendAttached writes it
+	flagOutcome    = 128    // asks for an update's outcome
+	outcomeBits    = 4 | 16 // of a reply
 )
+
+// pipedOutcomes is indexed by a reply's outcomeBits.
+var pipedOutcomes = [outcomeBits + 1]Outcome{4: OutcomeSaved, 16: OutcomeConflict, 20: OutcomeMoved}
 
 // ErrMalformedPiped reports a request or a reply on a pipeline that cannot be parsed.
 var ErrMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
@@ -30,14 +36,14 @@ var ErrMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
 // PipedRequest is a Request as it travels on a pipeline.
 type PipedRequest struct {
 	// Path is that of the log's URL, such as "/old". It chooses among the logs of one server.
-	Path                []byte
-	Op                  Op
-	Body, Token         []byte
-	Nonce               string
-	MinSize             uint64
-	Closing, ThenSearch bool
-	Compact             bool
-	Crossing            bool // only if Short
+	Path                  []byte
+	Op                    Op
+	Body, Token           []byte
+	Nonce                 string
+	MinSize               uint64
+	Closing, ThenSearch   bool
+	Compact, WantsOutcome bool
+	Crossing              bool // only if Short
 	// Short asks for the short form, without the hashes in Tops.
 	Short bool
 	Tops  kt.HeldTops
@@ -51,7 +57,7 @@ func (q *PipedRequest) Append(out []byte) []byte {
 	flags := flagIf(q.Closing, flagClosing) | flagIf(q.ThenSearch, flagThenSearch)
 	named := q.Op != OpSearch || q.Nonce != "" || flags != 0
 	flags |= flagIf(q.Compact, flagCompact) | flagIf(q.Short, flagShort) | flagIf(q.Short && q.Crossing, flagCrossing) | flagIf(named, flagOperation)
-	flags |= flagIf(len(q.Path) > 0, flagPath)
+	flags |= flagIf(len(q.Path) > 0, flagPath) | flagIf(q.WantsOutcome, flagOutcome)
 	out = appendBody(binary.BigEndian.AppendUint64(append(out, flags), q.MinSize), q.Token)
 	if q.Short {
 		out = appendBody(out, q.Tops)
@@ -79,7 +85,8 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 	if flags&flagOperation != 0 {
 		var op, nonce []byte
 		ok = ok && readBody(&rest, &op) && readBody(&rest, &nonce)
-		q.Op, q.Nonce, known = Op(op), string(nonce), known|flagOperation|flagClosing|flagThenSearch
+		q.Op, q.Nonce, known = Op(op), string(nonce), known|flagOperation|flagClosing|flagThenSearch|flagOutcome
+		q.WantsOutcome = flags&flagOutcome != 0
 	}
 	if flags&flagPath != 0 {
 		ok = ok && readBody(&rest, &q.Path) && len(q.Path) > 0
@@ -91,26 +98,27 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 }
 
 // PipedReply returns the flags with which the answer to a PipedRequest starts, and the body that follows them.
-// That is the reply's own, or else is appended to spare, which is empty.
+// That is the reply's own, or else is appended to spare, which is empty. The reply must have no Outcome unless the request wanted one.
 func PipedReply(spare *[]byte, reply Reply, compact bool) (flags byte, body []byte) {
+	flags = reply.flags() | byte(max(slices.Index(pipedOutcomes[:], reply.Outcome), 0))
 	switch {
 	case len(reply.Attached) > 0:
 		*spare = AppendAttached(*spare, reply)
-		return reply.flags() | flagAttached, *spare
+		return flags | flagAttached, *spare
 	case compact && !reply.Short:
 		*spare = AppendCompact(*spare, reply.Body)
-		return reply.flags() | flagCompact, *spare
+		return flags | flagCompact, *spare
 	}
-	return reply.flags(), reply.Body
+	return flags, reply.Body
 }
 
 // ParsePipedReply reads the flags and the body of PipedReply. The reply may be Short, and share memory with in.
 func ParsePipedReply(in []byte) (reply *Reply, err error) {
 	reply = new(Reply)
-	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAttached)) {
+	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAttached|outcomeBits)) {
 		return nil, ErrMalformedPiped
 	}
-	reply.Body = in[1:]
+	reply.Body, reply.Outcome = in[1:], pipedOutcomes[in[0]&outcomeBits]
 	switch in[0] & (flagCompact | flagAttached) {
 	case flagCompact:
 		reply.Body, err = Expand(reply.Body, MaxReply)

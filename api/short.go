@@ -42,6 +42,16 @@ func (r *Reply) ExpandSearch(tops []*kt.Top) (err error) {
 	return err
 }
 
+// RestoreTops is ExpandSearch for an edge. It leaves the search in the short form, as a phone that holds no top would get that.
+func (r *Reply) RestoreTops(tops []*kt.Top) (err error) {
+	if len(r.Attached) > 0 {
+		r.Attached, _ = kt.RestoreTops(r.Attached, tops, MaxRequest) // a client that lacks it asks for itself
+	}
+	r.Body, err = kt.RestoreTops(r.Body, tops, MaxReply)
+	r.Short = true
+	return err
+}
+
 // AppendAttached appends a Short reply's Attached and its Body.
 func AppendAttached(out []byte, reply Reply) []byte {
 	return append(appendBody(out, reply.Attached), reply.Body...)

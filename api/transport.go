@@ -129,7 +129,7 @@ func (t *HTTPTransport) RoundTrip(ctx context.Context, url string, request *Requ
 		trace.DNSStart = func(httptrace.DNSStartInfo) { connecting() }
 		trace.ConnectStart = func(string, string) { connecting() }
 	}
-	over := senderTransport{senderOf(pool.RoundTrip), &t.pool(url).link, t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
+	over := senderTransport{SenderOf(pool.RoundTrip), &t.pool(url).link, t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
 	reply, err := over.RoundTrip(httptrace.WithClientTrace(ctx, trace), url, request)
 	if turnedAway.Load() && closedByPeer(err) {
 		return nil, TurnedAway.Refusal(err.Error())
@@ -144,10 +144,11 @@ func closedByPeer(err error) bool {
 // FetchFrom returns the reader of archives that any file server publishes under a URL.
 // It sends no token, and the server need not be trusted.
 func FetchFrom(client *http.Client, baseURL string) archive.Fetch {
-	return FetchOver(senderOf(client.Do), baseURL)
+	return FetchOver(SenderOf(client.Do), baseURL)
 }
 
-func senderOf(do func(*http.Request) (*http.Response, error)) Sender {
+// SenderOf returns the Sender that makes each request with a function of net/http, such as a Transport's RoundTrip.
+func SenderOf(do func(*http.Request) (*http.Response, error)) Sender {
 	return func(ctx context.Context, r *HTTPRequest) (*HTTPResponse, error) {
 		request, err := http.NewRequestWithContext(ctx, r.Method, r.URL, bytes.NewReader(r.Body))
 		if err != nil {

@@ -72,7 +72,7 @@ func New(o Options) *Transport {
 	t.tops = newTops(cmp.Or(o.Memory, 1<<30))
 	t.landmarks.most = landmarksWithin(t.tops.memory)
 	t.tops.reserved = int64(t.landmarks.most) * landmarkBytes
-	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), fetchKey{}, true))
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
 	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 8*time.Millisecond), api.MaxReply
@@ -104,21 +104,21 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	q := api.PipedRequest{
 		Path: []byte(path), Op: request.Op, Body: request.Body, Token: []byte(request.Token), Nonce: request.Nonce, MinSize: uint64(request.MinSize),
 		Closing: request.Closing, ThenSearch: request.ThenSearch, Crossing: request.Crossing,
-		Compact: !t.options.Plain, Short: !t.options.Plain,
+		Compact: !t.options.Plain, Short: !t.options.Plain, WantsOutcome: request.WantsOutcome,
 	}
 	held := noFrontier
-	switch q.Op {
-	case api.OpSearch:
+	switch {
+	case q.Op == api.OpSearch:
 		held = t.tops.at(replica)
 		q.Tops = held.list
-	case api.OpBatch:
+	case q.Op == api.OpBatch && !request.Short:
 		held = t.landmarks.offer()
 		q.Tops = held.list
 	}
 	const framing = 64
 	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)+len(path)))
-	// A request that is too long would cost the others their connection, and a top would hold them up.
-	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || !slices.Contains(api.Ops, q.Op) {
+	// A request that is too long would cost the others their connection, and a top or a seal's source would hold them up.
+	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || q.Op == api.OpSealSource || !slices.Contains(api.ServerOps, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
 	}
 	manner := rpc.Manner{Limit: t.options.Timeout, Slow: q.Slow(), Afresh: request.Reconnect, Progress: request.Progress}
@@ -132,7 +132,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	case refused:
 		return nil, refusal
 	case err != nil:
-		return nil, cmp.Or(ctx.Err(), error(api.Errorf(api.Unavailable, "%v", err)))
+		return nil, cmp.Or(ctx.Err(), err) // as over HTTP, the network's failure is no refusal
 	}
 	if t.options.Received != nil {
 		t.options.Received(ctx, len(answer))
@@ -165,8 +165,11 @@ func mayPassAlone(op api.Op, refusal *api.Error) bool {
 	return *refusal == *api.ErrMalformedPiped || op.Public() && refusal.Code == api.Overloaded
 }
 
-// expand restores the draft's bytes, and starts to fetch the tops that have now been named often enough.
+// expand restores the draft's bytes, or for a Short request only what the held tops had. It starts to fetch the tops that have now been named often enough.
 func (t *Transport) expand(replica string, request *api.Request, reply *api.Reply, held *frontier) error {
+	if request.Op == api.OpBatch && request.Short { // it was offered no landmark
+		return nil
+	}
 	reply.Short = false
 	if request.Op == api.OpBatch {
 		named, err := reply.ExpandBatch(held.held)
@@ -179,8 +182,11 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	if request.Op != api.OpSearch {
 		return reply.Decode(request.Op, api.ShortEncoding, reply.Body)
 	}
-	short := reply.Body
-	if err := reply.ExpandSearch(held.held); err != nil {
+	short, restore := reply.Body, reply.ExpandSearch
+	if request.Short {
+		restore = reply.RestoreTops
+	}
+	if err := restore(held.held); err != nil {
 		return err
 	}
 	for _, wanted := range t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)) {
@@ -188,6 +194,11 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	}
 	return nil
 }
+
+type fetchKey struct{}
+
+// FetchesTop reports whether the context that Options.Others is given is that of the transport's own request for a top.
+func FetchesTop(ctx context.Context) bool { return ctx.Value(fetchKey{}) != nil }
 
 // fetch reports no failure, since a missing top only makes answers longer.
 func (t *Transport) fetch(replica, token string, q kt.TopRequest, landmark bool) *api.Reply {

@@ -85,6 +85,12 @@ func (q *Query) parseBody() (err error) {
 	case api.OpSearch:
 		q.Search, err = kt.ParseSearchRequest(q.Body)
 		q.about(q.Search.Label, q.Search.Last)
+	case api.OpSealSource:
+		q.Search, err = kt.ParseSearchRequest(q.Body)
+		if q.about(q.Search.Label, q.Search.Last); q.NeedsHolder() { // a user's value must pass the checks of a search
+			err = kt.ErrMalformed
+		}
+		q.Closing, q.Lane = true, cell.Bulk
 	case api.OpUpdate, api.OpOwnerRecap:
 		q.Update, err = kt.ParseUpdateRequest(q.Body)
 		q.about(q.Update.Label, q.Update.Last)

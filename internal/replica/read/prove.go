@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -94,6 +95,8 @@ func (p *proving) run(q *query.Query, own bool, out []byte) (body []byte, absent
 	switch q.Op {
 	case api.OpSearch:
 		return p.search(q, out)
+	case api.OpSealSource:
+		body, err = seal.Append(out, &p.source, q.Search, p.label)
 	case api.OpTop:
 		body, err = p.Top(out, &p.source, q.Top, p.tops)
 	case api.OpUpdate:

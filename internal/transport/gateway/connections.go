@@ -25,15 +25,15 @@ const (
 	stalledWrite = 250 * time.Millisecond
 )
 
-// tlsListener keeps the connections within their limit.
-type tlsListener struct {
+// limitListener keeps the connections within their limit.
+type limitListener struct {
 	net.Listener
 	gateway *Gateway
-	config  *tls.Config
+	config  *tls.Config // nil for cleartext
 }
 
 // Accept outlasts a lack of file descriptors, which would otherwise end the server.
-func (l tlsListener) Accept() (net.Conn, error) {
+func (l limitListener) Accept() (net.Conn, error) {
 	all := l.gateway.connections
 	for {
 		raw, err := l.Listener.Accept()
@@ -46,7 +46,11 @@ func (l tlsListener) Accept() (net.Conn, error) {
 			continue
 		}
 		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
-		c.Conn = tlsconn.Server(&c.socket, l.config)
+		if l.config == nil {
+			c.channel = &cleartext{Conn: &c.socket}
+		} else {
+			c.channel = tlsconn.Server(&c.socket, l.config)
+		}
 		if !l.gateway.turnsAway() && all.add(c) {
 			return c, nil
 		}
@@ -56,7 +60,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 
 // connection is a phone's or an edge server's.
 type connection struct {
-	*tlsconn.Conn
+	channel
 	gateway *Gateway
 	socket  socket
 	busy    atomic.Bool // it waits for the server, and not for its caller
@@ -73,12 +77,12 @@ func (c *connection) Handshake() error {
 		c.Abort()
 		return err
 	}
-	return c.Conn.Handshake()
+	return c.channel.Handshake()
 }
 
 // Read implements net.Conn.
 func (c *connection) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.channel.Read(p)
 	if errors.Is(err, io.EOF) {
 		c.ended.Store(true)
 	}
@@ -91,7 +95,7 @@ func (c *connection) Close() error {
 	if c.ended.Load() {
 		return c.socket.Close()
 	}
-	return c.Conn.Close()
+	return c.channel.Close()
 }
 
 // socket notes when it was last written to.
@@ -120,6 +124,7 @@ type connections struct {
 	limit     int
 	opened    time.Time
 	evictions atomic.Int64
+	streams   atomic.Int64 // in progress over HTTP/2, each of which takes a place
 	nextSweep atomic.Int64 // a time since opened
 
 	mu    sync.Mutex
@@ -147,10 +152,10 @@ func (all *connections) add(c *connection) bool {
 func (all *connections) taken() int {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return len(all.open) + len(all.pipes)
+	return len(all.open) + len(all.pipes) + int(all.streams.Load())
 }
 
-// widen gives a second place to a connection that turns out to be a pipeline.
+// widen gives a second place to a connection that turns out to be a pipeline, or to speak HTTP/2.
 func (all *connections) widen(c *connection) {
 	all.mu.Lock()
 	if _, open := all.open[c]; open {

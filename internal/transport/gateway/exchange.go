@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -129,14 +130,14 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 	if length > maxBody(r.op) {
 		return tooLarge(r.op)
 	}
-	conn := c.Conn().(*connection)
+	conn, ctx := g.callerOf(c)
 	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
 	class := admission.Classify(r.op, closing)
 	if length < 0 || length > largeBody {
 		class = max(class, admission.Sync)
 	}
 	defer func() { err = g.scheduler.Postpone(class, err) }()
-	pass, err := g.admit(c, conn, r.op, class)
+	pass, err := g.admit(ctx, c, conn, r.op, class)
 	if err != nil {
 		return err
 	}
@@ -153,7 +154,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 		}
 	}
 	conn.busy.Store(true)
-	reply, err := mount.Backend(x.ticket.Context(g.ctx), &x.request, pass, x.out)
+	reply, err := mount.Backend(x.ticket.Context(ctx), &x.request, pass, x.out)
 	conn.busy.Store(false)
 	if err != nil {
 		return err
@@ -167,7 +168,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 
 // admit waits at the gate, and returns what the request's token allows. Checking a new token costs as
 // much as a lookup, so that comes after the gate.
-func (g *Gateway) admit(c *fasthttp.RequestCtx, conn *connection, op api.Op, class admission.Class) (*token.Pass, error) {
+func (g *Gateway) admit(ctx context.Context, c *fasthttp.RequestCtx, conn *connection, op api.Op, class admission.Class) (*token.Pass, error) {
 	var pass *token.Pass
 	verifier, credential := g.config.Verifier(), bearerToken(c)
 	if !op.Public() {
@@ -176,7 +177,7 @@ func (g *Gateway) admit(c *fasthttp.RequestCtx, conn *connection, op api.Op, cla
 	conn.busy.Store(true)
 	defer conn.busy.Store(false)
 	conn.used.Store(true)
-	err := g.scheduler.Admit(g.ctx, class, pass.Account())
+	err := g.scheduler.Admit(ctx, class, pass.Account())
 	switch {
 	case err != nil, pass != nil, op.Public():
 		return pass, err
@@ -223,7 +224,7 @@ func (x *exchange) read(c *fasthttp.RequestCtx, pass *token.Pass) error {
 	if err := x.readBody(c); err != nil {
 		return err
 	}
-	return x.charge(pass, c.Time())
+	return pass.Charge(&x.request, c.Time())
 }
 
 // readBody holds memory as the bytes arrive, since a length is cheap to declare.
@@ -265,24 +266,6 @@ func fill(r io.Reader, buffer []byte) (filled int, err error) {
 		filled += n
 	}
 	return filled, err
-}
-
-// charge counts the request against its token's rate, and a batch once for each item. It refuses an update that the token cannot vouch for.
-func (x *exchange) charge(pass *token.Pass, now time.Time) error {
-	if pass == nil {
-		return nil
-	}
-	if x.request.Op == api.OpUpdate && pass.Unwritable != nil {
-		return pass.Unwritable
-	}
-	if x.request.Op != api.OpBatch {
-		return pass.Spend(now, 1)
-	}
-	items, err := api.ParseBatch(x.request.Body)
-	if err != nil {
-		return err
-	}
-	return pass.Spend(now, len(items))
 }
 
 // refusable reports whether a reply may be refused for lack of memory. One of the usual size was allowed for,

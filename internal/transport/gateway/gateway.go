@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -44,9 +45,13 @@ type Mount struct {
 type Config struct {
 	Ops []api.Op
 	// Mount returns what answers at an address, or nil if nothing does. It must not block.
-	Mount       func(Address) *Mount
-	Verifier    func() *token.Verifier
+	Mount    func(Address) *Mount
+	Verifier func() *token.Verifier
+	// Certificate is nil for a gateway that speaks cleartext, and so takes no pipeline.
 	Certificate func() *tls.Certificate
+	// HTTP2 takes that protocol too, for proxies and browsers. It is off for the nodes because a request costs
+	// more that way, and on for edges. See journal/edge.md.
+	HTTP2 bool
 	// Ready, if set, reports whether balancers are being told to send phones here.
 	Ready func() bool
 	// Loading, if set, reports whether the backend has nothing to answer from yet.
@@ -93,6 +98,8 @@ type Gateway struct {
 	meters      *Meters // of the requests whose mount has none
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
+	http2       *http.Server
+	lender      net.Listener       // of http2
 	strangers   *admission.Account // of the pipelines that have shown no token
 	early       *admission.Account // of the connections that come while the backend is loading
 	ctx         context.Context    // of the backend's calls
@@ -126,6 +133,7 @@ func New(c Config) *Gateway {
 		NoDefaultServerHeader: true, NoDefaultDate: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
 	}
 	g.acceptPipes()
+	g.http2, g.lender = g.acceptHTTP2()
 	g.meters = NewMeters(c.Ops, c.Metrics)
 	g.registerGauges()
 	return g
@@ -135,9 +143,18 @@ func New(c Config) *Gateway {
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	g.ctx = ctx
 	context.AfterFunc(ctx, func() { listener.Close() })
-	return g.server.Serve(tlsListener{listener, g, shareTickets(&tls.Config{
+	protocols := []string{"http/1.1", api.PipelineProtocol}
+	if g.config.HTTP2 {
+		protocols = append([]string{http2Protocol}, protocols...)
+		context.AfterFunc(ctx, func() { g.http2.Close() })
+		go func() { _ = g.http2.Serve(g.lender) }() // which fails only by being stopped
+	}
+	if g.config.Certificate == nil {
+		return g.server.Serve(limitListener{listener, g, nil})
+	}
+	return g.server.Serve(limitListener{listener, g, shareTickets(&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{"http/1.1", api.PipelineProtocol},
+		NextProtos:                  protocols,
 		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
 	}, g.config.TicketSecret)})
@@ -162,6 +179,7 @@ func (g *Gateway) Drain(ctx context.Context) error {
 		g.pipes.Drain(ctx)
 		g.endPipes()
 	}()
+	go func() { _ = g.http2.Shutdown(ctx) }() // the wait below covers its connections too
 	if err := g.server.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
 		return err
 	}

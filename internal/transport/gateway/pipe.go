@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/transport/tlsconn"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 )
@@ -43,7 +44,7 @@ func (g *Gateway) acceptPipes() {
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
 		g.connections.widen(pipe)
-		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) {
+		return g.pipes.Converse(ctx, pipe.channel.(*tlsconn.Conn), func(method string) (rpc.Clerk, error) {
 			return g.openPipe(pipe, pipe.ConnectionState().ServerName, method, cancel)
 		})
 	})
@@ -174,7 +175,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 		payer.latest = p.pass.Account()
 	}
 	p.request = api.Request{
-		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce,
+		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce, WantsOutcome: q.WantsOutcome,
 		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short, Crossing: q.Crossing,
 	}
 	switch q.Op {
@@ -206,7 +207,7 @@ func (p *piped) verify() (err error) {
 	if p.pass, err = p.config.Verifier().Verify(p.token, now); err != nil {
 		return err
 	}
-	if err := p.charge(p.pass, now); err != nil {
+	if err := p.pass.Charge(&p.request, now); err != nil {
 		return err
 	}
 	p.ticket.Close()
@@ -224,7 +225,7 @@ func (p *piped) reserve(account *admission.Account, bytes int) error {
 	if err := p.checkUnsent(p.began); err != nil {
 		return err
 	}
-	if err := p.charge(p.pass, p.began); err != nil {
+	if err := p.pass.Charge(&p.request, p.began); err != nil {
 		return err
 	}
 	p.ticket = p.scheduler.Open(p.class, account)
@@ -267,6 +268,9 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 		return
 	}
 	buffers.out = reply.Body
+	if !p.request.WantsOutcome { // a pipeline of 0.5.0 would not read it
+		reply.Outcome = ""
+	}
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
 	p.flags[0] = flags
 	p.metersOf(p.mount).byOp[p.op].count(len(p.flags)+len(body), time.Since(p.began))

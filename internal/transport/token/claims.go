@@ -9,10 +9,11 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// The scopes. An owner may also look up.
+// The scopes. An owner may also look up. An edge's token has the scope for lookups too.
 const (
 	scopeLookup = "lookup"
 	scopeOwner  = "owner"
+	scopeEdge   = "edge"
 )
 
 type claims struct {

@@ -49,6 +49,20 @@ func (m *Minter) Lookup(life time.Duration, rate float64) string {
 	return m.mint(claims{Scope: scopes{scopeLookup}, Rate: rate}, life)
 }
 
+// Edge returns a token that may look up any label, and ask which servers hold it.
+func (m *Minter) Edge(life time.Duration, rate float64) string {
+	return m.mint(claims{Scope: scopes{scopeEdge, scopeLookup}, Rate: rate}, life)
+}
+
+// UnverifiedExpiry returns when a token says that it expires, or the zero time.
+func UnverifiedExpiry(token string) time.Time {
+	var c claims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &c); err != nil || c.ExpiresAt == nil {
+		return time.Time{}
+	}
+	return c.ExpiresAt.Time
+}
+
 // Owner returns a token that may also update and monitor one label.
 func (m *Minter) Owner(label []byte, life time.Duration) string {
 	return m.mint(claims{Scope: scopes{scopeOwner}, Label: new(Base64URL(label))}, life)

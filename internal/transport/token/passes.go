@@ -31,7 +31,7 @@ func newPasses(memory int64) *passes {
 
 // cost counts the signed part twice, for the claims that were decoded from it.
 func cost(signed string, pass *Pass) int64 {
-	return int64(passCost + 2*len(signed) + len(pass.signature) + cap(pass.Lookups.sorted)*labelCost)
+	return int64(passCost + 2*len(signed) + 2*len(pass.signature) + cap(pass.Lookups.sorted)*labelCost)
 }
 
 func (p *passes) get(signed []byte) *Pass {

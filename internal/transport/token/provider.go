@@ -33,6 +33,9 @@ const (
 	savedFormat = "keyferry provider keys 1"
 )
 
+// ProviderKeysFile is where a process keeps what SourceOptions.Save is given, so that it can restart while the identity provider is down.
+const ProviderKeysFile = "provider-keys.json"
+
 var errKeysAwaited = &api.Error{
 	Code: api.Unavailable, Message: "this server has yet to get the identity provider's keys", RetryAfter: 100 * time.Millisecond,
 }

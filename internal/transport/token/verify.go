@@ -26,6 +26,8 @@ const (
 
 // Pass is what a verified token allows.
 type Pass struct {
+	Token   string // as it was first verified, which an edge passes on
+	Edge    bool
 	Owner   bool
 	Label   []byte // if Owner
 	Lookups Labels
@@ -56,6 +58,24 @@ func (p *Pass) Spend(now time.Time, n int) error {
 	refusal := api.Errorf(api.RateLimited, "this token may make %g requests a second", p.account.Rate())
 	refusal.RetryAfter = wait
 	return refusal
+}
+
+// Charge counts a request against the token's rate, and a batch once for each item. It refuses an update that
+// the token cannot vouch for. A nil Pass is charged nothing.
+func (p *Pass) Charge(request *api.Request, now time.Time) error {
+	switch {
+	case p == nil:
+		return nil
+	case request.Op == api.OpUpdate && p.Unwritable != nil:
+		return p.Unwritable
+	case request.Op != api.OpBatch:
+		return p.Spend(now, 1)
+	}
+	items, err := api.ParseBatch(request.Body)
+	if err != nil {
+		return err
+	}
+	return p.Spend(now, len(items))
 }
 
 // Verifier checks tokens against one policy, and each token's signature only once.
@@ -121,7 +141,7 @@ func (v *Verifier) verify(token []byte, now time.Time) (*Pass, error) {
 	}
 	signed, signature := split(token)
 	pass.signature = bytes.Clone(signature)
-	return v.passes.remember(string(signed), pass), nil
+	return v.passes.remember(pass.Token[:len(signed)], pass), nil
 }
 
 func split(token []byte) (signed, signature []byte) {
@@ -145,7 +165,7 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	if err != nil {
 		return nil, err
 	}
-	pass := &Pass{Owner: c.grants(scopeOwner), Lookups: c.Lookups, Signer: v.signerOf(parsed), expires: c.ExpiresAt.Add(leeway)}
+	pass := &Pass{Token: token, Owner: c.grants(scopeOwner), Lookups: c.Lookups, Signer: v.signerOf(parsed), expires: c.ExpiresAt.Add(leeway)}
 	switch {
 	case pass.Owner && c.Label == nil:
 		return nil, api.Errorf(api.Forbidden, "a token with the scope %s needs a label claim", scopeOwner)
@@ -159,6 +179,7 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	case !c.grants(scopeLookup):
 		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s or %s", scopeLookup, scopeOwner)
 	}
+	pass.Edge = c.grants(scopeEdge) && !c.Lookups.limited
 	pass.verified, pass.account = now, admission.NewAccount(cmp.Or(max(c.Rate, 0), v.policy.Rate), burst)
 	return pass, nil
 }

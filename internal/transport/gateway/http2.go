@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"keyferry.example/keyferry/api"
+)
+
+// fasthttp speaks no HTTP/2, so such a connection is lent to net/http. Each of its streams is then made to
+// look like a request of HTTP/1.1, and goes through the same checks.
+
+const (
+	http2Protocol = "h2"
+	// mostStreams is enough for a proxy that carries hundreds of updates, each of which waits for a head, on one connection.
+	mostStreams = 1000
+	// streamWindow is the least that net/http allows. A connection's window fits several, so one that waits at the gate holds up no other.
+	streamWindow = 64 << 10
+)
+
+var errStreams = &api.Error{Code: api.Overloaded, Message: "this server has no room for more requests in progress", RetryAfter: 100 * time.Millisecond}
+
+// lender is the net.Listener through which net/http gets connections.
+type lender struct {
+	conns chan net.Conn
+	open  context.Context
+	close context.CancelFunc
+}
+
+func (l *lender) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *lender) Close() error   { l.close(); return nil }
+func (l *lender) Addr() net.Addr { return new(net.TCPAddr) }
+
+// lent is a connection as net/http sees it. It hides that TLS is in use, since the handshake is over.
+type lent struct {
+	net.Conn
+	giveBack context.CancelFunc
+}
+
+func (c lent) Close() error { c.giveBack(); return nil }
+
+type connectionKey struct{}
+
+// acceptHTTP2 returns the server for connections that choose HTTP/2, and the listener that it must serve.
+func (g *Gateway) acceptHTTP2() (*http.Server, net.Listener) {
+	l := &lender{conns: make(chan net.Conn)}
+	l.open, l.close = context.WithCancel(context.Background())
+	g.server.NextProto(http2Protocol, func(conn net.Conn) error {
+		g.connections.widen(conn.(*connection))
+		loan, giveBack := context.WithCancel(g.ctx)
+		defer giveBack()
+		select {
+		case l.conns <- lent{conn, giveBack}:
+			<-loan.Done()
+		case <-l.open.Done():
+		}
+		return nil
+	})
+	server := &http.Server{
+		Handler: http.HandlerFunc(g.serveStream), Protocols: new(http.Protocols), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+		ReadTimeout: transferLimit, WriteTimeout: 2 * transferLimit, IdleTimeout: idleLimit, MaxHeaderBytes: maxHeader,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: mostStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: transferLimit,
+			MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: 4 * streamWindow,
+		},
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, c.(lent).Conn)
+		},
+	}
+	server.Protocols.SetUnencryptedHTTP2(true)
+	return server, l
+}
+
+var streams = sync.Pool{New: func() any { return new(fasthttp.RequestCtx) }}
+
+func (g *Gateway) serveStream(w http.ResponseWriter, r *http.Request) {
+	conn, c := r.Context().Value(connectionKey{}).(*connection), streams.Get().(*fasthttp.RequestCtx)
+	defer func() {
+		c.ResetUserValues() // closes the exchange
+		c.Request.Reset()
+		c.Response.Reset()
+		streams.Put(c)
+	}()
+	c.Init2(&stream{conn, r.Context()}, quiet{}, true)
+	c.Request.Header.SetMethod(r.Method)
+	c.Request.Header.SetRequestURI(r.RequestURI)
+	c.Request.Header.SetHost(r.Host)
+	for name, values := range r.Header {
+		c.Request.Header.Set(name, values[0])
+	}
+	room := g.connections.addStream()
+	defer g.connections.streams.Add(-1)
+	if room {
+		c.Request.SetBodyStream(r.Body, int(r.ContentLength))
+		g.handleCrossOrigin(c)
+	} else {
+		g.refuse(c, nil, "", errStreams)
+	}
+	c.Response.Header.SetContentLength(len(c.Response.Body()))
+	for name, value := range c.Response.Header.All() { // net/http turns "Connection: close" into a GOAWAY
+		w.Header()[string(name)] = []string{string(value)}
+	}
+	w.Header()["Date"] = nil
+	w.WriteHeader(c.Response.StatusCode())
+	_, _ = w.Write(c.Response.Body()) // a caller that has gone needs no answer
+}
+
+// stream is the connection of a request that came over HTTP/2.
+type stream struct {
+	*connection
+	ctx context.Context // ends if the caller gives the request up
+}
+
+// callerOf returns a request's connection, and the context for its work.
+func (g *Gateway) callerOf(c *fasthttp.RequestCtx) (*connection, context.Context) {
+	if s, ok := c.Conn().(*stream); ok {
+		return s.connection, s.ctx
+	}
+	return c.Conn().(*connection), g.ctx
+}
+
+// addStream counts a stream, which takes about as much memory as a connection, and reports whether there is room for it.
+func (all *connections) addStream() bool {
+	all.streams.Add(1)
+	return all.taken() <= all.limit || all.evictIdle()
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// eachProtocol runs a test with and without TLS, over each version of HTTP.
+func eachProtocol(t *testing.T, test func(t *testing.T, start func(Backend) *rig)) {
+	for _, secure := range []bool{true, false} {
+		for _, version := range []int{1, 2} {
+			t.Run(fmt.Sprintf("tls=%v,http=%d", secure, version), func(t *testing.T) {
+				test(t, func(backend Backend) *rig { return newRigOver(t, secure, version, 1<<30, backend) })
+			})
+		}
+	}
+}
+
+func newRigOver(t *testing.T, secure bool, version int, connectionMemory int64, backend Backend) *rig {
+	r := newRigOf(t, host.OS{}, 1, 1<<30, backend, func(c *Config) {
+		if c.HTTP2, c.Memory = true, connectionMemory; !secure {
+			c.Certificate = nil
+		}
+	})
+	pool := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: r.credentials.Roots()}, Protocols: new(http.Protocols)}
+	pool.Protocols.SetHTTP1(version == 1)
+	pool.Protocols.SetHTTP2(version == 2)
+	pool.Protocols.SetUnencryptedHTTP2(version == 2)
+	t.Cleanup(pool.CloseIdleConnections)
+	r.transport = api.TransportOver(api.SenderOf(func(request *http.Request) (*http.Response, error) {
+		if !secure {
+			request.URL.Scheme = "http"
+		}
+		response, err := pool.RoundTrip(request)
+		if err == nil && response.ProtoMajor != version {
+			t.Errorf("the reply came over %s", response.Proto)
+		}
+		return response, err
+	}))
+	return r
+}
+
+func TestEveryProtocolHasTheSameChecks(t *testing.T) {
+	eachProtocol(t, func(t *testing.T, start func(Backend) *rig) {
+		r, big := start(mirror), strings.Repeat("x", api.MaxRequest)
+		got, err := r.send(api.Request{Op: api.OpUpdate, Body: []byte(big), MinSize: 7, Closing: true, Token: r.minter.Owner([]byte("a"), time.Hour)})
+		if err != nil || string(got.Body) != `update 7 "a" `+big || !got.Sealed {
+			t.Errorf("a request or its reply was changed: %v", err)
+		}
+		for code, request := range map[api.Code]api.Request{
+			api.Unauthenticated: {Op: api.OpUpdate, Token: "forged"},
+			api.TooLarge:        {Op: api.OpUpdate, Body: []byte(big + "x")},
+			api.NotFound:        {Op: "unknown"},
+		} {
+			if _, err := r.send(request); !api.Is(err, code) || r.calls.Load() != 1 {
+				t.Errorf("got %v in place of %s", err, code)
+			}
+		}
+		for r.scheduler.Held() > 0 || r.connections.streams.Load() > 0 { // the test's time-out reports a leak
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
+func TestEveryProtocolDrains(t *testing.T) {
+	eachProtocol(t, func(t *testing.T, start func(Backend) *rig) {
+		var r *rig
+		drained := make(chan error)
+		r = start(func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+			go func() { drained <- r.Drain(t.Context()) }()
+			<-r.drained.Done()
+			return mirror(ctx, q, pass, out)
+		})
+		if _, err := r.send(api.Request{Op: api.OpUpdate}); err != nil {
+			t.Errorf("a request in progress got %v", err)
+		}
+		if err := <-drained; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestStreamsCountAsConnectionsAndEndWithTheirCallers(t *testing.T) {
+	const places = 8
+	entered, left := make(chan bool, 2*places), make(chan bool, 2*places)
+	r := newRigOver(t, true, 2, places*connectionCost, func(ctx context.Context, _ *api.Request, _ *token.Pass, _ []byte) (api.Reply, error) {
+		entered <- true
+		<-ctx.Done()
+		left <- true
+		return api.Reply{}, ctx.Err()
+	})
+	ctx, giveUp := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	for range places - 2 { // the connection takes two
+		callers.Go(func() {
+			r.transport.RoundTrip(ctx, "https://"+r.address, &api.Request{Op: api.OpUpdate, Token: r.minter.Lookup(time.Hour, 0)})
+		})
+		<-entered
+	}
+	if _, err := r.send(api.Request{Op: api.OpUpdate}); !api.Is(err, api.Overloaded) {
+		t.Errorf("a stream too many got %v", err)
+	}
+	giveUp()
+	for range places - 2 {
+		<-left
+	}
+	callers.Wait()
+}
