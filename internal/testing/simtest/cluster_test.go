@@ -56,6 +56,8 @@ type cluster struct {
 
 	audited map[headID]kt.Hash // all that auditors have signed
 
+	edge *edge // nil unless phones go through one
+
 	unattended bool // no operator vouches for a log
 	truthful   bool // the operator vouches only for a log that has lost no head
 
@@ -211,6 +213,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		}
 		c.ready[env.Self.Name], c.lastLookup = s.Ready, s
 		serveCrossing(env.Mux, s.Router())
+		serveRoutes(env, s.Router(), s.Ready)
 		return s.Run(ctx)
 	}
 	// The budget is so small that the store merges all the time.
@@ -222,6 +225,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	}
 	c.ready[env.Self.Name] = r.Ready
 	serveCrossing(env.Mux, r.Router())
+	serveRoutes(env, r.Router(), r.Ready)
 	return r.Run(ctx)
 }
 

@@ -28,11 +28,20 @@ func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Reques
 
 // newPhone returns a client that knows only the first log's configuration.
 // In each log that has one of the given replicas, it asks no other.
-func (c *cluster) newPhone(only ...string) *client.Client { return c.newPhoneOn(c, only...) }
+func (c *cluster) newPhone(only ...string) *client.Client {
+	if c.edge != nil && len(only) == 0 {
+		return c.newPhoneOn(c.edge)
+	}
+	return c.newPhoneOn(c, only...)
+}
 
 func (c *cluster) newPhoneOn(network api.Transport, only ...string) *client.Client {
+	var tokens func(context.Context, []byte) (string, error)
+	if network == c.edge { // only an edge checks them
+		tokens = func(_ context.Context, owned []byte) (string, error) { return string(owned), nil }
+	}
 	phone, err := client.New(client.Options{
-		Configuration: *c.config("old"), Transport: network, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage,
+		Configuration: *c.config("old"), Transport: network, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage, Tokens: tokens,
 		Auditors: [][]byte{auditorKey.Public()}, ClosingAuditors: map[kt.Hash][]byte{c.Layout.Logs[0].ID(): c.Layout.Logs[0].ClosingAuditor},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {

@@ -65,7 +65,11 @@ func runSeed(t *testing.T, seed uint64) (trace uint64) {
 }
 
 func moveUnderFaults(t *testing.T, w *sim.World, s shape) (trace uint64) {
-	c := newCluster(t, w, s)
+	return newCluster(t, w, s).moveUnderFaults()
+}
+
+func (c *cluster) moveUnderFaults() (trace uint64) {
+	t, w := c.t, c.World
 	c.awaitServing()
 	load, phones := c.traffic(c.accounts(5))
 	nemesis := c.unleash(1 + w.Rand.IntN(3))

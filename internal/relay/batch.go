@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/kt"
+)
+
+var errResults = api.Errorf(api.Unavailable, "a server did not answer each request of a batch")
+
+// answerBatch passes a batch on under the phone's token, so the server refuses each part that the token does not allow.
+// It leaves out the parts that the edge can answer. Those are at the final head, so it asks for the rest at that head too.
+func (c *call) answerBatch(ctx context.Context) (*api.Reply, error) {
+	parts, err := api.ParseBatch(c.request.Body)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		own    = map[int]*api.Reply{}
+		shared = map[int]*query.Query{} // that the edge would keep
+		rest   = parts[:0]
+		q      query.Query
+	)
+	leased := c.leased()
+	for i, part := range parts {
+		part.MinSize = c.request.MinSize
+		if q = (query.Query{}); c.parse(&q, &part) == nil {
+			if reply := c.kept.recall(c.log, &q, leased); reply != nil {
+				own[i] = reply
+				continue
+			}
+			if c.include(&q); c.kept.isClosing(&q) {
+				shared[i] = new(q)
+			}
+		}
+		rest = append(rest, part)
+	}
+	c.traits.writes = false // the server refuses such a part
+	if len(own)+len(shared) == 0 {
+		return c.forward(ctx)
+	}
+	answers, err := c.forwardAtFinalHead(ctx, rest)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]api.BatchResult, len(parts))
+	for i := range results {
+		if own[i] != nil {
+			results[i].Reply = *own[i]
+			continue
+		}
+		if results[i], answers = answers[0], answers[1:]; shared[i] != nil && results[i].Err == nil {
+			c.kept.remember(shared[i], &results[i].Reply)
+		}
+	}
+	return &api.Reply{Body: api.AppendBatchResults(nil, results), Sealed: true}, nil
+}
+
+func (c *call) forwardAtFinalHead(ctx context.Context, parts []api.Request) ([]api.BatchResult, error) {
+	if len(parts) == 0 {
+		return nil, nil
+	}
+	c.request.Body, c.request.Short = api.EncodeBatch(parts), false
+	c.request.MinSize = max(c.request.MinSize, kt.Size(c.kept.final.Load()))
+	reply, err := c.forward(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results, err := api.ParseBatchResults(reply.Body)
+	if err != nil || len(results) != len(parts) || !reply.Sealed {
+		return nil, errResults
+	}
+	return results, nil
+}

@@ -1,0 +1,201 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
+)
+
+// call is one phone's request on its way to a server.
+type call struct {
+	*log
+	request api.Request // as it is passed on, with the phone's token
+	grant   query.Grant
+	traits  traits
+	hash    *epoch.LabelHash // of the label that it is routed by, or nil
+	// vouched says that the edge has checked all that the phone's token limits, so that its own token may stand in.
+	vouched bool
+
+	class   class
+	outcome atomic.Pointer[outcome] // the first of a call and its hedge
+}
+
+type outcome struct {
+	reply *api.Reply
+	err   error
+}
+
+var (
+	// errNoServer keeps the servers' addresses from phones.
+	errNoServer = api.Errorf(api.Unavailable, "no server answered this edge")
+	errOwnToken = api.Errorf(api.Unavailable, "a server has refused this edge's own token")
+)
+
+// passedOn returns the request that a server gets. The nonce has the phone's time, which the server's lease is held to.
+func passedOn(q *api.Request, pass *token.Pass) api.Request {
+	own := api.Request{
+		Op: q.Op, Body: q.Body, MinSize: q.MinSize, Closing: q.Closing, Nonce: q.Nonce, ThenSearch: q.ThenSearch, Crossing: q.Crossing,
+		Short: q.Short, WantsOutcome: q.WantsOutcome, Progress: q.Progress, Received: q.Received,
+		Anonymous: pass == nil, // beside a token, a stranger's request would be charged to it, and a phone's tied to it
+	}
+	if pass != nil {
+		own.Token = pass.Token
+	}
+	return own
+}
+
+func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass) (*api.Reply, error) {
+	c := &call{log: l, request: passedOn(request, pass), traits: traits{op: request.Op, monitors: request.Closing}}
+	if pass != nil {
+		c.grant = query.Grant{Label: pass.Label, Owner: pass.Owner, Lookups: pass.Lookups}
+	}
+	switch request.Op {
+	case api.OpBatch:
+		return c.answerBatch(ctx)
+	case api.OpReport: // of a head that the log may lack
+		c.traits.ahead = true
+		return c.forward(ctx)
+	}
+	var q query.Query
+	if err := c.parse(&q, &c.request); err != nil {
+		return nil, err
+	}
+	c.include(&q)
+	leased := l.leased()
+	if reply := l.kept.recall(l, &q, leased); reply != nil {
+		return reply, nil
+	}
+	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Closing
+	reply, err := c.forward(ctx)
+	if err == nil {
+		l.kept.remember(&q, reply)
+	}
+	return reply, err
+}
+
+// parse applies the servers' own checks of a request and of what its token allows.
+func (c *call) parse(q *query.Query, request *api.Request) error {
+	return q.Parse(request, &c.grant, c.placement.Load())
+}
+
+// include takes account of a query that is passed on. A batch goes to the holder of an owner's label, whose proofs cost the most, or else of its first.
+func (c *call) include(q *query.Query) {
+	t, owners := &c.traits, q.Op != api.OpSearch && q.Op != api.OpContactMonitor
+	t.writes, t.monitors, t.fixed = t.writes || q.Writes(), t.monitors || q.Monitors(), q.Search.Version.Set
+	t.owner = t.owner || q.Op == api.OpOwnerInit || q.Op == api.OpUpdate
+	t.ahead = t.ahead || uint64(max(q.Least, c.request.MinSize)) > c.latest.Load() || q.Closing && c.kept.final.Load() == 0
+	if q.NeedsHolder() && (c.hash == nil || owners) {
+		c.hash = new(q.Hash)
+	}
+}
+
+// forward has a server answer the call, and another if the first is late or fails.
+func (c *call) forward(ctx context.Context) (*api.Reply, error) {
+	c.class = classify(c.traits)
+	err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: c.class == lookupClass})
+	return c.result(ctx, c.outcome.Load(), err)
+}
+
+func (r *Relay) result(ctx context.Context, first *outcome, err error) (*api.Reply, error) {
+	switch {
+	case first != nil:
+		return first.reply, first.err
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case !rpc.Answered(err):
+		return nil, errNoServer
+	}
+	return nil, err
+}
+
+func (c *call) peers() *rpc.Peers {
+	if c.class == updateClass {
+		return &c.writers
+	}
+	return &c.readers
+}
+
+// choose implements rpc.Job.Split.
+func (c *call) choose(_ []int, tried []string) []rpc.Share {
+	tiers := c.tiers(c.hash, &c.classes[c.class], new([2]rpc.Tier))
+	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead or hung
+		const hung = 500 * time.Millisecond
+		for _, url := range tiers[len(tiers)-1].Nodes {
+			if c.readers.Slower(url, hung) {
+				tried = append(tried, url)
+			}
+		}
+	}
+	share := c.peers().Choose(tried, tiers...)
+	share.Preferred = false // a server that fails promptly may have tried its peers or saved an update, so every attempt counts
+	return []rpc.Share{share}
+}
+
+// send implements rpc.Job.Call.
+func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) error {
+	request, vouched := c.request, c.vouched && c.renewed.Load() != nil
+	if vouched {
+		request.Token = c.OwnToken()
+	}
+	received := 0
+	if c.class == lookupClass && (request.Progress != nil || request.Received != nil) { // a hedge must not call them at the same time
+		request.Progress, request.Received = nil, func(bytes int) { received += bytes }
+	}
+	reply, err := c.Send(ctx, s.Node, &request, limit)
+	switch {
+	case err == nil:
+		c.noteHead(reply)
+	case vouched && api.Is(err, api.Unauthenticated): // the next attempt carries the phone's token
+		c.renewed.Store(nil)
+		return errOwnToken
+	case c.traits.ahead && api.Is(err, api.Behind): // no server is blamed for a head that the phone may have made up
+	case api.ReasonOf(err) == api.NotHeld: // the server has asked its peers already
+	case api.ReasonOf(err) == api.UnknownPath: // its files lack the log, or another log has its address
+		return errNoServer
+	case api.AsError(err).Code.Temporary():
+		return err
+	}
+	if c.outcome.CompareAndSwap(nil, &outcome{reply, err}) && received > 0 && c.request.Received != nil {
+		c.request.Received(received)
+	}
+	return nil
+}
+
+func (c *call) noteHead(reply *api.Reply) {
+	switch op := c.request.Op; {
+	case op == api.OpBatch, op == api.OpTop:
+	case reply.Short:
+		c.sawHead(kt.UnverifiedShortSize(reply.Body))
+	default:
+		c.sawHead(kt.UnverifiedSize(reply.Body))
+	}
+}
+
+type registrar struct{ peers rpc.Peers }
+
+func isRegistrars(op api.Op) bool { return slices.Contains(api.RegistrarOps, op) }
+
+func (r *Relay) askRegistrar(ctx context.Context, url string, request *api.Request, pass *token.Pass) (*api.Reply, error) {
+	var first *outcome
+	own := passedOn(request, pass)
+	err := r.registrar.peers.Scatter(ctx, rpc.Job{
+		Patience: patiences[registrarClass],
+		Split:    func([]int, []string) []rpc.Share { return []rpc.Share{{Node: url, Class: &r.classes[registrarClass]}} },
+		Call: func(ctx context.Context, _ *rpc.Share, limit time.Duration) error {
+			reply, err := r.Send(ctx, url, &own, limit)
+			if err == nil {
+				first = &outcome{reply: reply}
+			}
+			return err
+		},
+	})
+	return r.result(ctx, first, err)
+}

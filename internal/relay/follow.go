@@ -1,0 +1,152 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// pollPeriod is the time between two requests for one log's routes, and pollLimit bounds each.
+	pollPeriod, pollLimit = time.Second, 2 * time.Second
+	// hurriedPoll is the pause before the next server is asked, while each of those before it has failed.
+	hurriedPoll = 100 * time.Millisecond
+	// Lease is how long a ready server's routes let the edge vouch for phones' tokens in that log.
+	Lease = 30 * time.Second
+	// reach is how long the edge stays ready with no word from any server.
+	reach = 10 * time.Second
+)
+
+// Run follows the cluster until ctx ends. It asks the seeds whenever no log is under a lease.
+func (r *Relay) Run(ctx context.Context) {
+	r.poll(ctx, "", func(turn int) (url string, more bool) {
+		for _, l := range r.view.Load().logs {
+			if l.leased() {
+				return "", true
+			}
+		}
+		return r.Seeds[turn%len(r.Seeds)], true
+	}, func() {})
+}
+
+// follow asks a log's servers in turn, so that none with old files can keep the edge behind. It ends when the log leaves the cluster.
+func (r *Relay) follow(ctx context.Context, l *log) {
+	r.poll(ctx, l.name, func(turn int) (url string, more bool) {
+		servers := l.table.Load().servers
+		return servers[turn%len(servers)], r.view.Load().logs[l.name] == l
+	}, func() { l.asked.Store(true) })
+}
+
+// poll asks for routes at each URL that next gives, and skips a turn for an empty one. It logs only a lasting failure, and only once.
+func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url string, more bool), asked func()) {
+	const hurried = 10
+	for turn, failures := int(r.Order), 0; ; turn++ {
+		url, more := next(turn)
+		if !more {
+			return
+		}
+		var err error
+		if url != "" {
+			err = r.askRoutes(ctx, url)
+		}
+		asked()
+		pause := pollPeriod
+		switch failures++; {
+		case err == nil:
+			failures = 0
+		case failures < hurried:
+			pause = hurriedPoll
+		case failures == hurried && ctx.Err() == nil:
+			r.Logger.Warn("no server gives routes", "log", log, "last", url, "error", err)
+		}
+		if host.Sleep(ctx, r.Host, pause) != nil {
+			return
+		}
+	}
+}
+
+var errNotReady = errors.New("the server is not ready")
+
+func (r *Relay) askRoutes(ctx context.Context, url string) error {
+	own, err := r.Token(ctx)
+	if err != nil {
+		return fmt.Errorf("the edge's token: %w", err)
+	}
+	body, _ := json.Marshal(routesRequest{r.Cluster().Revision}) // a number always encodes
+	asked := instant{r.Host.Uptime(), r.Host.Now()}
+	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
+	if rpc.Answered(err) {
+		r.heard.Store(int64(r.Host.Uptime() + reach))
+	}
+	if err != nil {
+		return err
+	}
+	var routes Routes
+	if json.Unmarshal(reply.Body, &routes) != nil || routes.Format != RoutesFormat || len(routes.Placement) != len(epoch.PlacementKey{}) {
+		return fmt.Errorf("the answer is not in the format %q", RoutesFormat)
+	}
+	r.token.Store(&own)
+	if routes.Cluster != nil {
+		if err := r.adopt(ctx, routes.Cluster); err != nil {
+			return err
+		}
+	}
+	r.keys.Learn(routes.TokenKeys)
+	l := r.view.Load().logs[routes.Log]
+	if l == nil {
+		return fmt.Errorf("log %q has left the cluster", routes.Log)
+	}
+	if l.placement.Store((*epoch.PlacementKey)(routes.Placement)); routes.Size == 0 {
+		return errNotReady
+	}
+	l.sawHead(routes.Size)
+	l.renewed.Store(&asked)
+	if routes.Final {
+		l.kept.fetchSeal(ctx, l, url, routes.Size)
+	}
+	return nil
+}
+
+// adopt puts a revision in force if it is later than the one that is, and starts to follow the logs that it adds.
+func (r *Relay) adopt(ctx context.Context, c *Cluster) error {
+	r.adopting.Lock()
+	defer r.adopting.Unlock()
+	before := r.view.Load()
+	if c.Revision <= before.Revision {
+		return nil
+	}
+	next := &view{Cluster: c, keys: c.Tokens.KeysAt(c.Revision), logs: map[string]*log{}}
+	for _, shares := range c.Logs {
+		config, err := kt.ParseConfiguration(shares.Configuration)
+		if err := errors.Join(err, shares.check()); err != nil {
+			return err
+		}
+		l := before.logs[shares.Name]
+		if l == nil || l.id != config.Hash() {
+			l = newLog(r, shares.Name, config)
+		}
+		next.logs[shares.Name] = l
+	}
+	if err := r.Adopt(c); err != nil {
+		return err
+	}
+	for _, shares := range c.Logs {
+		next.logs[shares.Name].table.Store(newTable(&shares))
+	}
+	r.view.Store(next)
+	for _, shares := range c.Logs {
+		if l := next.logs[shares.Name]; l != before.logs[shares.Name] {
+			r.Host.Go(func() { r.follow(ctx, l) })
+		}
+	}
+	r.Logger.Info("took up the cluster's routes", "revision", c.Revision, "logs", len(c.Logs))
+	return nil
+}

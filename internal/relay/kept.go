@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/seal"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// Phones start a closing at a distinguished entry, and a log has one or two for each window of its life.
+	mostClosings   = 256
+	longestClosing = 256 << 10
+	// sourceLimit bounds a fetch of the seal's source. After a failure the next waits from leastRest to mostRest, twice as long each time.
+	sourceLimit         = 20 * time.Second
+	leastRest, mostRest = time.Second, 5 * time.Minute
+)
+
+// kept is all the answers that an edge gives by itself. They are a sealed log's proofs, at its final head, of two of
+// its own records. Those can never change, and every token may read them. README.md has the argument.
+type kept struct {
+	sealLabel, successorLabel []byte
+
+	final    atomic.Uint64 // the size of the final head, or zero while the log is live
+	source   atomic.Pointer[seal.Source]
+	fetching atomic.Bool
+	rest     time.Duration                      // guarded by fetching
+	closings *lru.TwoQueueCache[string, []byte] // by the request's body; one token's made-up requests cannot evict those in demand
+}
+
+func (k *kept) init(sealLabel, successorLabel []byte) {
+	k.sealLabel, k.successorLabel = sealLabel, successorLabel
+	k.closings, _ = lru.New2Q[string, []byte](mostClosings) // which fails only for a size below 1
+}
+
+// fetchSeal notes the final head's size, and starts to fetch the seal's source from a server, unless that is done or under way.
+func (k *kept) fetchSeal(ctx context.Context, l *log, url string, final kt.Size) {
+	if k.final.Store(uint64(final)); k.fetching.Swap(true) {
+		return
+	}
+	l.Host.Go(func() {
+		var source *seal.Source
+		request := api.Request{Op: api.OpSealSource, Body: seal.Request(l.id, final).Encode(), MinSize: final, Token: l.OwnToken()}
+		reply, err := l.Send(ctx, url, &request, sourceLimit)
+		if err == nil {
+			source, err = seal.Parse(l.config, reply.Body)
+		}
+		if err == nil {
+			k.source.Store(source)
+			l.Logger.Info("this edge now proves the seal by itself", "log", l.name, "size", final)
+			return
+		}
+		k.rest = min(max(2*k.rest, leastRest), mostRest)
+		l.Logger.Info("the servers go on proving the seal", "log", l.name, "retry", k.rest, "error", err)
+		if host.Sleep(ctx, l.Host, k.rest) == nil {
+			k.fetching.Store(false)
+		}
+	})
+}
+
+// recall returns the reply that a server would give, or nil if the edge may not give it.
+func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
+	if !leased || k.final.Load() == 0 {
+		return nil
+	}
+	if source := k.source.Load(); source != nil && k.wantsSeal(q, seal.AnswersLookups(source.Timestamp, l.Host.Now())) {
+		if source.Covers(q.Search.Last) && q.Least <= source.Final {
+			if body, err := source.Prove(q.Search.Last, q.Short); err == nil {
+				l.metrics.seals.hits.Inc()
+				return &api.Reply{Body: body, Sealed: true, Short: q.Short}
+			}
+		}
+		l.metrics.seals.misses.Inc()
+	}
+	if k.isClosing(q) {
+		if body, known := k.closings.Get(string(q.Body)); known {
+			l.metrics.closings.hits.Inc()
+			return &api.Reply{Body: bytes.Clone(body), Sealed: true}
+		}
+		l.metrics.closings.misses.Inc()
+	}
+	return nil
+}
+
+// wantsSeal reports whether a sealed log answers a query with the search for its seal. A crossing phone gets that for any user's label.
+func (k *kept) wantsSeal(q *query.Query, answersLookups bool) bool {
+	if q.AsksCurrent() {
+		return q.Crossing && !q.Unlisted && answersLookups
+	}
+	return q.Op == api.OpSearch && !q.Search.Version.Set && q.Search.Seen == kt.Hash{} && bytes.Equal(q.Label, k.sealLabel)
+}
+
+// isClosing reports whether a query closes the successor's record, for a phone that holds the final head.
+func (k *kept) isClosing(q *query.Query) bool {
+	final := kt.Size(k.final.Load())
+	return q.Op == api.OpOwnerClose && final > 0 && q.OwnerClose.Last == final && q.Least == final && bytes.Equal(q.Label, k.successorLabel)
+}
+
+// remember keeps a server's reply if it is such a closing.
+func (k *kept) remember(q *query.Query, reply *api.Reply) {
+	if k.isClosing(q) && reply.Sealed && !reply.Short && !reply.Absent && len(reply.Body) <= longestClosing {
+		k.closings.Add(string(q.Body), bytes.Clone(reply.Body))
+	}
+}

@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// log is all that a relay knows of one log. It lasts from revision to revision.
+type log struct {
+	*Relay
+	name   string
+	config *kt.Configuration
+	id     kt.Hash
+
+	table     atomic.Pointer[table]
+	placement atomic.Pointer[epoch.PlacementKey] // zeros until a server has said, which costs each request a hop at most
+	asked     atomic.Bool                        // a request for its routes has ended
+	renewed   atomic.Pointer[instant]            // when a ready server was last asked for routes, or nil
+	latest    atomic.Uint64                      // the size of the largest head that a server has shown
+	turn      atomic.Uint32                      // spreads the requests that any server can answer
+
+	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
+	readers, writers rpc.Peers
+	kept             kept
+}
+
+// instant is one moment by both clocks.
+type instant struct {
+	uptime time.Duration
+	wall   time.Time
+}
+
+func newLog(r *Relay, name string, config *kt.Configuration) *log {
+	l := &log{Relay: r, name: name, config: config, id: config.Hash()}
+	l.readers.Host, l.writers.Host = r.Host, r.Host
+	l.placement.Store(new(epoch.PlacementKey))
+	l.kept.init(chain.TopicSealed.Label(l.id), chain.TopicSuccessor.Label(l.id))
+	return l
+}
+
+// age returns the time since a ready server was last asked for routes, by whichever clock says more.
+func (l *log) age() time.Duration {
+	const never = 100 * 365 * 24 * time.Hour
+	renewed := l.renewed.Load()
+	if renewed == nil {
+		return never
+	}
+	return max(l.Host.Uptime()-renewed.uptime, l.Host.Now().Round(0).Sub(renewed.wall))
+}
+
+// leased reports whether the edge knows the log's token keys well enough to take a server's place in checking them.
+// Otherwise it passes each phone's own token on, and answers nothing by itself.
+func (l *log) leased() bool { return l.age() < Lease }
+
+func (l *log) sawHead(size kt.Size) {
+	for before := l.latest.Load(); uint64(size) > before && !l.latest.CompareAndSwap(before, uint64(size)); {
+		before = l.latest.Load()
+	}
+}
+
+// table is one revision's Shares, as URLs. It is never changed.
+type table struct {
+	bits    epoch.Bits
+	servers []string
+	all     ring
+	holders []ring // by partition
+}
+
+// ring is a list twice over, so that each rotation of the list is a slice of it.
+type ring []string
+
+func newRing(urls []string) ring { return slices.Concat(urls, urls) }
+
+func (r ring) from(n uint32) []string {
+	size := uint32(len(r) / 2)
+	return r[n%size:][:size]
+}
+
+func newTable(s *Shares) *table {
+	t := &table{bits: s.PartitionBits}
+	for _, server := range s.Servers {
+		t.servers = append(t.servers, server.URL)
+	}
+	for _, indexes := range s.Holders {
+		urls := make([]string, len(indexes))
+		for i, index := range indexes {
+			urls[i] = t.servers[index]
+		}
+		t.holders = append(t.holders, newRing(urls))
+	}
+	t.all = newRing(t.servers)
+	return t
+}
+
+// tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further hop, and any
+// other server passes it on. One edge keeps to one holder while that is quick, so that only one checks an owner's token.
+// The hash is nil for a request that every server can answer.
+func (l *log) tiers(hash *epoch.LabelHash, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
+	t := l.table.Load()
+	if hash == nil {
+		return append(room[:0], rpc.Tier{Nodes: t.all.from(l.turn.Add(1)), Class: class})
+	}
+	order := uint32(hash[len(hash)-1]) + uint32(l.Order)
+	holders := t.holders[t.bits.OfLabel(*hash)]
+	return append(room[:0], rpc.Tier{Nodes: holders.from(order), Class: class}, rpc.Tier{Nodes: t.all.from(order), Class: class})
+}

@@ -1,0 +1,58 @@
+package relay
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// SharedAnswers is the name of the metric that counts the requests for what an edge keeps. Its label "kind" is "seal" or
+// "closing", and its label "kept" is "true" for those that reached no server.
+const SharedAnswers = "keyferry_edge_shared_answers_total"
+
+type metrics struct{ seals, closings hitRate }
+
+type hitRate struct{ hits, misses prometheus.Counter }
+
+var (
+	routesAge = prometheus.NewDesc("keyferry_edge_routes_age_seconds",
+		"Time since a ready server of the log gave routes. Past 30 s the edge passes every token and request on.", []string{"log"}, nil)
+	serverUp = prometheus.NewDesc("keyferry_edge_server_up", "0 if the edge's last read from the server failed.", []string{"log", "server"}, nil)
+)
+
+func newMetrics(r *Relay) *metrics {
+	with := promauto.With(r.Metrics)
+	shared := with.NewCounterVec(prometheus.CounterOpts{Name: SharedAnswers, Help: "Requests for a sealed log's own records."}, []string{"kind", "kept"})
+	rate := func(kind string) hitRate {
+		return hitRate{shared.WithLabelValues(kind, "true"), shared.WithLabelValues(kind, "false")}
+	}
+	for i, name := range classNames {
+		count := func(what, help string, load func() uint64) {
+			options := prometheus.CounterOpts{Name: "keyferry_edge_" + what + "_total", Help: help, ConstLabels: prometheus.Labels{"class": name}}
+			with.NewCounterFunc(options, func() float64 { return float64(load()) })
+		}
+		count("calls", "Calls to servers for phones.", r.classes[i].Made.Load)
+		count("calls_refused", "Calls that were not made, because too many waited for that server.", r.classes[i].Refused.Load)
+		count("calls_repeated", "Hedges and retries.", r.classes[i].Extra.Load)
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyferry_edge_revision", Help: "Revision of the deployment that the edge has learned."},
+		func() float64 { return float64(r.Cluster().Revision) })
+	if r.Metrics != nil {
+		r.Metrics.MustRegister(prometheus.CollectorFunc(r.collectLogs))
+	}
+	return &metrics{seals: rate("seal"), closings: rate("closing")}
+}
+
+func (r *Relay) collectLogs(metrics chan<- prometheus.Metric) {
+	for _, l := range r.view.Load().logs {
+		metrics <- prometheus.MustNewConstMetric(routesAge, prometheus.GaugeValue, l.age().Seconds(), l.name)
+		for _, url := range l.table.Load().servers {
+			up := 1.0
+			if l.readers.Slower(url, rpc.AnyWait) {
+				up = 0
+			}
+			metrics <- prometheus.MustNewConstMetric(serverUp, prometheus.GaugeValue, up, l.name, url)
+		}
+	}
+}

@@ -1,0 +1,268 @@
+package relay_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/seal"
+	"keyferry.example/keyferry/internal/model/tokenkey"
+	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+var (
+	alice   = []byte("alice")
+	owner   = &token.Pass{Token: "phone's", Signer: "kept", Owner: true, Label: alice}
+	limited = &token.Pass{Token: "phone's", Signer: "kept", Lookups: token.Only([]byte("bea"))}
+	update  = &api.Request{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: alice, Values: [][]byte{chain.Value{}.Encode()}}.Encode(), Nonce: "once"}
+	monitor = &api.Request{Op: api.OpContactMonitor, Body: kt.ContactMonitorRequest{Label: alice}.Encode()}
+)
+
+func TestALookupGoesToAHolderAsServersAndLogsAreAdded(t *testing.T) {
+	w := start(t)
+	for range 2 {
+		used := map[string]bool{}
+		for i := range 200 {
+			calls, _, err := w.ask(searchFor(fmt.Sprint(i)), phone)
+			if err != nil || len(calls) != 1 || !slices.Contains(w.holders(fmt.Sprint(i)), calls[0].url) {
+				t.Fatalf("label %d went to %v: %v", i, calls, err)
+			}
+			used[calls[0].url] = true
+		}
+		if len(used) != len(w.Layout.Log("old").Lookups) {
+			t.Errorf("it used only %v", used)
+		}
+		w.addServer("old")
+		w.Sleep(2 * time.Second)
+	}
+	if _, err := w.Answer(ctx, "new", searchFor("alice"), phone); api.ReasonOf(err) != api.UnknownPath {
+		t.Errorf("a log that does not exist: %v", err)
+	}
+	w.addLog("new")
+	w.Sleep(2 * time.Second)
+	if _, err := w.Answer(ctx, "new", searchFor("alice"), phone); err != nil {
+		t.Errorf("a log that was added: %v", err)
+	}
+}
+
+func TestOnlyALookupThatTheEdgeHasCheckedGoesUnderItsToken(t *testing.T) {
+	w := start(t)
+	search := func(q kt.SearchRequest) *api.Request { return &api.Request{Op: api.OpSearch, Body: q.Encode()} }
+	const refused = "refused"
+	for name, c := range map[string]struct {
+		request *api.Request
+		pass    *token.Pass
+		token   string
+	}{
+		"a lookup":             {searchFor("alice"), phone, "edge's"},
+		"a listed label":       {searchFor("bea"), limited, "edge's"},
+		"an unlisted label":    {searchFor("alice"), limited, refused},
+		"one seen before":      {search(kt.SearchRequest{Label: alice, Seen: kt.Hash{1}}), limited, "phone's"},
+		"an earlier version":   {search(kt.SearchRequest{Label: alice, Version: kt.Some[kt.Version](0)}), phone, "phone's"},
+		"a batch":              {&api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{*searchFor("alice")}), Nonce: "@7"}, limited, "phone's"},
+		"monitoring":           {monitor, phone, "phone's"},
+		"an update":            {update, owner, "phone's"},
+		"another's update":     {update, phone, refused},
+		"a comparison":         {&api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode(), Token: "stray"}, nil, ""},
+		"a request for a head": {&api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}, nil, ""},
+	} {
+		switch calls, _, err := w.ask(c.request, c.pass); {
+		case c.token == refused:
+			if len(calls) > 0 || !api.Is(err, api.Forbidden) {
+				t.Errorf("%s caused %v, and got %v", name, calls, err)
+			}
+		case err != nil || len(calls) != 1 || calls[0].Token != c.token || calls[0].Anonymous != (c.pass == nil):
+			t.Errorf("%s caused %v, and got %v", name, calls, err)
+		case calls[0].Nonce != c.request.Nonce || !bytes.Equal(calls[0].Body, c.request.Body):
+			t.Errorf("%s was changed on its way", name)
+		}
+	}
+}
+
+func TestADroppedKeyIsRefusedOrLeftToTheServers(t *testing.T) {
+	w, leaked := start(t), &token.Pass{Token: "thief's", Signer: "leaked"}
+	w.unready = true
+	w.Sleep(relay.Lease)
+	if calls, _, _ := w.ask(searchFor("alice"), leaked); calls[0].Token != leaked.Token {
+		t.Error("with no lease, the edge still vouched for a token")
+	}
+	w.unready, w.keys = false, tokenkey.Set{Revision: 101, Keys: []tokenkey.ID{"kept"}}
+	w.Sleep(2 * time.Second)
+	w.keys = tokenkey.Set{} // every server goes back to old files
+	w.Sleep(2 * time.Second)
+	if calls, _, err := w.ask(searchFor("alice"), leaked); len(calls) > 0 || !errors.Is(err, tokenkey.ErrDropped) {
+		t.Errorf("a dropped key caused %v, and got %v", calls, err)
+	}
+}
+
+func TestAPhoneIsNotBlamedForTheEdgesExpiredToken(t *testing.T) {
+	w := start(t)
+	w.refuse = func(_ string, q *api.Request) error {
+		if q.Token == "edge's" {
+			return api.Errorf(api.Unauthenticated, "expired")
+		}
+		return nil
+	}
+	for range 2 {
+		if _, err := w.search("alice", phone); err != nil || !w.Ready() {
+			t.Errorf("the edge is not ready, or gave %v", err)
+		}
+		w.Sleep(time.Minute)
+	}
+}
+
+func TestLookupsGoRoundASlowOrSilentServer(t *testing.T) {
+	for _, delay := range []time.Duration{9 * time.Millisecond, 300 * time.Millisecond, time.Hour} {
+		t.Run(delay.String(), func(t *testing.T) {
+			w := start(t)
+			w.load(200)
+			w.delays["https://old-1"] = delay
+			waits := w.load(2000)
+			if len(waits) != 2000 || waits[1999] > 20*time.Millisecond || w.callsTo("https://old-1") > 50 || len(w.calls) > 2050 {
+				t.Errorf("%d answers, the last in %v, for %d calls, %d to the slow server", len(waits), slices.Max(waits), len(w.calls), w.callsTo("https://old-1"))
+			}
+		})
+	}
+}
+
+func TestALabelWhoseHoldersAreDownGoesToAnotherServer(t *testing.T) {
+	w := start(t)
+	w.refuse = func(url string, _ *api.Request) error {
+		if slices.Contains(w.holders("alice"), url) {
+			return errSilent
+		}
+		return nil
+	}
+	for _, request := range []*api.Request{searchFor("alice"), update} {
+		if _, _, err := w.ask(request, owner); err != nil {
+			t.Errorf("%s: %v", request.Op, err)
+		}
+	}
+}
+
+func TestRepeatsHaveABudget(t *testing.T) {
+	for failure, most := range map[error]int{errSilent: 10_000 * 14 / 10, api.Errorf(api.Unavailable, "loading"): 10_000 * 14 / 10, api.Errorf(api.Overloaded, "full"): 10_000} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			w := start(t)
+			w.refuse = func(string, *api.Request) error { return failure }
+			if w.load(10_000); len(w.calls) > most {
+				t.Errorf("10,000 lookups made %d calls", len(w.calls))
+			}
+			if _, err := w.search("alice", phone); !api.Is(err, api.AsError(failure).Code) || strings.Contains(err.Error(), "10.0.0.1") {
+				t.Errorf("the phone got %v", err)
+			}
+			if w.Ready() == errors.Is(failure, errSilent) {
+				t.Error("the edge must be ready exactly while some server answers")
+			}
+		})
+	}
+}
+
+func TestAnUpdateIsSentOnce(t *testing.T) {
+	w := start(t)
+	for _, failure := range []error{errSilent, api.Errorf(api.Unavailable, "no leader"), api.NotHeld.Refusal("")} {
+		w.refuse = func(string, *api.Request) error { return failure }
+		if calls, _, err := w.ask(update, owner); len(calls) != 1 || !api.Is(err, api.Unavailable) {
+			t.Errorf("after %q it made %d calls, and gave %v", failure, len(calls), err)
+		}
+	}
+}
+
+func TestABacklogOfOneClassGetsNoOtherRefused(t *testing.T) {
+	ahead := searchFor("alice")
+	ahead.MinSize = 1000
+	for name, flood := range map[string]*api.Request{"monitoring": monitor, "updates": update, "made-up heads": ahead} {
+		t.Run(name, func(t *testing.T) {
+			w, refused := start(t), 0
+			w.refuse = func(_ string, q *api.Request) error {
+				if q.Op == flood.Op && q.MinSize == flood.MinSize {
+					return host.Sleep(ctx, w.Operator.Host, time.Second)
+				}
+				return nil
+			}
+			for range 9000 {
+				w.Operator.Host.Go(func() {
+					if _, err := w.Answer(ctx, "old", flood, owner); api.Is(err, api.Overloaded) {
+						refused++
+					}
+				})
+			}
+			w.Sleep(100 * time.Millisecond)
+			if waits := w.load(1500); len(waits) != 1500 || waits[1499] > 5*time.Millisecond || refused == 0 {
+				t.Errorf("%d lookups were answered, the last in %v, and %d of the flood refused", len(waits), slices.Max(waits), refused)
+			}
+		})
+	}
+}
+
+func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
+	w := start(t)
+	crossing := func(q kt.SearchRequest) *api.Request {
+		return &api.Request{Op: api.OpSearch, Body: q.Encode(), Crossing: true}
+	}
+	lookup := crossing(kt.SearchRequest{Last: 7, Label: alice})
+	replayed := func(request *api.Request, pass *token.Pass) bool {
+		w.ask(request, pass)
+		calls, _, err := w.ask(request, pass)
+		return len(calls) == 0 && err == nil
+	}
+	if replayed(lookup, phone) {
+		t.Error("it answered for a live log")
+	}
+	if w.seal(); replayed(lookup, phone) {
+		t.Error("it answered with the seal before the next log could have recorded that")
+	}
+	w.Sleep(seal.RecordTime)
+	final := w.logs["old"].Size()
+	closing := func(label []byte) *api.Request {
+		return &api.Request{Op: api.OpOwnerClose, Body: kt.OwnerCloseRequest{Last: final, Label: label}.Encode(), Closing: true}
+	}
+	for last := range final + 1 {
+		want, _ := w.serve("old", crossing(kt.SearchRequest{Last: last, Label: w.label(chain.TopicSealed)}))
+		if calls, got, err := w.ask(crossing(kt.SearchRequest{Last: last, Label: alice}), phone); err != nil || len(calls) > 0 || !bytes.Equal(got.Body, want.Body) || !got.Sealed {
+			t.Errorf("a phone at head %d caused %v, or got another answer than the seal: %v", last, calls, err)
+		}
+	}
+	for name, c := range map[string]struct {
+		request *api.Request
+		pass    *token.Pass
+		kept    bool
+	}{
+		"the successor's closing": {closing(w.label(chain.TopicSuccessor)), phone, true},
+		"the seal":                {crossing(kt.SearchRequest{Label: w.label(chain.TopicSealed)}), limited, true},
+		"a user's closing":        {closing(alice), owner, false},
+		"a user's label":          {searchFor("alice"), phone, false},
+		"an earlier version":      {crossing(kt.SearchRequest{Label: alice, Version: kt.Some[kt.Version](0)}), phone, false},
+		"an absence":              {searchFor("nobody"), phone, false},
+		"an absent record":        {crossing(kt.SearchRequest{Label: w.label(chain.TopicReceipt)}), phone, false},
+		"an unlisted label":       {lookup, limited, false},
+		"a later head":            {crossing(kt.SearchRequest{Last: final + 1, Label: alice}), phone, false},
+		"a head":                  {&api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}, nil, false},
+		"a comparison":            {&api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()}, nil, false},
+	} {
+		if replayed(c.request, c.pass) != c.kept {
+			t.Errorf("%s: kept is not %v", name, c.kept)
+		}
+	}
+
+	batch := &api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{*closing(w.label(chain.TopicSuccessor)), *closing(alice)})}
+	want, _ := w.serve("old", batch)
+	calls, got, err := w.ask(batch, owner)
+	if err != nil || !bytes.Equal(got.Body, want.Body) || !bytes.Equal(calls[0].Body, api.EncodeBatch([]api.Request{*closing(alice)})) || calls[0].MinSize != final {
+		t.Errorf("a batch caused %v, or got another answer than a server's: %v", calls, err)
+	}
+
+	w.unready = true
+	if w.Sleep(relay.Lease); replayed(lookup, phone) || replayed(closing(w.label(chain.TopicSuccessor)), phone) {
+		t.Error("it answered for a log that has no ready server")
+	}
+}

@@ -1,0 +1,141 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
+	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
+)
+
+// RoutesFormat is the Format of Routes.
+const RoutesFormat = "keyferry routes 1"
+
+// routesRequest is the body of an api.OpRoutes request, as JSON.
+type routesRequest struct {
+	// Revision is that of the Cluster which the edge has, or zero.
+	Revision uint64 `json:"revision"`
+}
+
+// Routes is one server's answer to api.OpRoutes, as JSON.
+type Routes struct {
+	Format string `json:"format"`
+	Log    string `json:"log"`
+	// Placement is the salt of the hash that gives each of the log's labels its partition.
+	Placement []byte `json:"placement"`
+	// Size is that of the server's latest head, and Final says that the head is the seal's. Both are zero unless the server is ready.
+	Size  kt.Size `json:"size,omitempty"`
+	Final bool    `json:"final,omitempty"`
+	// TokenKeys are the latest that the server has read or heard of.
+	TokenKeys tokenkey.Set `json:"token_keys"`
+	// Cluster is left out unless it is later than the edge's.
+	Cluster *Cluster `json:"cluster,omitempty"`
+}
+
+// Cluster is what an edge needs of one revision of a deployment.
+type Cluster struct {
+	Revision    uint64       `json:"revision"`
+	Logs        []Shares     `json:"logs"`
+	Registrar   string       `json:"registrar,omitempty"` // its own URL
+	Tokens      token.Policy `json:"tokens"`
+	Origins     []string     `json:"origins,omitempty"`
+	Authorities string       `json:"authorities"` // as PEM
+}
+
+// Shares says which of a log's servers hold which labels. They are its lookup servers, or its replicas if it has none.
+type Shares struct {
+	Name          string     `json:"name"`
+	Configuration []byte     `json:"configuration"`
+	PartitionBits epoch.Bits `json:"partition_bits"`
+	Servers       []Server   `json:"servers"`
+	Holders       [][]int    `json:"holders"` // by partition, indexes into Servers
+}
+
+// Server is one server that takes phones' requests for a log.
+type Server struct {
+	URL string `json:"url"`
+}
+
+// Describe returns the logs and the registrar of a layout. It leaves out the logs that have no servers.
+func Describe(c *layout.Cluster) *Cluster {
+	described := new(Cluster)
+	if c.Registrar != nil {
+		described.Registrar = c.Registrar.URL()
+	}
+	for _, l := range c.Logs {
+		if len(l.Entrances()) > 0 {
+			described.Logs = append(described.Logs, sharesOf(l))
+		}
+	}
+	return described
+}
+
+func sharesOf(l *layout.Log) Shares {
+	s, servers := Shares{Name: l.Name, Configuration: l.Configuration, PartitionBits: l.PartitionBits}, l.Entrances()
+	for _, n := range servers {
+		s.Servers = append(s.Servers, Server{URL: n.URL()})
+	}
+	for p, holders := range l.LookupHolders() {
+		if len(l.Lookups) == 0 {
+			for _, cell := range l.Cells {
+				holders = append(holders, cell.Holder(epoch.Partition(p)))
+			}
+		}
+		indexes := make([]int, len(holders))
+		for i, n := range holders {
+			indexes[i] = slices.Index(servers, n)
+		}
+		s.Holders = append(s.Holders, indexes)
+	}
+	return s
+}
+
+var errShares = errors.New("a server's routes leave a partition without a holder")
+
+func (s *Shares) check() error {
+	unknown := func(index int) bool { return index < 0 || index >= len(s.Servers) }
+	unheld := func(holders []int) bool { return len(holders) == 0 || slices.ContainsFunc(holders, unknown) }
+	if len(s.Holders) == 0 || len(s.Holders) != s.PartitionBits.All().Len() || slices.ContainsFunc(s.Holders, unheld) {
+		return errShares
+	}
+	return nil
+}
+
+// Guide answers api.OpRoutes for one server of one log.
+type Guide struct {
+	Log       string
+	TokenKeys *tokenkey.Latest
+	Router    *route.Router
+	Ready     func() bool
+	// Revision is that of the server's files, and Cluster describes those.
+	Revision func() uint64
+	Cluster  func() *Cluster
+}
+
+// Answer appends the reply's body to out. The caller must have checked that the request is an edge's, and names the key that signed its token.
+func (g *Guide) Answer(ctx context.Context, request *api.Request, signer tokenkey.ID, out []byte) (api.Reply, error) {
+	if g.TokenKeys.Drops(tokenkey.Use{Revision: g.Revision(), Key: signer}) {
+		return api.Reply{}, tokenkey.ErrDropped
+	}
+	var q routesRequest
+	if err := json.Unmarshal(request.Body, &q); err != nil {
+		return api.Reply{}, api.Errorf(api.Invalid, "malformed %s request", api.OpRoutes)
+	}
+	routes := Routes{Format: RoutesFormat, Log: g.Log, Placement: g.Router.Placement[:]}
+	if v, err := g.Router.Follower.Await(ctx, 0, 0); err == nil && g.Ready() {
+		routes.Size, routes.Final = v.Size(), v.Head.Final
+	}
+	routes.TokenKeys = g.TokenKeys.Get() // after Head, so these are no older than the lease that made the server ready
+	if g.Revision() > q.Revision {
+		routes.Cluster = g.Cluster()
+	}
+	body, err := json.Marshal(routes)
+	return api.Reply{Body: append(out, body...)}, err
+}
