@@ -241,3 +241,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "An enrolled device signed for a final head that is not the recorded one."
+
+      - alert: KeyferryEdgeCutOff
+        expr: keyferry_edge_routes_age_seconds > 30 or keyferry_edge_ready == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The edge {{ $labels.instance }} gets no routes from the cluster. Its log says why."
+
+      - alert: KeyferryEdgeCredentialExpires
+        expr: keyferry_edge_token_expiry_seconds - time() < 30 * 86400 or keyferry_edge_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The token or the certificate of the edge {{ $labels.instance }} expires soon."

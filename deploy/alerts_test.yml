@@ -601,3 +601,20 @@ tests:
           - {labels: '{alertname="KeyferryNoNodes", namespace="live"}', value: 1}
           - {labels: '{alertname="KeyferryLogDown", namespace="live", log="old"}', value: 1}
           - {labels: '{alertname="KeyferryNodeDown", namespace="live"}', value: 1}
+
+  - name: an edge's token nears its end, and then the edge gets no routes
+    interval: 1m
+    input_series:
+      - {series: 'up{namespace="live", instance="e", job="keyferry"}', values: 1x30}
+      - {series: 'keyferry_edge_ready{namespace="live", instance="e"}', values: 1x30}
+      - {series: 'keyferry_edge_token_expiry_seconds{namespace="live", instance="e"}', values: 2592300x30}
+      - {series: 'keyferry_edge_routes_age_seconds{namespace="live", instance="e", log="old"}', values: 1x9 60+60x20}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *where
+        exp_samples: []
+      - eval_time: 20m
+        expr: *where
+        exp_samples:
+          - {labels: '{alertname="KeyferryEdgeCredentialExpires", namespace="live"}', value: 1}
+          - {labels: '{alertname="KeyferryEdgeCutOff", namespace="live", log="old"}', value: 1}

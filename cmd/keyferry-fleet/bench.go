@@ -14,7 +14,7 @@ func (a *app) benchCommands() *cobra.Command {
 	for _, c := range bench.Cases {
 		benches.AddCommand(a.benchCommand(c.Name, "The cost of one "+c.Name, c))
 	}
-	benches.AddCommand(a.overloadCommands())
+	benches.AddCommand(a.overloadCommands(), a.edgeBenchCommand())
 	return benches
 }
 
@@ -30,12 +30,23 @@ func (a *app) benchCommand(use, short string, cases ...bench.Case) *cobra.Comman
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
 		return a.printOr(bench.Run(cmd.Context(), c, cases...))
 	}}
+	compactFlag(cmd.Flags(), &c.Compact)
+	return benchFlags(cmd, &c)
+}
+
+func (a *app) edgeBenchCommand() *cobra.Command {
+	c := bench.Config{Progress: a.log}
+	return benchFlags(&cobra.Command{Use: "edge", Short: "The cost and the wait of a lookup through an edge", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		return a.printOr(bench.Edge(cmd.Context(), c))
+	}}, &c)
+}
+
+func benchFlags(cmd *cobra.Command, c *bench.Config) *cobra.Command {
 	cmd.Flags().IntVar(&c.Labels, "labels", 100_000, "labels of one version in the directory")
 	cmd.Flags().IntVar(&c.Requests, "requests", 50_000, "lookups to time, at most; dearer cases take fewer")
 	cmd.Flags().Uint64Var(&c.Seed, "seed", 1, "the seed of the labels")
 	suiteFlag(cmd.Flags(), &c.Suite)
 	memoryFlag(cmd.Flags(), &c.Memory)
-	compactFlag(cmd.Flags(), &c.Compact)
 	return cmd
 }
 

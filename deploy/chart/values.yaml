@@ -36,6 +36,20 @@ phones:
   # How long a stopping server goes on serving, so that the load balancer can notice.
   lingerSeconds: 10
 
+# Edges, which phones reach through the Service edges-phones. See docs/edge.md.
+edges:
+  replicas: 0
+  secret: edge      # holds edge.json
+  tlsSecret: ""     # of type kubernetes.io/tls; or else set cleartext, behind an ingress that ends TLS
+  cleartext: false
+  cpu: "2"
+  memory: 2Gi
+  serviceType: ClusterIP
+  serviceAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
+
 # Only these pods, in any namespace, may reach the metrics port, which has no authentication.
 networkPolicy:
   enabled: true

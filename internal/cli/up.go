@@ -35,6 +35,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Followers, "followers", 0, "cells that only follow, in each log")
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
 	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "each of which answers lookups and monitoring for both logs")
+	flags.IntVar(&shape.Edges, "edges", 0, "to which public.json then sends phones")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
 	flags.BoolVar(&shape.Audited, "audited", false, "put the new log in third-party auditing mode, and run its auditor")
 	flags.DurationVar(&shape.MaxAuditorLag, "max-auditor-lag", 0, "how far that auditor may fall behind before the log refuses phones (default 24h)")
@@ -48,7 +49,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 
 func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 	const most = 1000
-	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses, s.Lookups}
+	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses, s.Lookups, s.Edges}
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, s.Sequencers):
 		return usagef("--sequencers must be 1, 3 or 5")

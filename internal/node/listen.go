@@ -62,7 +62,11 @@ func (n *node) servePhones(ctx context.Context, l net.Listener) error {
 }
 
 func (n *node) serveMetrics(ctx context.Context, l net.Listener) error {
-	server := &http.Server{Handler: n.observatory(), ReadHeaderTimeout: 10 * time.Second}
+	return serveHTTP(ctx, l, n.observatory())
+}
+
+func serveHTTP(ctx context.Context, l net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -73,6 +73,9 @@ type node struct {
 // Run runs the node whose bundle is given. When ctx ends, it finishes what it was asked and returns nil.
 // A process runs only one node, which sets the Go runtime's limits.
 func Run(ctx context.Context, bundle string, o Options) error {
+	if deploy.IsEdge(bundle) {
+		return RunEdge(ctx, bundle, EdgeOptions{Data: o.Data, Memory: o.MemoryLimit, Linger: o.Linger, Logger: o.Logger})
+	}
 	folder, err := deploy.OpenBundle(bundle, cmp.Or(o.Data, deploy.Data(bundle)))
 	if err != nil {
 		return err

@@ -17,14 +17,19 @@ import (
 )
 
 // observatory serves the metrics address. Nothing there holds a label, a value or a key.
-func (n *node) observatory() http.Handler {
+func observatory(metrics prometheus.Gatherer, ready func() bool) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.GathererFunc(n.gather), promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { writeReadiness(w, n.ready()) })
-	mux.HandleFunc("GET /readyz/{log}", func(w http.ResponseWriter, r *http.Request) { writeReadiness(w, n.readyFor(r.PathValue("log"))) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { writeReadiness(w, ready()) })
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	return mux
+}
+
+func (n *node) observatory() http.Handler {
+	mux := observatory(prometheus.GathererFunc(n.gather), n.ready)
+	mux.HandleFunc("GET /readyz/{log}", func(w http.ResponseWriter, r *http.Request) { writeReadiness(w, n.readyFor(r.PathValue("log"))) })
 	return mux
 }
 

@@ -45,7 +45,7 @@ type service struct {
 }
 
 // servedOps are the operations of a log's servers.
-var servedOps = api.Ops
+var servedOps = api.ServerOps
 
 func always() bool { return true }
 
@@ -133,7 +133,7 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	}
 	return &service{
 		run: r.Run, ready: r.Ready, follower: r.Router().Follower,
-		ops: servedOps, backend: backendOf(folder, r.Router()), loading: r.Router().Follower.Loading,
+		ops: servedOps, backend: serverBackend(folder, env, r.Router(), r.Ready), loading: r.Router().Follower.Loading,
 	}, nil
 }
 
@@ -149,7 +149,7 @@ func lookupService(folder *deploy.Folder, env *role.Env, keys deploy.LogKeys) (*
 	}
 	return &service{
 		run: s.Run, ready: s.Ready, follower: s.Router().Follower,
-		ops: servedOps, backend: backendOf(folder, s.Router()), loading: s.Router().Follower.Loading,
+		ops: servedOps, backend: serverBackend(folder, env, s.Router(), s.Ready), loading: s.Router().Follower.Loading,
 	}, nil
 }
 

@@ -9,11 +9,8 @@ import (
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
-// providerKeysFile is in the data folder, so that a node can restart while the identity provider is down.
-const providerKeysFile = "provider-keys.json"
-
 func (n *node) newTokenSource() *token.Source {
-	path := filepath.Join(n.Data, providerKeysFile)
+	path := filepath.Join(n.Data, token.ProviderKeysFile)
 	return token.NewSource(token.SourceOptions{
 		Logger: n.Logger, Metrics: n.metrics, Memory: memoryPlan(n.folder.Resources(n.self.Name)).tokens(),
 		Load: func() ([]byte, error) { return os.ReadFile(path) },

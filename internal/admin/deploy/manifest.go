@@ -20,6 +20,7 @@ type manifest struct {
 	Resources map[string]Resources `json:"resources"`         // by node
 	Archive   string               `json:"archive,omitempty"` // see Spec
 	Origins   []string             `json:"origins,omitempty"` // see Spec
+	Edges     []*EdgeSpec          `json:"edges,omitempty"`   // see Spec
 	// Withdrawn has, by log, the URLs that phones were once given and are no longer.
 	Withdrawn map[string][]string `json:"withdrawn_urls,omitempty"`
 	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
@@ -78,6 +79,7 @@ func (r *review) manifest(s *secrets) *manifest {
 			}
 		}
 	}
+	r.sendPhonesToEdges(m)
 	if n := r.spec.Registrar; n != nil {
 		m.Layout.Registrar, m.Layout.RegistrarFront = n.layout(layout.Registrar, ""), baseURL(n.URL)
 	}

@@ -20,6 +20,7 @@ type Public struct {
 	Logs      []PublicLog `json:"logs"`
 	Registrar string      `json:"registrar,omitempty"` // its URL
 	Archive   string      `json:"archive,omitempty"`   // the URL of retired logs' files
+	Edges     []string    `json:"edges,omitempty"`     // their URLs, under which each log has its name as a path
 	// AddressKey checks AddressesFile, which is of use if its revision is at least this one.
 	AddressKey  []byte    `json:"address_key,omitempty"`
 	Revision    uint64    `json:"revision,omitempty"`
@@ -59,6 +60,7 @@ func (d *deployment) public() *Public {
 
 func (m *manifest) public(authorities, addressKey []byte) *Public {
 	p := &Public{Archive: m.Archive, Authorities: string(authorities), Registrar: m.Layout.RegistrarURL(), Revision: m.Revision, AddressKey: addressKey}
+	p.Edges = edgeURLs(m.Edges, "")
 	for _, l := range m.Layout.Logs {
 		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), m.Withdrawn[l.Name], l.ClosingAuditor})
 	}

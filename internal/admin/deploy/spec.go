@@ -23,6 +23,8 @@ import (
 type Spec struct {
 	Archive string   `toml:"archive,omitempty"` // the URL under which retired logs' archives will be published
 	Origins []string `toml:"origins,omitempty"` // whose web pages may call the nodes
+	// Edges are where phones reach each log that has no URLs of its own.
+	Edges []*EdgeSpec `toml:"edges,inline,multiline,omitempty"`
 	// Lookups are the lookup servers that serve every log.
 	Lookups   []*NodeSpec `toml:"lookups,inline,multiline,omitempty"`
 	Tokens    TokenSpec   `toml:"tokens,omitempty"`

@@ -112,6 +112,10 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 	if err == nil {
 		err = c.awaitLogs(ctx, vouch)
 	}
+	if err == nil {
+		stopped = append(stopped, c.stoppedEdges()...)
+		err = c.StartEdges(ctx)
+	}
 	if err != nil {
 		// An instance ends with its process. Stopped by itself, it would stay so when that is next started.
 		started := slices.DeleteFunc(stopped, func(name string) bool { return c.instance(name) != nil })
@@ -123,10 +127,10 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 	return nil
 }
 
-// Down stops every node, those removed from the layout included, and keeps their data.
+// Down stops every edge and node, those removed from the layout included, and keeps their data.
 func (c *Cluster) Down(ctx context.Context) error {
 	names, err := deploy.Bundles(c.Dir)
-	return errors.Join(err, c.Stop(ctx, names...))
+	return errors.Join(err, c.Stop(ctx, c.edgeFolders()...), c.Stop(ctx, names...))
 }
 
 // Leader returns the sequencer that leads a log in the latest term.

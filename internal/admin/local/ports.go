@@ -25,6 +25,11 @@ func addresses(spec *deploy.Spec) (all []*string) {
 			all = append(all, &m.Public)
 		}
 	}
+	for _, e := range spec.Edges {
+		if e.Public != "" || e.URL == "" { // any other runs elsewhere
+			all = append(all, &e.Public, &e.Metrics)
+		}
+	}
 	return all
 }
 

@@ -49,7 +49,12 @@ func (c *Cluster) process(name string) string {
 	return name
 }
 
-func (c *Cluster) bundle(name string) string { return deploy.Bundle(c.Dir, c.process(name)) }
+func (c *Cluster) bundle(name string) string {
+	if isEdge(name) {
+		return filepath.Join(c.Dir, name)
+	}
+	return deploy.Bundle(c.Dir, c.process(name))
+}
 
 // Data returns a node's data folder.
 func (c *Cluster) Data(name string) string {
@@ -232,6 +237,9 @@ func (c *Cluster) awaitEnd(ctx context.Context, name string) error {
 // awaitPorts lets a node start again at once. A process that is killed loses its lock before its sockets.
 func (c *Cluster) awaitPorts(name string) {
 	n := c.Node(name)
+	if e := c.LocalEdges()[name]; e != nil {
+		n = &layout.Node{Public: e.Public, Metrics: e.Metrics}
+	}
 	if n == nil {
 		return
 	}

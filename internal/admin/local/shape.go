@@ -20,6 +20,7 @@ type Shape struct {
 	Lookups    int // 0 lookup servers, which serve every log
 	Movers     int // 1 for each log that has a successor
 	Witnesses  int // 1
+	Edges      int // 0, in all
 	// Unshared gives each log that many lookup servers of its own, as release 0.5.0 needs. A crash then costs only one log a server.
 	// It is off because each log's processors idle while the other has the load. Set it to run that release. See journal/shared-lookup-servers.md.
 	Unshared bool
@@ -82,6 +83,9 @@ func (s Shape) Spec() *deploy.Spec {
 			l.Lookups = s.lookups(l.Name + "-lookup")
 		}
 		spec.Logs = append(spec.Logs, l)
+	}
+	for range s.Edges {
+		spec.Edges = append(spec.Edges, new(deploy.EdgeSpec))
 	}
 	if !s.Unshared {
 		spec.Lookups = s.lookups("lookup")

@@ -57,6 +57,7 @@ func (c *Cluster) change(stopped bool, edit func(*deploy.Spec), lost ...string) 
 	if err != nil {
 		return err
 	}
+	keepEdgeAddresses(spec, c.Edges())
 	moved, err := assignPorts(c.Dir, spec, c.Layout(), stopped)
 	if err != nil {
 		return err

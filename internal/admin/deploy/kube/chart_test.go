@@ -81,7 +81,7 @@ func (r *release) applySecrets() {
 func (r *release) helm(image string) {
 	values := r.write("nodes.json", r.keyferry(append([]string{"kubernetes", "values"}, r.names...)...))
 	options := []string{chart, "--values", values, "--set", "image=" + image + ",phones.lingerSeconds=0,overrides.old-a-1.memory=1Gi"}
-	r.run("", "helm", append([]string{"lint", "--strict", "--kube-version=1.30.0", "--set=podMonitor.enabled=true"}, options...)...)
+	r.run("", "helm", append([]string{"lint", "--strict", "--kube-version=1.30.0", "--set=podMonitor.enabled=true,edges.replicas=2,edges.tlsSecret=edge-tls"}, options...)...)
 	r.run("", "helm", append([]string{"upgrade", "--install", "keyferry"}, options...)...)
 }
 

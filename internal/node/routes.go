@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// DescribeForEdges returns what edges are told of the revision that a folder has.
+func DescribeForEdges(folder *deploy.Folder) *relay.Cluster {
+	revision := folder.Revision() // read first, so an edge that is given parts of two revisions asks again
+	c := relay.Describe(folder.Layout())
+	c.Revision, c.Tokens, c.Origins, c.Authorities = revision, folder.TokenPolicy(), folder.Origins(), folder.Authorities()
+	return c
+}
+
+// serverBackend is backendOf, and also answers the operations that only edges may make.
+func serverBackend(folder *deploy.Folder, env *role.Env, router *route.Router, ready func() bool) gateway.Backend {
+	phones := backendOf(folder, router)
+	guide := &relay.Guide{
+		Log: env.Self.Log, Router: router, Ready: ready, TokenKeys: env.TokenKeys,
+		Revision: folder.Revision, Cluster: func() *relay.Cluster { return DescribeForEdges(folder) },
+	}
+	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		switch {
+		case (request.Op == api.OpRoutes || request.Op == api.OpSealSource) && !pass.Edge:
+			return api.Reply{}, api.ErrNotEdge
+		case request.Op == api.OpRoutes:
+			return guide.Answer(ctx, request, pass.Signer, out)
+		}
+		return phones(ctx, request, pass, out)
+	}
+}
