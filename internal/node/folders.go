@@ -39,12 +39,14 @@ func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *
 	return host.Dir(path), cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
 }
 
-// mirrorOf returns the second folder of a lookup server or an instance, or is empty if it has none.
-func (n *node) mirrorOf(self *layout.Node) string {
-	if n.mirror == "" {
+func (n *node) mirrorOf(self *layout.Node) string { return MirrorFolder(n.mirror, self) }
+
+// MirrorFolder returns the second folder of a lookup server or an instance, given its mirror_data. It is empty if that is.
+func MirrorFolder(mirrorData string, self *layout.Node) string {
+	if mirrorData == "" {
 		return ""
 	}
-	return filepath.Join(n.mirror, self.Name)
+	return filepath.Join(mirrorData, self.Name)
 }
 
 // deleteInstance implements shared.Options.Delete.

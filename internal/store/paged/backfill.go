@@ -164,26 +164,29 @@ func (s *Store) unfilled() []epoch.Partition {
 
 // keepBackfilling returns once the store has every earlier version of its share. Servers of 0.5.0 cannot give those.
 func (s *Store) keepBackfilling() error {
-	for pause := firstBackfillPause; s.config.Backfill != nil; pause = min(2*pause, longestBackfillPause) {
-		unfilled := s.unfilled()
-		if len(unfilled) == 0 {
-			break
-		}
-		errs := make([]error, len(unfilled))
-		_ = host.Each(s.host, len(unfilled), max(s.config.Loaders, 1), func(i int) error { // one partition's failure stops no other
-			errs[i] = s.backfill(unfilled[i])
-			return nil
-		})
+	for pause := firstBackfillPause; s.config.Backfill != nil && len(s.unfilled()) > 0; pause = min(2*pause, longestBackfillPause) {
+		outcome := s.Backfill()
 		if err := s.Err(); err != nil {
 			return err
 		}
 		s.backfilled.Store(true)
-		s.config.Backfill.Ended(cmp.Or(errs...))
+		s.config.Backfill.Ended(outcome)
 		if err := s.rest(pause); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Backfill makes one attempt to copy the earlier versions that the store lacks. It is for a caller that does not call Run.
+func (s *Store) Backfill() error {
+	unfilled := s.unfilled()
+	errs := make([]error, len(unfilled))
+	_ = host.Each(s.host, len(unfilled), max(s.config.Loaders, 1), func(i int) error { // one partition's failure stops no other
+		errs[i] = s.backfill(unfilled[i])
+		return nil
+	})
+	return cmp.Or(errs...)
 }
 
 // backfill goes on with the next donor if one fails. It waits for none, since the partition's erasures wait for it.

@@ -1,6 +1,6 @@
 // Package past builds the history of a log that has not served yet, and lets clients visit it.
 //
-// A build has four steps, the same on one machine as on many:
+// A build has five steps, the same on one machine as on many:
 //
 //  1. Any machine proves a share of the labels, and sends each write and each leaf to the builder of
 //     its partition, which is one of the replicas that hold it.
@@ -10,6 +10,7 @@
 //     to every replica, which appends it to its log tree.
 //  4. The last head is signed. Each replica checks its files against it, and each sequencer starts
 //     from it.
+//  5. Each lookup server's machine writes that server's files, from the replicas' folders.
 package past
 
 import (
@@ -40,6 +41,8 @@ type Options struct {
 	// other machines must then build the same plan at the same time, and this one listens for them
 	// at its replicas' addresses. With an empty list, it only lends its cores.
 	Nodes []string
+	// Lookups has the lookup servers' files written too, so that they need not load. Their machines must then take part.
+	Lookups bool
 	// Cells, unless it is zero, leaves all but that many cells empty, to copy from their upstreams.
 	// Every builder talks to every replica that is built.
 	Cells int
@@ -62,7 +65,7 @@ type build struct {
 	net      rpc.Network
 	shares   []share
 
-	replicas, sequencers []*layout.Node // on this machine
+	replicas, sequencers, lookups []*layout.Node // on this machine
 }
 
 // Build writes a past into the data folders of the first log's replicas and sequencers, given the
@@ -98,6 +101,10 @@ func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
 		keys.log = new(*keys.log)
 		keys.log.Cells = keys.log.Cells[:o.Cells]
 	}
+	if !o.Lookups {
+		keys.log = new(*keys.log)
+		keys.log.Lookups = nil
+	}
 	net, shares := rpc.Network(folder.Net()), deal(keys.log)
 	if o.Mirror != nil {
 		mirror := o.Mirror.Layout().Logs[0]
@@ -105,12 +112,13 @@ func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
 		keys.log.Cells, keys.log.Sequencers = slices.Concat(mirror.Cells, keys.log.Cells), slices.Concat(mirror.Sequencers, keys.log.Sequencers)
 	}
 	o.Workers, o.Progress = cmp.Or(max(o.Workers, 0), runtime.GOMAXPROCS(0)), cmp.Or(o.Progress, io.Discard)
-	elsewhere := func(n *layout.Node) bool { return o.Nodes != nil && !slices.Contains(o.Nodes, n.Name) }
+	elsewhere := func(n *layout.Node) bool { return o.Nodes != nil && !slices.Contains(o.Nodes, n.Process()) }
 	return &build{
 		Plan: plan, Options: o, keys: keys, folder: folder, net: net, shares: shares,
 		preparer:   write.Preparer{VRF: kt.NewVRFKey(keys.config.Suite, keys.VRF), Placement: keys.PlacementKey()},
 		replicas:   slices.DeleteFunc(keys.log.Replicas(), elsewhere),
 		sequencers: slices.DeleteFunc(slices.Clone(keys.log.Sequencers), elsewhere),
+		lookups:    slices.DeleteFunc(slices.Clone(keys.log.Lookups), elsewhere),
 	}, plan.check(time.Now(), keys.config.MaxAhead)
 }
 
@@ -139,10 +147,11 @@ func (b *build) run(ctx context.Context) (head *epoch.Head, err error) {
 		return nil, err
 	}
 	defer h.close()
+	defer newLender(b, mux).close()
 	tasks := []func(context.Context) error{func(ctx context.Context) (err error) {
 		head, err = b.takePart(ctx, h)
 		return err
-	}}
+	}, b.fillLookups}
 	if slices.Contains(b.replicas, b.foremanNode()) {
 		f := newForeman(ctx, b, fail, mux)
 		tasks = append(tasks,
@@ -192,12 +201,11 @@ func (b *build) finish(ctx context.Context, g *genesis) error {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 	}
-	for _, n := range b.nodes() {
-		if _, err := call(ctx, b.net, finishedCall, b.foremanNode(), &n.Name); err != nil {
-			return err
-		}
-	}
-	return nil
+	nodes := b.nodes()
+	return host.Each(host.OS{}, len(nodes), len(nodes), func(i int) error {
+		_, err := call(ctx, b.net, finishedCall, b.foremanNode(), &nodes[i].Name)
+		return err
+	})
 }
 
 // work does jobs of a stage until all of them, on any machine, are done. It has one task more than

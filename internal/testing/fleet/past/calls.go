@@ -17,6 +17,8 @@ var (
 	copiedCall   = rpc.Method[epoch.Partition, rpc.None]{Name: "past-copied"}
 	genesisCall  = rpc.Method[rpc.None, genesis]{Name: "past-genesis"}
 	finishedCall = rpc.Method[string, rpc.None]{Name: "past-finished"}
+	lendableCall = rpc.Method[rpc.None, rpc.None]{Name: "past-lendable"}
+	filledCall   = rpc.Method[string, rpc.None]{Name: "past-filled"}
 	abortCall    = rpc.Method[string, rpc.None]{Name: "past-abort"}
 
 	// Every replica's machine answers these.
@@ -34,11 +36,12 @@ const (
 	hashingEntries
 	copyingFiles // it starts with buildingTrees, and runs beside the stages between
 	finishing
+	fillingLookups
 	stageCount
 )
 
 func (s stage) String() string {
-	return [...]string{"proving labels", "building trees", "hashing entries", "copying the last files", "finishing"}[s]
+	return [...]string{"proving labels", "building trees", "hashing entries", "copying the last files", "finishing", "filling lookup servers"}[s]
 }
 
 type workerID string

@@ -3,6 +3,7 @@ package past
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -57,18 +58,27 @@ func (b *build) data(n *layout.Node) string { return deploy.Data(b.bundle(n)) }
 // occupy keeps nodes out of this machine's folders while fill runs, if they are all empty.
 // It empties them again if fill fails.
 func (b *build) occupy(fill func() error) error {
+	folders := b.allLookupFolders()
+	for _, folder := range folders {
+		if err := os.MkdirAll(folder, 0o700); err != nil {
+			return err
+		}
+	}
 	for _, n := range b.nodes() {
-		lock, err := node.Lock(b.data(n))
+		folders = append(folders, b.data(n))
+	}
+	for _, folder := range folders {
+		lock, err := node.Lock(folder)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errServed, err)
 		}
 		defer lock.Close()
-		files, err := host.Dir(b.data(n)).List()
+		files, err := host.Dir(folder).List()
 		if err != nil {
 			return err
 		}
 		if len(files) > 0 {
-			return fmt.Errorf("%w: %s is not empty: use a new deployment", errServed, b.data(n))
+			return fmt.Errorf("%w: %s is not empty: use a new deployment", errServed, folder)
 		}
 	}
 	if err := fill(); err != nil {
@@ -83,6 +93,13 @@ func (b *build) undo() (err error) {
 	}
 	for _, n := range b.sequencers {
 		err = errors.Join(err, sequencer.Wipe(host.Dir(b.data(n))))
+	}
+	for _, folder := range b.allLookupFolders() {
+		names, listing := host.Dir(folder).List() // it was empty before the build
+		for _, name := range names {
+			err = errors.Join(err, host.Dir(folder).Remove(name))
+		}
+		err = errors.Join(err, listing)
 	}
 	return err
 }

@@ -61,6 +61,7 @@ func newForeman(ctx context.Context, b *build, fail context.CancelCauseFunc, mux
 		hashingEntries: {total: b.entryJobs(), most: runsAhead},
 		copyingFiles:   {total: partitions},
 		finishing:      {total: len(b.log.Replicas()) + len(b.log.Sequencers)},
+		fillingLookups: {total: len(b.log.Lookups)},
 	}
 	context.AfterFunc(ctx, func() { f.update(func() { f.failure = context.Cause(ctx) }) })
 	claimCall.Handle(mux, f.claim)
@@ -68,6 +69,8 @@ func newForeman(ctx context.Context, b *build, fail context.CancelCauseFunc, mux
 	copiedCall.Handle(mux, f.copied)
 	genesisCall.Handle(mux, f.awaitGenesis)
 	finishedCall.Handle(mux, f.finished)
+	lendableCall.Handle(mux, f.awaitLendable)
+	filledCall.Handle(mux, f.filled)
 	abortCall.Handle(mux, f.abort)
 	return f
 }
@@ -166,8 +169,25 @@ func (f *foreman) awaitGenesis(ctx context.Context, _ *rpc.None) (g *genesis, er
 	return g, err
 }
 
-func (f *foreman) finished(_ context.Context, node *string) (*rpc.None, error) {
+// finished answers when the build is over, since a replica's machine must stay until no lookup server needs it.
+func (f *foreman) finished(ctx context.Context, node *string) (*rpc.None, error) {
 	f.update(func() { f.count(report{finishing, *node}) })
+	over := false
+	if err := f.await(ctx, func() bool { return f.current() == stageCount }); err != nil {
+		f.update(func() { over = f.current() == stageCount }) // the foreman's own end is no failure
+		if !over {
+			return nil, err
+		}
+	}
+	return &rpc.None{}, nil
+}
+
+func (f *foreman) awaitLendable(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
+	return &rpc.None{}, f.await(ctx, func() bool { return f.current() > finishing })
+}
+
+func (f *foreman) filled(_ context.Context, node *string) (*rpc.None, error) {
+	f.update(func() { f.count(report{fillingLookups, *node}) })
 	return &rpc.None{}, nil
 }
 

@@ -37,7 +37,11 @@ func (f *foreman) watch(ctx context.Context, s stage, progress io.Writer) error 
 		now = f.stages[s]
 		return f.current() > s
 	}
-	for moved := time.Now(); time.Since(moved) < stallLimit; before = now {
+	limit := stallLimit
+	if s == fillingLookups { // whose jobs are whole servers
+		limit = time.Hour
+	}
+	for moved := time.Now(); time.Since(moved) < limit; before = now {
 		if err := f.changed.Until(ctx, host.OS{}, progressPeriod, over); !errors.Is(err, host.ErrTimeout) {
 			return err
 		}
@@ -46,5 +50,5 @@ func (f *foreman) watch(ctx context.Context, s stage, progress io.Writer) error 
 			moved = time.Now()
 		}
 	}
-	return fmt.Errorf("%s stopped at %d of %d jobs: is the build running for every replica and sequencer?", s, now.done, now.total)
+	return fmt.Errorf("%s stopped at %d of %d jobs: is the build running for every replica, sequencer and lookup server?", s, now.done, now.total)
 }

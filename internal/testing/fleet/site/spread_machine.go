@@ -78,11 +78,11 @@ func (m *Machine) Close() {
 // builtCells is how many cells are given the past. The rest copy it down the tree when they start.
 const builtCells = 15
 
-// Build creates this machine's part of both logs. Every machine that has a sequencer or one of the
+// Build creates this machine's part of both logs. Every machine that has a sequencer, a lookup server or one of the
 // old log's built cells or mirror must do so at the same time. Any other that does lends its cores.
 func (m *Machine) Build(ctx context.Context, progress io.Writer) error {
 	plan := past.Generated(m.spec.People(), m.spec.Heads, m.spec.PastEnd)
-	options := past.Options{Nodes: m.Nodes, Cells: max(builtCells, m.spec.Old.Cells), Progress: progress}
+	options := past.Options{Nodes: m.Nodes, Lookups: true, Cells: max(builtCells, m.spec.Old.Cells), Progress: progress}
 	if m.mirror != nil {
 		options.Mirror = m.mirror.Folder
 	}
