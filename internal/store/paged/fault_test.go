@@ -352,3 +352,27 @@ func TestTheHeapStaysWithinItsBudget(t *testing.T) {
 	}
 	s.catchUp()
 }
+
+func TestLargeEpochsDoNotHaveEveryShardRewrittenForEach(t *testing.T) {
+	const epochs = 20
+	s := newServer(t, 7, 2)
+	s.config.Share.Partitions, s.config.Memory = []epoch.Partition{0, 1, 2, 3}, 3<<20
+	s.catchUp()
+	s.valueBytes = 5000 // so that three epochs are most of the heap
+	for range epochs {
+		var writes []epoch.Write
+		for range 48 {
+			s.counts = append(s.counts, 0)
+			writes = append(writes, s.write(len(s.counts)-1, epoch.Value, 1))
+		}
+		s.commit(writes...)
+		must(0, s.try())
+		s.world.Sleep(time.Second)
+	}
+	for name := range s.disks()[0].Snapshot() {
+		var p, number int
+		if _, err := fmt.Sscanf(name, "tree-%d.%d.hot", &p, &number); err == nil && number > epochs {
+			t.Errorf("%d epochs have led to %s", epochs, name)
+		}
+	}
+}

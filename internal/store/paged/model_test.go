@@ -37,9 +37,10 @@ type model struct {
 	tamper func(method string, answer []byte)
 	mux    rpc.Mux
 	// feed has every epoch, but a loader is told that those before trimmed have gone.
-	feed    []signedEpoch
-	trimmed kt.Size
-	sealing bool // the next epoch is the last
+	feed       []signedEpoch
+	trimmed    kt.Size
+	sealing    bool // the next epoch is the last
+	valueBytes int  // by which the next values are longer than usual
 	// peer answers for another lookup server.
 	peer rpc.Mux
 }
@@ -102,7 +103,7 @@ func (m *model) write(label int, kind epoch.Kind, versions int) epoch.Write {
 		w.Steps = append(w.Steps, m.step(w.Label, v))
 	}
 	for range versions {
-		v, opened := m.counts[label], epoch.OpenedValue{Opening: kt.Opening(m.bytes(16)), Value: m.bytes(1 + m.IntN(99))}
+		v, opened := m.counts[label], epoch.OpenedValue{Opening: kt.Opening(m.bytes(16)), Value: m.bytes(1 + m.valueBytes + m.IntN(99))}
 		w.Leaves = append(w.Leaves, kt.Leaf{Key: m.step(w.Label, v).Key, Commitment: kt.Commit(opened.Opening, w.Label, v, opened.Value)})
 		w.Values = append(w.Values, opened)
 		m.counts[label]++

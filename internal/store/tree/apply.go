@@ -20,15 +20,15 @@ const leavesPerWorker = 256
 // Apply adds the leaves and writes of the epoch at Size, which must cover the tree's range. It passes over partitions that
 // were saved with that entry, and neither changes nor keeps the epoch.
 //
-// While the heap is over its budget, Apply first waits for Run to sweep. It does not wait if all fresh leaves are
-// unsettled, since no sweep could free those.
+// While the heap is over its budget, Apply first waits for Run to sweep. It does not wait if sweeps could
+// free less than half of the budget, since the rest is unsettled.
 func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	v := *t.view.Load()
 	if kt.Size(e.Position) != v.size || v.size == MaxSize || !e.Range.Covers(t.config.Range) {
 		return fmt.Errorf("epoch %d does not follow a tree of size %d, or lacks some of its partitions", e.Position, v.size)
 	}
 	err := t.changed.Until(ctx, t.host, host.Forever, func() bool {
-		return t.Err() != nil || t.freshBytes.Load() <= t.config.Budget || t.fullest().shard == nil
+		return t.Err() != nil || t.pressure() <= t.config.Budget || t.fullest().shard == nil
 	})
 	if err := cmp.Or(err, t.Err()); err != nil {
 		return err
@@ -44,6 +44,9 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	})
 	if err != nil {
 		return t.fail(err)
+	}
+	if grown := t.grown.Swap(0); v.size >= v.horizon.size() {
+		v.unsettled = append(slices.Clip(v.unsettled), grown)
 	}
 	v.size++
 	if err := t.show(&v, stamp(e.Position)); err != nil {
@@ -77,10 +80,26 @@ func (t *Tree) applyTo(p *partition, entry stamp, slice *epoch.Slice, h horizon)
 		root, err := w.insert(p.root.Load(), entry, w.sorted, h)
 		if err == nil {
 			p.root.Store(root)
-			t.freshBytes.Add(w.grown)
+			t.grow(w.grown)
 		}
 		return err
 	})
+}
+
+func (t *Tree) grow(bytes int64) {
+	t.freshBytes.Add(bytes)
+	t.grown.Add(bytes)
+}
+
+// pressure is the heap that counts against the budget: all that is fresh, but at most twice what is settled.
+// Otherwise a few epochs that filled the budget between them would have every shard rewritten for each epoch.
+func (t *Tree) pressure() int64 {
+	fresh := t.freshBytes.Load()
+	settled := fresh
+	for _, bytes := range t.view.Load().unsettled {
+		settled -= bytes
+	}
+	return min(fresh, 2*settled)
 }
 
 // workspace is the memory in which one task changes shards.

@@ -99,7 +99,7 @@ func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *w
 			return err
 		}
 		s.add(freshFront{item: item{write.Hash, w.encoded[:length], w.encoded[length:]}, entry: entry, erases: write.Kind == epoch.Erase})
-		t.freshBytes.Add(s.freshBytes() - before)
+		t.grow(s.freshBytes() - before)
 	}
 	return nil
 }

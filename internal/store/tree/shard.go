@@ -53,7 +53,7 @@ type freshLeaves struct {
 	count  int
 }
 
-const freshChunk = 128
+const freshChunk = 32
 
 func (f *freshLeaves) at(number int) *freshLeaf {
 	return &f.chunks[uint(number-1)/freshChunk][uint(number-1)%freshChunk]

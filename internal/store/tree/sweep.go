@@ -74,7 +74,7 @@ func (t *Tree) Sweep() error {
 // SweepIsDue reports whether Run would sweep now.
 func (t *Tree) SweepIsDue() bool {
 	c := t.fullest()
-	return c.shard != nil && isDue(c.share, t.freshBytes.Load(), t.config.Budget)
+	return c.shard != nil && isDue(c.share, t.pressure(), t.config.Budget)
 }
 
 // isDue decides whether to rewrite the fullest shard. It is due when the heap passes three quarters of its budget, which

@@ -84,6 +84,7 @@ type Tree struct {
 
 	view       atomic.Pointer[view]
 	freshBytes atomic.Int64
+	grown      atomic.Int64 // the part of freshBytes that the epoch at hand has added
 	hotBytes   atomic.Int64
 	failure    atomic.Pointer[error]
 	tabled     atomic.Pointer[[]kt.Position] // see Tabulate
@@ -97,6 +98,8 @@ type view struct {
 	horizon horizon
 	entries []stamp      // those below the size that the horizon keeps
 	tops    []*epoch.Top // of those entries; partitions outside the range are empty in them
+
+	unsettled []int64 // the heap that each entry after the horizon has added
 }
 
 // top returns nil unless the entry can be read.
@@ -213,7 +216,7 @@ func (t *Tree) Settle(entries []kt.Position) error {
 	case h.size() > before.size || !before.horizon.keepsAll(h):
 		return ErrNotKept
 	}
-	v := &view{size: before.size, horizon: h}
+	v := &view{size: before.size, horizon: h, unsettled: before.unsettled[h.size()-before.horizon.size():]}
 	for i, entry := range before.entries {
 		if h.keeps(entry) {
 			v.entries, v.tops = append(v.entries, entry), append(v.tops, before.tops[i])
@@ -307,7 +310,7 @@ func (t *Tree) Usage() Usage {
 }
 
 // Fullness returns the part of the budget that is in use.
-func (t *Tree) Fullness() float64 { return float64(t.freshBytes.Load()) / float64(t.config.Budget) }
+func (t *Tree) Fullness() float64 { return float64(t.pressure()) / float64(t.config.Budget) }
 
 // outgrowsCache reports whether a page that is about to be read may well be on the disk alone.
 func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }
