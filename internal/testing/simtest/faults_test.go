@@ -104,7 +104,8 @@ func (n *nemesis) take(thing string) bool {
 }
 
 func (n *nemesis) cut(m *sim.Machine, out, in bool) func() {
-	for _, other := range n.all() {
+	listed := n.all() // a witness may leave the layout before the cut ends, and be put back later
+	for _, other := range listed {
 		if out {
 			n.Net.Cut(m, other)
 		}
@@ -113,7 +114,7 @@ func (n *nemesis) cut(m *sim.Machine, out, in bool) func() {
 		}
 	}
 	return func() {
-		for _, other := range n.all() {
+		for _, other := range slices.Concat(listed, n.all()) {
 			n.Net.Mend(m, other)
 			n.Net.Mend(other, m)
 		}
