@@ -117,7 +117,7 @@ await >/dev/null
 
 begin start
 nodes=$(machine start --wait=false)
-if grep -qv -e lookup- <<<"$nodes"; then # lookup servers go on loading while the devices are made
+if grep -qv -e lookup- <<<"$nodes"; then # lookup servers catch up while the devices are made
 	machine start >/dev/null
 fi
 await >/dev/null

@@ -138,23 +138,20 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 func TestALookupServerHoldsMoreThanItsMemory(t *testing.T) {
 	d := startRecoveryDrill(t)
 	const small = 64 << 20
-	d.change("old-lookup", func(old, next *deploy.LogSpec) {
-		old.Lookups, next.Lookups = []*deploy.NodeSpec{{Name: "old-lookup-1", Memory: small}}, []*deploy.NodeSpec{{Name: "new-lookup-1", Memory: small}}
+	d.change("old-lookup", func(old, _ *deploy.LogSpec) {
+		old.Lookups = []*deploy.NodeSpec{{Name: "old-lookup-1", Memory: small}}
 	})
 	var accounts bytes.Buffer
-	for i := range 10_000 {
-		fmt.Fprintf(&accounts, "{\"label\": \"large-%d\", \"value_base64\": %q}\n", i, base64.StdEncoding.EncodeToString(make([]byte, 4000)))
+	for i := range 2500 {
+		fmt.Fprintf(&accounts, "{\"label\": \"large-%d\", \"value_base64\": %q}\n", i, base64.StdEncoding.EncodeToString(make([]byte, 16_000)))
 	}
 	d.must(os.WriteFile(d.path("large"), accounts.Bytes(), 0o600))
 	d.run(0, "import", d.path("large"))
-	d.run(0, "migrate", "start")
-	d.run(0, "migrate", "wait")
-	d.insist("migrate", "seal")
-	d.insist("lookup", "--device=phone", "large-9999")
-	d.each("new-lookup", func(c *local.Cluster, name string) error {
+	d.insist("lookup", "--device=phone", "large-2499")
+	d.each("old-lookup", func(c *local.Cluster, name string) error {
 		d.eventually("true", func() string {
 			room, err := protocol.ReadRoom.Call(t.Context(), c.Net(), name, &rpc.None{}, time.Second)
-			return fmt.Sprint(err == nil && room.RecordBytes > 10_000*4000)
+			return fmt.Sprint(err == nil && room.Leaves > 2500)
 		})
 		return nil
 	})

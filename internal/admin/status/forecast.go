@@ -66,20 +66,20 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	if p.Fenced == 0 {
 		f.Least += from.IdleLease
 	}
-	nodes := r.byName()
+	nodes, grown := r.byName(), map[string]int64{} // by process, since a shared lookup server's logs may fill one disk
 	f.addDisks(from, nodes, tombstoneBytes)
-	f.addLookups(from, nodes, 0)
+	f.addLookups(from, nodes, 0, grown)
 	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
 	record := meanRecord(from, nodes)
 	if p.Moved >= fairSample { // the old log's records are then partly tombstones, which are smaller than what is left to move
 		record = max(record, meanRecord(to, nodes))
 	}
-	f.addLookups(to, nodes, record)
+	f.addLookups(to, nodes, record, grown)
 	return f
 }
 
 // addLookups gives each server a version for every label that moves, and a record of some bytes for those in its share.
-func (f *Forecast) addLookups(log *layout.Log, nodes map[string]*Node, record int64) {
+func (f *Forecast) addLookups(log *layout.Log, nodes map[string]*Node, record int64, grown map[string]int64) {
 	for _, server := range log.Lookups {
 		room := nodes[server.Name].Memory
 		if room == nil {
@@ -87,6 +87,8 @@ func (f *Forecast) addLookups(log *layout.Log, nodes map[string]*Node, record in
 			continue
 		}
 		growth, free := room.Growth(int64(f.Labels), int64(f.Labels), record), max(room.Usable()-room.Held, 0)
+		growth += grown[server.Process()]
+		grown[server.Process()] = growth
 		f.Disks = append(f.Disks, Disk{server.Name, log.Name, uint64(growth), uint64(free), room.Trouble()})
 	}
 }

@@ -92,3 +92,15 @@ func TestAMoverThatLacksTheNewLogIsAnObstacle(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedLookupServerNeedsRoomForBothLogs(t *testing.T) {
+	from, to, server := logOfOneCell("old", "old"), logOfOneCell("new", "new"), &layout.Node{Identity: layout.Identity{Name: "lookup"}}
+	from.Lookups, to.Lookups = []*layout.Node{server.Instance(from)}, []*layout.Node{server.Instance(to)}
+	for free, fits := range map[int64]bool{30 << 20: false, 40 << 20: true} {
+		room := &protocol.Room{Budget: free, Partitions: 1}
+		report := &Report{Nodes: []*Node{{Name: "old"}, {Name: "new"}, {Name: "lookup.old", Memory: room}, {Name: "lookup.new", Memory: room}}}
+		if f := report.Forecast(from, to, move.Progress{Total: 100_000, Until: 100, Limit: 1}); (f.Err() == nil) != fits {
+			t.Errorf("with %d bytes free, the move gets %v", free, f.Err())
+		}
+	}
+}

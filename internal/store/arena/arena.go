@@ -6,11 +6,10 @@ package arena
 type Ref uint32
 
 const (
-	grain          = 32 // strings take up a multiple of it
-	firstBlock     = 512
-	slotBits       = 11
-	fullBlock      = grain << slotBits
-	blocksTogether = 8
+	grain      = 32 // strings take up a multiple of it
+	firstBlock = 512
+	slotBits   = 11
+	fullBlock  = grain << slotBits
 )
 
 // Blocks reads strings. A copy can read those that existed when it was made, while the arena grows.
@@ -28,11 +27,9 @@ func (b Blocks) From(r Ref) []byte {
 // Arena stores strings. Its zero value is empty.
 type Arena struct {
 	Blocks
-	used     int // of the last block
-	bytes    int64
-	spare    []byte  // for the next blocks
-	expected int     // bytes of blocks, of which no spare has yet been made
-	free     [][]Ref // by size in grains
+	used  int // of the last block
+	bytes int64
+	free  [][]Ref // by size in grains
 }
 
 // Bytes returns the memory held.
@@ -56,28 +53,10 @@ func (a *Arena) allocate(n int) Ref {
 	}
 	if len(a.Blocks) == 0 || a.used+n*grain > len(a.Blocks[len(a.Blocks)-1]) {
 		size := max(n*grain, min(max(int(a.bytes), firstBlock), fullBlock))
-		a.Blocks, a.used = append(a.Blocks, a.newBlock(size)), 0
+		a.Blocks, a.used, a.bytes = append(a.Blocks, make([]byte, size)), 0, a.bytes+int64(size)
 	}
 	a.used += n * grain
 	return Ref((len(a.Blocks)-1)<<slotBits | (a.used/grain - n))
-}
-
-// Expect says that at least so many bytes are about to be put. Their blocks are then allocated several at
-// a time. The collector spends as long on a small object as on a large one, and a lookup server has
-// over a hundred thousand blocks.
-func (a *Arena) Expect(bytes int) { a.expected = bytes }
-
-func (a *Arena) newBlock(size int) (block []byte) {
-	if size <= fullBlock && len(a.spare) == 0 && a.expected >= blocksTogether*fullBlock {
-		a.spare = make([]byte, blocksTogether*fullBlock)
-		a.bytes, a.expected = a.bytes+int64(len(a.spare)), a.expected-len(a.spare)
-	}
-	if size <= fullBlock && len(a.spare) > 0 {
-		block, a.spare = a.spare[:fullBlock:fullBlock], a.spare[fullBlock:]
-		return block
-	}
-	a.bytes, a.expected = a.bytes+int64(size), a.expected-size
-	return make([]byte, size)
 }
 
 // Free lets a later Put overwrite a string of the given length.

@@ -6,14 +6,13 @@ import (
 	"testing"
 )
 
-func TestExpectedStringsComeBackAndTakeLittleMore(t *testing.T) {
+func TestStringsComeBackAndTakeLittleMore(t *testing.T) {
 	const total = 3 << 20
 	var (
 		a       Arena
 		strings = map[Ref][]byte{}
 		random  = rand.NewChaCha8([32]byte{})
 	)
-	a.Expect(total)
 	for put := 0; put < total; {
 		s := make([]byte, 1+random.Uint64()%2000)
 		if len(strings)%1000 == 999 {
