@@ -13,7 +13,7 @@ const (
 	leastCopies = 2
 	// mostShares is the number of servers over which one copy of the records is spread, at most.
 	// Beyond that, more servers mean more copies, or a popular label would overload its holders.
-	mostShares = 4
+	mostShares = 8
 )
 
 // Entrances returns the nodes that phones are sent to: the lookup servers, if there are any.

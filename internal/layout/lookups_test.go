@@ -24,7 +24,7 @@ func shares(servers int) map[string][]epoch.Partition {
 }
 
 func TestLookupServersHaveEvenSharesOfTwoCopiesOrMore(t *testing.T) {
-	for servers, copies := range map[int]int{1: 1, 2: 2, 3: 2, 5: 2, 6: 2, 9: 2, 12: 3, 40: 10} {
+	for servers, copies := range map[int]int{1: 1, 2: 2, 3: 2, 5: 2, 6: 2, 9: 2, 23: 2, 24: 3, 40: 5} {
 		total, even := 0, 256*copies/servers
 		for name, share := range shares(servers) {
 			total += len(share)

@@ -118,7 +118,7 @@ func scanVersions(s *store.Store, q *versionsRequest, add func(tree.Place, []byt
 			at = q.from
 		}
 		for ; int(at.Version)+1 < stored.Count(); at.Version++ {
-			var v version
+			v := version{rung: rung{version: at.Version}}
 			if step, ok := stored.StoredStep(at.Version); ok {
 				v.setStep(&step)
 			}

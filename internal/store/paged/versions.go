@@ -14,7 +14,7 @@ import (
 // version is the record of a version before its label's last. Its position and commitment are its leaf's.
 // Both in files and between nodes it is:
 //
-//	a byte with the length of its VRF proof, and that proof, which is empty if no write brought it
+//	a byte with the length of its VRF proof, and that proof, which is empty if no write brought it, or if the label's front has it for good
 //	its search key, unless the proof is empty or gives that quickly
 //	its opening and its value, unless those were erased
 type version struct {
@@ -24,7 +24,11 @@ type version struct {
 }
 
 func (v *version) appendTo(out []byte) []byte {
-	out = append(append(append(out, byte(len(v.proof))), v.proof...), v.key...)
+	if v.version&(v.version+1) == 0 { // versions 0, 1, 3, 7 and so on are on every later ladder
+		out = append(out, 0)
+	} else {
+		out = append(append(append(out, byte(len(v.proof))), v.proof...), v.key...)
+	}
 	if len(v.value) == 0 {
 		return out
 	}

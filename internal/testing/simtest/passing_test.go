@@ -174,7 +174,7 @@ func TestLookupServersInAnyStateGetEveryRequestAnswered(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 20, cells: []int{2}, bits: 2})
+			c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 32, cells: []int{2}, bits: 2})
 			labels := c.accounts(8)
 			spoil(c, layout.Names(c.Layout.Logs[0].Lookups))
 			c.Sleep(time.Second)
