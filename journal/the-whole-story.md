@@ -117,7 +117,7 @@ We have not measured the wave on an auditor's word at full size, a tenth of full
 
 ### Sizing
 
-This is the cluster of the run above, [`deploy/fleet/234.toml`](../deploy/fleet/234.toml). Busy cores are the mean over that run, for all of a
+This is the cluster of the run above, `deploy/fleet/234.toml` of that time. Busy cores are the mean over that run, for all of a
 role's machines, and include the tunnels. Memory and disk are for each machine.
 
 | Role | Machines | Busy cores | Memory | Disk |

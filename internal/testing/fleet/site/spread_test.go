@@ -13,7 +13,7 @@ import (
 )
 
 func example(t testing.TB) []byte {
-	text, err := os.ReadFile("../../../../deploy/fleet/128.toml")
+	text, err := os.ReadFile("testdata/unshared.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -107,19 +107,19 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestASpecCanShareItsLookupServers(t *testing.T) {
-	spec, err := ReadSpec("../../../../deploy/fleet/128-shared.toml")
+	spec, err := ReadSpec("../../../../deploy/fleet/155.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := spec.Prepare(t.TempDir(), 51)
+	m, err := spec.Prepare(t.TempDir(), 54)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer m.Close()
-	if urls := layout.URLs(m.Layout().Instances(m.Nodes[0])); len(m.Nodes) != 1 || !slices.Equal(urls, []string{"https://machine51:7002/old", "https://machine51:7002/new"}) {
+	if urls := layout.URLs(m.Layout().Instances(m.Nodes[0])); len(m.Nodes) != 1 || !slices.Equal(urls, []string{"https://machine54:7002/old", "https://machine54:7002/new"}) {
 		t.Errorf("the last lookup machine has %v, at %v", m.Nodes, urls)
 	}
-	if model, err := spec.Model(0.01); err != nil || len(model.lookupMemory) != 10 {
+	if model, err := spec.Model(0.01); err != nil || len(model.lookupMemory) != 13 {
 		t.Errorf("its model is %v (%v)", model, err)
 	}
 }
