@@ -46,11 +46,9 @@ func startComparison(ctx context.Context, d *device, log int) *comparison {
 	m := &comparison{d: d, log: l.Identity}
 	switch now := d.options.Runtime.Now(); {
 	case l.Retired, l.Audited:
-	case l.View == nil, l.OwesComparison():
-		m.start(ctx)
-	case expectsDistinguished(&l, now.Add(-l.Config.Window)):
+	case l.View != nil && expectsDistinguished(&l, now.Add(-l.Config.Window)):
 		m.held = true
-	case expectsDistinguished(&l, now):
+	case l.View == nil, l.OwesComparison(), expectsDistinguished(&l, now):
 		m.start(ctx)
 	}
 	return m
