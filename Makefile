@@ -93,7 +93,7 @@ FROM ?= bin/keyferry-$(RELEASE)
 test-upgrade: $(FROM)
 	go test -count=1 -v -timeout 20m ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
 
-MODEL  ?= deploy/fleet/244.toml
+MODEL  ?= deploy/fleet/155.toml
 FACTOR ?= 32
 
 # The scale model. It needs root and 45 GB of disk. See cmd/keyferry-fleet/README.md.
