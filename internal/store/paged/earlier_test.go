@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -218,5 +219,20 @@ func TestHistoryIsMirroredOnlyWithRoomToSpare(t *testing.T) {
 		if startsMirror(c.versions, c.free) != c.mirrors {
 			t.Errorf("%+v is wrong", c)
 		}
+	}
+}
+
+// The next shard is written at a later size, and an erasure that came between is not applied to it again.
+func TestABackfillUsesNoPageFromBeforeItsSize(t *testing.T) {
+	first, second := epoch.LabelHash{1}, epoch.LabelHash{2}
+	stream := versionStream{fetch: func(q *versionsRequest) (*versionsPage, error) {
+		page := new(versionsPage)
+		page.add(tree.Place{Hash: second}, []byte{byte(q.size)})
+		return page, nil
+	}}
+	var got []byte
+	must(0, errors.Join(stream.label(first, 10, nil), stream.label(second, 11, func(record []byte) { got = record })))
+	if !bytes.Equal(got, []byte{11}) {
+		t.Errorf("the record is from size %d", got)
 	}
 }

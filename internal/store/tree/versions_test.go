@@ -231,3 +231,24 @@ func TestEarlierLevelsFollowFromTheLeaves(t *testing.T) {
 		}
 	})
 }
+
+func TestALabelThatABackfillHasPassedCanBeWithheld(t *testing.T) {
+	w := newWorld(t, 5, 100)
+	w.config.shape = usualShape
+	w.build(100, 100)
+	secret, once := []byte("....a secret"), false
+	must(t, w.tree.Backfill(0, func(hash epoch.LabelHash, _ kt.Size, add func([]byte)) error {
+		if once {
+			return nil
+		}
+		add(secret)
+		once = true
+		return w.tree.Withhold(hash)
+	}))
+	w.sweepWhileDue()
+	for name, file := range w.disk.Snapshot() {
+		if !once || bytes.Contains(file, secret) {
+			t.Fatalf("%s has the value, or no label was asked for", name)
+		}
+	}
+}

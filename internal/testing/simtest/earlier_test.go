@@ -175,6 +175,9 @@ func TestARestoredLookupServerShowsNoErasedValueOfASealedLog(t *testing.T) {
 	if c.checkWithheld(labels[0]); !c.reveals("old-lookup-1", labels[1]) {
 		t.Error("a server that cannot read the erasures does not have the replicas answer")
 	}
+	if _, err := c.erase(labels[2]); err == nil {
+		t.Error("a server that cannot read the erasures has confirmed one")
+	}
 	c.Net.Intercept = nil
 	c.awaitPurged(purgeTime, labels[0])
 	c.Sleep(time.Second)
