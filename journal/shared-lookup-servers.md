@@ -61,7 +61,10 @@ A manifest has the new format only if it has shared servers, so a roll can still
 
 ## What it costs
 
-A panic, or the kernel's killing the process, takes one server from both logs. A stolen bundle has both logs' VRF keys. Both logs fill one disk unless each has a mount.
+A panic, or the kernel's killing the process, takes one server from both logs. A stolen bundle has both logs' VRF keys. Both logs fill one disk unless each has a mount, so a move's forecast adds their growth.
+
+It saves no processor time at a small size. In one faults drill of each kind, with seed 1 and three cores, three shared servers used 0.50 cores and six unshared ones 0.53. Killing, pausing and cutting off one server
+lost 24, 48 and 64 lookups, against 22, 53 and 63. The gain that we expect is from not having to size each log for the whole load, and only a run at full size can show that: `deploy/fleet/128-shared.toml`.
 
 The simulator gives a machine one name, one set of calls and one disk, so it cannot host two real roles in one process. It runs the supervisor with scripted instances, and the role as before.
 Real processes cover the two together: `internal/admin/local/shared_test.go`, and the faults drill.
