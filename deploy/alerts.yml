@@ -113,6 +113,22 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk free, or will have none in three days."
 
+      # These wait, since an import or a move fills things at a rate that does not last.
+      - alert: KeyferryDiskFilling
+        expr: keyferry_node_disk_days < 14
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} will be full in {{ $value | humanize }} days."
+
+      # Leaving a log takes a move, and its seal waits for over a window.
+      - alert: KeyferryLogFilling
+        expr: max by (namespace, log) (keyferry_log_room_days < +Inf) < 60
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "Log {{ $labels.log }} will be full in {{ $value | humanize }} days, and then saves no update."
+
       - alert: KeyferryLookupMemoryLow
         expr: keyferry_lookup_held_bytes > 0.9 * keyferry_lookup_budget_bytes
         for: 5m

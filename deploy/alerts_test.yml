@@ -453,6 +453,21 @@ tests:
           - {labels: '{alertname="KeyferryNoLookupServer", log="new"}', value: 1}
           - {labels: '{alertname="KeyferryNodeDown", instance="l"}', value: 1}
 
+  - name: one disk and one log keep filling, through a replica's restart, and others fill only during a move
+    interval: 1m
+    input_series:
+      - {series: 'keyferry_node_disk_days{instance="a", log="old"}', values: 10x1500}
+      - {series: 'keyferry_node_disk_days{instance="c", log="new"}', values: 1x600 400x900}
+      - {series: 'keyferry_log_room_days{instance="a", log="old"}', values: 15x1500}
+      - {series: 'keyferry_log_room_days{instance="b", log="old"}', values: 15x700 Inf Inf 15x800}
+      - {series: 'keyferry_log_room_days{instance="c", log="new"}', values: 2x600 400x900}
+    promql_expr_test:
+      - expr: group by (alertname, log) (ALERTS{alertstate="firing", alertname=~".*Filling"})
+        eval_time: 24h30m
+        exp_samples:
+          - {labels: '{alertname="KeyferryDiskFilling", log="old"}', value: 1}
+          - {labels: '{alertname="KeyferryLogFilling", log="old"}', value: 1}
+
   - name: one server refuses lookups, and another only monitoring
     interval: 1m
     input_series:
