@@ -47,6 +47,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 func (s *session) openPresent(store *paged.Store, size kt.Size) error {
 	if !s.query.Labelled {
 		s.present.OpenTree(store, size)
+		s.present.Yield = s.query.Turn.Yield
 		return nil
 	}
 	if err := s.present.Open(store, s.query.Hash, size); err != nil {

@@ -17,10 +17,10 @@ import (
 var rootsCall = rpc.Method[blobs, blobs]{Name: "roots", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 
 const (
-	// partitionsPerStep is how many are read between two chances for lookups to go first.
-	partitionsPerStep = 16
-	gatherLimit       = 128 // entries in one request
-	rootsAtATime      = 16  // requests of one call, each of which may wait for the disk
+	// rootsPerStep is how many are read between two chances for lookups to go first.
+	rootsPerStep = 64
+	gatherLimit  = 128 // entries in one request
+	rootsAtATime = 16  // requests of one call, each of which may wait for the disk
 )
 
 // rootsRequest asks for a replica's share of the tops of some entries.
@@ -114,7 +114,7 @@ func (j *joiner) reset(all epoch.Range) {
 func (j *joiner) answer(q *rootsRequest, held Holdings, all epoch.Range) (rootsAnswer, error) {
 	j.reset(all)
 	for p := q.partitions.First; p < q.partitions.End; p++ {
-		if p%partitionsPerStep == 0 {
+		if int(p)%max(rootsPerStep/len(q.entries), 1) == 0 {
 			j.turn.Yield()
 		}
 		err := held.Roots(p, q.entries, func(i int, root epoch.Root) {

@@ -17,6 +17,9 @@ import (
 // at a time, and keeps its buffers for the next.
 type Reader struct {
 	Record
+	// Yield, if it is set, is called between the steps of reading a level. Close unsets it.
+	Yield func()
+
 	store *Store
 	size  kt.Size
 	tree  tree.Reader
@@ -81,7 +84,7 @@ func (r *Reader) OpenTree(s *Store, size kt.Size) {
 // Close drops what r holds of the store, which could otherwise outlive its replacement.
 func (r *Reader) Close() {
 	clear(r.found)
-	r.found, r.store = r.found[:0], nil
+	r.found, r.store, r.Yield = r.found[:0], nil, nil
 	r.clear()
 	r.tree.Reset(nil)
 }
@@ -91,9 +94,21 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	return refusal(r.tree.ReadPaths(queries, paths))
 }
 
+// nodesPerStep is how many of a level's nodes take about a quarter of a millisecond, if they must be hashed from their leaves.
+const nodesPerStep = 64
+
 // ReadLevel implements kt.LevelReader.
 func (r *Reader) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
-	return r.tree.ReadLevel(entry, under, nodes)
+	under *= max(len(nodes)/nodesPerStep, 1)
+	for step := range slices.Chunk(nodes, nodesPerStep) {
+		if !r.tree.ReadLevel(entry, under, step) {
+			return false
+		}
+		if under++; r.Yield != nil {
+			r.Yield()
+		}
+	}
+	return true
 }
 
 // Complete finds the leaves of the ladder's versions, and is given the VRF for any step that the record lacks.

@@ -265,3 +265,19 @@ func TestASmallStoreReadsMostOfTheLogTreeFromItsFile(t *testing.T) {
 	}
 	m.compare(s, m.frontier.Size, 100)
 }
+
+// A deep top takes tens of milliseconds to read, and lookups must not wait for all of it.
+func TestALongLevelIsReadInSteps(t *testing.T) {
+	m := newModel(t, 9, 0).grow(20, 4000)
+	s := must(m.load(m.config()))
+	steps := 0
+	r := Reader{Yield: func() { steps++ }}
+	r.OpenTree(s, s.Head().Size())
+	got, want := make([]kt.Hash, 2*nodesPerStep), make([]kt.Hash, 2*nodesPerStep)
+	if !r.tree.ReadLevel(s.Head().Position, 1, want) {
+		t.Fatal("the tree is too small for that level")
+	}
+	if !r.ReadLevel(s.Head().Position, 1, got) || !slices.Equal(got, want) || steps != 2 {
+		t.Errorf("the level came in %d steps, or is not the tree's", steps)
+	}
+}
