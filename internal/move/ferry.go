@@ -39,6 +39,7 @@ func (f *ferry) eachHolder(scan protocol.Scan, job func(source string, part prot
 func (f *ferry) target() string { return f.route.to.Replicas[draw()%len(f.route.to.Replicas)].Name }
 
 func (f *ferry) read(ctx context.Context, source string, scan *protocol.Scan) (*protocol.Page, error) {
+	scan.Publications = true
 	page, err := protocol.Frozen.Call(ctx, f.Net, source, scan, readLimit)
 	return page, f.scheduler.judge(source, err)
 }
@@ -114,7 +115,7 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 	if f.scheduler.judge(target, err) != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}
-	if err := cmp.Or(checkInclusion(config, inclusion, lookups), checkKeys(config, items, copies.Each)); err != nil {
+	if err := cmp.Or(CheckInclusion(config, inclusion, lookups), checkKeys(config, items, copies.Each)); err != nil {
 		f.Logger.Error("the new log's proof of some copies is wrong", "error", err)
 		return chain.Tombstone{}, f.scheduler.judge(target, err)
 	}
@@ -135,8 +136,8 @@ func checkKeys(config *kt.Configuration, items []protocol.Item, copies []protoco
 	return nil
 }
 
-// checkInclusion checks that the last entry of a signed head holds every leaf.
-func checkInclusion(config *kt.Configuration, in *protocol.Inclusion, leaves []kt.PrefixLookup) error {
+// CheckInclusion checks that the last entry of a signed head holds every leaf.
+func CheckInclusion(config *kt.Configuration, in *protocol.Inclusion, leaves []kt.PrefixLookup) error {
 	proof, _, err := kt.ReadPrefixProof(in.Proof)
 	if err != nil {
 		return err

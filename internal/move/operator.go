@@ -77,6 +77,9 @@ func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 		if err := o.carryDoubts(ctx, logs); err != nil {
 			return err
 		}
+		if err := o.carryRowsLost(ctx, logs); err != nil {
+			return err
+		}
 	}
 	return o.amend(ctx, logs.from, a)
 }

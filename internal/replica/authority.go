@@ -37,9 +37,9 @@ func (r *Replica) admitUsed(ctx context.Context, caller layout.Identity, labels 
 	return r.serveUsed(ctx, labels)
 }
 
-// admitInclude proves copies only to the movers that make them.
+// admitInclude proves copies only to the movers that make them, and rows to publishers.
 func (r *Replica) admitInclude(ctx context.Context, caller layout.Identity, keys *protocol.Keys) (*protocol.Inclusion, error) {
-	if caller.Role != layout.Operator && caller.Log != r.cell.Place().Log.Predecessor {
+	if caller.Role == layout.Mover && caller.Log != r.cell.Place().Log.Predecessor {
 		return nil, api.Errorf(api.Forbidden, "%s moves no labels into log %q", caller.Name, r.env.Self.Log)
 	}
 	return r.serveInclude(ctx, keys)

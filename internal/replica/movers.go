@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -37,6 +38,9 @@ func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protoc
 	for p := scan.Range.First; p < scan.Range.End && !page.More && err == nil; p++ {
 		err = v.Disk().ScanLive(p, scan.From, scan.To, v.Size(), page.add)
 	}
+	if page.published && !scan.Publications {
+		return nil, api.Errorf(api.Unavailable, "this mover would drop the labels' revisions: upgrade it")
+	}
 	return &page.Page, err
 }
 
@@ -44,19 +48,21 @@ type pager struct {
 	protocol.Page
 	labelsOnly bool
 	bytes      int
+	published  bool // some item has a publication
 }
 
 // add reports whether the page had room. A copy keeps its opening, by which its owner knows it for the same write.
-func (p *pager) add(label, value []byte, opening kt.Opening) bool {
+func (p *pager) add(label, value []byte, opening kt.Opening, published epoch.Publication) bool {
 	// A frozen value is erased only after its tombstone, so one that is gone needs no mover.
 	p.More = p.bytes > pageBytes || len(p.Items) == protocol.MaxPuts
 	if p.More || value == nil {
 		return !p.More
 	}
 	if p.labelsOnly {
-		value, opening = nil, kt.Opening{}
+		value, opening, published = nil, kt.Opening{}, epoch.Publication{}
 	}
-	p.Items = append(p.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Opening: opening})
+	p.Items = append(p.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Opening: opening, Published: published})
+	p.published = p.published || !published.IsZero()
 	p.bytes += len(label) + len(value)
 	return true
 }

@@ -28,7 +28,7 @@ const (
 // gated reports whether a change needs that word. A label with two versions has had it.
 func (c *change) gated() bool {
 	p := c.proposal
-	return c.due && !c.cleared && p.First <= 1 && len(p.Values) > 0 && (p.Kind == epoch.Value || p.Kind == epoch.Erase)
+	return c.due && !c.cleared && p.First <= 1 && (p.Kind == epoch.Value || p.Kind == epoch.Erase && len(p.Values) > 0)
 }
 
 // gate stops the changes to labels that still live in the previous log.

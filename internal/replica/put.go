@@ -93,7 +93,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
-		p := put{puts.Intent, item.Value, item.Opening, &results[i]}
+		p := put{puts.Intent, item.Value, item.Opening, item.Published, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared}
 	}
 	v, err := w.drive(ctx, changes, least)
@@ -158,10 +158,11 @@ func (w *writer) emptied(v *follow.View, hash epoch.LabelHash) (protocol.Moment,
 
 // put is one of the operator's writes.
 type put struct {
-	intent  protocol.Intent
-	value   []byte
-	opening kt.Opening // or zero
-	result  *protocol.PutResult
+	intent    protocol.Intent
+	value     []byte
+	opening   kt.Opening // or zero
+	published epoch.Publication
+	result    *protocol.PutResult
 }
 
 func (p put) rule(s *standing) *write.Draft {
@@ -192,9 +193,9 @@ func (p put) create(s *standing) *write.Draft {
 	case p.intent == protocol.Record:
 		return s.draft(epoch.Reserved, p.value)
 	case p.intent == protocol.Copy && p.opening != kt.Opening{}:
-		return s.add([]epoch.OpenedValue{{Opening: p.opening, Value: p.value}})
+		return s.publish([]epoch.OpenedValue{{Opening: p.opening, Value: p.value}}, p.published)
 	default:
-		return s.add(write.Open(p.value))
+		return s.publish(write.Open(p.value), p.published)
 	}
 }
 

@@ -187,7 +187,7 @@ func (w *workload) benchScan(b *testing.B, s *Store) {
 	b.Run("scan", func(b *testing.B) {
 		for b.Loop() {
 			from := epoch.Rank(w.pick.Uint64N(uint64(epoch.EndRank - width)))
-			must(b, s.ScanLive(0, from, from+width, s.Cursor().Heads, func(_, _ []byte, _ kt.Opening) bool { return true }))
+			must(b, s.ScanLive(0, from, from+width, s.Cursor().Heads, func(_, _ []byte, _ kt.Opening, _ epoch.Publication) bool { return true }))
 		}
 	})
 }

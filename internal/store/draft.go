@@ -60,12 +60,15 @@ func (d *draft) fill(w *checked.Writer) (err error) {
 	defer d.from.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	w.Pace = d.pace
+	published := d.labelsCopy.HasPublications()
+	d.labels.Published = published
 	w.Add([]byte(d.format()))
 	d.tree, err = d.treeCopy.Write(w, d.size, d.depth)
 	if err != nil {
 		return err
 	}
 	d.labels = d.labelsCopy.Write(w, d.depth)
+	d.labels.Published = published
 	piece := checked.Seal(wire.Append([]byte(d.format()), &d.footer), 0, 0)
 	w.Add(binary.LittleEndian.AppendUint32(piece, uint32(len(piece))))
 	w.Sum()

@@ -26,6 +26,10 @@ const (
 	baseFormat  checked.Format = "KFPARTN\x02"
 	deltaFormat checked.Format = "KFDELTA\x01"
 	trailerSize                = 4 + checked.Overhead
+
+	// A partition takes these formats with its first publication, so release 0.5.0 can read it until then.
+	publishedBaseFormat  checked.Format = "KFPARTN\x03"
+	publishedDeltaFormat checked.Format = "KFDELTA\x02"
 )
 
 // layerID tells one of a partition's layers from all others.
@@ -66,6 +70,10 @@ func (f *footer) Code(c *wire.Codec) {
 
 func (f *footer) format() checked.Format {
 	switch {
+	case f.labels.Published && f.depth > 0:
+		return publishedDeltaFormat
+	case f.labels.Published:
+		return publishedBaseFormat
 	case f.depth > 0:
 		return deltaFormat
 	case f.labels.Outdated:
@@ -119,6 +127,7 @@ func (l *layer) mapFile() (err error) {
 	// The copy is verified once and then kept, which would not be safe with mapped bytes.
 	piece := bytes.Clone(checked.Cut(l.mapped, end-int(binary.LittleEndian.Uint32(l.mapped[end:])), end))
 	l.labels.Outdated = bytes.HasPrefix(piece, []byte(outdatedFormat))
+	l.labels.Published = bytes.HasPrefix(piece, []byte(publishedBaseFormat)) || bytes.HasPrefix(piece, []byte(publishedDeltaFormat))
 	if err := parsePiece(l.name, l.format(), piece, &l.footer); err != nil {
 		return err
 	}

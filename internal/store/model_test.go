@@ -328,7 +328,7 @@ func (m *model) compareLabels(t testing.TB, s *Store, p epoch.Partition, size kt
 		t.Fatalf("partition %d at size %d has census %+v, want %+v", p, size, got, census)
 	}
 	slices.SortFunc(live, func(a, b *modelLabel) int { return bytes.Compare(a.hash[:], b.hash[:]) })
-	err := s.ScanLive(p, from, to, size, func(label, value []byte, opening kt.Opening) bool {
+	err := s.ScanLive(p, from, to, size, func(label, value []byte, opening kt.Opening, _ epoch.Publication) bool {
 		if len(live) == 0 || !bytes.Equal(label, live[0].label) {
 			t.Fatalf("the scan came to %q out of turn", label)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/labels"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -76,7 +77,7 @@ func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader fun
 // ScanLive shows visit, in order of rank until it returns false, a partition's users' labels with
 // ranks in [from, to) that had a version but no tombstone at the given size. The slices are valid
 // only during the visit. lastValue is nil if an erasure after that size has destroyed it.
-func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte, opening kt.Opening) bool) error {
+func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit labels.LiveVisitor) error {
 	return s.read(p, size, func(c *content) { c.labels.ScanLive(from, to, size, visit) })
 }
 

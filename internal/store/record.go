@@ -73,3 +73,6 @@ func (r *Record) StoredStep(v kt.Version) (step kt.Step, ok bool) {
 	r.read(func() { step, ok = r.record.Step(v) })
 	return step, ok
 }
+
+// Published returns the label's latest publication, and the first size that shows it. That may be beyond the record's own size.
+func (r *Record) Published() (epoch.Publication, kt.Size) { return r.record.Published() }

@@ -183,11 +183,11 @@ func TestABaseOfALaterFormatIsRefusedButNotAsDamage(t *testing.T) {
 	data := files[PartitionFile(0)]
 	end := len(data) - trailerSize
 	at := bytes.LastIndex(data, []byte(baseFormat))
-	data[at+len(baseFormat)-1]++
+	data[at+len(baseFormat)-1] = 4
 	checked.Seal(data[:end-checked.Overhead], at, 0)
 	disk := sim.NewDisk(1)
 	disk.Restore(files)
-	if _, err := Open(host.OS{}, disk, config); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format version 3") {
+	if _, err := Open(host.OS{}, disk, config); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format version 4") {
 		t.Fatal(err)
 	}
 }

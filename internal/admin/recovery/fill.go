@@ -140,9 +140,12 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 		item := protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}
 		// A copy keeps its opening, by which its owner knows it for the same write. The opening of an erased value must not survive.
 		last, _ := lastBeforeTombstone(record)
-		if opening, stored, _ := record.Value(last); bytes.Equal(stored, value) {
+		opening, stored, _ := record.Value(last)
+		intact := bytes.Equal(stored, value)
+		if intact {
 			item.Opening = opening
 		}
+		item.Published = f.source.publicationOfCopy(record, last, intact)
 		f.add(ctx, &f.copies, item, record.Tombstoned())
 	default:
 		f.mu.Lock()

@@ -128,6 +128,9 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
 		return err
 	}
+	if err := r.noteLostRows(ctx, plan); err != nil {
+		return err
+	}
 	// The newest log goes first. A copy never replaces one, so each label ends with its latest value.
 	for _, s := range plan.sources {
 		if err := r.fillFrom(ctx, s, p); err != nil {

@@ -63,6 +63,7 @@ type source struct {
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it
 
+	rowsLost   bool            // the recovery may lose entries, of this log or another
 	stolen     bool            // its key may have been, so nothing after its end is trusted
 	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value
 

@@ -38,7 +38,12 @@ type Write struct {
 	// Steps are the VRF evaluations that the label's record lacks, in order of version:
 	// those of the new versions and of the binary ladder for the greatest.
 	Steps []kt.Step
+	// Published, unless it is zero, replaces the label's publication. With it, a Value write may add no version.
+	Published Publication
 }
+
+// publishedFlag is added to the kind of a write that has a publication. Release 0.5.0 refuses such a write, and every other keeps its bytes.
+const publishedFlag Kind = 0x40
 
 // OpenedValue is a stored value, in its envelope, and the opening of its commitment.
 type OpenedValue struct {
@@ -49,7 +54,13 @@ type OpenedValue struct {
 // Code implements wire.Message.
 func (w *Write) Code(c *wire.Codec) {
 	c.Fixed(w.Hash[:])
-	wire.Uint(c, &w.Kind)
+	kind := w.Kind
+	if !w.Published.IsZero() {
+		kind |= publishedFlag
+	}
+	if wire.Uint(c, &kind); c.Reading() {
+		w.Kind, w.Published = kind&^publishedFlag, Publication{}
+	}
 	wire.Uint(c, &w.Checked)
 	wire.Uint(c, &w.First)
 	wire.Slice(c, &w.Leaves, CodeLeaf)
@@ -59,6 +70,10 @@ func (w *Write) Code(c *wire.Codec) {
 	})
 	c.Bytes(&w.Label)
 	wire.Slice(c, &w.Steps, CodeStep)
+	if kind&publishedFlag != 0 {
+		w.Published.Code(c)
+		c.Require(w.Kind == Value && !w.Published.IsZero())
+	}
 	c.Require(w.Kind <= Erase && len(w.Leaves) == len(w.Values))
 }
 

@@ -22,6 +22,8 @@ type Draft struct {
 	Label  []byte
 	First  kt.Version // the number of versions that the label has
 	Values []epoch.OpenedValue
+	// Published, unless it is zero, replaces the label's publication.
+	Published epoch.Publication
 }
 
 // Stored returns a VRF evaluation that a label's record already holds.
@@ -42,7 +44,7 @@ func Open(values ...[]byte) []epoch.OpenedValue {
 // so that looking the label up takes no curve arithmetic. An earlier call of Steps may have
 // them ready.
 func (p *Preparer) Prepare(d Draft, stored Stored, ready ...kt.Step) epoch.Write {
-	w := epoch.Write{Hash: p.Placement.Hash(d.Label), Kind: d.Kind, First: d.First, Values: d.Values, Label: d.Label}
+	w := epoch.Write{Hash: p.Placement.Hash(d.Label), Kind: d.Kind, First: d.First, Values: d.Values, Label: d.Label, Published: d.Published}
 	if len(d.Values) == 0 {
 		return w
 	}

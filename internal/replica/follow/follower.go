@@ -81,6 +81,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
+		state.ReadsRevisions = true
 		return &state, nil
 	})
 	f.measure(env.Metrics)

@@ -93,6 +93,9 @@ func appendDigested(out []byte, w *epoch.Write) []byte {
 	for i := range w.Leaves {
 		out = append(append(out, w.Leaves[i].Key[:]...), w.Leaves[i].Commitment[:]...)
 	}
+	if !w.Published.IsZero() {
+		out = wire.Append(out, &w.Published)
+	}
 	return out
 }
 

@@ -10,8 +10,8 @@ import (
 // A delta has what labels gained since the layer below, and repeats nothing of that layer. Its
 // sections are those of a base, but a past starts at the first version that gained anything, and:
 //
-//	front: label length (1) and label if the label is new, or else a zero; versions, twice those
-//	       erased plus one if tombstoned; the past's first version; a version, a length and a piece
+//	front: label length (1) and label if the label is new, or else a zero; summary;
+//	       the past's first version; a version, a length and a piece
 //	       for each rung that gained anything; the offset of the past's table if there is one; checksum
 //
 // Every version has its commitment, since computing it would take the label.

@@ -19,9 +19,11 @@ import (
 //
 //	past:        a piece and a checksum for each version but the last, then a table of how far
 //	             before the table each of them starts
-//	front:       label length (1), label, versions, twice those erased plus one if tombstoned,
+//	front:       label length (1), label, summary,
 //	             a length and a piece for each rung of the last version's ladder,
 //	             the offset of the past's table if there is one, checksum
+//	summary:     versions, twice those erased plus one if tombstoned; if publishedFlag is added to
+//	             that, then the publication's two numbers and the size at which it was written
 //	index entry: label hash, offset of its front, checksum
 //
 // Offsets and distances take five bytes, and the other numbers are varints. Reading a version
@@ -31,6 +33,8 @@ const (
 	hashSize   = len(epoch.LabelHash{})
 	entrySize  = hashSize + offsetSize + checked.Overhead
 	mostRungs  = 64
+
+	publishedFlag = 1 << 33
 )
 
 var le = binary.LittleEndian
@@ -74,6 +78,9 @@ type summary struct {
 	// withheld is like erased, for an erasure after the seal. The final head has fixed the digest,
 	// so neither that nor a base has it: a base just lacks the values.
 	withheld kt.Version
+
+	publishedAt kt.Size // the first that shows the publication
+	published   epoch.Publication
 }
 
 func (s summary) appendTo(out []byte) []byte {
@@ -81,12 +88,26 @@ func (s summary) appendTo(out []byte) []byte {
 	if s.tombstoned {
 		state++
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(out, uint64(s.count)), state)
+	out = binary.AppendUvarint(out, uint64(s.count))
+	if s.published.IsZero() {
+		return binary.AppendUvarint(out, state)
+	}
+	return s.appendPublication(binary.AppendUvarint(out, state|publishedFlag))
+}
+
+func (s summary) appendPublication(out []byte) []byte {
+	out = binary.AppendUvarint(binary.AppendUvarint(out, s.published.Next), uint64(s.published.Versions))
+	return binary.AppendUvarint(out, uint64(s.publishedAt))
 }
 
 func (c *cursor) summary() summary {
 	count, state := c.number(), c.number()
-	return summary{count: kt.Version(count), erased: kt.Version(state >> 1), tombstoned: state%2 == 1}
+	s := summary{count: kt.Version(count), erased: kt.Version(state >> 1), tombstoned: state%2 == 1}
+	if state&publishedFlag != 0 {
+		s.published = epoch.Publication{Next: uint64(c.number()), Versions: kt.Version(c.number())}
+		s.publishedAt = kt.Size(c.number())
+	}
+	return s
 }
 
 // hasPast reports whether the label has versions from the given one on, other than its last.

@@ -13,6 +13,7 @@ type layer struct {
 	bits                 epoch.Bits
 	pasts, fronts, index []byte
 	outdated, delta      bool
+	published            bool // its records may have publications
 	guide                *Guide
 }
 

@@ -75,7 +75,7 @@ func (r *Record) extend(s summary, label []byte, first kt.Version) {
 	r.summary, r.first = s, min(r.first, first)
 }
 
-// rewind hides the versions that came at or after a size. It does not undo an erasure.
+// rewind hides the versions that came at or after a size. It does not undo an erasure or a publication.
 func (r *Record) rewind(size kt.Size) {
 	later := func(v int) bool { return r.Position(kt.Version(v)).Size() > size }
 	if r.count > 0 && later(int(r.count)-1) {
@@ -116,6 +116,9 @@ func (r *Record) Count() int { return int(r.count) }
 
 // Tombstoned reports whether the last version is a tombstone.
 func (r *Record) Tombstoned() bool { return r.tombstoned }
+
+// Published returns the label's latest publication, and the first size that shows it. That may be beyond the record's own size.
+func (r *Record) Published() (epoch.Publication, kt.Size) { return r.published, r.publishedAt }
 
 // Position returns the entry that added an existing version.
 func (r *Record) Position(v kt.Version) kt.Position {

@@ -135,16 +135,19 @@ func (t *Table) loadLabel(r *Record, l label) {
 	}
 }
 
+// LiveVisitor is shown all that a copy of a label needs. It returns false to end the scan.
+type LiveVisitor func(label, lastValue []byte, opening kt.Opening, published epoch.Publication) bool
+
 // ScanLive shows visit, in order of rank until it returns false, the users' labels with ranks in
 // [from, to) that had a version but no tombstone at the given size. A value that was erased is nil.
-func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte, opening kt.Opening) bool) {
+func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit LiveVisitor) {
 	var r Record
 	t.Scan(&r, from, to, size, func(*epoch.LabelHash) bool {
 		if r.tombstoned || chain.IsReserved(r.label) {
 			return true
 		}
 		opening, value, _ := r.Value(r.count - 1)
-		return visit(r.label, value, opening)
+		return visit(r.label, value, opening, r.published.OfCopy(r.count-1))
 	})
 }
 

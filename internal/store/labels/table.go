@@ -88,7 +88,9 @@ func New(bits epoch.Bits) *Table {
 // Layout locates a table in its file.
 type Layout struct {
 	// Outdated is for a file in the format of 0.1.0, which has no pasts. Set it before decoding.
-	Outdated                  bool
+	Outdated bool
+	// Published is for a file whose records may have publications. Like Outdated, it is told by the file's format.
+	Published                 bool
 	pasts, fronts, index, end int64
 }
 
@@ -112,7 +114,7 @@ func (l *Layout) Offsets() (pasts, fronts, index, end int64) {
 func (l *Layout) layer(bits epoch.Bits, file []byte) layer {
 	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
 	return layer{
-		bits: bits, outdated: l.Outdated,
+		bits: bits, outdated: l.Outdated, published: l.Published,
 		pasts: section(l.pasts, l.fronts), fronts: section(l.fronts, l.index), index: section(l.index, l.end),
 	}
 }
@@ -127,7 +129,7 @@ func (t *Table) Stack(file []byte, l *Layout, guide *Guide) {
 
 // Memory returns about the bytes held for changes since the top layer. Only the writer may call it.
 func (t *Table) Memory() int64 {
-	const perLabel, perPiece = 140, 28 // in maps of average fullness
+	const perLabel, perPiece = 164, 28 // in maps of average fullness
 	return t.arena.Bytes() + int64(len(t.changes)*perLabel+len(t.pieces)*perPiece)
 }
 
@@ -139,6 +141,16 @@ func (t *Table) Snapshot() *Table {
 	}
 }
 
+// HasPublications reports whether some record may have a publication. The table must be a snapshot.
+func (t *Table) HasPublications() bool {
+	for i := range t.changes {
+		if !t.changes[i].published.IsZero() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.layers, func(b layer) bool { return b.published })
+}
+
 // errMisfit reports a write that does not continue its label's record.
 var errMisfit = errors.New("a write does not continue its label's record")
 
@@ -146,7 +158,7 @@ var errMisfit = errors.New("a write does not continue its label's record")
 func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
 	var r Record
 	t.load(&r, &w.Hash)
-	after, ok := r.after(w)
+	after, ok := r.after(entry, w)
 	if !ok {
 		return errMisfit
 	}
@@ -199,8 +211,11 @@ func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally)
 }
 
 // after returns the summary that a write would leave, and whether it fits the record.
-func (r *Record) after(w *epoch.Write) (s summary, ok bool) {
-	s, ok = r.summary, w.Kind == epoch.Erase && w.First <= r.count
+func (r *Record) after(entry kt.Position, w *epoch.Write) (s summary, ok bool) {
+	s, ok = r.summary, w.Kind == epoch.Erase && w.First <= r.count || w.OnlyRevises() && w.First == r.count && r.count > 0
+	if !w.Published.IsZero() {
+		s.published, s.publishedAt = w.Published, entry.Size()
+	}
 	if len(w.Values) > 0 {
 		s.count, s.tombstoned = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone
 		ok = w.First == r.count && s.count > r.count

@@ -48,10 +48,14 @@ func (t *Tally) addStep(hash *epoch.LabelHash, s *kt.Step) {
 
 func (s summary) appendFact(out []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(out, uint32(s.count)), uint32(s.erased))
+	var flags byte
 	if s.tombstoned {
-		return append(out, 1)
+		flags = 1
 	}
-	return append(out, 0)
+	if !s.published.IsZero() {
+		out, flags = s.appendPublication(out), flags|2
+	}
+	return append(out, flags)
 }
 
 // replace changes a label's summary. One with no versions stands for no record.

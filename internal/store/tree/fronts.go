@@ -90,6 +90,9 @@ func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *w
 	}
 	for i := range writes {
 		write, s := &writes[i], p.frontsOf(writes[i].Hash)
+		if write.OnlyRevises() { // only voters keep revisions
+			continue
+		}
 		front, _ := s.find(write.Hash, MaxSize, false) // no erasure follows the latest
 		if w.encoded, err = t.config.Follow(w.encoded[:0], front, write); err != nil || len(w.encoded) == 0 {
 			return cmp.Or(err, ErrBadFront)

@@ -15,7 +15,7 @@ var (
 	// Frozen lists labels of the replica's own partitions that still wait for their tombstones.
 	Frozen = rpc.Method[Scan, Page]{Name: "frozen", Callers: movers}
 	// Include proves where the searches for some keys end in the latest head.
-	Include = rpc.Method[Keys, Inclusion]{Name: "include", Callers: movers, Foreign: true}
+	Include = rpc.Method[Keys, Inclusion]{Name: "include", Callers: []layout.Role{layout.Mover, layout.Publisher}, Foreign: true}
 	// Echo returns what it is sent, which shows a mover that large messages pass both ways. A replica of 0.5.0 lacks it.
 	Echo = rpc.Method[[]byte, []byte]{Name: "echo", Callers: movers, Foreign: true}
 	// Left asks the previous log whether each label has left it, by a tombstone or by the seal.
@@ -31,6 +31,8 @@ type Scan struct {
 	MinSize  kt.Size // of the head to read at, which must have fenced To
 	// Ahead asks for the labels alone, of ranks that need only have been announced.
 	Ahead bool
+	// Publications says that the caller carries those along. A mover of release 0.5.0 does not, and gets no label that has one.
+	Publications bool
 }
 
 // Page is the start of a scan's result, each label with its last value.
@@ -44,6 +46,11 @@ func (p *Page) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.More)
 	codeOpenings(c, p.Items)
+	if published := anyPublished(p.Items); !c.Reading() || c.Unread() > 0 { // release 0.5.0 ends here
+		if c.Bool(&published); published {
+			codePublications(c, p.Items)
+		}
+	}
 }
 
 // Keys is distinct search keys, and the least size at which to look for them.

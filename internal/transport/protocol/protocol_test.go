@@ -15,10 +15,11 @@ import (
 )
 
 var (
-	leaf  = kt.Leaf{Key: kt.SearchKey{1}, Commitment: kt.Hash{2}}
-	item  = Item{[]byte("label"), []byte("value"), kt.Opening{1}}
-	state = epoch.State{Root: epoch.Root{Population: 1, Hash: kt.Hash{3}, Lone: leaf}, Digest: kt.Hash{4}, Census: epoch.Census{Labels: 3, Live: 2, Versions: 5}}
-	write = epoch.Write{
+	leaf      = kt.Leaf{Key: kt.SearchKey{1}, Commitment: kt.Hash{2}}
+	item      = Item{[]byte("label"), []byte("value"), kt.Opening{1}, epoch.Publication{}}
+	published = Item{item.Label, item.Value, item.Opening, epoch.Publication{Next: 2, Versions: 1}}
+	state     = epoch.State{Root: epoch.Root{Population: 1, Hash: kt.Hash{3}, Lone: leaf}, Digest: kt.Hash{4}, Census: epoch.Census{Labels: 3, Live: 2, Versions: 5}}
+	write     = epoch.Write{
 		Hash: epoch.LabelHash{1}, Kind: epoch.Tombstone, Checked: 9, First: 2, Label: item.Label, Leaves: []kt.Leaf{leaf},
 		Values: []epoch.OpenedValue{{Opening: kt.Opening{1}, Value: item.Value}}, Steps: []kt.Step{{Version: 3, Key: leaf.Key, Proof: []byte{1}}},
 	}
@@ -29,7 +30,11 @@ var (
 
 // examples has every message, with every field set.
 var examples = []wire.Message{
-	&Page{[]Item{item}, true},
+	&Page{[]Item{published}, true},
+	&Puts{Copy, []Item{published}, true},
+	&Writes{{Label: item.Label, Leaves: write.Leaves, Values: write.Values, Steps: write.Steps, Published: published.Published}},
+	&RowBatch{[]Row{{item.Label, item.Value, MaxRevision, true, 2}}, true},
+	&RowResults{1, []RowResult{{RowRecovered, 2, 3, kt.Opening{4}, []byte("proof")}}, "busy"},
 	&Keys{[]kt.SearchKey{leaf.Key}, 1},
 	&Inclusion{head, []kt.Hash{{1}}, 2, []byte{3}},
 	&Labels{[][]byte{item.Label}, true},
@@ -71,8 +76,12 @@ func addedSince(example wire.Message) []int {
 		return []int{len(wire.Append(nil, &example.TokenKeys))}
 	case *Submission:
 		return []int{1 + len(wire.Append(nil, &example.TokenKeys[0]))}
-	case *Page, *Puts:
-		return []int{2 + len(kt.Opening{})}
+	case *Page:
+		return []int{3, 3 + 2 + len(kt.Opening{})}
+	case *Puts:
+		if !anyPublished(example.Items) {
+			return []int{2 + len(kt.Opening{})}
+		}
 	}
 	return nil
 }

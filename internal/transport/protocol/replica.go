@@ -24,13 +24,13 @@ var (
 	}
 	// ReadRecord returns the record under one reserved label, without its envelope or a proof,
 	// from a head that was the latest during the call. It fails with api.NotFound if there is none.
-	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Mover, layout.Registrar, layout.Viewer}}
+	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Mover, layout.Registrar, layout.Viewer, layout.Publisher}}
 	// RootAt describes the head at a size that the replica has reached.
 	RootAt = rpc.Method[kt.Size, PastHead]{Name: "root-at"}
 	// ReplicaStatus is answered at any time, even before the replica serves.
 	ReplicaStatus = rpc.Method[rpc.None, ReplicaState]{
 		Name: "replica-status", Foreign: true,
-		Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar, layout.Viewer},
+		Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar, layout.Viewer, layout.Publisher},
 	}
 )
 
@@ -129,6 +129,8 @@ type Item struct {
 	Value []byte
 	// Opening, unless it is zero, is the one that a Copy is to have. Only a Page and Puts carry it.
 	Opening kt.Opening
+	// Published is the publication that a Copy or a Create is to have. It is carried likewise.
+	Published epoch.Publication
 }
 
 // Code implements wire.Message.
@@ -176,12 +178,24 @@ type Puts struct {
 	Here   bool // forbids passing the items on
 }
 
+// publishedIntent is added to the intent of items that have publications. Release 0.5.0 then refuses them, and does not drop those.
+const publishedIntent Intent = 0x40
+
 // Code implements wire.Message.
 func (p *Puts) Code(c *wire.Codec) {
-	wire.Uint(c, &p.Intent)
+	intent := p.Intent
+	if anyPublished(p.Items) {
+		intent |= publishedIntent
+	}
+	if wire.Uint(c, &intent); c.Reading() {
+		p.Intent = intent &^ publishedIntent
+	}
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.Here)
 	codeOpenings(c, p.Items)
+	if intent&publishedIntent != 0 {
+		codePublications(c, p.Items)
+	}
 	c.Require(p.Intent <= Precompute && len(p.Items) <= MaxPuts)
 }
 
@@ -271,6 +285,8 @@ type ReplicaState struct {
 	Unready bool `json:"unready,omitempty"`
 	// Strained says that lookups or updates have lately waited long for its processors.
 	Strained bool `json:"strained,omitempty"`
+	// ReadsRevisions is false in release 0.5.0, which cannot follow a log past a write that has a publication.
+	ReadsRevisions bool `json:"reads_revisions,omitempty"`
 	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".
 	Waiting string `json:"waiting,omitempty"`
 }

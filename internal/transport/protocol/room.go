@@ -7,7 +7,7 @@ import (
 )
 
 // ReadRoom asks a lookup server about its disk. One that is still loading refuses, and one of 0.5.0 tells of its memory instead.
-var ReadRoom = rpc.Method[rpc.None, Room]{Name: "room", Foreign: true, Callers: []layout.Role{layout.Mover, layout.Viewer}}
+var ReadRoom = rpc.Method[rpc.None, Room]{Name: "room", Foreign: true, Callers: []layout.Role{layout.Mover, layout.Viewer, layout.Publisher}}
 
 // Room is the size of a lookup server's files, and the size at which its disk is full.
 type Room struct {

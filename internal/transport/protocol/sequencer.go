@@ -57,7 +57,7 @@ var (
 
 // SequencerStatus is answered by any sequencer, from its own state.
 var SequencerStatus = rpc.Method[rpc.None, SequencerState]{
-	Name: "sequencer-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Mover},
+	Name: "sequencer-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Mover, layout.Publisher},
 }
 
 // Limits of the calls above.

@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// A recovery that loses entries may lose a label's greatest revision, or the whole label. A late row could then pass for
+// a new one. So unless the recovery is known to lose nothing, the target refuses each label's rows until one names its version.
+
+// noteLostRows comes before any copy. If entries may be lost, it records that in the target, and has the copies say so too.
+func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
+	if len(r.Lost) == 0 && !r.Stolen && !slices.ContainsFunc(p.abandoned, func(log string) bool { return !r.isComplete(ctx, p.source(log)) }) {
+		return nil
+	}
+	for _, s := range p.sources {
+		s.rowsLost = true
+	}
+	_, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RowsLost()})
+	return err
+}
+
+// publicationOfCopy returns the publication for the copy of a version. The copy is intact unless a mark of erasure takes its place.
+// A revision from after the source's end still outranks the earlier ones, unless a thief may have written it.
+func (s *source) publicationOfCopy(record *store.Record, copied kt.Version, intact bool) epoch.Publication {
+	switch published, since := record.Published(); {
+	case s.stolen && since > s.end.Size:
+		return epoch.Publication{}
+	case s.rowsLost || !intact:
+		return published.WithoutValue()
+	default:
+		return published.OfCopy(copied)
+	}
+}
+
+// isComplete reports whether a source is known to have every head that its log signed. Most witnesses reserved
+// each of those, so that is known if most have reserved nothing beyond the source's end.
+func (r *Recovery) isComplete(ctx context.Context, s *source) bool {
+	if s == nil {
+		return false
+	}
+	within := func(c protocol.Checkpoint) bool {
+		return 0 < c.Size && c.Size <= s.end.Size && kt.LogRoot(s.holders[0].Log(), c.Size) == c.Root
+	}
+	agreeing := 0
+	for _, state := range r.witnessed(ctx, s.log) {
+		// A witness that has restarted may have an old disk. A trial cluster's folder is taken as it is.
+		if state != nil && (state.Warm || r.Stopped != nil) && state.Reserved.Size > 0 && within(state.Latest()) {
+			agreeing++
+		}
+	}
+	return 2*agreeing > len(s.log.Witnesses)
+}

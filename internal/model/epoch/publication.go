@@ -1,0 +1,41 @@
+package epoch
+
+import (
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// Publication is what a log remembers of the rows that an account service has published for one label.
+// Voters keep it with the label's record, and phones never see it. It is zero for a label that only phones have written.
+type Publication struct {
+	// Next is one more than the greatest revision, or zero if the label was imported without one. It never falls.
+	Next uint64
+	// Versions is how many versions the label had once that revision was committed. While it has just so many,
+	// its value is that revision's. Any other write ends that by adding a version, and so need not know of publishing.
+	Versions kt.Version
+}
+
+// Code implements wire.Message.
+func (p *Publication) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Next)
+	wire.Uint(c, &p.Versions)
+}
+
+// IsZero reports whether nothing was published.
+func (p Publication) IsZero() bool { return p == Publication{} }
+
+// OfCopy returns the publication for another log, whose version 0 is a copy of the given version.
+func (p Publication) OfCopy(copied kt.Version) Publication {
+	if p.Versions == copied+1 {
+		return Publication{Next: p.Next, Versions: 1}
+	}
+	return p.WithoutValue()
+}
+
+// WithoutValue keeps the greatest revision, and says that no version is known to hold its value.
+func (p Publication) WithoutValue() Publication { return Publication{Next: p.Next} }
+
+// OnlyRevises reports whether a write changes a label's publication and nothing that a phone can see.
+func (w *Write) OnlyRevises() bool {
+	return w.Kind == Value && len(w.Values) == 0 && !w.Published.IsZero()
+}

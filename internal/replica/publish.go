@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/write"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// servePublish implements protocol.Publish.
+func (w *writer) servePublish(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
+	for _, row := range rows.Each {
+		if err := cmp.Or(checkLabel(row.Label, false), query.CheckValue(row.Value, chain.KindUser)); err != nil {
+			return nil, err
+		}
+	}
+	if rows.Here {
+		return w.publishHere(ctx, rows)
+	}
+	var mu sync.Mutex
+	all := &protocol.RowResults{Each: make([]protocol.RowResult, len(rows.Each))}
+	return partly(all, w.cell.Scatter(ctx, cell.Scatter{
+		Pieces: cell.Count(len(rows.Each)), Patience: putPatience,
+		Partition: func(i int) epoch.Partition { return w.partitionOf(rows.Each[i].Label) },
+		Do: func(g cell.Group, limit time.Duration) error {
+			part := protocol.RowBatch{Each: cell.Pick(g, rows.Each), Here: true}
+			results, err := cell.Ask(ctx, w.cell, protocol.Publish, w.publishHere, g.Holder, &part, limit)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			all.Size, all.Obstacle = max(all.Size, results.Size), cmp.Or(all.Obstacle, results.Obstacle)
+			return cell.Spread(g, results.Each, all.Each)
+		},
+	}))
+}
+
+// partly keeps the outcomes of the rows that were settled before an error, if any was.
+func partly(results *protocol.RowResults, err error) (*protocol.RowResults, error) {
+	if err == nil {
+		return results, nil
+	}
+	if !slices.ContainsFunc(results.Each, func(r protocol.RowResult) bool { return r.Outcome != protocol.RowUnsettled }) {
+		return nil, err
+	}
+	results.Obstacle = api.AsError(err).Message
+	return results, nil
+}
+
+func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
+	// At an old head, a row that has since been overwritten would pass for unchanged.
+	v, err := w.follower.Freshest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A log has this record before any label lives in it, and a row is sent only to the log where its label lives.
+	lost, err := w.fetchReserved(ctx, &reservedQuestion{protocol.RowsLost().Label, v.Size()})
+	if err != nil {
+		return nil, err
+	}
+	results := &protocol.RowResults{Each: make([]protocol.RowResult, len(rows.Each))}
+	changes := make([]*change, len(rows.Each))
+	for i := range rows.Each {
+		p := publishing{&rows.Each[i], len(lost.value) > 0, &results.Each[i]}
+		changes[i] = &change{label: p.row.Label, hash: w.preparer.Placement.Hash(p.row.Label), rule: p.rule}
+	}
+	_, failure := w.drive(ctx, changes, v.Size())
+	if failure == nil && slices.ContainsFunc(changes, func(c *change) bool { return c.notMoved }) {
+		failure = api.Errorf(api.Unavailable, "a label still lives in the previous log")
+	}
+	if v, err = w.follower.Await(ctx, 0, 0); err != nil {
+		return nil, err
+	}
+	results.Size = v.Size()
+	return partly(results, failure)
+}
+
+// publish is add for values that come with a publication. A tombstone in their place has none.
+func (s *standing) publish(values []epoch.OpenedValue, published epoch.Publication) *write.Draft {
+	draft := s.add(values)
+	if draft != nil && draft.Kind == epoch.Value {
+		draft.Published = published
+	}
+	return draft
+}
+
+// publishing is one row on its way round the write loop.
+type publishing struct {
+	row      *protocol.Row
+	rowsLost bool
+	result   *protocol.RowResult
+}
+
+// rule writes a revision in the same write as its value. The sequencers admit that write only if the label has had no
+// other since the head that the rule saw, so the comparison of revisions is atomic with it.
+func (p publishing) rule(s *standing) *write.Draft {
+	published, since := s.Published()
+	if since > s.head.Size() { // the store has applied a later row, whose head is not signed yet
+		return nil
+	}
+	label := labelState{
+		versions: kt.Version(s.Count()), published: published,
+		left: s.Tombstoned() || s.head.Final, frozen: s.frozen, rowsLost: p.rowsLost,
+	}
+	var opening kt.Opening
+	if label.versions > 0 {
+		var opens bool
+		if opening, label.value, opens = s.Value(label.versions - 1); !opens { // likewise for an erasure
+			return nil
+		}
+	}
+	step, outcome := judgeRow(p.row, label)
+	switch step {
+	case awaitTombstone:
+		return s.add(nil)
+	case addVersion:
+		return s.publish(write.Open(p.row.Value), epoch.Publication{Next: p.row.Revision + 1, Versions: label.versions + 1})
+	case reviseOnly:
+		return s.publish(nil, epoch.Publication{Next: p.row.Revision + 1, Versions: label.versions})
+	}
+	*p.result = protocol.RowResult{Outcome: outcome, Versions: label.versions, Next: published.Next}
+	if outcome == protocol.RowUnchanged {
+		evaluated, _ := s.StoredStep(label.versions - 1)
+		p.result.Opening, p.result.Proof = opening, bytes.Clone(evaluated.Proof)
+		if s.proposal != nil && len(s.proposal.Values) > 0 && s.proposal.Values[0].Opening == opening {
+			p.result.Outcome = protocol.RowSaved
+		}
+	}
+	return s.settle()
+}

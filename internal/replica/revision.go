@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"bytes"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// labelState is all that the fate of a row depends on, as one signed head shows it.
+type labelState struct {
+	versions  kt.Version
+	value     []byte // of the last version, in its envelope
+	published epoch.Publication
+	left      bool // it has a tombstone, or the log is sealed
+	frozen    bool
+	rowsLost  bool // the log has protocol.RowsLost
+}
+
+// rowStep is what to do next about a row.
+type rowStep uint8
+
+const (
+	answerRow      rowStep = iota // with the outcome
+	awaitTombstone                // the row belongs in the next log
+	addVersion                    // with the row's revision
+	reviseOnly                    // the label has the row's value already
+)
+
+// judgeRow is the whole rule by which a repeated or late row never becomes current again.
+func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome) {
+	next, same := row.Revision+1, bytes.Equal(row.Value, label.value)
+	// A label is in step while nothing but rows can have changed it.
+	inStep := label.published.Versions == label.versions && (label.versions > 0 || !label.rowsLost)
+	switch {
+	case label.left:
+		return answerRow, protocol.RowMoved
+	case next < label.published.Next:
+		return answerRow, protocol.RowStale
+	case inStep && next == label.published.Next && same:
+		return answerRow, protocol.RowUnchanged
+	case inStep && next == label.published.Next:
+		return answerRow, protocol.RowReused
+	case label.frozen:
+		return awaitTombstone, protocol.RowUnsettled
+	case !inStep && (!row.Replaces || row.Versions != label.versions):
+		return answerRow, label.conflict()
+	case same:
+		return reviseOnly, protocol.RowUnsettled
+	default:
+		return addVersion, protocol.RowUnsettled
+	}
+}
+
+// conflict says why a label is out of step. A recovery's copy is always version 0.
+func (l labelState) conflict() protocol.RowOutcome {
+	switch value, _ := chain.ParseValue(l.value); {
+	case value.Kind == chain.KindErased:
+		return protocol.RowErased
+	case l.rowsLost && l.versions <= 1:
+		return protocol.RowRecovered
+	default:
+		return protocol.RowWritten
+	}
+}

@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Publish saves an account service's rows. Any replica answers, and passes each row on to the holder of its label.
+// It returns once a signed head shows the outcome of each, or after WriteLimit.
+var Publish = rpc.Method[RowBatch, RowResults]{Name: "publish", Callers: []layout.Role{layout.Replica, layout.Publisher}}
+
+// MaxRevision is the greatest revision of a row, which is that of a signed 64-bit integer.
+const MaxRevision = math.MaxInt64
+
+// TopicRowsLost is the record that a recovery into this log, or into one before it, may have lost published rows.
+// A label with no version may then have had one. Like TopicFilling, it is not for phones.
+const TopicRowsLost chain.Topic = "rows-lost"
+
+// RowsLost returns that record. It is the same in every log.
+func RowsLost() Item { return RecordItem(TopicRowsLost, kt.Hash{}, []byte{1}) }
+
+// Row is a label's value at one revision of its source.
+type Row struct {
+	Label    []byte
+	Value    []byte // in its envelope
+	Revision uint64
+	// Replaces says that the caller read the row after it was told that the label had Versions versions in this log.
+	Replaces bool
+	Versions kt.Version
+}
+
+// RowBatch is the rows of one call. Of the rows of one label, the one that comes first is tried first.
+type RowBatch struct {
+	Each []Row
+	Here bool // forbids passing the rows on
+}
+
+// Code implements wire.Message.
+func (r *RowBatch) Code(c *wire.Codec) {
+	wire.Slice(c, &r.Each, func(row *Row, c *wire.Codec) {
+		c.Bytes(&row.Label)
+		c.Bytes(&row.Value)
+		wire.Uint(c, &row.Revision)
+		c.Bool(&row.Replaces)
+		wire.Uint(c, &row.Versions)
+		c.Require(row.Revision <= MaxRevision)
+	})
+	c.Bool(&r.Here)
+	c.Require(len(r.Each) <= MaxPuts)
+}
+
+// RowOutcome is the fate of one row in one log.
+type RowOutcome uint8
+
+// The outcomes of a row.
+const (
+	RowUnsettled RowOutcome = iota // it may yet be saved
+	RowSaved                       // this call added its value as a version
+	RowUnchanged                   // the label has its value and its revision, and this call added no version
+	RowStale                       // the label has had a greater revision
+	RowReused                      // the label has that revision with another value
+	RowMoved                       // the label lives in the next log
+	// The rest refuse the row until it names the label's version.
+	RowErased    // that version is a mark of erasure
+	RowWritten   // that version did not come from a row
+	RowRecovered // a recovery may have lost later versions
+)
+
+// RowResult is the fate of one row, and its label as the deciding head shows it.
+type RowResult struct {
+	Outcome  RowOutcome
+	Versions kt.Version
+	Next     uint64 // as in epoch.Publication
+	// With RowSaved and RowUnchanged, these let the caller check the last version against a head.
+	Opening kt.Opening
+	Proof   []byte // by the VRF
+}
+
+// RowResults answers Publish.
+type RowResults struct {
+	Size kt.Size // of a signed head that shows every outcome
+	Each []RowResult
+	// Obstacle says why some row is RowUnsettled.
+	Obstacle string
+}
+
+// Code implements wire.Message.
+func (r *RowResults) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Size)
+	wire.Slice(c, &r.Each, func(result *RowResult, c *wire.Codec) {
+		wire.Uint(c, &result.Outcome)
+		wire.Uint(c, &result.Versions)
+		wire.Uint(c, &result.Next)
+		c.Fixed(result.Opening[:])
+		c.Bytes(&result.Proof)
+		c.Require(result.Outcome <= RowRecovered)
+	})
+	wire.String(c, &r.Obstacle)
+}
+
+func anyPublished(items []Item) bool {
+	return slices.ContainsFunc(items, func(item Item) bool { return !item.Published.IsZero() })
+}
+
+// codePublications follows codeOpenings, only in a message that has some publication.
+func codePublications(c *wire.Codec, items []Item) {
+	for i := range items {
+		items[i].Published.Code(c)
+	}
+	c.Require(anyPublished(items))
+}
+
+// NoRevisionsYet is why a log refuses revisions while a sequencer or a voter may still run release 0.5.0.
+const NoRevisionsYet = "it takes no revisions until its upgrade is finished: upgrade every node, and then run `keyferry reserve`"
