@@ -57,7 +57,7 @@ func serve(listener net.Listener, handler http.Handler) func(context.Context) er
 func (a *app) followChanges(ctx context.Context, f *deploy.Folder) error {
 	for host.Sleep(ctx, host.OS{}, time.Second) == nil {
 		if _, err := f.Reload(); err != nil {
-			fmt.Fprintln(a.log, "keyferry: still showing the earlier layout:", err)
+			fmt.Fprintln(a.log, "keyferry: still using the earlier layout:", err)
 		}
 	}
 	return nil

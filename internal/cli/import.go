@@ -23,7 +23,8 @@ For a label that is not text, write "label_base64" or "label_hex". For a value i
 "value_hex". Base64 may be URL-safe or unpadded.
 
 The whole file is checked first, so a bad record changes nothing. Each record becomes its label's
-first version. A label that exists is never changed, so an interrupted import can be run again.`,
+first version. A label that exists is never changed, so an interrupted import can be run again.
+A "revision" is kept, so that "keyferry publish" takes only later rows for the label.`,
 		RunE: a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 			in, err := openTwice(args[0], f.Dir)
 			if err != nil {

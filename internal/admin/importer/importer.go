@@ -1,4 +1,5 @@
-// Package importer loads an existing directory from JSON Lines of {"label": text, "value": base64}.
+// Package importer reads labels and values from JSON, and feeds them to the logs: an existing directory from a file,
+// and an account service's rows from a file or over HTTP.
 package importer
 
 import (
@@ -13,10 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt/chain"
@@ -71,20 +71,10 @@ type Result struct {
 	FirstSkip int `json:"first_skipped_line,omitempty"`
 }
 
-// A batch waits for a head, so many are in flight to fill each epoch.
 const (
-	batchItems = 2048
-	batchBytes = 512 << 10
-	inFlight   = 24
 	patience   = 2 * time.Minute
 	retryPause = 250 * time.Millisecond
 )
-
-type batch struct {
-	items []protocol.Item
-	lines []int
-	bytes int
-}
 
 type loader struct {
 	create   Create
@@ -96,43 +86,36 @@ type loader struct {
 
 // Load loads a file that has passed Check, and reports how many records are done as it goes.
 func Load(ctx context.Context, in io.Reader, create Create, progress func(done int)) (Result, error) {
-	l, next := &loader{create: create, progress: progress}, new(batch)
-	senders, ctx := errgroup.WithContext(ctx)
-	senders.SetLimit(inFlight)
-	flush := func() {
-		full := next
-		next = new(batch)
-		senders.Go(func() error { return l.send(ctx, full) })
-	}
-	err := scan(in, func(r record) error {
-		next.add(r)
-		if len(next.items) == batchItems || next.bytes >= batchBytes {
-			flush()
-		}
-		return ctx.Err()
+	l := &loader{create: create, progress: progress}
+	err := inBatches(ctx, l.send, func(add func(record, int) error) error {
+		return scan(in, func(r record) error { return add(r, len(r.label)+len(r.value)) })
 	})
-	if err == nil && len(next.items) > 0 {
-		flush()
-	}
-	err = cmp.Or(senders.Wait(), err)
 	return l.result, err
 }
 
-func (b *batch) add(r record) {
-	b.items = append(b.items, protocol.Item{Label: r.label, Value: chain.Value{Bytes: r.value}.Encode()})
-	b.lines, b.bytes = append(b.lines, r.line), b.bytes+len(r.label)+len(r.value)
+// item returns the record as version 0 of its label. The account service's rows can follow that with no conflict.
+func (r *record) item() protocol.Item {
+	item := protocol.Item{Label: r.label, Value: chain.Value{Bytes: r.value}.Encode(), Published: epoch.Publication{Versions: 1}}
+	if r.revision != nil {
+		item.Published.Next = *r.revision + 1
+	}
+	return item
 }
 
-func (l *loader) send(ctx context.Context, b *batch) error {
+func (l *loader) send(ctx context.Context, batch []record) error {
+	items := make([]protocol.Item, len(batch))
+	for i := range batch {
+		items[i] = batch[i].item()
+	}
 	policy := retry.Policy{Pause: retryPause, Patience: patience, If: retry.Passing}
-	outcomes, err := retry.Do(ctx, host.OS{}, policy, func(int) ([]protocol.Outcome, error) { return l.create(ctx, b.items) })
+	outcomes, err := retry.Do(ctx, host.OS{}, policy, func(int) ([]protocol.Outcome, error) { return l.create(ctx, items) })
 	if err != nil {
 		return err
 	}
-	return l.count(b, outcomes)
+	return l.count(batch, outcomes)
 }
 
-func (l *loader) count(b *batch, outcomes []protocol.Outcome) error {
+func (l *loader) count(batch []record, outcomes []protocol.Outcome) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, outcome := range outcomes {
@@ -144,9 +127,9 @@ func (l *loader) count(b *batch, outcomes []protocol.Outcome) error {
 			l.result.Present++
 		case protocol.Differs:
 			l.result.Skipped++
-			l.result.FirstSkip = min(cmp.Or(l.result.FirstSkip, b.lines[i]), b.lines[i])
+			l.result.FirstSkip = min(cmp.Or(l.result.FirstSkip, batch[i].line), batch[i].line)
 		default:
-			return &LineError{b.lines[i], api.Errorf(api.Unavailable, "the label is being moved; import again when the move has passed it")}
+			return &LineError{batch[i].line, api.Errorf(api.Unavailable, "the label is being moved; import again when the move has passed it")}
 		}
 	}
 	l.progress(l.result.Saved + l.result.Skipped)

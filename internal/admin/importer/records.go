@@ -36,13 +36,15 @@ type record struct {
 	line         int
 	label, value []byte
 	undeclared   string // the value's text, unless its field names the encoding
+	revision     *uint64
+	replaces     optional
 }
 
 // scan calls visit with each record.
 func scan(in io.Reader, visit func(record) error) error {
 	return scanLines(in, func(line int, text []byte) error {
 		r := record{line: line}
-		if err := r.parse(text); err != nil {
+		if err := r.parse(text, recordForm); err != nil {
 			return &LineError{line, err}
 		}
 		return visit(r)
@@ -51,22 +53,33 @@ func scan(in io.Reader, visit func(record) error) error {
 
 // scanLines calls visit with each line and its number. It skips a byte order mark and blank lines.
 func scanLines(in io.Reader, visit func(line int, text []byte) error) error {
-	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(make([]byte, 64<<10), maxLine)
-	line := 1
-	for ; lines.Scan(); line++ {
-		text := bytes.TrimSpace(lines.Bytes())
-		if len(text) == 0 {
-			continue
+	lines := bufio.NewReaderSize(asText(in), maxLine+1)
+	for line := 1; ; line++ {
+		text, err := lines.ReadSlice('\n')
+		if errors.Is(err, bufio.ErrBufferFull) { // its start is enough for parseObject to refuse it
+			for text = bytes.Clone(text); errors.Is(err, bufio.ErrBufferFull); {
+				_, err = lines.ReadSlice('\n')
+			}
+		} else {
+			text = bytes.TrimSpace(text)
 		}
-		if err := visit(line, text); err != nil {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
+		if len(text) > 0 {
+			if err := visit(line, text); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return nil
+		}
 	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return &LineError{line, fmt.Errorf("it is longer than %d bytes; each line must hold one record", maxLine)}
-	}
-	return lines.Err()
+}
+
+// asText skips a byte order mark, and decodes UTF-16 if the mark says so.
+func asText(in io.Reader) io.Reader {
+	return transform.NewReader(in, unicode.BOMOverride(transform.Nop))
 }
 
 // field is a string that must appear once, and decode without loss.
@@ -152,20 +165,25 @@ func (f *labelFields) decode() ([]byte, error) {
 
 // parseObject fills in fields from a line, which should have the given form.
 func parseObject(text []byte, fields any, form string) error {
+	if len(text) > maxLine {
+		return fmt.Errorf("it is longer than %d bytes; each line must hold one record", maxLine)
+	}
 	if !utf8.Valid(text) || text[0] != '{' || json.Unmarshal(text, fields) != nil {
 		return textfile.Explain(text, "JSON Lines of "+form, notARecord(text, form))
 	}
 	return nil
 }
 
-func (r *record) parse(text []byte) (err error) {
+func (r *record) parse(text []byte, form string) (err error) {
 	var f struct {
 		labelFields
-		Value       field `json:"value"`
-		ValueBase64 field `json:"value_base64"`
-		ValueHex    field `json:"value_hex"`
+		Value       field    `json:"value"`
+		ValueBase64 field    `json:"value_base64"`
+		ValueHex    field    `json:"value_hex"`
+		Revision    optional `json:"revision"`
+		Replaces    optional `json:"replaces"`
 	}
-	if err := parseObject(text, &f, recordForm); err != nil {
+	if err := parseObject(text, &f, form); err != nil {
 		return err
 	}
 	r.label, err = f.decode()
@@ -175,7 +193,10 @@ func (r *record) parse(text []byte) (err error) {
 	if len(r.label) == 0 { // most likely a field that the export left out
 		return errors.New("the label is empty")
 	}
-	r.undeclared = f.Value.text
+	if r.revision, err = f.Revision.revision(); err != nil {
+		return err
+	}
+	r.undeclared, r.replaces = f.Value.text, f.Replaces
 	r.value, err = decodeOne(api.MaxValue, spelling{"value", &f.Value, decodeUndeclared},
 		spelling{"value_base64", &f.ValueBase64, decodeBase64}, spelling{"value_hex", &f.ValueHex, decodeHex})
 	return err

@@ -1,0 +1,162 @@
+package importer
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/publish"
+)
+
+// The limits of the HTTP API, which docs/publish.openapi.yaml states too.
+const (
+	maxRequestRows  = 10_000
+	maxRequestBytes = 16 << 20
+	// Beyond these, in all the requests that are waiting for the log, a further one is refused.
+	maxWaitingRows  = 8 * maxRequestRows
+	maxWaitingBytes = 8 * maxRequestBytes
+
+	transitLimit = 30 * time.Second // for a request's body, and for its reply
+	publishPath  = "/v1/publish"
+)
+
+type service struct {
+	publish     func(context.Context, []publish.Row) []publish.Result
+	token       string
+	rows, bytes *semaphore.Weighted
+}
+
+// Handler returns the HTTP API for publishing, which answers only the bearers of a token.
+func Handler(token string, publish func(context.Context, []publish.Row) []publish.Result) http.Handler {
+	return &service{publish, token, semaphore.NewWeighted(maxWaitingRows), semaphore.NewWeighted(maxWaitingBytes)}
+}
+
+// reply is a status and its JSON body.
+type reply struct {
+	status int
+	body   any
+}
+
+func refuse(status int, code api.Code, format string, args ...any) reply {
+	return reply{status, api.Errorf(code, format, args...)}
+}
+
+var (
+	tooLarge = refuse(http.StatusRequestEntityTooLarge, api.TooLarge, "a request has at most %d rows and %d bytes", maxRequestRows, maxRequestBytes)
+	tooBusy  = refuse(http.StatusTooManyRequests, api.Overloaded, "too many rows are waiting for the log")
+)
+
+func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer := s.answer(w, r)
+	w.Header().Set("Content-Type", "application/json")
+	switch answer.status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusMethodNotAllowed:
+		w.Header().Set("Allow", http.MethodPost)
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transitLimit)) // any real connection has deadlines
+	w.WriteHeader(answer.status)
+	_ = json.NewEncoder(w).Encode(answer.body) // a caller that has gone sends its rows again
+}
+
+func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	size := r.ContentLength
+	if size < 0 {
+		size = maxRequestBytes
+	}
+	switch {
+	case !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1:
+		return refuse(http.StatusUnauthorized, api.Unauthenticated, `send the publisher's token as "Authorization: Bearer TOKEN"`)
+	case r.URL.Path != publishPath:
+		return refuse(http.StatusNotFound, api.NotFound, "the only operation is POST %s", publishPath)
+	case r.Method != http.MethodPost:
+		return refuse(http.StatusMethodNotAllowed, api.Invalid, "the only operation is POST %s", publishPath)
+	case size > maxRequestBytes:
+		return tooLarge
+	case !s.bytes.TryAcquire(size):
+		return tooBusy
+	}
+	defer s.bytes.Release(size)
+	texts, err := readBatch(w, r)
+	switch _, long := errors.AsType[*http.MaxBytesError](err); {
+	case long || len(texts) > maxRequestRows:
+		return tooLarge
+	case err != nil:
+		return refuse(http.StatusBadRequest, api.Invalid, "%v", err)
+	case !s.rows.TryAcquire(int64(len(texts))):
+		return tooBusy
+	}
+	defer s.rows.Release(int64(len(texts)))
+	return s.publishAll(r.Context(), texts)
+}
+
+// readBatch returns the text of each row.
+func readBatch(w http.ResponseWriter, r *http.Request) ([]json.RawMessage, error) {
+	deadlines := http.NewResponseController(w)
+	_ = deadlines.SetReadDeadline(time.Now().Add(transitLimit)) // any real connection has deadlines
+	body, err := io.ReadAll(asText(http.MaxBytesReader(w, r.Body, maxRequestBytes)))
+	if err != nil {
+		return nil, err
+	}
+	_ = deadlines.SetReadDeadline(time.Time{}) // or its passing would end the request's context
+	var batch struct {
+		Rows *[maxRequestRows + 1]json.RawMessage `json:"rows"` // further rows are skipped, and take no memory
+	}
+	if json.Unmarshal(body, &batch) != nil || batch.Rows == nil { // the decoder's own error could quote a label
+		return nil, errors.New(`the body must be one JSON object of the form {"rows": [` + rowForm + `]}`)
+	}
+	return slices.DeleteFunc(batch.Rows[:], func(text json.RawMessage) bool { return text == nil }), nil
+}
+
+func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply {
+	var (
+		report struct {
+			publish.Counts
+			Results []publish.Result `json:"results"`
+		}
+		rows   []publish.Row
+		places []int
+	)
+	report.Results = make([]publish.Result, len(texts))
+	for i, text := range texts {
+		if row, err := ParseRow(text); err != nil {
+			report.Results[i] = publish.Rejected(err)
+		} else {
+			rows, places = append(rows, row), append(places, i)
+		}
+	}
+	for i, result := range s.publish(ctx, rows) {
+		report.Results[places[i]] = result
+	}
+	for _, result := range report.Results {
+		report.Add(result.Outcome)
+	}
+	return reply{statusOf(report.Counts), report}
+}
+
+// statusOf gives 200 only if every row is done, so that a caller which looks no further loses nothing.
+func statusOf(c publish.Counts) int {
+	switch {
+	case c.Retry > 0:
+		return http.StatusServiceUnavailable
+	case c.Conflict > 0:
+		return http.StatusConflict
+	case c.Invalid > 0:
+		return http.StatusUnprocessableEntity
+	default:
+		return http.StatusOK
+	}
+}

@@ -1,0 +1,188 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+const (
+	// A call waits for a head, so a batch is cut into calls that all wait at once.
+	callRows  = 1024
+	callBytes = 512 << 10
+	// callLimit outlasts a replica's wait for the holders of the labels.
+	callLimit = protocol.WriteLimit + 4*time.Second
+	// callAttempts is how many replicas are tried before the rows are left to the caller.
+	callAttempts = 2
+)
+
+// Publisher saves rows. It is safe for concurrent use. Call Survey before the first Publish, and then keep Watch running.
+type Publisher struct {
+	Operator move.Operator
+	// Left returns the logs that the folder's latest notice ends.
+	Left func() []chain.End
+
+	mu        sync.Mutex
+	standings map[kt.Hash]standing // by the log's ID
+	turn      int                  // spreads calls over the replicas
+}
+
+// Publish makes one attempt at each row, and returns their results in the same order. The rows must have passed the
+// checks of package importer. The error is a *ProofError or nil, and the results are good either way.
+func (p *Publisher) Publish(ctx context.Context, rows []Row) ([]Result, error) {
+	results, pending := make([]Result, len(rows)), make([]*attempt, len(rows))
+	for i := range rows {
+		pending[i] = &attempt{row: &rows[i], result: &results[i]}
+	}
+	// A label's rows go together, the greatest revision first, so that no earlier one becomes a version on the way.
+	slices.SortStableFunc(pending, func(a, b *attempt) int {
+		return cmp.Or(slices.Compare(a.row.Label, b.row.Label), cmp.Compare(b.row.Revision, a.row.Revision))
+	})
+	var lie error
+	// The old log alone says where a label lives, so a row reaches a log only once each earlier one has ended or sent it on.
+	for _, log := range p.Operator.Layout().Logs {
+		s := p.standingOf(log)
+		if s.ended {
+			continue
+		}
+		calls := cut(pending)
+		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.publishIn(ctx, log, s, calls[i]) }))
+		pending = slices.DeleteFunc(pending, func(a *attempt) bool { return a.result.Outcome != "" })
+	}
+	postpone(pending, "the label has moved to a log that this folder lacks: copy the latest config/ into the folder")
+	return results, lie
+}
+
+// attempt is one row on its way through the logs. Its result has no outcome while it is to go on to the next.
+type attempt struct {
+	row    *Row
+	result *Result
+}
+
+func postpone(attempts []*attempt, why string) {
+	for _, a := range attempts {
+		*a.result = Result{Outcome: Retry, Error: why}
+	}
+}
+
+// cut divides attempts into calls.
+func cut(attempts []*attempt) (calls [][]*attempt) {
+	for len(attempts) > 0 {
+		n, size := 0, 0
+		for ; n < min(len(attempts), callRows) && size < callBytes; n++ {
+			size += len(attempts[n].row.Label) + len(attempts[n].row.Value)
+		}
+		calls, attempts = append(calls, attempts[:n]), attempts[n:]
+	}
+	return calls
+}
+
+// publishIn gives an outcome to each attempt whose label has not left a log. It fails only with a *ProofError.
+func (p *Publisher) publishIn(ctx context.Context, log *layout.Log, s standing, attempts []*attempt) error {
+	if s.obstacle != "" {
+		postpone(attempts, s.obstacle)
+		return nil
+	}
+	rows := protocol.RowBatch{Each: make([]protocol.Row, len(attempts))}
+	for i, a := range attempts {
+		rows.Each[i] = protocol.Row{
+			Label: a.row.Label, Value: chain.Value{Bytes: a.row.Value}.Encode(), Revision: a.row.Revision,
+			Replaces: a.row.Replaces.Log == log.Name, Versions: a.row.Replaces.Versions,
+		}
+	}
+	replicas := p.inTurn(s.replicas)
+	answer, err := askSome(ctx, p.Operator, replicas, func(replica string) (*protocol.RowResults, error) {
+		return protocol.Publish.Call(ctx, p.Operator.Net, replica, &rows, callLimit)
+	})
+	if err == nil && len(answer.Each) != len(attempts) {
+		err = errors.New("a replica answered for another number of rows")
+	}
+	if err != nil {
+		postpone(attempts, inLog(log, api.AsError(err).Message))
+		return nil
+	}
+	size, unverified := p.verify(ctx, log, replicas, rows.Each, answer)
+	for i, a := range attempts {
+		switch *a.result = resultOf(log, answer, i); {
+		case a.result.Outcome != Saved && a.result.Outcome != Unchanged:
+		case unverified != nil:
+			postpone(attempts[i:i+1], inLog(log, api.AsError(unverified).Message))
+		default:
+			a.result.TreeSize = size
+		}
+	}
+	if lie, is := errors.AsType[*ProofError](unverified); is {
+		return lie
+	}
+	return nil
+}
+
+func inLog(log *layout.Log, trouble string) string {
+	return fmt.Sprintf("log %s: %s", log.Name, trouble)
+}
+
+// inTurn returns the replicas, starting with another each time.
+func (p *Publisher) inTurn(replicas []string) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.turn++
+	first := p.turn % len(replicas)
+	return slices.Concat(replicas[first:], replicas[:first])
+}
+
+// askSome asks the first replica, and after a failure that may pass, one that is far from it in the list.
+func askSome[A any](ctx context.Context, o move.Operator, replicas []string, ask func(replica string) (A, error)) (A, error) {
+	return retry.Do(ctx, o.Host, retry.Policy{Attempts: callAttempts, If: retry.Passing}, func(attempt int) (A, error) {
+		return ask(replicas[attempt*len(replicas)/callAttempts])
+	})
+}
+
+// resultOf returns what a replica says of the i-th row, which is no outcome if its label has moved.
+func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
+	said := &answer.Each[i]
+	r := Result{Log: log.Name}
+	if said.Versions > 0 {
+		r.Version = new(said.Versions - 1)
+	}
+	if said.Next > 0 {
+		r.Revision = new(said.Next - 1)
+	}
+	conflict := func(reason Reason) {
+		r.Outcome, r.Reason, r.Replaces = Conflict, reason, Place{log.Name, said.Versions}
+		r.Error = fmt.Sprintf(`%s: read the row from its source again, and add "replaces": %q`, explanations[reason], r.Replaces)
+	}
+	switch said.Outcome {
+	case protocol.RowMoved:
+		return Result{}
+	case protocol.RowUnsettled:
+		return Result{Outcome: Retry, Error: inLog(log, answer.Obstacle)}
+	case protocol.RowReused:
+		return Rejected(errors.New("the label has that revision with another value: the source must raise the revision at each change"))
+	case protocol.RowSaved:
+		r.Outcome = Saved
+	case protocol.RowUnchanged:
+		r.Outcome = Unchanged
+	case protocol.RowStale:
+		r.Outcome = Stale
+	case protocol.RowErased:
+		conflict(Erased)
+	case protocol.RowWritten:
+		conflict(Written)
+	case protocol.RowRecovered:
+		conflict(Recovered)
+	}
+	return r
+}

@@ -1,0 +1,90 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// surveyPause is the time between surveys.
+const surveyPause = time.Second
+
+// standing is what the last survey found of one log. It only saves time and spares the log: the log itself decides on each row.
+type standing struct {
+	ended    bool     // a later log has taken over every label
+	obstacle string   // why no row should be sent to it now
+	outdated string   // why no row should be sent to any log, since a move could not bring its revision to this one
+	replicas []string // those to call, unless it has ended or has an obstacle
+}
+
+func (p *Publisher) standingOf(log *layout.Log) standing {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s, surveyed := p.standings[log.ID()]
+	if !surveyed {
+		return standing{obstacle: inLog(log, "it has only just been added")}
+	}
+	for _, other := range p.Operator.Layout().Logs {
+		s.obstacle = cmp.Or(p.standings[other.ID()].outdated, s.obstacle)
+	}
+	return s
+}
+
+// Watch repeats Survey until ctx ends.
+func (p *Publisher) Watch(ctx context.Context) error {
+	for host.Sleep(ctx, p.Operator.Host, surveyPause) == nil {
+		p.Survey(ctx)
+	}
+	return nil
+}
+
+// Survey finds which logs have ended, and whether the others can take rows.
+func (p *Publisher) Survey(ctx context.Context) {
+	logs, left := p.Operator.Layout().Logs, p.Left()
+	_ = host.Each(p.Operator.Host, len(logs), len(logs), func(i int) error { // no job fails
+		if p.standingOf(logs[i]).ended {
+			return nil
+		}
+		s := p.survey(ctx, logs[i], left)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.standings == nil {
+			p.standings = map[kt.Hash]standing{}
+		}
+		p.standings[logs[i].ID()] = s
+		return nil
+	})
+}
+
+func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.End) (s standing) {
+	o := p.Operator
+	if len(log.Cells) == 0 || slices.ContainsFunc(left, func(end chain.End) bool { return end.Log == log.ID() }) {
+		return standing{ended: true}
+	}
+	// A later log that is silent must not stop the labels that have not moved. If it has taken over, this one is
+	// sealed or closed at its witnesses, and so saves nothing.
+	if ending, _ := o.Ending(ctx, log, o.Layout().After(log.Name)); ending != move.Unended {
+		return standing{ended: true}
+	}
+	servers, sealed := o.Survey(ctx, log), false
+	for _, n := range layout.ReplicasOf(log.VotingCells()) {
+		if server := servers[n.Name]; server.Ready() {
+			s.replicas, sealed = append(s.replicas, n.Name), sealed || server.State.Sealed
+		}
+	}
+	if sealed { // it takes nothing, and only sends the rows on
+		return s
+	}
+	_, full := servers.LookupRoom(log)
+	if s.outdated, s.obstacle = o.UnfinishedUpgrade(ctx, log, servers), full; len(s.replicas) == 0 {
+		s.obstacle = inLog(log, "none of its replicas is ready")
+	}
+	return s
+}
