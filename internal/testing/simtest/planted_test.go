@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/internal/testing/planted"
@@ -23,10 +24,15 @@ var symptoms = map[string]*regexp.Regexp{
 	"skipped-fence":      regexp.MustCompile(`left a log as .* and entered the next as`),
 	"missing-sync":       lostHead,
 	"ignored-lease":      regexp.MustCompile(`P3: .* after a client saw it leave`),
+
+	"unchanged-value-keeps-no-revision": lateRow,
+	"move-drops-the-revision":           lateRow,
 }
 
+var lateRow = regexp.MustCompile(`a late row became current.*`)
+
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range planted.Bugs {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -36,21 +42,25 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return // its edits still fit the source
 			}
 			t.Parallel()
-			seed, symptom := firstCatch(t, overlay, symptoms[bug.Name])
+			run := "^TestSeeds$"
+			if symptoms[bug.Name] == lateRow {
+				run = "^TestPublishSeeds$"
+			}
+			seed, symptom := firstCatch(t, overlay, run, symptoms[bug.Name])
 			t.Logf("seed %d caught it: %s", seed, symptom)
 		})
 	}
 }
 
 // firstCatch builds the simulation with an overlay, and runs seeds until one shows the symptom.
-func firstCatch(t *testing.T, overlay string, symptom *regexp.Regexp) (seed uint64, shown []byte) {
+func firstCatch(t *testing.T, overlay, run string, symptom *regexp.Regexp) (seed uint64, shown []byte) {
 	program := filepath.Join(t.TempDir(), "simtest.test")
 	if out, err := exec.Command("go", "test", "-c", "-overlay", overlay, "-o", program).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	first, last := seedRange(t)
 	for seed = first; seed <= last; seed++ {
-		out, _ := exec.Command(program, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seed)).CombinedOutput()
+		out, _ := exec.Command(program, "-test.run", run, "-seeds", fmt.Sprint(seed)).CombinedOutput()
 		if shown = symptom.Find(out); shown != nil {
 			return seed, shown
 		}

@@ -106,6 +106,8 @@ func (c *Checker) add(r *Record, at place) error {
 	switch r.Op {
 	case Lookup, Update:
 		return c.addCall(r, at)
+	case Publish:
+		return c.addRow(r, at)
 	case Monitor:
 		c.addMonitoring(r, at)
 	case Recover:
@@ -193,6 +195,7 @@ func (c *Checker) Finish() (*Result, error) {
 		c.checkGrowth(l)
 		c.checkLeaving(l)
 		c.checkErasures(l)
+		c.checkRows(l)
 		c.inferRepeated(l)
 		c.dropLost(l)
 		c.checkOrigins(l)

@@ -24,6 +24,8 @@ type Op string
 const (
 	Lookup Op = "lookup"
 	Update Op = "update"
+	// Publish is one row of an account service. It is OK if it was reported saved or unchanged, and then has a Log and a Version but no head.
+	Publish Op = "publish"
 	// Monitor is recorded for its outcome and its news. What it found is recorded as lookups.
 	Monitor Op = "monitor"
 	// Erase is the operator's. It is OK if the command said that no replica serves the label's values.
@@ -99,6 +101,9 @@ type Record struct {
 	// Base is the value that an update was to follow, and Winner the one that it lost to.
 	Base   []byte `json:"base,omitempty"`
 	Winner []byte `json:"winner,omitempty"`
+	// Revision is a row's, and Replaces the version that it named.
+	Revision uint64 `json:"revision,omitempty"`
+	Replaces string `json:"replaces,omitempty"`
 	// FilledBy is a size of a recovered log from before it took over, and so before any update could take a copy's place.
 	FilledBy kt.Size `json:"filled_by,omitempty"`
 	// Told has the values that Monitor said the device did not write. If it has a Value, that is how far it had read.

@@ -92,6 +92,7 @@ type label struct {
 	name      string
 	sightings []*sighting // in the order of their versions
 	sends     []*send
+	rows      []row
 	erasures  []step
 	owners    map[string]*owner // by device
 	// denied is the earliest end of an answer which said that the label was erased.

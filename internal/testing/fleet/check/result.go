@@ -22,6 +22,10 @@ const (
 	Slot Rule = "update/slot"
 	// Told: Monitor reports every version that the device did not write, and no other.
 	Told Rule = "owner/told"
+	// InOrder: once a row is reported saved or unchanged, its version holds its value, and no later one comes from an earlier row.
+	InOrder Rule = "publish/in-order"
+	// Named: a row replaces an erasure or a phone's value only by naming that version.
+	Named Rule = "publish/named"
 	// OneOrder: a label's versions are in one order, and it agrees with real time.
 	OneOrder Rule = "P1/one-order"
 	// OneHead: a size has one root and one timestamp.
@@ -82,6 +86,8 @@ type Result struct {
 	Stranded int `json:"stranded_lookups,omitempty"`
 	Awaited  int `json:"servers_awaited,omitempty"`
 	Restores int `json:"restores,omitempty"`
+	// Published counts the rows that were reported saved or unchanged.
+	Published int `json:"rows_published,omitempty"`
 	// Lost counts the saved updates that a recovery lost, and Warned those whose devices monitored afterwards.
 	Lost       int             `json:"updates_lost,omitempty"`
 	Warned     int             `json:"updates_lost_monitored,omitempty"`
@@ -110,6 +116,9 @@ func (r *Result) Summary() string {
 	}
 	if r.Stranded+r.Awaited+r.Restores > 0 {
 		text += fmt.Sprintf(", %d lookups at stranded servers, %d waits for servers, %d restores", r.Stranded, r.Awaited, r.Restores)
+	}
+	if r.Published > 0 {
+		text += fmt.Sprintf(", %d rows published", r.Published)
 	}
 	if r.Lost > 0 {
 		text += fmt.Sprintf(", %d updates lost to a recovery of which %d monitored", r.Lost, r.Warned)

@@ -105,6 +105,7 @@ func (o *faultTest) play(ctx context.Context, d *drill.Drill) error {
 		return err
 	}
 	defer o.accounts.startErasing(ctx)()
+	defer o.accounts.startPublishing(ctx)()
 	return o.amidRivals(ctx, func([]*rival) error {
 		return o.amidAudits(ctx, func() error {
 			t := &trial{faultTest: o, ctx: ctx, err: d.At(ctx, d.Calm)}

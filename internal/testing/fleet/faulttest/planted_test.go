@@ -64,6 +64,8 @@ func TestEachRuleCatchesItsBug(t *testing.T) {
 		check.Warned:    {recovers, edit("client/internal/monitor/recovery.go", "rememberOwned(s, len(left))", "")},
 		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := record.Value(last)", "opens := record.Value(last / 2)")},
 		check.CaughtUp:  {audits, edit("internal/auditor/auditor.go", "head.Size < a.state.Recalled.Size:", "a.config.Auditor == nil && a.state.Recalled.Size > 0:")},
+		check.InOrder:   {strike + "kill-leaders", planted.Publishing[0].Edits},
+		check.Named:     {strike + "kill-leaders", edit("internal/replica/revision.go", "case !inStep && (", "case false && (")},
 		check.Leased:    {strike + "strand-lookups,strand-replica", edit("internal/replica/lease/decide.go", " && s.now.before(held.expires) && phone.Before(held.expires.wall) && phone.Before(held.ends)", "")},
 		check.Audited: {audits, slices.Concat(
 			edit("internal/auditor/auditor.go", "{Timestamp: at,", "{Timestamp: at - 1,"),

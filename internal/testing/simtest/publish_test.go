@@ -1,0 +1,234 @@
+package simtest
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/publish"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+func newPublisher(o move.Operator) *publish.Publisher {
+	p := &publish.Publisher{Operator: o, Left: func() []chain.End { return nil }}
+	p.Survey(ctx)
+	return p
+}
+
+// expectRows publishes one batch. Each story is a row and what must come of it:
+//
+//	LABEL VALUE REVISION [REPLACES] = OUTCOME [REASON] [LOG:VERSION]
+func (c *cluster) expectRows(stories ...string) {
+	c.t.Helper()
+	rows := make([]publish.Row, len(stories))
+	for i, story := range stories {
+		var replaces string
+		c.must(second(fmt.Sscan(story, &rows[i].Label, &rows[i].Value, &rows[i].Revision, &replaces)))
+		rows[i].Replaces, _ = publish.ParsePlace(replaces) // it may be the "="
+	}
+	results, err := newPublisher(c.operator).Publish(ctx, rows)
+	c.must(err)
+	for i, r := range results {
+		got := string(r.Outcome)
+		if r.Outcome == publish.Conflict {
+			got = fmt.Sprint(got, " ", r.Reason, " ", r.Replaces)
+		} else if r.TreeSize > 0 {
+			got = fmt.Sprint(got, " ", r.Log, ":", *r.Version)
+		}
+		if !strings.HasSuffix(stories[i], "= "+got) {
+			c.fail("%s, but got %s (%s)", stories[i], got, r.Error)
+		}
+	}
+}
+
+func TestARevisionIsKeptWithAnUnchangedValueThroughTwoMoves(t *testing.T) {
+	s := usual
+	s.logs, s.lookups = 3, 1
+	c := start(t, 1, s)
+	c.expectRows("alice A 1 = saved old:0", "bob A 1 = stale", "bob B 2 = saved old:0", "bob B 2 = unchanged old:0", "carol A 0 = saved old:0")
+	c.expectRows("alice A 3 = unchanged old:0", "bob C 2 = invalid", "carol B 9223372036854775807 = saved old:1")
+	for _, log := range []string{"old", "new", "third"} {
+		for _, m := range c.machines(c.Layout.Log(log).Replicas()) {
+			m.PowerCut()
+			m.Restart()
+		}
+		c.awaitServing()
+		c.Sleep(3 * time.Second)
+		c.expectRows("alice B 2 = stale", "alice A 3 = unchanged "+log+":0", "bob A 1 = stale", "carol C 9223372036854775806 = stale")
+		if a, err := c.newPhone().Lookup(ctx, []byte("alice")); err != nil || string(a.Value) != "A" || a.Version != 0 {
+			t.Errorf("in log %s a phone finds version %d, %q, %v", log, a.Version, a.Value, err)
+		}
+		if log != "third" {
+			c.migrate(log, move.Pace{})
+		}
+	}
+	c.expectRows("alice B 4 = saved third:1", "dave A 1 = saved third:0")
+}
+
+func TestAnErasureOrAPhonesWriteRefusesRowsUntilOneNamesIt(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice A 5 = saved old:0", "bob A 5 = saved old:0", "carol A 5 = saved old:0")
+	r.mustErase("alice", "carol")
+	r.set("bob", "P")
+	r.set("dave", "P")
+	r.expectRows("alice A 5 = conflict erased old:1", "alice B 6 = conflict erased old:1", "bob B 6 old:0 = conflict written old:1", "dave P 1 = conflict written old:0")
+	r.expectRows("carol A 5 old:1 = saved old:2", "dave P 1 old:0 = unchanged old:0")
+	r.mustErase("carol")
+	r.expectRows("carol A 5 old:1 = conflict erased old:3", "dave B 2 = saved old:1")
+
+	r.migrate("old", move.Pace{})
+	r.Sleep(5 * time.Second) // for the new log to hear of the seal
+	r.stop("old")
+	r.expectRows("alice B 4 new:0 = stale", "bob B 4 new:0 = stale", "alice B 6 old:0 = conflict erased new:0", "bob A 5 = conflict written new:0")
+	r.expectRows("alice B 6 new:0 = saved new:1", "bob A 5 new:0 = saved new:1")
+	r.restart("old")
+	r.expect("bob", "A")
+}
+
+func TestARecoveryThatLosesNothingRefusesNoRow(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("alice A 5 = saved old:0", "bob A 5 = saved old:0")
+	r.set("bob", "P")
+	r.recover(r.job("new", r.kill("old")))
+	r.expectRows("alice B 4 = stale", "alice A 5 = unchanged new:0", "bob B 6 = conflict written new:0", "carol A 1 = saved new:0")
+}
+
+func TestARecoveryThatMayLoseRowsRefusesThemInEveryLaterLog(t *testing.T) {
+	for _, witnesses := range []int{0, 3} {
+		t.Run(fmt.Sprint(witnesses, " witnesses"), func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, witnesses)
+			r.expectRows("alice A 2 = saved old:0")
+			earlier := r.backUp("old")
+			r.expectRows("alice C 4 = saved old:1", "bob B 2 = saved old:0")
+			r.stop("old")
+			r.recover(r.job("new", earlier))
+			refused := func(log string) {
+				t.Helper()
+				r.expectRows("alice Z 1 = stale", "alice B 3 = conflict recovered "+log+":0", "bob A 1 old:none = conflict recovered "+log+":none")
+			}
+			refused("new")
+			r.addLog()
+			r.moveAll("new")
+			refused("third")
+			r.migrate("new", move.Pace{})
+			r.recover(r.job(r.addLog(), r.kill("third")))
+			refused("fourth")
+			r.expectRows("alice C 4 fourth:0 = saved fourth:1", "bob B 2 fourth:none = saved fourth:0")
+			r.expectRows("alice B 3 = stale", "bob C 3 = saved fourth:1")
+		})
+	}
+}
+
+func TestAThiefsRevisionDoesNotOutlastTheRecovery(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice A 2 = saved old:0")
+	trusted := r.backUp("old")
+	r.expectRows("alice forged 9223372036854775807 = saved old:1")
+	r.recover(stolen(r.job("new", r.kill("old")), trusted))
+	r.expectRows("alice B 3 = conflict recovered new:0")
+	r.expectRows("alice B 3 new:0 = saved new:1")
+}
+
+func TestAFrozenLabelHoldsUpNoOtherRow(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice A 1 = saved old:0")
+	mover := r.Machine("old-mover-1")
+	mover.Kill()
+	r.need(r.operator.Start(ctx, "old", move.Pace{}))
+	r.eventually(time.Minute, "all is frozen", func() bool { return r.progress().Fenced == 100 })
+	r.expectRows("alice A 2 = retry", "bob A 1 = saved new:0")
+
+	// A mover of release 0.5.0 asks like this, and would leave the revision behind.
+	scan := protocol.Scan{Range: r.Layout.Log("old").PartitionBits.All(), To: epoch.EndRank}
+	if page, err := protocol.Frozen.Call(ctx, r.Operator.Net, "old-a-1", &scan, time.Second); err == nil {
+		t.Errorf("a mover that knows no revisions got %+v", page)
+	}
+	mover.Restart()
+	r.eventually(time.Minute, "all have moved", func() bool { return r.progress().Done })
+	r.expectRows("alice A 2 = unchanged new:0")
+}
+
+func TestRowsAreSavedWhileAnIdleSuccessorIsDown(t *testing.T) {
+	r := startRescue(t, 1)
+	r.stop("new")
+	r.expectRows("alice A 1 = saved old:0")
+}
+
+func TestALogTakesNoRevisionUntilItsUpgradeIsFinished(t *testing.T) {
+	c := newCluster(t, sim.New(t, 1), lean)
+	old := c.Machine("old-seq-1")
+	old.Kill()
+	old.Disk.Restore(nil)
+	c.must(sequencer.Init(old.Disk, sequencer.Genesis{Log: c.Layout.Log("old"), Unreserving: true}))
+	old.Restart()
+	c.awaitServing()
+	c.Sleep(3 * time.Second)
+	results, _ := newPublisher(c.operator).Publish(ctx, []publish.Row{{Label: []byte("alice")}})
+	rows := protocol.RowBatch{Each: []protocol.Row{{Label: []byte("alice"), Value: []byte{0}}}}
+	for _, said := range []string{results[0].Error, fmt.Sprint(second(protocol.Publish.Call(ctx, c.Operator.Net, "old-a-1", &rows, time.Minute)))} {
+		if !strings.Contains(said, "keyferry reserve") {
+			t.Errorf("a row got %q", said)
+		}
+	}
+	c.must(second(protocol.StartReserving.Call(ctx, c.Operator.Net, old.Name, &rpc.None{}, time.Minute)))
+	c.expectRows("alice A 1 = saved old:0")
+}
+
+// boasting is a network on which replicas say that every row's value is saved as version 0 of its label.
+type boasting struct {
+	rpc.Network
+	as protocol.RowResult
+}
+
+func (n *boasting) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method != protocol.Publish.Name {
+		return n.Network.Call(ctx, node, method, request, limit)
+	}
+	return wire.Append(nil, &protocol.RowResults{Size: 1, Each: []protocol.RowResult{n.as}}), nil
+}
+
+func TestARowIsNotReportedSavedOnAReplicasWord(t *testing.T) {
+	c := start(t, 1, lean)
+	rows := protocol.RowBatch{Each: []protocol.Row{{Label: []byte("alice"), Value: []byte("\x00A")}}}
+	saved, err := protocol.Publish.Call(ctx, c.Operator.Net, "old-a-1", &rows, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := c.operator
+	o.Net = &boasting{o.Net, saved.Each[0]}
+	for row, want := range map[[2]string]publish.Outcome{{"alice", "A"}: publish.Saved, {"alice", "B"}: publish.Retry, {"bob", "A"}: publish.Retry} {
+		results, lie := newPublisher(o).Publish(ctx, []publish.Row{{Label: []byte(row[0]), Value: []byte(row[1])}})
+		if results[0].Outcome != want || (lie == nil) != (want == publish.Saved) {
+			t.Errorf("%q gave %+v, %v", row, results[0], lie)
+		}
+	}
+}
+
+func TestAPublisherMayOnlyPublish(t *testing.T) {
+	c := start(t, 1, lean)
+	for role, forbidden := range map[layout.Role]func(rpc.Network) error{
+		layout.Publisher: func(net rpc.Network) error {
+			return second(protocol.Put.Call(ctx, net, "old-a-1", &protocol.Puts{Intent: protocol.Erase}, time.Second))
+		},
+		layout.Viewer: func(net rpc.Network) error {
+			return second(protocol.Publish.Call(ctx, net, "old-a-1", &protocol.RowBatch{}, time.Second))
+		},
+	} {
+		m := c.Add(layout.Identity{Name: string(role), Role: role})
+		m.Start(idle)
+		if err := forbidden(m.Env().Net); !api.Is(err, api.Forbidden) {
+			t.Errorf("the %s got %v", role, err)
+		}
+	}
+}
