@@ -17,7 +17,7 @@ import (
 // at a time, and keeps its buffers for the next.
 type Reader struct {
 	Record
-	// Yield, if it is set, is called between the steps of reading a level. Close unsets it.
+	// Yield, if it is set, is called between the steps of reading a top. Close unsets it.
 	Yield func()
 
 	store *Store
@@ -91,6 +91,9 @@ func (r *Reader) Close() {
 
 // ReadPaths implements kt.PrefixReader, for the entries of kt.SearchEntries.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	if r.Yield != nil { // a top of a small tree is read by its paths, in many calls
+		r.Yield()
+	}
 	return refusal(r.tree.ReadPaths(queries, paths))
 }
 
