@@ -167,3 +167,11 @@ func TestARevivedKeyIsFlaggedThoughTheLaterOneWasErasedDuringOwn(t *testing.T) {
 func TestARevivedKeyStaysFlaggedThoughItsOwnerSavesItAgain(t *testing.T) {
 	playSeed(t, 6587579, true)
 }
+
+// In this seed an update begins an ownership during Monitor, too late for that call to monitor the label as its own.
+// The two calls race, so the seed is played several times.
+func TestMonitorTellsOfAContactsLossThoughItsOwnershipBeginsMeanwhile(t *testing.T) {
+	for range 8 {
+		t.Run("", func(t *testing.T) { playSeed(t, 910096, true) })
+	}
+}

@@ -29,7 +29,7 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 		ctx = fetch.WithShare(ctx, c.d.options.Runtime, time.Until(deadline))
 	}
 	owned, err := guarded(ctx, c.d, pollAlways, func(ctx context.Context) ([]Answer, error) {
-		return (&monitoring{d: c.d}).run(ctx)
+		return (&monitoring{d: c.d, ownedAtStart: read(c.d, monitor.Owned)}).run(ctx)
 	})
 	var report Report
 	alarm := c.d.decide(func(s *state.State) error {
@@ -41,7 +41,9 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 
 // monitoring is one call to Monitor.
 type monitoring struct {
-	d       *device
+	d            *device
+	ownedAtStart []string
+
 	due     []string                   // the owned labels that need an answer and are not set aside; under the device's lock
 	owned   map[int][]monitor.Sighting // by log, the current values of the owned labels; under the same
 	aside   map[int][]error            // by log, why some labels could not be checked; under the same

@@ -174,9 +174,10 @@ func trustSent(ctx context.Context, d *device, latest monitor.Sighting, stored [
 // Monitor's part after a notice follows: the user hears of a contact's loss without asking for the label.
 
 // uncomparedContacts returns, in no order, those that have yet to be compared with their copies.
-func uncomparedContacts(s *state.State) (labels []string) {
+// A label whose ownership has begun during the call counts, since the call may be past monitoring it as its own.
+func (m *monitoring) uncomparedContacts(s *state.State) (labels []string) {
 	for label, mark := range s.Recovery.Marks {
-		if mark.Uncompared() && s.Accounts[label] == nil {
+		if mark.Uncompared() && (s.Accounts[label] == nil || !slices.Contains(m.ownedAtStart, label)) {
 			labels = append(labels, label)
 		}
 	}
@@ -201,7 +202,7 @@ const comparePage = 10_000
 // compareContacts looks up those that are uncompared. One that the token no longer covers stays so, until a lookup is allowed to show it.
 func (m *monitoring) compareContacts(ctx context.Context) (err error) {
 	d := m.d
-	labels := read(d, uncomparedContacts)
+	labels := read(d, m.uncomparedContacts)
 	slices.Sort(labels)
 	ctx = fetch.During(ctx, fetch.Batch)
 	for page := range slices.Chunk(labels, comparePage) {
