@@ -148,7 +148,7 @@ groups:
       # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
         expr: >-
-          group by (namespace, instance) (up{job="keyferry"}) unless on (namespace, instance) keyferry_node_ready == 1
+          group by (namespace, instance) (up{job="keyferry"}) unless on (namespace, instance) (keyferry_node_ready == 1 or keyferry_edge_ready == 1)
           or group by (namespace, instance) (keyferry_lookup_ready == 0)
         for: 5m
         labels: {severity: ticket}
