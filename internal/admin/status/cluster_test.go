@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestRealCluster(t *testing.T) {
-	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1, Lookups: 1, Audited: true})
+	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1, Lookups: 1, Edges: 1, Audited: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,6 +55,7 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	const label, value = "a-private-label", "a-private-value"
 	options := c.ClientOptions()
 	options.WritePatience = time.Minute
+	options.Locate = func(log client.Log) []string { return c.Layout().Logs[log.Index].PhoneURLs() } // the edge's
 	phone, err := client.New(options)
 	if err == nil {
 		_, err = phone.Update(t.Context(), []byte(label), []byte(value))
@@ -63,13 +64,20 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 		t.Fatal(err)
 	}
 	var served string
+	addresses := map[string]string{}
 	for _, n := range c.Layout().Nodes() {
-		served += fetch(t, "http://"+n.Metrics+"/metrics")
-		if logged, err := os.ReadFile(c.LogFile(n.Name)); err != nil || strings.Contains(served+string(logged), "a-private") {
-			t.Errorf("the log or the metrics of %s hold a label or a value (%v)", n.Name, err)
+		addresses[n.Name] = n.Metrics
+	}
+	for name, edge := range c.LocalEdges() {
+		addresses[name] = edge.Metrics
+	}
+	for name, address := range addresses {
+		served += fetch(t, "http://"+address+"/metrics")
+		if logged, err := os.ReadFile(c.LogFile(name)); err != nil || strings.Contains(served+string(logged), "a-private") {
+			t.Errorf("the log or the metrics of %s hold a label or a value (%v)", name, err)
 		}
 	}
-	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md"} {
+	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md", "docs/edge.md"} {
 		text, err := os.ReadFile("../../../" + file)
 		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
 		if len(names) < 10 {
