@@ -14,7 +14,7 @@ const traceVariants = 840
 type traceDraw struct{ *rand.Rand }
 
 // drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and perhaps a warning that is cut short. In another the
-// servers are of a release that knows nothing of that. The third may have one more story.
+// servers are of a release that knows nothing of that, and a further trace has an account service. The third may have one more story.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	traces := r.traces(seed, honest)
@@ -27,6 +27,7 @@ func drawTraces(seed uint64, honest bool) [][]traceMove {
 		for i := range traces {
 			traces[i] = slices.Concat(steps(0, ignoreMove), steps(1, ignoreMove), traces[i])
 		}
+		traces = append(traces, r.published(honest))
 	case 2:
 		if honest {
 			traces = append(traces, r.ownersLoss())

@@ -312,7 +312,7 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 			outcome = append(outcome, fmt.Sprintf("log %d is %v", i, l.History))
 		}
 		for _, change := range report.Changes {
-			if change.Caveat != "" {
+			if w.judgeChange(p, change); change.Caveat != "" {
 				outcome = append(outcome, w.caution(p, change))
 			} else if w.report(p, change) {
 				outcome = append(outcome, "told of "+describeValue(change.Value, change.Erased))
@@ -325,6 +325,7 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 			w.breaks("%s finished monitoring with no answer for its label", p.name)
 		}
 		if err == nil && !c.overlapped {
+			w.judgeUntold(p)
 			w.judgeOwned(p, report.Owned)
 		}
 		for _, change := range report.Changes { // a caveat may have a later value than the report's own answer

@@ -35,6 +35,7 @@ type traceWorld struct {
 	hidden    map[*testLog]hiddenVersion
 	traceLedger
 	traceRecoveries
+	traceService
 
 	known      []knownValue
 	mustRepair bool // the owner was told of a change, and has not written since
@@ -68,7 +69,8 @@ func newTraceWorld(start *directory, honest bool) *traceWorld {
 	w := &traceWorld{
 		honest: honest, branches: []*directory{start.fork()}, now: start.now(), known: []knownValue{{value: anyValue}},
 		everyLog: map[*testLog]bool{}, receipted: map[int]bool{}, hidden: map[*testLog]hiddenVersion{},
-		traceLedger: traceLedger{authors: map[string][]*tracePhone{}, flooded: map[placedVersion]bool{}},
+		traceLedger:  traceLedger{authors: map[string][]*tracePhone{}, flooded: map[placedVersion]bool{}},
+		traceService: traceService{excused: map[placedVersion]bool{}, unexcused: map[placedVersion]string{}},
 	}
 	for _, name := range []string{"the owner", "the contact", "a new phone", "the tablet"} {
 		w.phones = append(w.phones, w.addPhone(name))

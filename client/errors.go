@@ -100,6 +100,7 @@ const (
 	LieSuccessor      = Lie(state.LieSuccessor)      // no single successor
 	LieFinalHead      = Lie(state.LieFinalHead)      // no single final head
 	LieMalformed      = Lie(state.LieMalformed)      // a malformed value or record
+	LieUnpublished    = Lie(state.LieUnpublished)    // an expected value that was not written in time; the account service may be at fault
 )
 
 // MisbehaviorError reports that a log broke the protocol. Trying again will not help. Unless it is Unproven,
@@ -154,8 +155,9 @@ func (d *device) raise(err error) error {
 	switch a, alarm := errors.AsType[*monitor.Alarm](err); {
 	case alarm:
 		d.edit(func(s *state.State) { monitor.Keep(s, a) })
-		_ = d.flush(context.Background()) // the alarm matters more than a failed save, which the next makes up for
-		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, bytes.Clone(a.Label), bytes.Clone(a.Evidence), a.Unproven, a.Later}
+		_ = d.flush(context.Background())              // the alarm matters more than a failed save, which the next makes up for
+		evidence := append([]byte(nil), a.Evidence...) // nil if there is none, also for an alarm from storage
+		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, bytes.Clone(a.Label), evidence, a.Unproven, a.Later}
 	case errors.Is(err, monitor.ErrNoVersion):
 		return ErrNoVersion
 	case errors.Is(err, monitor.ErrErased):

@@ -14,7 +14,7 @@ func TestThePartsStaySmallAndTheRulesPure(t *testing.T) {
 	const mostMethods = 40
 	method := regexp.MustCompile(`(?m)^func \((?:\w+ )?\*?(\w+)\)`)
 	impure := regexp.MustCompile(`"(context|os|net|net/http|crypto/rand|math/rand/v2)"|internal/(clock|fetch)"|sync\.(RW)?Mutex|time\.(Now|Since|Sleep)\(|\tgo `)
-	pure := map[string]bool{"internal/state": true, "internal/update": true, "internal/monitor": true, "internal/fork": true}
+	pure := map[string]bool{"internal/state": true, "internal/update": true, "internal/monitor": true, "internal/fork": true, "internal/expect": true}
 	methods := map[string]int{}
 	check(t, fs.WalkDir(os.DirFS("."), ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {

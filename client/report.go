@@ -63,8 +63,8 @@ func (h History) String() string {
 	return [...]string{"open", "closed", "history unverified", "none"}[h]
 }
 
-// Change is a version of an owned label that this device did not write. The log cannot prove who
-// did, so only the user can tell another of their devices from a forgery.
+// Change is a version of an owned label that this device neither wrote nor expected. The log cannot prove who
+// wrote it, so only the user can tell another of their devices from a forgery.
 //
 // If Lie is set, it is an alarm that some call has raised, about an owned label, a contact or a whole log.
 // If Caveat is set, it is something that the user should know about a whole log, or about one label.

@@ -54,12 +54,16 @@ var (
 	errSlotUnseen = api.Errorf(api.Unavailable, "the version that it was sent for can no longer be read")
 )
 
-func (w *writer) write(ctx context.Context) (Answer, error) {
-	if err := checkLabel(w.Label); err != nil {
-		return Answer{}, err
+func checkValue(value []byte) error {
+	if len(value) > api.MaxValue {
+		return api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(value))
 	}
-	if len(w.value) > api.MaxValue {
-		return Answer{}, api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(w.value))
+	return nil
+}
+
+func (w *writer) write(ctx context.Context) (Answer, error) {
+	if err := cmp.Or(checkLabel(w.Label), checkValue(w.value)); err != nil {
+		return Answer{}, err
 	}
 	w.stored, w.header = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
 	rand.Read(w.Nonce[:])

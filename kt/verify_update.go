@@ -20,6 +20,9 @@ type Updated struct {
 	// Proven is false if the entry is distinguished. The draft then leaves the proof that it holds the
 	// values to owner monitoring, so they are only claims until Owner.Verified reaches Position.
 	Proven bool
+	// Lacked is the timestamp of the last entry before Position that the response covers, so the versions were added after
+	// that time. It is zero if Position is only an upper bound.
+	Lacked Timestamp
 }
 
 // Update checks the answer to owner.UpdateRequest(b.View, values).
@@ -75,6 +78,9 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 	u.View, err = x.finish()
 	if err != nil {
 		return nil, err
+	}
+	if before, _ := x.ledger.find(u.Position); before > 0 && (u.Proven || !recap) {
+		u.Lacked = x.ledger[before-1].Timestamp
 	}
 	u.Owner = owner.extended(in.MapEntry, u.Proven, x.keys)
 	return u, nil

@@ -47,7 +47,7 @@ func (d *draft) skippedBefore() *state.Track {
 
 // learn takes an answer about the next versions. From a claim on, it holds them back until release.
 func (d *draft) learn(u *kt.Updated) error {
-	t, added := d.here(), state.Added{Position: u.Position, First: u.First, Values: u.Values, Commitments: u.Commitments, Openings: u.Openings}
+	t, added := d.here(), state.Added{Position: u.Position, First: u.First, Values: u.Values, Commitments: u.Commitments, Openings: u.Openings, Lacked: u.Lacked}
 	before := t.Owner
 	if t.Owner = u.Owner; u.Proven && !t.Holds() {
 		return d.judge(added)
@@ -90,10 +90,16 @@ func (d *draft) judge(u state.Added) error {
 	}
 	if d.recoveredBy > 0 && u.Position >= kt.Position(d.recoveredBy) {
 		// Contacts were told that the label is absent. It is no alarm, since another device may have saved a lost value again.
-		d.report(state.Notice{Caveat: state.CaveatReverted})
+		if d.Last.Kind == update.Value {
+			d.report(state.Notice{Caveat: state.CaveatReverted})
+		}
+		if d.Last.Kind != update.Absent {
+			d.Expected.Overtake(update.Place{Log: t.Log, Versions: 1})
+		}
 		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
 	}
 	d.recoveredBy = 0
+	d.expire(u.Lacked)
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Openings[i], u.Commitments[i], u.Position); err != nil {
 			return err
@@ -142,7 +148,7 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 	case value.Kind == chain.KindTombstone:
 		d.takeTombstone(version, value.Tombstone, commitment)
 	default:
-		d.takeValue(news, content, verdict)
+		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
 	}
 	return nil
 }
@@ -178,9 +184,10 @@ func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone,
 	d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}) // for reportLateCopies
 }
 
-func (d *draft) takeValue(news state.Notice, content update.Content, verdict update.Verdict) {
-	t := d.here()
-	if copied := t.Copy != state.CopyNone && content.Same(d.Last); !copied {
+func (d *draft) takeValue(news state.Notice, v update.Version, verdict update.Verdict) {
+	t, content := d.here(), v.Content
+	copied := t.Copy != state.CopyNone && content.Same(d.Last)
+	if excused := d.excuses(v, copied); !copied && !excused {
 		// If either side has been erased there is nothing to compare, and the user is left to judge.
 		if t.Copy == state.CopyDue && (d.Last.Kind == update.Value || d.Last.Kind == update.Absent) && !news.Erased {
 			news.Lie = state.LieCopy
@@ -225,6 +232,7 @@ func (d *draft) agree(found Sighting) error {
 		}
 		d.report(state.Notice{Version: kt.Version(greatest.Versions), Lie: state.LieRewritten})
 	}
+	d.expire(found.View.Timestamp())
 	if !found.Sealed {
 		d.Settled = true
 		d.Writes.Join(greatest)

@@ -36,7 +36,7 @@ const (
 
 func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	v := &visit{task: o, base: r.State.Accounts[string(a.Label)], progress: o.progress, draft: draft{Account: a.Clone(), r: r}}
-	if v.here().Copy == state.CopyPossible && a.Last.Kind == update.Value {
+	if v.here().Copy == state.CopyPossible && (a.Last.Kind == update.Value || v.awaitsValue()) {
 		v.recoveredBy = r.State.Recovery.FilledBy(r.Log.ID)
 	}
 	r.visits = append(r.visits, v)
@@ -141,9 +141,10 @@ func (v *visit) versionsOp() api.Op {
 // needsPosition reports whether the device must learn which entry added the next version, and not only
 // an upper bound. A copy has to be there by the size that its tombstone or a notice names, and before the
 // record of the final head. The tombstone may be read only later, if its log has retired and comes back.
+// An expected value has to be there by its deadline.
 func (v *visit) needsPosition() bool {
 	topic, _ := chain.ParseLabel(v.Label)
-	return v.here().Versions() == 0 && (v.promised() || v.recoveredBy > 0 || topic == chain.TopicFinal || v.skippedBefore() != nil)
+	return v.awaitsValue() || v.here().Versions() == 0 && (v.promised() || v.recoveredBy > 0 || topic == chain.TopicFinal || v.skippedBefore() != nil)
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"keyferry.example/keyferry/client/internal/expect"
 	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
@@ -25,6 +26,8 @@ type Account struct {
 	Settled bool
 	// Writes is the state of the device's updates. They do not wait for the ownership, so it may be further on.
 	Writes update.State
+	// Expected has the values that the device expects its account service to write.
+	Expected expect.State
 }
 
 // Track is the duty to monitor an account in one log. It ends when that log is closed.
@@ -39,6 +42,8 @@ type Track struct {
 	Arrival chain.Tombstone
 	// Copy says what version 0 has to be, until it is seen.
 	Copy CopyRule
+	// AfterGap says that the previous log was gone before the device had read it to its end.
+	AfterGap bool
 	// Copied is the value that version 0 was to be a copy of, if the log was skipped before that was read.
 	Copied update.Content
 	// NextCopyAt is the size at which the next log added version 0, if the device read that before this log's tombstone.
@@ -188,6 +193,10 @@ func (s *State) past(a *Account, l *Log) *Account {
 	}
 	if unread, ok := a.Writes.Unread(log); ok {
 		copied := a.Home().Copy != CopyNone && unread.Versions == 1 && unread.Same(a.Last) // as monitoring would have found
+		if !copied {
+			a.Expected.Revoke(a.Last)
+			a.Expected.Overtake(unread.Place)
+		}
 		switch a.Last = unread.Content; {
 		case unread.Author == update.ThisDevice, copied:
 		case unread.Kind == update.Value: // the user has yet to hear of it, so its copy is news
@@ -198,7 +207,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 	}
 	a.Home().Copy = CopySkipped
 	a.Leave(chain.Tombstone{}, CopyPossible)
-	if !a.Settled {
+	if a.Home().AfterGap = a.Settled && slices.ContainsFunc(s.Logs[:log+1], (*Log).Used); !a.Home().AfterGap {
 		a.Drop(log)
 	}
 	return a

@@ -12,6 +12,7 @@ type Added struct {
 	Values      [][]byte // nil for one that is said to be erased
 	Commitments []kt.Hash
 	Openings    []kt.Opening // zero for one that is erased, or that an earlier format held
+	Lacked      kt.Timestamp // see kt.Updated
 }
 
 // Held is what an ownership has read since a claim that monitoring has yet to prove. No signature covers a claim, so

@@ -127,6 +127,20 @@ func (a *Account) Code(c *wire.Codec) {
 	for i := range a.Tracks {
 		a.Tracks[i].Held.codeOpenings(c)
 	}
+	if !ends(c) {
+		a.codeFormat8(c)
+	}
+}
+
+func (a *Account) codeFormat8(c *wire.Codec) {
+	a.Expected.Code(c)
+	for i := range a.Tracks {
+		t := &a.Tracks[i]
+		c.Bool(&t.AfterGap)
+		for j := range t.Held.Versions {
+			wire.Uint(c, &t.Held.Versions[j].Lacked)
+		}
+	}
 }
 
 func (a *Account) codeOwnership(c *wire.Codec, codeTrack func(*Track, *wire.Codec)) {
@@ -143,6 +157,9 @@ func (t *Track) codeLegacy(c *wire.Codec) {
 	codeTombstone(c, &t.Arrival)
 	wire.Uint(c, &t.Copy)
 	wire.Uint(c, &t.Unproven)
+	if c.Reading() { // the safe guess, for formats before 8
+		t.AfterGap = t.Copy == CopyPossible
+	}
 }
 
 // Code implements wire.Message.

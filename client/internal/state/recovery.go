@@ -170,6 +170,7 @@ func (s *State) without(a *Account, left []*Log) *Account {
 	if a.Writes.Forget(names); !a.Settled && !a.Reserved() { // no loss of that value is looked for, so no copy of it may be
 		a.Last = update.Content{}
 	}
+	a.Expected.Forget(len(names))
 	for i := range a.Tracks {
 		a.Tracks[i].Log -= len(names)
 	}

@@ -102,6 +102,7 @@ const (
 	LieSuccessor      Lie = "no single successor"
 	LieFinalHead      Lie = "no single final head"
 	LieMalformed      Lie = "a malformed value or record"
+	LieUnpublished    Lie = "an expected value that was not written in time"
 )
 
 // Caveat names something that a device has had to take on the operator's word.

@@ -104,6 +104,11 @@ func (s *State) SawAbsent(log int) bool {
 	return slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.Version == Absence(log) })
 }
 
+// Untraced reports whether a log begins, at some place, with a write that is not the last one that the device knew.
+func (s *State) Untraced(at Place) bool {
+	return slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.Place == at && seam.Since == nowhere })
+}
+
 // End notes that monitoring has read a sealed log to its end, and found no tombstone.
 func (s *State) End(log int) {
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log == log })

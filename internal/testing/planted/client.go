@@ -14,6 +14,7 @@ type Fault struct {
 
 var (
 	unnoticed  = Fault{Text: "and nobody noticed"}
+	unexcused  = Fault{Text: "that no expectation excuses"}
 	overwrites = Fault{"wrote over a version that it was never told of", true}
 	unwarned   = Fault{"lost a key that it had verified to a recovery", true}
 )
@@ -65,6 +66,23 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/final.go", "record.keep(r, found)\n\t}\n\treturn nil, nil", "record.keep(r, found)\n\t}\n\treturn view, nil"},
 		{"client/internal/monitor/final.go", "{ return cmp.Or(q.record.judge(r),", "{\nif q.record.found.Found == nil {\nreturn q.lookup.judge(r)\n}\nreturn cmp.Or(q.record.judge(r),"},
 	}}, Fault{"an honest log gave a wrong answer", true}},
+
+	// Expecting the account service's writes.
+	{Bug{"expectation-outlives-its-version", []Edit{
+		{"client/internal/expect/expect.go", "if i >= s.ended && e.Digest == v.Digest", "if i < s.ended && e.Digest == v.Digest {\nreturn true\n}\nif e.Digest == v.Digest"},
+	}}, unexcused},
+	{Bug{"expectation-outlives-a-revocation", []Edit{
+		{"client/internal/expect/expect.go", "\ts.Overtake(v.Place)\n", ""},
+	}}, unexcused},
+	{Bug{"late-value-is-in-time", []Edit{
+		{"client/internal/monitor/draft.go", "\td.expire(u.Lacked)\n", ""},
+	}}, unnoticed},
+	{Bug{"recap-hides-a-late-value", []Edit{
+		{"client/internal/monitor/visit.go", "v.awaitsValue() || ", ""},
+	}}, unnoticed},
+	{Bug{"recovery-drops-expectations", []Edit{
+		{"client/internal/state/recovery.go", "a.Expected.Forget(len(names))", "a.Expected = Account{}.Expected"},
+	}}, unnoticed},
 
 	// Duties that a phone could drop.
 	{Bug{"closing-drops-the-map", []Edit{

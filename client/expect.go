@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// OwnNew starts to watch the label of a new account from version 0. Own takes the first value that it finds on trust, but after
+// OwnNew, Monitor reports every version that the device neither wrote nor expected, even one that is already there.
+// It makes no request, and may be repeated. It fails if the device already owns the label from a later version.
+func (c *Client) OwnNew(ctx context.Context, label []byte) error {
+	return c.d.store(ctx, label, func(s *state.State) error { return state.OwnNew(s, label) })
+}
+
+// Expect says that the account service is about to be asked to write a value to a label which this device owns. It makes no
+// request, and returns once the expectation is stored, so call it before asking. A repeat with the same arguments changes nothing.
+//
+// If that value is the label's next version, Monitor does not report it. It is reported like any other [Change] if an
+// unexpected version comes first, or may have, or if the device has seen that value replaced. Either could have revoked it.
+//
+// If the log signs an entry after the deadline, and the label has by then had neither this value nor one that was expected
+// later, Monitor or Own raises [LieUnpublished]. The deadline is compared with the log's clock, so allow for the device's to be slow.
+func (c *Client) Expect(ctx context.Context, label, value []byte, deadline time.Time) error {
+	if err := checkValue(value); err != nil {
+		return err
+	}
+	digest, now := digestOf(value), c.d.options.Runtime.Now()
+	return c.d.store(ctx, label, func(s *state.State) error {
+		return state.Expect(s, label, digest, timestampOf(deadline), timestampOf(now))
+	})
+}
+
+// Unexpect withdraws the expectation of a value, once the account service has refused it and the user has been told.
+// The value is then neither awaited nor excused. An alarm that has been raised stays.
+func (c *Client) Unexpect(ctx context.Context, label, value []byte) error {
+	digest := digestOf(value)
+	return c.d.store(ctx, label, func(s *state.State) error {
+		state.Unexpect(s, label, digest)
+		return nil
+	})
+}
+
+// store makes a change to a user's label that needs no request, and returns once that is saved.
+func (d *device) store(ctx context.Context, label []byte, change func(*state.State) error) error {
+	if err := checkLabel(label); err != nil {
+		return err
+	}
+	if err := read(d, change); err != nil {
+		return err
+	}
+	return d.flush(ctx)
+}
+
+func digestOf(value []byte) kt.Hash {
+	return update.ContentOf(chain.Value{Kind: chain.KindUser, Bytes: value}.Encode()).Digest
+}
+
+func timestampOf(t time.Time) kt.Timestamp { return kt.Timestamp(max(t.UnixMilli(), 0)) }

@@ -1,0 +1,38 @@
+package monitor
+
+import (
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
+)
+
+// What an ownership tells the account's expectations. Package expect has their rules.
+
+// inherits reports whether the next version is version 0, and may be the copy of one that was written in an earlier log.
+// Its entry then does not say when it was written, nor does it say what it replaced.
+func (d *draft) inherits() bool {
+	t := d.here()
+	return t.Copy != state.CopyNone && (t.AfterGap || d.Last.Kind != update.Absent)
+}
+
+// excuses shows the expectations the next version in the log where the label lives, and reports whether they excuse it.
+func (d *draft) excuses(v update.Version, copied bool) bool {
+	if d.inherits() && (!copied || d.here().AfterGap && d.Writes.Untraced(v.Place)) {
+		d.Expected.Overtake(v.Place)
+	}
+	return !copied && d.Expected.Meet(d.Last, v)
+}
+
+// expire takes the time of a signed entry in which the last version that the ownership has read was still the greatest.
+func (d *draft) expire(at kt.Timestamp) {
+	if d.LivesIn(d.r.Log.Index) && !d.inherits() && d.Expected.Expire(d.Last, at) {
+		d.report(state.Notice{Lie: state.LieUnpublished, Detail: "it signed an entry after the deadline without that value"})
+	}
+}
+
+// awaitsValue reports whether the device must learn when the next version was added, since it could be a value that came late.
+// In a sealed log that never turns from false to true, because state.Expect accepts no deadline before the final head.
+func (d *draft) awaitsValue() bool {
+	l := d.r.Log
+	return d.LivesIn(l.Index) && len(d.Expected.Awaited()) > 0 && (l.Final == nil || d.Expected.Overdue(l.Timestamp()))
+}
