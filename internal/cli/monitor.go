@@ -150,7 +150,11 @@ func (r *monitorJSON) String() string {
 		}
 	}
 	for _, v := range r.Changes {
-		fmt.Fprintf(&text, "Not written by this device: %v\n", v)
+		if v.Alarm == client.LieUnpublished {
+			fmt.Fprintf(&text, "ALARM about %s: %s.\n", printable(v.Label), v.Alarm)
+		} else {
+			fmt.Fprintf(&text, "Not written by this device: %v\n", v)
+		}
 	}
 	for _, v := range r.Owned {
 		fmt.Fprintf(&text, "Current: %v\n", v)

@@ -67,7 +67,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 		commands []*cobra.Command
 	}{
 		{"On this machine", []*cobra.Command{a.demoCommand(), a.upCommand(), a.downCommand()}},
-		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
+		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.expectCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
 		{"As the operator", []*cobra.Command{
 			a.statusCommand(), a.dashboardCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
 			a.eraseCommand(), a.erasuresCommand(), a.tokenCommand(),

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -131,6 +132,20 @@ func (c *Client) Sync(call *Call, labels *Labels) *Results {
 // Own starts watching a label, or catches up on it, and returns its value.
 func (c *Client) Own(call *Call, label []byte) (*Answer, error) {
 	return answered(c.client.Own(call.context(), own(label)))
+}
+
+// OwnNew starts watching a new account's label from version 0, so that no first value is taken on trust. It makes no request.
+func (c *Client) OwnNew(label []byte) error { return c.client.OwnNew(context.Background(), own(label)) }
+
+// Expect stores that the account service is about to be asked to write a value to an owned label. Monitor then does not report it
+// as the next version, and raises an alarm if it is missing after the deadline, in milliseconds since 1970. It makes no request.
+func (c *Client) Expect(label, value []byte, deadlineMs int64) error {
+	return c.client.Expect(context.Background(), own(label), own(value), time.UnixMilli(deadlineMs))
+}
+
+// Unexpect withdraws the expectation of a value that the account service has refused.
+func (c *Client) Unexpect(label, value []byte) error {
+	return c.client.Unexpect(context.Background(), own(label), own(value))
 }
 
 // Disown stops watching a label.

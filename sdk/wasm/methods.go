@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"syscall/js"
+	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/sdk/internal/facade"
@@ -27,6 +28,15 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 	},
 	"own": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		return answered(c.Own(ctx, bytesOf(args.Get("label"))))
+	},
+	"ownNew": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return nil, c.OwnNew(ctx, bytesOf(args.Get("label")))
+	},
+	"expect": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return nil, c.Expect(ctx, bytesOf(args.Get("label")), bytesOf(args.Get("value")), time.UnixMilli(int64(args.Get("deadlineMs").Float())))
+	},
+	"unexpect": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return nil, c.Unexpect(ctx, bytesOf(args.Get("label")), bytesOf(args.Get("value")))
 	},
 	"disown": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		return nil, c.Disown(ctx, bytesOf(args.Get("label")))

@@ -91,6 +91,26 @@ export class Client {
     return this.#call("own", { label: bytes("label", label) }, options);
   }
 
+  /** Starts watching a new account's label from version 0, so that no first value is taken on trust. It makes no request. */
+  async ownNew(label: Bytes): Promise<void> {
+    await this.#call("ownNew", { label: bytes("label", label) });
+  }
+
+  /**
+   * Stores that the account service is about to be asked to write a value to an owned label. `monitor` then does not
+   * report it as the next version, and raises an alarm if it is missing after the deadline, which is a time as from
+   * `Date.now()`. It makes no request.
+   */
+  async expect(label: Bytes, value: Bytes, deadlineMs: number): Promise<void> {
+    const args = { label: bytes("label", label), value: bytes("value", value) };
+    await this.#call("expect", { ...args, deadlineMs: count("deadlineMs", deadlineMs) });
+  }
+
+  /** Withdraws the expectation of a value that the account service has refused. */
+  async unexpect(label: Bytes, value: Bytes): Promise<void> {
+    await this.#call("unexpect", { label: bytes("label", label), value: bytes("value", value) });
+  }
+
   /** Stops watching a label. */
   async disown(label: Bytes): Promise<void> {
     await this.#call("disown", { label: bytes("label", label) });

@@ -49,7 +49,7 @@ export interface LogStatus {
   uncompared: string;
 }
 
-/** A version of an owned label that this device did not write, an alarm, or a caveat. */
+/** A version of an owned label that this device neither wrote nor expected, an alarm, or a caveat. */
 export interface Change {
   log: number;
   label: Uint8Array;

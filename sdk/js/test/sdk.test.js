@@ -112,7 +112,7 @@ test("the package is under 2 MB compressed", async (t) => {
 test("an app type-checks against the package", () =>
   run("tsc", ["--noEmit", "--strict", "--module", "nodenext", "types.ts"], { cwd: app }));
 
-for (const chapter of ["beforeMove", "restarts", "overlaps", "mistakes", "reusedOptions", "badNetworks"]) {
+for (const chapter of ["beforeMove", "restarts", "overlaps", "expects", "mistakes", "reusedOptions", "badNetworks"]) {
   tellInJavaScript(chapter);
 }
 test("beforeMove, in Kotlin", needsJava, () => inKotlin("beforeMove"));

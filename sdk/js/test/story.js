@@ -83,6 +83,28 @@ const chapters = {
     expect((await phone.monitor()).changes, []);
   },
 
+  async expects({ user, open }) {
+    const [label, storage, service] = [`${user}-5`, keyferry.memoryStorage(), await open()];
+    const [first, inAnHour] = [await open({ storage }), Date.now() + 3_600_000];
+    await failure(keyferry.RejectedError, first.expect(label, "one", inAnHour));
+    await first.ownNew(label);
+    await failure(TypeError, first.expect(label, "one", new Date(inAnHour)));
+    await failure(keyferry.RejectedError, first.expect(label, "one", 3_600_000));
+    for (const value of ["one", "two"]) await first.expect(label, value, inAnHour);
+    await first.unexpect(label, "two");
+    for (const value of ["one", "two"]) await service.update(label, value);
+
+    const phone = await open({ storage });
+    const deadline = Date.now() + 3000;
+    await phone.expect(label, "three", deadline);
+    while ((await phone.update(`${user}-6`, `${Date.now()}`)).head.timestampMs <= deadline);
+    const { lie, report } = await failure(keyferry.MisbehaviorError, phone.monitor());
+    const news = report.changes.map((change) => change.lie || text(change.value));
+    expect([lie, news], ["an expected value that was not written in time", ["two", lie]]);
+    await phone.acknowledge(report);
+    expect((await phone.monitor()).changes, []);
+  },
+
   async mistakes({ user, device, open, bundle }) {
     const phone = await open();
     expect((await failure(keyferry.RejectedError, phone.update(user, new Uint8Array(65537)))).code, "too-large");

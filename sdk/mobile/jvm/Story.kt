@@ -21,6 +21,7 @@ private object Environment : Tokens {
 
 private fun beforeMove(phone: Directory, tablet: Directory) {
     expect(phone.keyOf("kotlin"), null)
+    phone.client.ownNew(user)
     phone.addKey("kotlin", "a".toByteArray())
     val first = phone.client.own(null, user)
     repeat(2) { tablet.addKey("kotlin", "b".toByteArray()) }
@@ -38,6 +39,11 @@ private fun beforeMove(phone: Directory, tablet: Directory) {
 }
 
 private fun afterMove(phone: Directory, tablet: Directory) {
+    val inAnHour = System.currentTimeMillis() + 3_600_000
+    phone.client.own(null, user)
+    for (value in listOf("abc", "refused")) phone.client.expect(user, value.toByteArray(), inAnHour)
+    phone.client.unexpect(user, "refused".toByteArray())
+    expect(failureOf { phone.client.expect(user, user, 0) }.kind, Keyferry.KindRejected)
     tablet.addKey("kotlin", "c".toByteArray())
     val used = mutableListOf<Long>()
     expect(phone.client.monitorWithin(null, 0, 1) { _, _, bytes -> used.add(bytes) }.failure().kind, Keyferry.KindPaused)
@@ -45,7 +51,8 @@ private fun afterMove(phone: Directory, tablet: Directory) {
 
     val news = mutableListOf<String>()
     expect(phone.catchUp(Call()) { news.add(String(it.value)) }, true)
-    expect(news, listOf("ab", "abc"))
+    expect(news, listOf("ab")) // and not "abc", which was expected
+    expect(String(phone.keyOf("kotlin")!!), "abc")
 
     val report = phone.client.monitor(null)
     expect(listOf(report.logAt(0).history, report.changeCount(), report.changeAt(0)), listOf("closed", 0L, null))
