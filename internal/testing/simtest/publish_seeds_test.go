@@ -24,7 +24,8 @@ type sourced struct {
 	label  string
 	values []string // by revision. They are drawn from so few that a value often stays or returns.
 
-	acked     publish.Result // of the greatest revision that was reported saved or unchanged
+	floor     uint64         // the greatest revision of a row that was reported saved or unchanged
+	acked     publish.Result // of that row
 	abandoned bool           // no conflict of its is resolved
 	gone      bool           // it is abandoned, and its erasure has succeeded
 }
@@ -36,8 +37,6 @@ func (s *sourced) row(revision int) publish.Row {
 }
 
 func (s *sourced) latest() publish.Row { return s.row(len(s.values) - 1) }
-
-func (s *sourced) floor() uint64 { return *cmp.Or(s.acked.Revision, new(uint64)) }
 
 // accountService is a source, and the oracle for what its publishers and phones are told.
 type accountService struct {
@@ -132,14 +131,14 @@ func (c *accountService) send(p *publish.Publisher, rows []publish.Row) (settled
 	for i, r := range results {
 		row, account := rows[i], c.accountOf(rows[i])
 		switch current := r.Outcome == publish.Saved || r.Outcome == publish.Unchanged; {
-		case current && row.Revision < before[i].floor():
-			c.fail("a late row became current: revision %d of %s is %s after revision %d was", row.Revision, row.Label, r.Outcome, before[i].floor())
+		case current && row.Revision < before[i].floor:
+			c.fail("a late row became current: revision %d of %s is %s after revision %d was", row.Revision, row.Label, r.Outcome, before[i].floor)
 		case current && before[i].gone:
 			c.fail("a row of %s is %s after its erasure, and named no version", row.Label, r.Outcome)
 		case r.Outcome == publish.Invalid, r.Outcome == publish.Stale && (*r.Revision <= row.Revision || *r.Revision > account.latest().Revision):
 			c.fail("revision %d of %s is wrongly %s: %s", row.Revision, row.Label, r.Outcome, r.Error)
-		case current && row.Revision >= account.floor():
-			account.acked = r
+		case current && row.Revision >= account.floor:
+			account.acked, account.floor = r, row.Revision
 		case r.Outcome == publish.Conflict && !slices.Contains(c.all[:interfered], account):
 			c.fail("%s is in conflict, though only rows have changed it", row.Label)
 		case r.Outcome == publish.Conflict && !account.abandoned:
@@ -177,10 +176,10 @@ func (c *accountService) read(account *sourced) (client.Answer, error) {
 		c.oracle.failed(err)
 	}
 	if acked := account.acked; err == nil && a.Found && !a.Erased && acked.Version != nil {
-		allowed := append(slices.Clone(account.values[account.floor():]), phonesValue)
+		allowed := append(slices.Clone(account.values[account.floor:]), phonesValue)
 		order := cmp.Or(cmp.Compare(a.Log.Index, slices.Index(logNames, acked.Log)), cmp.Compare(a.Version, *acked.Version))
 		if order == 0 && string(a.Value) != allowed[0] || order > 0 && !slices.Contains(allowed, string(a.Value)) {
-			c.fail("a late row became current: a phone finds %q for %s after revision %d", a.Value, account.label, account.floor())
+			c.fail("a late row became current: a phone finds %q for %s after revision %d", a.Value, account.label, account.floor)
 		}
 	}
 	return a, err
