@@ -132,10 +132,7 @@ func resumeMove(ctx context.Context, f *deploy.Folder, log string) error {
 
 // obstacle returns what keeps the move out of a log from going on, if anything does.
 func obstacle(ctx context.Context, f *deploy.Folder, log string) string {
-	if p := status.Collect(ctx, f.Net(), f.Layout()).Log(log).Move; p != nil {
-		return p.Obstacle
-	}
-	return ""
+	return status.Collect(ctx, f.Net(), f.Layout()).HoldUp(f.Layout().Log(log), f.Layout().Successor(log))
 }
 
 // afterStep prints the move's state, unless the step failed.

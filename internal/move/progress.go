@@ -91,7 +91,7 @@ func percent(r epoch.Rank) float64 { return 100 * float64(r) / float64(epoch.End
 func (o Operator) replicaState(ctx context.Context, log *layout.Log) (*protocol.ReplicaState, error) {
 	return insist(ctx, o, func() (*protocol.ReplicaState, error) {
 		return race(ctx, o.Host, inTurn(log.Cells, 0), raceStagger, func(ctx context.Context, replica string) (*protocol.ReplicaState, error) {
-			state, err := protocol.ReplicaStatus.Call(ctx, o.Net, replica, &rpc.None{}, pollLimit)
+			state, err := protocol.ReplicaStatus.Call(ctx, o.Net, replica, &rpc.None{}, readLimit)
 			if err != nil || state.Phase != protocol.Serving {
 				return nil, api.Errorf(api.Unavailable, "no replica of log %q is serving", log.Name)
 			}

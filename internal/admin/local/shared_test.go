@@ -67,7 +67,8 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 	r.underLoad(func() {
 		r.addNewLog()
 		r.must(mover.Start(ctx, "old", move.Pace{}))
-		must(mover.Await(ctx, "old", func(move.Progress) {}))
+		_, err := mover.Await(ctx, "old", func(move.Progress) {})
+		r.must(err)
 		must(retirer.Enrol(ctx, "old", "phones", retire.Keys([]receipt.DeviceKey{receipt.DeviceKey(device.Public().(ed25519.PublicKey))})))
 		must(mover.Seal(ctx, "old"))
 	})

@@ -138,6 +138,15 @@ func (r *Report) Log(name string) *Log {
 	return r.Logs[slices.IndexFunc(r.Logs, func(l *Log) bool { return l.Name == name })]
 }
 
+// HoldUp returns the obstacle of a move that is known to have begun. A log that was too slow to tell
+// its progress does not count as one whose move is going well.
+func (r *Report) HoldUp(from, to *layout.Log) string {
+	if p := r.Log(from.Name).Move; p != nil {
+		return p.Obstacle
+	}
+	return r.Obstacle(from, to)
+}
+
 // Obstacle says why no label can move from one log to the next, or is empty.
 func (r *Report) Obstacle(from, to *layout.Log) string {
 	for _, l := range []*Log{r.Log(to.Name), r.Log(from.Name)} {

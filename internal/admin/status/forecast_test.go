@@ -104,3 +104,10 @@ func TestASharedLookupServerNeedsRoomForBothLogs(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveIsHeldUpThoughItsLogDidNotTellItsProgress(t *testing.T) {
+	report := &Report{Logs: []*Log{{Name: "old"}, {Name: "new"}}, Nodes: []*Node{{Name: "ferry", Role: layout.Mover, Log: "old"}}}
+	if got := report.HoldUp(logOfOneCell("old", "old"), logOfOneCell("new", "new")); !strings.Contains(got, "no mover") {
+		t.Errorf("got %q", got)
+	}
+}
