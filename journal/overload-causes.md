@@ -1,6 +1,6 @@
 # Why the overload drill still fails
 
-`journal/monitoring-backlog.md` left five strikes failing or slow. We profiled one lookup server of the old log in each, with `perf`, and tried some fixes. **None of the fixes has landed.**
+`journal/monitoring-backlog.md` left five strikes failing or slow. We profiled one lookup server of the old log in each, with `perf`, and tried some fixes. `journal/a-crowd-of-owners.md` says what was then built for the owners.
 
 ## How far to trust the figures
 
