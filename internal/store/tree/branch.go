@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
@@ -94,6 +95,9 @@ func (b *branch) subtree(node int, entry stamp) epoch.Root {
 func (b *branch) appendLeaves(to []stamped.Leaf, node int, entry stamp) []stamped.Leaf {
 	if b = b.find(node); b.shard == nil {
 		return b.appendLeaves(b.appendLeaves(to, 2*node, entry), 2*node+1, entry)
+	}
+	if above := b.shard.pageDepth() - depthOf(node); above > 0 {
+		host.Prefetch(b.shard.pieces(node<<above&(b.shard.pages()-1), 1<<above))
 	}
 	for _, l := range b.shard.appendUnder(nil, within(node, depthOf(node)-b.shard.depth()), entry, new(page)) {
 		to = append(to, *l)

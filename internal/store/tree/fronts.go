@@ -136,7 +136,7 @@ type freshFront struct {
 const freshFrontBytes = 130
 
 func (s *frontShard) freshBytes() int64 { return s.arena.Bytes() + int64(len(s.fresh))*freshFrontBytes }
-func (s *frontShard) hotBytes() int64   { return s.length }
+func (s *frontShard) hotView() []byte   { return s.mapped }
 
 // add stores a copy of a fresh front.
 func (s *frontShard) add(f freshFront) {

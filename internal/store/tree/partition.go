@@ -39,7 +39,7 @@ type part interface {
 	growth(settled kt.Size, small int) float64
 	// freshBytes returns the heap that the budget counts. Only the partition's writer may call it.
 	freshBytes() int64
-	hotBytes() int64
+	hotView() []byte
 	files(epoch.Partition) []string
 	close()
 }
@@ -185,7 +185,16 @@ func (t *Tree) openPartition(p *partition, names []string) error {
 // count adds a shard's bytes to the tree's, or with a negative sign takes them away.
 func (t *Tree) count(s part, sign int64) {
 	t.freshBytes.Add(sign * s.freshBytes())
-	t.hotBytes.Add(sign * s.hotBytes())
+	t.hotBytes.Add(sign * int64(len(s.hotView())))
+	t.advise(s)
+}
+
+// advise stops the system from reading ahead in a hot file, if the cache cannot hold them all. While it can, reading
+// ahead is what warms it after a restart.
+func (t *Tree) advise(s part) {
+	if t.outgrowsCache() {
+		host.ExpectRandom(s.hotView())
+	}
 }
 
 // openShards opens the shards that cover a node, with the fresh leaves that their tails have up to a horizon.

@@ -24,6 +24,10 @@ type Reader struct {
 	spots    []spot
 	trails   [batch]stamped.Trail
 
+	// A search finds its keys' leaves, and then reads their paths. It need ask the disk for their pages only once.
+	asked [batch]uint64 // the starts of the last keys that were asked for
+	asks  uint
+
 	plan   stamped.Plan
 	lines  lines
 	page   page
@@ -211,8 +215,9 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 			return err
 		}
 		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
-		if at.page, at.bucket = at.shard.place(d.key); r.tree.outgrowsCache() {
+		if at.page, at.bucket = at.shard.place(d.key); r.tree.outgrowsCache() && !slices.Contains(r.asked[:], keyStart(d.key)) && !at.slot.has(d.key) {
 			at.shard.ask(at.page)
+			r.asked[r.asks%batch], r.asks = keyStart(d.key), r.asks+1
 		}
 		if len(d.known) > 0 {
 			at.siblings = min(at.shard.levels, at.shard.pageDepth()-slices.Min(d.known))

@@ -113,7 +113,7 @@ func (s *shard) growth(settled kt.Size, small int) float64 {
 	return freshLeafCost * float64(fresh.below(settled)) / float64(s.leaves+small)
 }
 
-func (s *shard) hotBytes() int64 { return int64(len(s.mapped)) }
+func (s *shard) hotView() []byte { return s.mapped }
 
 func (s *shard) freshBytes() int64 {
 	return int64(len(s.fresh.chunks))*freshChunk*int64(unsafe.Sizeof(freshLeaf{})) + s.values.Bytes()
