@@ -20,3 +20,6 @@ func PreferHugePages(unsafe.Pointer, int64) {}
 
 // Prefetch does nothing on this system.
 func Prefetch([]byte) {}
+
+// InMemory reports false on this system.
+func (Dir) InMemory() bool { return false }

@@ -51,3 +51,9 @@ func Prefetch(mapped []byte) {
 		_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, from, min(end-from, most), unix.MADV_WILLNEED) // only advice
 	}
 }
+
+// InMemory reports whether the folder is on tmpfs, so that no read of its files waits for a disk.
+func (d Dir) InMemory() bool {
+	var info unix.Statfs_t
+	return unix.Statfs(string(d), &info) == nil && info.Type == unix.TMPFS_MAGIC
+}

@@ -359,6 +359,7 @@ func TestLargeEpochsDoNotHaveEveryShardRewrittenForEach(t *testing.T) {
 	s.config.Share.Partitions, s.config.Memory = []epoch.Partition{0, 1, 2, 3}, 3<<20
 	s.catchUp()
 	s.valueBytes = 5000 // so that three epochs are most of the heap
+	written := map[string]bool{}
 	for range epochs {
 		var writes []epoch.Write
 		for range 48 {
@@ -368,11 +369,13 @@ func TestLargeEpochsDoNotHaveEveryShardRewrittenForEach(t *testing.T) {
 		s.commit(writes...)
 		must(0, s.try())
 		s.world.Sleep(time.Second)
-	}
-	for name := range s.disks()[0].Snapshot() {
-		var p, number int
-		if _, err := fmt.Sscanf(name, "tree-%d.%d.hot", &p, &number); err == nil && number > epochs {
-			t.Errorf("%d epochs have led to %s", epochs, name)
+		for name, data := range s.disks()[0].Snapshot() {
+			if bytes.HasPrefix(data, []byte("KFFRHOT")) {
+				written[name] = true
+			}
 		}
+	}
+	if len(written) > 4*epochs*3/4 {
+		t.Errorf("%d epochs have had the fronts of four partitions written %d times", epochs, len(written))
 	}
 }

@@ -68,7 +68,8 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 			content.FrontBytes += int64(whole(len(it.record)))
 		}
 	}
-	if err := tree.Build(l.config.diskOf(p), tree.Config{Bits: l.config.Bits}, p, content); err != nil {
+	step := l.config.steps(l.host, never)
+	if err := tree.Build(l.config.diskOf(p), tree.Config{Bits: l.config.Bits, Pace: func(int) error { step(); return nil }}, p, content); err != nil {
 		return fmt.Errorf("partition %d: %w", p, err)
 	}
 	return nil

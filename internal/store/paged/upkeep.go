@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -13,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -25,7 +27,7 @@ const (
 
 	sweepRate = 128 << 20 // bytes a second, while the heap has room
 	scrubRate = 1 << 20   // likewise. A scrub hashes what it reads, at about a fortieth of a core.
-	scrubRest = 2 * time.Second
+	scrubRest = 10 * time.Second
 )
 
 // Run records epochs, sweeps, takes erased values off the disk, scrubs and backfills. It returns when ctx ends, which ends the
@@ -147,19 +149,39 @@ func (s *Store) saveAtSeal() error {
 	return s.tree.Save()
 }
 
-// paceSweep spreads a sweep's writes out, unless the heap is so full that Apply may soon have to wait for them.
-func (s *Store) paceSweep(bytes int) error {
-	if s.tree.Fullness() > 7./8 {
-		return s.Err()
+// pace returns a checked.Pace that holds some work to a rate, in bytes a second, and lets requests go first between its steps.
+// Work that is urgent goes at full speed.
+func (s *Store) pace(rate time.Duration, urgent func() bool) checked.Pace {
+	step := s.config.steps(s.host, urgent)
+	return func(bytes int) error {
+		switch step(); {
+		case bytes == 0:
+			return nil
+		case urgent():
+			return s.Err()
+		}
+		return s.rest(time.Duration(bytes) * time.Second / rate)
 	}
-	return s.rest(time.Duration(bytes) * time.Second / sweepRate)
 }
+
+// steps returns a function that gives way to requests once in each slice of time.
+func (c *Config) steps(h host.Host, urgent func() bool) (step func()) {
+	var resumed atomic.Int64
+	return func() {
+		if used := h.Uptime() - time.Duration(resumed.Load()); c.Scheduler != nil && used >= admission.UpkeepSlice {
+			c.Scheduler.GiveWay(min(used, 4*admission.UpkeepSlice), urgent()) // any more was mostly spent waiting
+			resumed.Store(int64(h.Uptime()))
+		}
+	}
+}
+
+func never() bool { return false }
 
 func (s *Store) rest(d time.Duration) error { return s.fail(host.Sleep(s.life, s.host, d)) }
 
 // keepScrubbing finds damage where nobody reads. It starts at a partition that varies, so that restarts starve none.
 func (s *Store) keepScrubbing() error {
-	pace := func(bytes int) error { return s.rest(time.Duration(bytes) * time.Second / scrubRate) }
+	pace := s.pace(scrubRate, never)
 	partitions := s.config.Bits.All().Len()
 	for turn := int(s.opened.Size()); ; turn++ {
 		err := s.rest(scrubRest)

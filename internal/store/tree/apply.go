@@ -27,6 +27,9 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	if kt.Size(e.Position) != v.size || v.size == MaxSize || !e.Range.Covers(t.config.Range) {
 		return fmt.Errorf("epoch %d does not follow a tree of size %d, or lacks some of its partitions", e.Position, v.size)
 	}
+	if t.pressure() > t.config.Budget {
+		t.changed.Fire() // so that Run looks
+	}
 	err := t.changed.Until(ctx, t.host, host.Forever, func() bool {
 		return t.Err() != nil || t.pressure() <= t.config.Budget || t.fullest().shard == nil
 	})
@@ -67,7 +70,7 @@ func (t *Tree) applyTo(p *partition, entry stamp, slice *epoch.Slice, h horizon)
 		h = p.pinned
 	}
 	return work(func(w *workspace) error {
-		w.cold = t.outgrowsCache()
+		w.cold = t.mayWait(p)
 		if err := t.applyWrites(p, entry, slice.Writes, w); err != nil || len(leaves) == 0 {
 			return err
 		}

@@ -16,7 +16,7 @@ import (
 
 // shape has the sizes at which pages and shards split, and at which a shard is crowded. It affects no answer.
 type shape struct {
-	pageLeaves  int   // the most that a shard's pages have on average
+	pageLeaves  int   // about the most that a shard's pages have on average
 	shardLevels int   // the most from a shard's root down to its pages
 	smallShard  int   // leaves that cost about as much to rewrite as a file's syncs do
 	frontBytes  int64 // the most in a shard of fronts
@@ -27,8 +27,12 @@ type shape struct {
 var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20, tableLevels: 6, tableStep: 1 << 16}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
+//
+// Splitting pages means hashing them all again, and shards grow evenly. So each node has a limit of its own, from
+// three quarters of the usual to one and a half times it, and the splits are spread over each doubling of the log.
 func (s shape) levelsFor(node, leaves int) int {
-	return min(bits.Len(uint(max(leaves-1, 0)/s.pageLeaves)), deepestPage-depthOf(node))
+	limit := max(s.pageLeaves*3*(1<<16+int(uint16(node*40503)))>>18, 1) // 40503 is 2^16 over the golden ratio
+	return min(bits.Len(uint(max(leaves-1, 0)/limit)), deepestPage-depthOf(node))
 }
 
 // Source appends, in order of key, the leaves under a node. Nodes are numbered as an epoch.Top's are.
@@ -137,7 +141,7 @@ func (b *builder) addShard(id identity, coldLength int64, fill func(*hotWriter) 
 	}
 	return checked.Replace(b.disk, hotName(b.partition, id.number), func(out *checked.Writer) error {
 		out.Pace = b.config.Pace
-		w := newHotWriter(id, out, nil)
+		w := newHotWriter(id, stepping{out}, nil)
 		defer func() { b.shards = append(b.shards, w.listing) }()
 		if !id.history {
 			return guard(func() error { return fill(w) })

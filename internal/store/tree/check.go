@@ -22,7 +22,7 @@ func (t *Tree) Check(index epoch.Partition, pace checked.Pace) error {
 	_, err = readManifest(p.disk, t.config.Bits, index)
 	for s := range root.shards {
 		if err == nil {
-			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(pace), s.checkTable(pace), w.checkTail(s)) })
+			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(pace), s.checkTable(pace), w.checkTail(s, pace)) })
 		}
 	}
 	for _, s := range *p.fronts.Load() {
@@ -51,6 +51,8 @@ func (c *comparison) Add(b []byte) {
 	checked.Require(bytes.HasPrefix(c.file[c.at:], b), "a hot file does not follow from its leaves")
 	if c.at += len(b); c.at-c.paced >= checked.Stretch && c.err == nil {
 		c.err, c.paced = c.pace(c.at-c.paced), c.at
+	} else if c.err == nil {
+		c.err = c.pace(0)
 	}
 }
 
@@ -75,7 +77,7 @@ func (s *shard) compareBlock(tile, i int, block []byte) int {
 }
 
 // checkTail inserts the tail's leaves into a second shard over the same hot file, and compares the two.
-func (w *workspace) checkTail(s *shard) error {
+func (w *workspace) checkTail(s *shard, pace checked.Pace) error {
 	s.mu.RLock()
 	count := s.saved
 	s.mu.RUnlock()
@@ -91,7 +93,7 @@ func (w *workspace) checkTail(s *shard) error {
 			}
 		}
 		size = kt.Size(entry) + 1
-		return w.insertInShard(made, entry, leaves, horizon{entry})
+		return cmp.Or(w.insertInShard(made, entry, leaves, horizon{entry}), pace(0))
 	})
 	for number := 1; number <= count && err == nil; number++ {
 		checked.Require(*read.fresh.at(number) == *made.fresh.at(number), "a tail does not follow from its leaves")

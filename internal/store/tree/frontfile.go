@@ -157,7 +157,7 @@ func (l *frontListing) write(out *checked.Writer, source FrontSource, indexOf fu
 		for ; len(offsets)/4 < index; page = page[:0] {
 			page = checked.Seal(page, 0, pieceTag(salt, len(offsets)/4))
 			offsets = le.AppendUint32(offsets, uint32(out.Offset()))
-			out.Add(page)
+			stepping{out}.Add(page)
 		}
 	}
 	out.Add(l.header(frontsFormat))

@@ -14,12 +14,13 @@ import (
 )
 
 type partition struct {
-	index  epoch.Partition
-	disk   host.Disk
-	note   []byte // see Content.Note
-	root   atomic.Pointer[branch]
-	fronts atomic.Pointer[[]*frontShard] // in order of hash
-	hold   atomic.Pointer[hold]          // nil unless the partition is open
+	index    epoch.Partition
+	inMemory bool // the disk is tmpfs
+	disk     host.Disk
+	note     []byte // see Content.Note
+	root     atomic.Pointer[branch]
+	fronts   atomic.Pointer[[]*frontShard] // in order of hash
+	hold     atomic.Pointer[hold]          // nil unless the partition is open
 
 	// mu makes its holder the partition's writer, and guards the fields below. Readers never take it.
 	mu    sync.Mutex

@@ -135,28 +135,6 @@ func (r *Reader) Find(keys []kt.SearchKey, size kt.Size, visit func(i int, leaf 
 	})
 }
 
-// ReadLevel implements kt.LevelReader.
-func (r *Reader) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
-	t, first := r.tree, under*len(nodes)
-	top := t.view.Load().top(entry)
-	if top == nil || t.config.Range != t.config.Bits.All() {
-		return false
-	}
-	for i := range nodes {
-		if depthOf(first) <= int(t.config.Bits) {
-			nodes[i] = top.Node(first + i).Hash
-		} else if subtree, err := t.Subtree(first+i, entry); err == nil {
-			nodes[i] = subtree.Hash
-		} else {
-			return false
-		}
-		if nodes[i] == (kt.Hash{}) { // a search may then end above the level
-			return false
-		}
-	}
-	return true
-}
-
 func (r *Reader) start() { r.entries, r.known, r.descents = r.entries[:0], r.known[:0], r.descents[:0] }
 
 // finish completes the descents, whose entries a view keeps. It fails if Settle has let one go meanwhile.
@@ -211,11 +189,12 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 	r.spots = r.spots[:0]
 	for i := range some {
 		d := &some[i]
-		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
+		var p *partition
+		if p, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
 			return err
 		}
 		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
-		if at.page, at.bucket = at.shard.place(d.key); r.tree.outgrowsCache() && !slices.Contains(r.asked[:], keyStart(d.key)) && !at.slot.has(d.key) {
+		if at.page, at.bucket = at.shard.place(d.key); r.tree.mayWait(p) && !slices.Contains(r.asked[:], keyStart(d.key)) && !at.slot.has(d.key) {
 			at.shard.ask(at.page)
 			r.asked[r.asks%batch], r.asks = keyStart(d.key), r.asks+1
 		}

@@ -108,9 +108,10 @@ func (s *shard) add(leaves []freshLeaf) {
 // freshLeafCost is about how many times more heap a fresh leaf takes, with the values that it changes, than a stored one takes disk.
 const freshLeafCost = 8
 
+// growth adds less to a young shard, since all its fresh leaves are in a few pages, and reads go through them.
 func (s *shard) growth(settled kt.Size, small int) float64 {
 	fresh := s.freshSoFar()
-	return freshLeafCost * float64(fresh.below(settled)) / float64(s.leaves+small)
+	return freshLeafCost * float64(fresh.below(settled)) / float64(s.leaves+min(small, s.leaves+small/32))
 }
 
 func (s *shard) hotView() []byte { return s.mapped }

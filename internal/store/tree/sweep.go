@@ -23,6 +23,7 @@ const (
 // Run sweeps shards as they fall due, and saves the partitions in turn, until ctx ends or the tree fails.
 func (t *Tree) Run(ctx context.Context) error {
 	pause := savePeriod / time.Duration(len(t.partitions))
+	var looked <-chan struct{} // the signal that was next when no sweep was due
 	for turn, due := 0, t.host.Uptime()+pause; ; {
 		changed, now := t.changed.Next(), t.host.Uptime()
 		for due = max(due, now-savePeriod); due <= now && t.host.Uptime() < now+saveTurn; due += pause {
@@ -32,9 +33,9 @@ func (t *Tree) Run(ctx context.Context) error {
 			turn = (turn + 1) % len(t.partitions)
 		}
 		var err error
-		if t.SweepIsDue() {
+		if changed != looked && t.SweepIsDue() { // looking takes a visit to every shard
 			err = t.Sweep()
-		} else if err = t.host.Wait(ctx, changed, max(due-t.host.Uptime(), 0)); errors.Is(err, host.ErrTimeout) {
+		} else if looked, err = changed, t.host.Wait(ctx, changed, max(due-t.host.Uptime(), 0)); errors.Is(err, host.ErrTimeout) {
 			err = nil
 		}
 		if err := cmp.Or(err, t.Err(), ctx.Err()); err != nil {
@@ -64,12 +65,21 @@ func (t *Tree) Save() error {
 }
 
 // Sweep rewrites the shard whose heap is greatest beside its file, if any has something settled and fresh.
+// If the heap is nearly full, each of the other workers does the same in a partition of its own.
 func (t *Tree) Sweep() error {
-	if c := t.fullest(); c.shard != nil {
-		return t.save(c.partition, c.shard)
+	var chosen []candidate
+	for len(chosen) == 0 || len(chosen) < t.config.Workers && t.IsPressed() {
+		c := t.fullest(chosen...)
+		if c.shard == nil {
+			break
+		}
+		chosen = append(chosen, c)
 	}
-	return t.Err()
+	return cmp.Or(host.Each(t.host, len(chosen), len(chosen), func(i int) error { return t.save(chosen[i].partition, chosen[i].shard) }), t.Err())
 }
+
+// IsPressed reports whether the heap is so full that Apply may soon have to wait for sweeps.
+func (t *Tree) IsPressed() bool { return t.Fullness() > 7./8 }
 
 // SweepIsDue reports whether Run would sweep now.
 func (t *Tree) SweepIsDue() bool {
@@ -92,12 +102,16 @@ type candidate struct {
 }
 
 // fullest returns the candidate with the greatest share, which has no shard if nothing can be swept.
-func (t *Tree) fullest() (best candidate) {
+// It passes over the partitions of those that are taken.
+func (t *Tree) fullest(taken ...candidate) (best candidate) {
 	v := t.view.Load()
 	if v.size < v.horizon.size() {
 		return best
 	}
 	for i := range t.partitions {
+		if slices.ContainsFunc(taken, func(c candidate) bool { return c.partition == &t.partitions[i] }) {
+			continue
+		}
 		for s := range t.partitions[i].parts {
 			if share := s.growth(v.horizon.size(), t.config.shape.smallShard); share > best.share && !t.partitions[i].filling.Load() {
 				best = candidate{&t.partitions[i], s, share}

@@ -132,7 +132,7 @@ func (b *builder) addTables(root *branch, columns []stamp) error {
 		err := checked.Replace(b.disk, tableName(b.partition, l.number), func(out *checked.Writer) error {
 			out.Pace = b.config.Pace
 			defer func() { l.length = out.Offset() }()
-			return guard(func() error { return s.writeTable(out, l) })
+			return guard(func() error { return s.writeTable(stepping{out}, l) })
 		})
 		if err == nil {
 			closeFiles(s.table.file)

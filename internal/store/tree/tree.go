@@ -47,9 +47,10 @@ type Config struct {
 	Cache int64
 	// TrailBytes is heap, beside the budget, for the lower ends of the paths that are in demand.
 	TrailBytes int64
-	// Workers is how many cores Open and Apply may keep busy.
+	// Workers is how many cores Open, Apply and urgent sweeps may each keep busy.
 	Workers int
-	// Pace, if set, is told of each stretch of a hot file that is written. No lock is then held.
+	// Pace, if set, is told of each stretch of a file that is written, and of no bytes at each short step between.
+	// No lock is then held.
 	Pace checked.Pace
 	// Applied, if set, is told how long Apply took over each partition. It may wait, since no lock is then held.
 	Applied func(used time.Duration)
@@ -134,7 +135,9 @@ func (t *Tree) open(disks Disks) (err error) {
 	for i := range t.partitions {
 		p := &t.partitions[i]
 		p.index, p.saving = t.config.Range.First+epoch.Partition(i), host.NewSlots(t.host, 1, math.MaxInt)
-		if p.disk = disks(p.index); names[p.disk] != nil {
+		p.disk = disks(p.index)
+		folder, _ := p.disk.(host.Dir)
+		if p.inMemory = folder.InMemory(); names[p.disk] != nil {
 			continue
 		}
 		// A killed process may have left a manifest that a power cut would still undo. No litter may go before it is durable.
@@ -317,6 +320,9 @@ func (t *Tree) Fullness() float64 { return float64(t.pressure()) / float64(t.con
 
 // outgrowsCache reports whether a page that is about to be read may well be on the disk alone.
 func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }
+
+// mayWait is outgrowsCache for a partition's leaves.
+func (t *Tree) mayWait(p *partition) bool { return !p.inMemory && t.outgrowsCache() }
 
 // Err returns the failure that has ended the tree's use, if any has.
 func (t *Tree) Err() error {

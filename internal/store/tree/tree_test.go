@@ -128,7 +128,10 @@ type skipping struct {
 
 func (h *skipping) Uptime() time.Duration { return h.now }
 
-func (h *skipping) Wait(_ context.Context, _ <-chan struct{}, limit time.Duration) error {
+func (h *skipping) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
+	if limit == host.Forever {
+		return h.OS.Wait(ctx, done, limit)
+	}
 	if h.now += limit; h.now > h.end {
 		return context.DeadlineExceeded
 	}
@@ -293,7 +296,7 @@ func TestFormat(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		fmt.Fprintf(sum, "%s %x\n", name, files[name])
 	}
-	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "348 leaves, 162 fresh, 629729f2d0234428" {
+	if got := fmt.Sprintf("%d leaves, %d fresh, %.8x", w.tree.Usage().Leaves, w.tree.Usage().Fresh, sum.Sum(nil)); got != "348 leaves, 162 fresh, 1bf2c14c2167c5fe" {
 		t.Errorf("the files have %s", got)
 	}
 }

@@ -197,7 +197,7 @@ func TestDroppedHistoryLeavesTheDisk(t *testing.T) {
 func TestAQuietShardsTableIsRenewed(t *testing.T) {
 	w := newWorld(t, 5, 200)
 	w.config.shape, w.history = usualShape, 15
-	w.config.shape.tableLevels, w.config.shape.tableStep = 0, 50
+	w.config.shape.tableLevels, w.config.shape.tableStep, w.config.shape.smallShard = 0, 50, 1<<20
 	w.build(100, 100)
 	for _, step := range []struct{ size, lastColumn kt.Size }{{140, 99}, {160, 159}, {200, 159}} {
 		must(t, errors.Join(w.advance(step.size), w.tree.Settle(w.searchEntries(step.size))))

@@ -19,6 +19,14 @@ type sink interface {
 	Err() error
 }
 
+// stepping is a sink that ends a step at each piece.
+type stepping struct{ *checked.Writer }
+
+func (s stepping) Add(b []byte) {
+	s.Writer.Add(b)
+	_ = s.Pace(0) // the next stretch meets any failure again
+}
+
 // hotWriter encodes one hot file. The bytes depend only on the identity and the leaves, whether the values are
 // hashed or copied, but for the offsets of blocks. Check relies on that.
 type hotWriter struct {
