@@ -1,14 +1,9 @@
 package cli
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,31 +33,14 @@ It exits with 1 if any row is invalid or in conflict. The other rows are saved a
 	}
 	refused := cmd.Flags().String("refused", "", "write the rows that are invalid or in conflict to this `file`")
 	replacing := cmd.Flags().String("replacing", "", "replace the versions that this `file` from --refused names; FILE must be newer than it")
-	patience := cmd.Flags().Duration("wait", 2*time.Minute, "how long to wait for a log that is busy or down")
-	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
-		in, err := openTwice(args[0], f.Dir)
-		if err != nil {
-			return err
-		}
-		defer in.Close()
-		feed := &importer.Feed{Patience: *patience}
+	feed := &importer.Feed{Parse: importer.ParseRow}
+	waitFlag(cmd, feed)
+	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) (err error) {
 		if feed.Replacing, err = readConflicts(*replacing); err != nil {
 			return err
 		}
-		var total int
-		if err := a.during("checking", func() (err error) { total, err = importer.CheckRows(ctx, in); return err }); err != nil {
-			return fmt.Errorf("%s: %w (nothing was published)", args[0], err)
-		}
-		if _, err := in.Seek(0, io.SeekStart); err != nil {
-			return err
-		}
-		return writing(*refused, in, func(list io.Writer) error {
-			feed.Refused = list
-			if err := a.publishFile(ctx, f, feed, in, total); err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
-			}
-			return nil
-		})
+		job := rowsJob{feed: feed, file: args[0], list: *refused, doing: "publishing", done: "published", send: (*publish.Publisher).Publish}
+		return a.feedRows(ctx, f, job, a.reportPublished)
 	})
 	return a.describedDirFlag(cmd, publishersDir)
 }
@@ -103,46 +81,20 @@ func readConflicts(path string) (map[string]publish.Place, error) {
 	return places, nil
 }
 
-// writing gives write a new private file, or discards what it writes if the path is empty. It refuses to overwrite the input.
-func writing(path string, input *os.File, write func(io.Writer) error) error {
-	if path == "" {
-		return write(io.Discard)
+func (a *app) reportPublished(total int, report importer.Report) error {
+	n, first := report.Counts, report.FirstRefused
+	fields := n.Of(publish.Publishing)
+	if first != nil {
+		fields["first_refused"] = first
 	}
-	there, errThere := os.Stat(path)
-	if read, err := input.Stat(); cmp.Or(err, errThere) == nil && os.SameFile(read, there) {
-		return usagef("--refused would overwrite the rows: name another file")
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	err := a.print(fields, "Of %d rows, %d saved, %d unchanged, %d stale, %d in conflict and %d invalid.",
+		total, n[publish.Saved], n[publish.Unchanged], n[publish.Stale], n[publish.Conflict], n[publish.Invalid])
+	switch refused := n[publish.Conflict] + n[publish.Invalid]; refused {
+	case 0:
 		return err
+	case 1:
+		return fmt.Errorf("line %d: %s", first.Line, first.Error)
+	default:
+		return fmt.Errorf("line %d: %s (%d rows were refused; --refused lists them)", first.Line, first.Error, refused)
 	}
-	buffered := bufio.NewWriter(file)
-	return errors.Join(write(buffered), buffered.Flush(), file.Close())
-}
-
-func (a *app) publishFile(ctx context.Context, f *deploy.Folder, feed *importer.Feed, in io.Reader, total int) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	p, m := newPublisher(ctx, f), a.progress("publishing")
-	go func() { _ = p.Watch(ctx) }() // it cannot fail
-	feed.Publish = p.Publish
-	feed.Progress = func(done int) { m.Set(uint64(done), uint64(total)) }
-	feed.Waiting = func(obstacle string) { m.Say("waiting: " + obstacle) }
-	report, err := feed.Run(ctx, in)
-	m.Done()
-	refused := report.Conflict + report.Invalid
-	report.Retry = total - report.Saved - report.Unchanged - report.Stale - refused
-	errPrint := a.print(report, "Of %d rows, %d saved, %d unchanged, %d stale, %d in conflict and %d invalid.",
-		total, report.Saved, report.Unchanged, report.Stale, report.Conflict, report.Invalid)
-	switch {
-	case has[*publish.ProofError](err):
-		return misbehaviour{err}
-	case err != nil:
-		return fmt.Errorf("%w (%d rows are left; running the same command again is safe)", err, report.Retry)
-	case refused > 1:
-		return fmt.Errorf("line %d: %s (%d rows were refused; --refused lists them)", report.FirstRefused.Line, report.FirstRefused.Error, refused)
-	case refused == 1:
-		return fmt.Errorf("line %d: %s", report.FirstRefused.Line, report.FirstRefused.Error)
-	}
-	return errPrint
 }

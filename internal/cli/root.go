@@ -72,7 +72,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 			a.statusCommand(), a.dashboardCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
 			a.eraseCommand(), a.erasuresCommand(), a.tokenCommand(),
 		}},
-		{"As the account service", []*cobra.Command{a.publishCommand(), a.publisherCommand()}},
+		{"As the account service", []*cobra.Command{a.publishCommand(), a.publisherCommand(), a.diffCommand()}},
 		{"Deploying", []*cobra.Command{a.initCommand(), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.lookupServersCommand(), a.witnessCommand(), a.auditorCommand(), a.rotateCommand(), a.fsckCommand(), a.reseedCommand(), a.recoverCommand(), a.noticeCommand(), a.vouchCommand(), a.reserveCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})

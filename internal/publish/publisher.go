@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -43,6 +44,18 @@ type Publisher struct {
 // Publish makes one attempt at each row, and returns their results in the same order. The rows must have passed the
 // checks of package importer. The error is a *ProofError or nil, and the results are good either way.
 func (p *Publisher) Publish(ctx context.Context, rows []Row) ([]Result, error) {
+	return p.route(ctx, protocol.Publish, rows)
+}
+
+// Compare is like Publish, but only says whether each row's value is its label's current one.
+func (p *Publisher) Compare(ctx context.Context, rows []Row) ([]Result, error) {
+	return p.route(ctx, protocol.Compare, rows)
+}
+
+type rowsCall = rpc.Method[protocol.RowBatch, protocol.RowResults]
+
+// route makes a call with each row, in the log where its label lives.
+func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Result, error) {
 	results, pending := make([]Result, len(rows)), make([]*attempt, len(rows))
 	for i := range rows {
 		pending[i] = &attempt{row: &rows[i], result: &results[i]}
@@ -58,8 +71,11 @@ func (p *Publisher) Publish(ctx context.Context, rows []Row) ([]Result, error) {
 		if s.ended {
 			continue
 		}
+		if call.Name == protocol.Publish.Name {
+			s.obstacle = cmp.Or(s.outdated, s.obstacle, s.full)
+		}
 		calls := cut(pending)
-		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.publishIn(ctx, log, s, calls[i]) }))
+		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.callIn(ctx, call, log, s, calls[i]) }))
 		pending = slices.DeleteFunc(pending, func(a *attempt) bool { return a.result.Outcome != "" })
 	}
 	postpone(pending, "the label has moved to a log that this folder lacks: copy the latest config/ into the folder")
@@ -90,8 +106,8 @@ func cut(attempts []*attempt) (calls [][]*attempt) {
 	return calls
 }
 
-// publishIn gives an outcome to each attempt whose label has not left a log. It fails only with a *ProofError.
-func (p *Publisher) publishIn(ctx context.Context, log *layout.Log, s standing, attempts []*attempt) error {
+// callIn gives an outcome to each attempt whose label has not left a log. It fails only with a *ProofError.
+func (p *Publisher) callIn(ctx context.Context, call rowsCall, log *layout.Log, s standing, attempts []*attempt) error {
 	if s.obstacle != "" {
 		postpone(attempts, s.obstacle)
 		return nil
@@ -105,7 +121,7 @@ func (p *Publisher) publishIn(ctx context.Context, log *layout.Log, s standing, 
 	}
 	replicas := p.inTurn(s.replicas)
 	answer, err := askSome(ctx, p.Operator, replicas, func(replica string) (*protocol.RowResults, error) {
-		return protocol.Publish.Call(ctx, p.Operator.Net, replica, &rows, callLimit)
+		return call.Call(ctx, p.Operator.Net, replica, &rows, callLimit)
 	})
 	if err == nil && len(answer.Each) != len(attempts) {
 		err = errors.New("a replica answered for another number of rows")
@@ -117,7 +133,7 @@ func (p *Publisher) publishIn(ctx context.Context, log *layout.Log, s standing, 
 	size, unverified := p.verify(ctx, log, replicas, rows.Each, answer)
 	for i, a := range attempts {
 		switch *a.result = resultOf(log, answer, i); {
-		case a.result.Outcome != Saved && a.result.Outcome != Unchanged:
+		case !answer.Each[i].Outcome.Current():
 		case unverified != nil:
 			postpone(attempts[i:i+1], inLog(log, api.AsError(unverified).Message))
 		default:
@@ -183,6 +199,14 @@ func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
 		conflict(Written)
 	case protocol.RowRecovered:
 		conflict(Recovered)
+	case protocol.RowSame:
+		r.Outcome = Same
+	case protocol.RowDifferent:
+		r.Outcome = Different
+	case protocol.RowAbsent:
+		if r.Outcome = Absent; said.Versions > 0 {
+			r.Reason = Erased
+		}
 	}
 	return r
 }

@@ -65,7 +65,20 @@ const (
 	Retry     Outcome = "retry"     // it may or may not be saved, and is safe to send again
 )
 
-// Reason is the cause of a Conflict.
+// The outcomes that only a comparison has. After the first, the row needs nothing more.
+const (
+	Same      Outcome = "same"
+	Different Outcome = "different"
+	Absent    Outcome = "absent"
+)
+
+// Publishing and Comparing list the outcomes that each can have.
+var (
+	Publishing = []Outcome{Saved, Unchanged, Stale, Conflict, Invalid, Retry}
+	Comparing  = []Outcome{Same, Different, Absent, Invalid, Retry}
+)
+
+// Reason is the cause of a Conflict, or of a label's being Absent though it has versions.
 type Reason string
 
 // The reasons.
@@ -97,32 +110,16 @@ type Result struct {
 func Rejected(err error) Result { return Result{Outcome: Invalid, Error: err.Error()} }
 
 // Counts has the number of rows with each outcome.
-type Counts struct {
-	Saved     int `json:"saved"`
-	Unchanged int `json:"unchanged"`
-	Stale     int `json:"stale"`
-	Conflict  int `json:"conflict"`
-	Invalid   int `json:"invalid"`
-	Retry     int `json:"retry"`
-}
+type Counts map[Outcome]int
 
-// Add counts one row.
-func (c *Counts) Add(outcome Outcome) {
-	switch outcome {
-	case Saved:
-		c.Saved++
-	case Unchanged:
-		c.Unchanged++
-	case Stale:
-		c.Stale++
-	case Conflict:
-		c.Conflict++
-	case Invalid:
-		c.Invalid++
-	case Retry:
-		c.Retry++
+// Of returns the fields of a JSON object that has the count of each of some outcomes, zeros too.
+func (c Counts) Of(outcomes []Outcome) map[string]any {
+	fields := map[string]any{}
+	for _, outcome := range outcomes {
+		fields[string(outcome)] = c[outcome]
 	}
+	return fields
 }
 
 // Done reports whether a row needs nothing more of its caller.
-func (o Outcome) Done() bool { return o == Saved || o == Unchanged || o == Stale }
+func (o Outcome) Done() bool { return o == Saved || o == Unchanged || o == Stale || o == Same }

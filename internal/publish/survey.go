@@ -19,8 +19,9 @@ const surveyPause = time.Second
 // standing is what the last survey found of one log. It only saves time and spares the log: the log itself decides on each row.
 type standing struct {
 	ended    bool     // a later log has taken over every label
-	obstacle string   // why no row should be sent to it now
-	outdated string   // why no row should be sent to any log, since a move could not bring its revision to this one
+	obstacle string   // why it cannot be asked anything now
+	full     string   // why it should be given no new value now
+	outdated string   // why no row should be published in any log, since a move could not bring its revision to this one
 	replicas []string // those to call, unless it has ended or has an obstacle
 }
 
@@ -32,7 +33,7 @@ func (p *Publisher) standingOf(log *layout.Log) standing {
 		return standing{obstacle: inLog(log, "it has only just been added")}
 	}
 	for _, other := range p.Operator.Layout().Logs {
-		s.obstacle = cmp.Or(p.standings[other.ID()].outdated, s.obstacle)
+		s.outdated = cmp.Or(s.outdated, p.standings[other.ID()].outdated)
 	}
 	return s
 }
@@ -83,7 +84,7 @@ func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.En
 		return s
 	}
 	_, full := servers.LookupRoom(log)
-	if s.outdated, s.obstacle = o.UnfinishedUpgrade(ctx, log, servers), full; len(s.replicas) == 0 {
+	if s.outdated, s.full = o.UnfinishedUpgrade(ctx, log, servers), full; len(s.replicas) == 0 {
 		s.obstacle = inLog(log, "none of its replicas is ready")
 	}
 	return s

@@ -58,7 +58,7 @@ func claimedLeaves(config *kt.Configuration, rows []protocol.Row, results []prot
 	}
 	seen := map[kt.SearchKey]kt.Hash{}
 	for i, r := range results {
-		if r.Outcome != protocol.RowSaved && r.Outcome != protocol.RowUnchanged {
+		if !r.Outcome.Current() {
 			continue
 		}
 		key, err := vrf.Verify(rows[i].Label, r.Versions-1, r.Proof)

@@ -14,28 +14,36 @@ import (
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
 // servePublish implements protocol.Publish.
 func (w *writer) servePublish(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
+	return w.scatterRows(ctx, protocol.Publish, w.publishHere, rows)
+}
+
+// scatterRows has the holder of each row's label answer for it, by running here.
+func (n *node) scatterRows(ctx context.Context, call rpc.Method[protocol.RowBatch, protocol.RowResults],
+	here func(context.Context, *protocol.RowBatch) (*protocol.RowResults, error), rows *protocol.RowBatch,
+) (*protocol.RowResults, error) {
 	for _, row := range rows.Each {
 		if err := cmp.Or(checkLabel(row.Label, false), query.CheckValue(row.Value, chain.KindUser)); err != nil {
 			return nil, err
 		}
 	}
 	if rows.Here {
-		return w.publishHere(ctx, rows)
+		return here(ctx, rows)
 	}
 	var mu sync.Mutex
 	all := &protocol.RowResults{Each: make([]protocol.RowResult, len(rows.Each))}
-	return partly(all, w.cell.Scatter(ctx, cell.Scatter{
+	return partly(all, n.cell.Scatter(ctx, cell.Scatter{
 		Pieces: cell.Count(len(rows.Each)), Patience: putPatience,
-		Partition: func(i int) epoch.Partition { return w.partitionOf(rows.Each[i].Label) },
+		Partition: func(i int) epoch.Partition { return n.partitionOf(rows.Each[i].Label) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			part := protocol.RowBatch{Each: cell.Pick(g, rows.Each), Here: true}
-			results, err := cell.Ask(ctx, w.cell, protocol.Publish, w.publishHere, g.Holder, &part, limit)
+			results, err := cell.Ask(ctx, n.cell, call, here, g.Holder, &part, limit)
 			if err != nil {
 				return err
 			}

@@ -112,6 +112,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.Publish.Handle(mux, r.writer.servePublish)
+	protocol.Compare.Handle(mux, r.serveCompare)
 	protocol.ReadRecord.Handle(mux, r.serveReadRecord)
 	protocol.Frozen.Handle(mux, r.serveFrozen)
 	protocol.Echo.Handle(mux, func(_ context.Context, sent *[]byte) (*[]byte, error) { return sent, nil })

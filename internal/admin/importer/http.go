@@ -123,38 +123,36 @@ func readBatch(w http.ResponseWriter, r *http.Request) ([]json.RawMessage, error
 
 func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply {
 	var (
-		report struct {
-			publish.Counts
-			Results []publish.Result `json:"results"`
-		}
 		rows   []publish.Row
 		places []int
 	)
-	report.Results = make([]publish.Result, len(texts))
+	results, counts := make([]publish.Result, len(texts)), publish.Counts{}
 	for i, text := range texts {
 		if row, err := ParseRow(text); err != nil {
-			report.Results[i] = publish.Rejected(err)
+			results[i] = publish.Rejected(err)
 		} else {
 			rows, places = append(rows, row), append(places, i)
 		}
 	}
 	for i, result := range s.publish(ctx, rows) {
-		report.Results[places[i]] = result
+		results[places[i]] = result
 	}
-	for _, result := range report.Results {
-		report.Add(result.Outcome)
+	for _, result := range results {
+		counts[result.Outcome]++
 	}
-	return reply{statusOf(report.Counts), report}
+	report := counts.Of(publish.Publishing)
+	report["results"] = results
+	return reply{statusOf(counts), report}
 }
 
 // statusOf gives 200 only if every row is done, so that a caller which looks no further loses nothing.
 func statusOf(c publish.Counts) int {
 	switch {
-	case c.Retry > 0:
+	case c[publish.Retry] > 0:
 		return http.StatusServiceUnavailable
-	case c.Conflict > 0:
+	case c[publish.Conflict] > 0:
 		return http.StatusConflict
-	case c.Invalid > 0:
+	case c[publish.Invalid] > 0:
 		return http.StatusUnprocessableEntity
 	default:
 		return http.StatusOK

@@ -16,9 +16,9 @@ import (
 	"keyferry.example/keyferry/internal/publish"
 )
 
-// CheckRows reads a whole file without publishing any of it, and returns the number of its lines that are not blank.
+// Check reads a whole file without sending any of it, and returns the number of its lines that are not blank.
 // It fails only for a fault of the file as a whole: no line is a row, or all the values are in another encoding.
-func CheckRows(ctx context.Context, in io.Reader) (lines int, _ error) {
+func (f *Feed) Check(ctx context.Context, in io.Reader) (lines int, _ error) {
 	var (
 		hex      hexTally
 		firstBad error
@@ -28,7 +28,7 @@ func CheckRows(ctx context.Context, in io.Reader) (lines int, _ error) {
 		if lines++; anyGood && hex.disproved {
 			return ctx.Err()
 		}
-		if _, err := ParseRow(text); err != nil {
+		if _, err := f.Parse(text); err != nil {
 			firstBad = cmp.Or[error](firstBad, &LineError{line, err})
 		} else if r := (record{line: line}); r.parse(text, rowForm) == nil {
 			anyGood = true
@@ -74,15 +74,16 @@ func Conflicts(in io.Reader) (map[string]publish.Place, error) {
 	})
 }
 
-// Feed publishes the rows of a file.
+// Feed publishes or compares the rows of a file.
 type Feed struct {
-	// Publish is publish.Publisher.Publish.
-	Publish func(context.Context, []publish.Row) ([]publish.Result, error)
+	// Parse is ParseRow or ParseValue, and Send a publisher's Publish or Compare.
+	Parse func(text []byte) (publish.Row, error)
+	Send  func(context.Context, []publish.Row) ([]publish.Result, error)
 	// Replacing has, by label, the Replaces for a row that has none of its own.
 	Replacing map[string]publish.Place
 	// Patience is how long a batch is sent again while none of its rows gets an outcome.
 	Patience time.Duration
-	// Refused gets a line of JSON for each row that is invalid or in conflict.
+	// Refused gets a line of JSON for each row that is not done.
 	Refused io.Writer
 	// Progress is told how many rows have an outcome, and Waiting why some are being sent again.
 	Progress func(done int)
@@ -95,9 +96,9 @@ type Feed struct {
 
 // Report is what came of a Feed.
 type Report struct {
-	publish.Counts
-	// FirstRefused has no label.
-	FirstRefused *Refusal `json:"first_refused,omitempty"`
+	Counts publish.Counts
+	// FirstRefused is the first row that is invalid or in conflict, without its label.
+	FirstRefused *Refusal
 }
 
 type numberedRow struct {
@@ -107,8 +108,10 @@ type numberedRow struct {
 
 // Run publishes a file. After an error, the report counts the rows that had an outcome by then.
 func (f *Feed) Run(ctx context.Context, in io.Reader) (Report, error) {
+	f.report.Counts = publish.Counts{}
 	err := inBatches(ctx, f.send, func(add func(numberedRow, int) error) error {
-		return Rows(in, func(line int, row publish.Row, bad error) error {
+		return scanLines(in, func(line int, text []byte) error {
+			row, bad := f.Parse(text)
 			if bad != nil {
 				return f.note(numberedRow{line: line}, publish.Rejected(bad))
 			}
@@ -127,7 +130,7 @@ func (f *Feed) send(ctx context.Context, batch []numberedRow) error {
 		for i := range batch {
 			rows[i] = batch[i].Row
 		}
-		results, err := f.Publish(ctx, rows)
+		results, err := f.Send(ctx, rows)
 		again, obstacle := batch[:0], ""
 		for i, result := range results {
 			if result.Outcome == publish.Retry {
@@ -159,13 +162,13 @@ func (f *Feed) wait(obstacle string) {
 func (f *Feed) note(row numberedRow, result publish.Result) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.report.Add(result.Outcome)
+	f.report.Counts[result.Outcome]++
 	f.done++
 	if f.Progress(f.done); result.Outcome.Done() {
 		return nil
 	}
 	refusal := Refusal{Line: row.line, Result: result}
-	if first := f.report.FirstRefused; first == nil || row.line < first.Line {
+	if first := f.report.FirstRefused; result.Error != "" && (first == nil || row.line < first.Line) {
 		f.report.FirstRefused = new(refusal)
 	}
 	if utf8.Valid(row.Label) {

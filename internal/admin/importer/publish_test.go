@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -60,7 +61,8 @@ func rowsOf(separator string, labels ...string) string {
 
 func newFeed(refused io.Writer) *Feed {
 	return &Feed{
-		Publish: func(ctx context.Context, rows []publish.Row) ([]publish.Result, error) {
+		Parse: ParseRow,
+		Send: func(ctx context.Context, rows []publish.Row) ([]publish.Result, error) {
 			return byLabel(ctx, rows), nil
 		},
 		Refused: refused, Progress: func(int) {}, Waiting: func(string) {},
@@ -69,19 +71,19 @@ func newFeed(refused io.Writer) *Feed {
 
 func TestABadLineSpoilsNoOther(t *testing.T) {
 	file := "{\n" + strings.Repeat("x", 3*maxLine) + "\n\n" + rowsOf("\r\n", "saved", "conflict", "stale")
-	if lines, err := CheckRows(t.Context(), strings.NewReader(file)); lines != 5 || err != nil {
+	if lines, err := newFeed(nil).Check(t.Context(), strings.NewReader(file)); lines != 5 || err != nil {
 		t.Errorf("the check gave %d, %v", lines, err)
 	}
 	var list bytes.Buffer
 	report, err := newFeed(&list).Run(t.Context(), strings.NewReader(file))
-	if want := (publish.Counts{Saved: 1, Stale: 1, Conflict: 1, Invalid: 2}); report.Counts != want || err != nil || report.FirstRefused.Line != 1 {
+	if want := (publish.Counts{"saved": 1, "stale": 1, "conflict": 1, "invalid": 2}); !maps.Equal(report.Counts, want) || err != nil || report.FirstRefused.Line != 1 {
 		t.Errorf("the first run gave %+v, %v", report, err)
 	}
 	again := newFeed(io.Discard)
 	if again.Replacing, err = Conflicts(&list); err != nil {
 		t.Fatal(err)
 	}
-	if report, err = again.Run(t.Context(), strings.NewReader(file)); report.Saved != 2 || err != nil {
+	if report, err = again.Run(t.Context(), strings.NewReader(file)); report.Counts[publish.Saved] != 2 || err != nil {
 		t.Errorf("the second run gave %+v, %v", report, err)
 	}
 }
@@ -92,7 +94,7 @@ func TestAFileThatIsWrongAsAWholeIsRefused(t *testing.T) {
 		`{"label": "a", "value": "eA=="}`:                            `"revision" is missing`,
 		`{"label": "a", "value": "0123456789abcdef", "revision": 1}`: "looks like hex",
 	} {
-		if _, err := CheckRows(t.Context(), strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := newFeed(nil).Check(t.Context(), strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v", file, err)
 		}
 	}
@@ -101,14 +103,14 @@ func TestAFileThatIsWrongAsAWholeIsRefused(t *testing.T) {
 func TestAFeedRepeatsOnlyTheRowsWithNoOutcome(t *testing.T) {
 	feed, calls := newFeed(io.Discard), 0
 	feed.Patience = time.Hour
-	feed.Publish = func(ctx context.Context, rows []publish.Row) ([]publish.Result, error) {
+	feed.Send = func(ctx context.Context, rows []publish.Row) ([]publish.Result, error) {
 		if calls++; calls > 1 {
 			return []publish.Result{{Outcome: publish.Unchanged}}[:len(rows)], nil
 		}
 		return byLabel(ctx, rows), nil
 	}
 	report, err := feed.Run(t.Context(), strings.NewReader(rowsOf("\n", "saved", "retry")))
-	if report.Counts != (publish.Counts{Saved: 1, Unchanged: 1}) || err != nil {
+	if !maps.Equal(report.Counts, publish.Counts{"saved": 1, "unchanged": 1}) || err != nil {
 		t.Errorf("got %+v, %v", report, err)
 	}
 	if _, err := newFeed(io.Discard).Run(t.Context(), strings.NewReader(rowsOf("\n", "retry"))); err == nil {

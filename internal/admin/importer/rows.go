@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 
@@ -15,12 +14,11 @@ import (
 
 const rowForm = `{"label": "text", "value": "base64", "revision": 1}`
 
-// Rows reads JSON Lines of rows. It calls visit with each line's row, or with why the line is not one.
-func Rows(in io.Reader, visit func(line int, row publish.Row, bad error) error) error {
-	return scanLines(in, func(line int, text []byte) error {
-		row, err := ParseRow(text)
-		return visit(line, row, err)
-	})
+// ParseValue is ParseRow for a comparison, which needs no revision.
+func ParseValue(text []byte) (publish.Row, error) {
+	var r record
+	err := r.parse(text, recordForm)
+	return publish.Row{Label: r.label, Value: r.value}, err
 }
 
 // ParseRow reads one JSON value as a row. Its error holds neither the label nor the value.

@@ -148,6 +148,14 @@ func TestAFrozenLabelHoldsUpNoOtherRow(t *testing.T) {
 	r.need(r.operator.Start(ctx, "old", move.Pace{}))
 	r.eventually(time.Minute, "all is frozen", func() bool { return r.progress().Fenced == 100 })
 	r.expectRows("alice A 2 = retry", "bob A 1 = saved new:0")
+	results, err := newPublisher(r.operator).Compare(ctx, []publish.Row{
+		{Label: []byte("alice"), Value: []byte("A")}, {Label: []byte("bob"), Value: []byte("A")}, {Label: []byte("bob")}, {Label: []byte("carol")},
+	})
+	for i, want := range []string{"same old", "same new", "different new", "absent old"} {
+		if got := fmt.Sprint(results[i].Outcome, " ", results[i].Log); got != want || err != nil {
+			t.Errorf("row %d compares as %s, %v", i, got, err)
+		}
+	}
 
 	// A mover of release 0.5.0 asks like this, and would leave the revision behind.
 	scan := protocol.Scan{Range: r.Layout.Log("old").PartitionBits.All(), To: epoch.EndRank}

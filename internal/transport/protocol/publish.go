@@ -15,6 +15,9 @@ import (
 // It returns once a signed head shows the outcome of each, or after WriteLimit.
 var Publish = rpc.Method[RowBatch, RowResults]{Name: "publish", Callers: []layout.Role{layout.Replica, layout.Publisher}}
 
+// Compare says whether each row's value is its label's, at a head that was the latest during the call. It writes nothing.
+var Compare = rpc.Method[RowBatch, RowResults]{Name: "compare", Callers: Publish.Callers}
+
 // MaxRevision is the greatest revision of a row, which is that of a signed 64-bit integer.
 const MaxRevision = math.MaxInt64
 
@@ -66,18 +69,25 @@ const (
 	RowStale                       // the label has had a greater revision
 	RowReused                      // the label has that revision with another value
 	RowMoved                       // the label lives in the next log
-	// The rest refuse the row until it names the label's version.
+	// These refuse the row until it names the label's version.
 	RowErased    // that version is a mark of erasure
 	RowWritten   // that version did not come from a row
 	RowRecovered // a recovery may have lost later versions
+	// These are from Compare, which also gives RowUnsettled and RowMoved.
+	RowSame
+	RowDifferent
+	RowAbsent // the label has no version, or its last is a mark of erasure
 )
+
+// Current reports whether the outcome says that the row's value is its label's last version.
+func (o RowOutcome) Current() bool { return o == RowSaved || o == RowUnchanged || o == RowSame }
 
 // RowResult is the fate of one row, and its label as the deciding head shows it.
 type RowResult struct {
 	Outcome  RowOutcome
 	Versions kt.Version
 	Next     uint64 // as in epoch.Publication
-	// With RowSaved and RowUnchanged, these let the caller check the last version against a head.
+	// If the outcome is Current, these let the caller check the last version against a head.
 	Opening kt.Opening
 	Proof   []byte // by the VRF
 }
@@ -99,7 +109,7 @@ func (r *RowResults) Code(c *wire.Codec) {
 		wire.Uint(c, &result.Next)
 		c.Fixed(result.Opening[:])
 		c.Bytes(&result.Proof)
-		c.Require(result.Outcome <= RowRecovered)
+		c.Require(result.Outcome <= RowAbsent)
 	})
 	wire.String(c, &r.Obstacle)
 }
