@@ -129,12 +129,12 @@ groups:
         annotations:
           summary: "Log {{ $labels.log }} will be full in {{ $value | humanize }} days, and then saves no update."
 
-      - alert: KeyferryLookupMemoryLow
+      - alert: KeyferryLookupDiskLow
         expr: keyferry_lookup_held_bytes > 0.9 * keyferry_lookup_budget_bytes
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its memory, and passes every request on once that is full."
+          summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its disk, and passes every request on once that is full."
 
       - alert: KeyferryNoLookupServer
         expr: >-

@@ -419,7 +419,7 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~".*Lookup.*"})
         eval_time: 19m
         exp_samples:
-          - {labels: '{alertname="KeyferryLookupMemoryLow"}', value: 1}
+          - {labels: '{alertname="KeyferryLookupDiskLow"}', value: 1}
       - expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~".*Lookup.*"})
         eval_time: 26m
         exp_samples:

@@ -257,9 +257,6 @@ func (n *node) noteTrouble(reloading error) {
 func (n *node) adopt(ctx context.Context) {
 	n.Logger.Info("reloaded the configuration", "revision", n.folder.Revision())
 	n.limitRuntime()
-	if n.service.adopt != nil {
-		n.service.adopt()
-	}
 	if err := n.followTokens(ctx); err != nil {
 		n.Logger.Error("keeping the earlier policy for tokens", "error", err)
 	}

@@ -35,8 +35,6 @@ type service struct {
 	ready func() bool
 	// handOver, if set, passes the node's duties to a peer before it stops.
 	handOver func(context.Context) error
-	// adopt, if set, takes up a configuration that has been reloaded.
-	adopt func()
 	// A role that serves phones has these too.
 	ops      []api.Op
 	backend  gateway.Backend  // nil in a shared lookup server, whose instances have their own

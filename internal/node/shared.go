@@ -44,7 +44,7 @@ func (n *node) sharedService(env *role.Env) *service {
 	})
 	StopInstance.Handle(env.Mux, s.serveStop)
 	n.shared = s
-	return &service{run: s.Run, ready: s.Ready, adopt: s.adopt, ops: servedOps, loading: s.loading}
+	return &service{run: s.Run, ready: s.Ready, ops: servedOps, loading: s.loading}
 }
 
 // open implements shared.Options.Open.
@@ -154,14 +154,6 @@ func (s *sharedServer) loading() bool {
 		}
 	}
 	return true
-}
-
-func (s *sharedServer) adopt() {
-	for i := range s.instances {
-		if i.adopt != nil {
-			i.adopt()
-		}
-	}
 }
 
 var instanceReady = prometheus.NewDesc("keyferry_lookup_ready", "1 if a shared lookup server is ready for a log.", []string{"node", "log"}, nil)
