@@ -29,7 +29,7 @@ func withRig(ctx context.Context, shape local.Shape, plan past.Plan, compact boo
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx))) }()
-	s, err := site.New(cluster, site.Access{Compact: compact, Unpiped: true})
+	s, err := site.New(cluster, site.Access{Compact: compact, Scatter: true})
 	if err != nil {
 		return err
 	}

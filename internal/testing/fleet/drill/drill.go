@@ -169,7 +169,7 @@ func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
 	return load.New(load.Config{
 		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
 		Readers: &load.Readers{Template: reader, Tombstones: phone.NewTombstones(d.Site.LookupOptions())}, Daily: &d.daily,
-		Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
+		Rank: d.Site.Rank, Marks: d.Watch.Marks,
 	}), nil
 }
 

@@ -3,14 +3,14 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
-	"os"
-	"runtime/pprof"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -55,34 +55,22 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 	if err := s.At(ctx, 0); err != nil {
 		return err
 	}
-	if err := s.startProfile(); err != nil {
-		return err
-	}
+	endProfile := s.startProfile()
 	before := site.OwnCPU()
 	stop := Background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
 	err := play()
 	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
 	stop()
-	pprof.StopCPUProfile()
+	edgeShare, errProfile := endProfile()
+	edge := s.Site.Edge.Kept()
+	edge.CPU = time.Duration(edgeShare * float64(used))
 	usage.sample(ctx)
 	disk := s.Site.DiskBytes(ctx)
 	s.Record.Note(func(run *measure.Run) {
-		run.Length, run.GeneratorCPU = length, used
+		run.Length, run.GeneratorCPU, run.Edge = length, used, edge
 		run.Nodes, run.DiskBytes = usage.Nodes, disk
 	})
-	return err
-}
-
-func (s *Session) startProfile() error {
-	if s.Profile == "" {
-		return nil
-	}
-	file, err := os.Create(s.Profile)
-	if err != nil {
-		return err
-	}
-	s.later(file.Close)
-	return pprof.StartCPUProfile(file)
+	return errors.Join(err, errProfile)
 }
 
 func (s *Session) eachSecond(ctx context.Context, usage *meter) {
@@ -147,7 +135,11 @@ func (s *Session) Audit(ctx context.Context, o *phone.Observer, labels iter.Seq[
 		s.Record.Note(func(run *measure.Run) { checked, violations = run.Checked, run.Violations })
 		s.Say("%d labels checked, %d violations", checked, violations)
 	})()
-	err := o.Audit(ctx, s.Site.LookupOptions(), labels, s.moved)
+	home := 0 // the log in which the labels live
+	if s.moved {
+		home = 1
+	}
+	err := o.Audit(ctx, s.Site.LookupOptions(), labels, func(label []byte) epoch.Partition { return s.Site.Partition(home, label) }, s.moved)
 	s.Record.Note(func(run *measure.Run) { run.CheckTook = time.Since(began) })
 	return err
 }

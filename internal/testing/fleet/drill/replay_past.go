@@ -111,7 +111,7 @@ func (l *loader) reliveDevices(ctx context.Context, p *player) error {
 
 // relive makes one device's calls, each at the head of its time, and brings it to the present.
 func (l *loader) relive(ctx context.Context, p *player, life []*Event) (*client.Client, error) {
-	then, options := new(backdated), p.Site.LookupOptions()
+	then, options := new(backdated), p.Site.Options()
 	options.Transport, options.Runtime, options.ReadPatience = then, then, time.Minute
 	device, err := client.New(options)
 	if err != nil {

@@ -110,7 +110,7 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	if err := s.reach(ctx, plan); err != nil {
 		return err
 	}
-	s.Site.Moves.Unswept = func(label []byte) bool { return s.Site.Router.Rank(label) >= s.Watch.Marks().Swept }
+	s.Site.Moves.Unswept = func(label []byte) bool { return s.Site.Rank(label) >= s.Watch.Marks().Swept }
 	s.Phones = &phone.Observer{
 		Record: s.Record, Ledger: new(phone.Ledger), History: check.NewRecorder(file), Logs: s.Site.Logs(), Moves: s.Site.Moves,
 		Keep: func(label []byte) bool { return float64(crc32.ChecksumIEEE(label)) < s.HistoryShare*(1<<32) },
@@ -162,7 +162,7 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	s.Access.Index, s.Access.Count = s.Shard.Index, s.Shard.Count
 	s.Site, err = site.New(cluster, s.Access)
 	if err == nil {
-		s.Site.Edge.Tops = s.Record.AddTops
+		s.Site.Edge.CountTops(s.Record.AddTops)
 		s.later(func() error { s.Site.Close(); return nil })
 	}
 	return err

@@ -90,7 +90,7 @@ func (as *accounts) signUp(ctx context.Context, label []byte) (*account, error) 
 		answer, err = device.Update(ctx, label, r.Value)
 		as.answered(r, &answer, err)
 	}
-	return &account{label, as.Site.Router.Rank(label), phone.Phone{Client: device}, ed25519.NewKeyFromSeed(seed[:])}, err
+	return &account{label, as.Site.Rank(label), phone.Phone{Client: device}, ed25519.NewKeyFromSeed(seed[:])}, err
 }
 
 // ask has a new phone ask one server for an account's current value, and for each version in each log.

@@ -66,6 +66,8 @@ var faults = []fault{
 	{"pause-lookups", moving, func(t *trial) { t.pause(2*outage, t.lookupServers()...) }},
 	{"strand-lookups", moving, func(t *trial) { t.strand(t.lookupServers()...) }},
 	{"empty-lookup", moving, (*trial).emptyLookup},
+	{"kill-edge", sudden, func(t *trial) { t.loseEdge(func(edge string) { t.kill(edge) }) }},
+	{"pause-edge", sudden, func(t *trial) { t.loseEdge(func(edge string) { t.pause(outage, edge) }) }},
 	{"fill-lookups", prepared, (*trial).fillLookups},
 	{"old-lookups", prepared, (*trial).oldLookups},
 	{"flip-lookups", prepared, (*trial).flipLookups},

@@ -77,7 +77,8 @@ func (o *faultTest) prepare(ctx context.Context, d *drill.Drill) (err error) {
 		return errors.New("this drill needs one generator, a registrar, and two logs of at least three sequencers and three cells")
 	}
 	t := &trial{faultTest: o, ctx: ctx}
-	if t.strike(func() error { return o.addWitnesses(ctx) }); t.err != nil {
+	t.strike(func() error { return o.addWitnesses(ctx) })
+	if t.strike(func() error { return o.addEdges(ctx) }); t.err != nil {
 		return t.err
 	}
 	o.old, o.new = d.Site.Layout().Logs[0], d.Site.Layout().Logs[1]

@@ -55,7 +55,7 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 	for a := range min(d.People.Accounts, probedLabels) {
 		p.labels = append(p.labels, d.People.Label(a))
 	}
-	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
+	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Rank(a), d.Site.Rank(b)) })
 	options := d.Site.Options()
 	p.crossings.Transport, options.Transport = options.Transport, &p.crossings
 	if p.stubborn, err = pinned(d.Site, options); err == nil {
@@ -69,7 +69,7 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 
 // below returns how many of the labels have a rank below a mark.
 func (p *probes) below(mark epoch.Rank) int {
-	return sort.Search(len(p.labels), func(i int) bool { return p.Site.Router.Rank(p.labels[i]) >= mark })
+	return sort.Search(len(p.labels), func(i int) bool { return p.Site.Rank(p.labels[i]) >= mark })
 }
 
 // start looks up the labels that the sweep has just passed: first wherever they live, and then at
@@ -110,7 +110,7 @@ func (p *probes) follow(ctx, going context.Context, stubborn phone.Phone, label 
 	for range cachingLookups {
 		p.Phones.Lookup(ctx, regular, label, time.Now())
 	}
-	for p.Watch.Marks().Swept <= p.Site.Router.Rank(label) {
+	for p.Watch.Marks().Swept <= p.Site.Rank(label) {
 		if p.Sleep(going, probePeriod) != nil {
 			return
 		}

@@ -109,7 +109,7 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 // readFill looks up the copy of each contested label before the new log takes over, and returns the size that it was shown.
 func (t *trial) readFill() (size kt.Size, _ error) {
 	options := t.accounts.options
-	options.Configuration, options.URLs, options.Locate, options.Route = *t.new.Config(), t.new.PhoneURLs(), nil, nil
+	options.Configuration, options.URLs, options.Locate = *t.new.Config(), t.new.PhoneURLs(), nil
 	phone, err := client.New(options)
 	for i := 0; i < contestedLabels && err == nil; i++ {
 		label := contestedLabel(t.accounts.Seed, i)

@@ -33,6 +33,7 @@ type rival struct {
 	name     string
 	label    []byte
 	replaces bool // it calls Replace, and the other Update
+	viaEdges bool
 	random   *rand.Rand
 	network  flaky
 
@@ -52,7 +53,7 @@ func (as *accounts) newRivals(ctx context.Context) ([]*rival, error) {
 	return rivals, host.Each(host.OS{}, len(rivals), len(rivals), func(i int) (err error) {
 		r := &rival{
 			accounts: as, name: fmt.Sprintf("rival-%d-%d", as.Seed, i), label: contestedLabel(as.Seed, i/2),
-			replaces: i%2 == 0, random: rand.New(rand.NewPCG(as.Seed, 1<<59+uint64(i))),
+			replaces: i%2 == 0, viaEdges: i%3 == 0, random: rand.New(rand.NewPCG(as.Seed, 1<<59+uint64(i))),
 		}
 		rivals[i], r.network.Transport = r, as.options.Transport
 		if err = r.restart(); err == nil {
@@ -96,6 +97,9 @@ func (r *rival) restart() (err error) {
 		return err
 	}
 	options := r.options
+	if r.viaEdges {
+		options = r.throughEdges(options)
+	}
 	options.Storage, options.Transport = r.file, &r.network
 	r.device, err = client.New(options)
 	return err

@@ -19,7 +19,7 @@ func pinned(s *site.Site, options client.Options) (phones []phone.Phone, err err
 	for index, log := range s.Layout().Logs {
 		for _, server := range slices.Concat(log.Replicas(), log.Lookups) {
 			o := options
-			o.Route, o.Locate = nil, func(log client.Log) []string {
+			o.Locate = func(log client.Log) []string {
 				if log.Index == index {
 					return []string{server.URL()}
 				}

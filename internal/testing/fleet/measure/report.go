@@ -27,8 +27,12 @@ type Report struct {
 	GeneratorCores float64 `json:"generator_cores"`
 	// GeneratorCPU is all of the generator's processor time, divided by the lookups.
 	GeneratorCPU float64 `json:"generator_us_per_lookup"`
-	LocalShare   float64 `json:"local_share"`
-	DiskBytes    int64   `json:"disk_bytes"`
+	// The edge's processor time is part of the generator's. Of the requests for a sealed log's own records, it kept some share.
+	EdgeCores     float64 `json:"edge_cores"`
+	EdgeCPU       float64 `json:"edge_us_per_lookup"`
+	EdgeKeptShare float64 `json:"edge_kept_share"`
+	LocalShare    float64 `json:"local_share"`
+	DiskBytes     int64   `json:"disk_bytes"`
 	// The replicas and the lookup servers count these themselves.
 	VoterReads      uint64 `json:"voter_reads"`
 	VoterUpdates    uint64 `json:"voter_updates"`
@@ -144,6 +148,8 @@ func (r *Run) Report() *Report {
 		r.reportWaveCost(report)
 	}
 	report.GeneratorCPU = ratio(float64(r.GeneratorCPU.Microseconds()), float64(report.Lookups))
+	report.EdgeCores, report.EdgeKeptShare = ratio(r.Edge.CPU.Seconds(), r.Length.Seconds()), share(r.Edge.Kept, r.Edge.Shared)
+	report.EdgeCPU = ratio(float64(r.Edge.CPU.Microseconds()), float64(report.Lookups))
 	for i := range r.Seconds {
 		// A busy generator can miss a second's reading.
 		r.Seconds[i].Progress.merge(r.Seconds[max(i-1, 0)].Progress)

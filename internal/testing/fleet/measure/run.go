@@ -17,7 +17,7 @@ type Setup struct {
 	Scale  float64 `json:"scale,omitempty"`
 	Seed   uint64  `json:"seed"`
 	Shards int     `json:"shards"`
-	// Routed says that requests went straight to the replicas that hold their labels.
+	// Routed says that requests went through an edge, to the servers that hold their labels.
 	Routed  bool `json:"routed"`
 	Compact bool `json:"compact"`
 }
@@ -60,12 +60,21 @@ type Run struct {
 	CheckTook time.Duration `json:"check_took"`
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
+	Edge         EdgeUse       `json:"edge"`
 	// Each generator records the use of its own share of the servers' machines.
 	Nodes      map[string]Node `json:"nodes,omitempty"`
 	DiskBytes  int64           `json:"disk_bytes"`
 	Move       time.Duration   `json:"move,omitempty"`
 	WaveProof  time.Duration   `json:"wave_proof,omitempty"`
 	WaveClosed time.Duration   `json:"wave_closed,omitempty"`
+}
+
+// EdgeUse describes the edges inside the generators.
+type EdgeUse struct {
+	CPU time.Duration `json:"cpu"` // which is part of the generators'
+	// Shared counts the requests for a sealed log's own records, and Kept those that reached no server.
+	Shared uint64 `json:"shared"`
+	Kept   uint64 `json:"kept"`
 }
 
 // Merge adds what other generators recorded in the same run.
@@ -92,6 +101,7 @@ func (r *Run) Merge(other *Run) error {
 	r.CheckTook = max(r.CheckTook, other.CheckTook)
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
+	r.Edge = EdgeUse{r.Edge.CPU + other.Edge.CPU, r.Edge.Shared + other.Edge.Shared, r.Edge.Kept + other.Edge.Kept}
 	r.Length = max(r.Length, other.Length)
 	r.ByShard = union(r.ByShard, other.ByShard)
 	r.Nodes = union(r.Nodes, other.Nodes)

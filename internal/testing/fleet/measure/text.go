@@ -68,6 +68,7 @@ func (r *Report) printCosts(line printLine) {
 		}
 	}
 	line("generator", "%.2f cores, %.0f µs a lookup, lag p99 %.2f ms, %d dropped", r.GeneratorCores, r.GeneratorCPU, r.LagP99, r.Dropped)
+	line("its edge", "%.2f of those cores, %.0f µs a lookup; it answered %.1f%% of the requests for the seal and its closing", r.EdgeCores, r.EdgeCPU, 100*r.EdgeKeptShare)
 }
 
 func (r *Report) describeNodes(machine string) string {

@@ -87,9 +87,9 @@ func (s *strike) crowdOneLabel(ctx context.Context) error {
 func (s *strike) rangeIndex() int { return s.choice % len(s.target.Cells[0].Replicas) }
 
 func (s *strike) crowdOneRange(ctx context.Context) error {
-	cell, key := s.target.Cells[0], s.Site.Router.Keys[s.log]
+	cell := s.target.Cells[0]
 	defer s.Traffic.Focus(func(label []byte) bool {
-		return cell.Holder(s.target.PartitionBits.OfLabel(key.Hash(label))) == cell.Replicas[s.rangeIndex()]
+		return cell.Holder(s.Site.Partition(s.log, label)) == cell.Replicas[s.rangeIndex()]
 	})()
 	return s.Sleep(ctx, s.Length)
 }

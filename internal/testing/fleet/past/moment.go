@@ -3,6 +3,7 @@ package past
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -52,9 +54,11 @@ func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
 }
 
 // Holder returns the replica of the first cell that holds a label.
-func (a *Archive) Holder(label []byte) *layout.Node {
+func (a *Archive) Holder(label []byte) *layout.Node { return a.log.Cells[0].Holder(a.partition(label)) }
+
+func (a *Archive) partition(label []byte) epoch.Partition {
 	placement := a.PlacementKey()
-	return a.log.Cells[0].Holder(a.log.PartitionBits.OfLabel(placement.Hash(label)))
+	return a.log.PartitionBits.OfLabel(placement.Hash(label))
 }
 
 // Audited reports whether the log is in third-party auditing mode.
@@ -92,7 +96,19 @@ func (m *Moment) Now() time.Time { return time.UnixMilli(int64(m.Timestamp)) }
 // Phone returns a new client that lives at this moment.
 func (m *Moment) Phone(options client.Options) (*client.Client, error) {
 	options.Transport, options.Runtime, options.ReadPatience = m, m, 2*time.Minute
+	options.Route = m.archive.holders
 	return client.New(options)
+}
+
+// holders names a label's replica in each cell, in random order. No edge can ask for a past head, so these calls go straight to nodes.
+func (a *Archive) holders(log client.Log, label []byte) (urls []string) {
+	if log.ID != a.log.ID() {
+		return nil
+	}
+	for _, cell := range rand.Perm(len(a.log.Cells)) {
+		urls = append(urls, a.log.Cells[cell].Holder(a.partition(label)).URL())
+	}
+	return urls
 }
 
 // RoundTrip implements api.Transport.

@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
-	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
@@ -27,58 +26,33 @@ const (
 
 // Audit checks, once all updates have ended, that each label has its last saved value.
 // After a move each must also be current in the new log. New phones look them up, which get there only if
-// the old log has given the label up. Labels that the same servers hold go in one batch, so none is passed on.
-func (o *Observer) Audit(ctx context.Context, options client.Options, labels iter.Seq[[]byte], moved bool) error {
+// the old log has given the label up. Labels of one partition go in one batch, so the server that gets it holds them all.
+func (o *Observer) Audit(ctx context.Context, options client.Options, labels iter.Seq[[]byte], partition func([]byte) epoch.Partition, moved bool) error {
+	template, err := client.New(options)
+	if err != nil {
+		return err
+	}
 	batches, failed := errgroup.WithContext(ctx)
 	batches.SetLimit(2 * runtime.GOMAXPROCS(0)) // so each core checks one batch while another is on its way
-	start := func(g *auditGroup) {
-		batch := g.labels
-		g.labels = nil
-		batches.Go(func() error { return o.insist(failed, Phone{Name: "audit", Client: g.template.Clone()}, batch, moved) })
+	groups := map[epoch.Partition][][]byte{}
+	start := func(p epoch.Partition) {
+		batch := groups[p]
+		delete(groups, p)
+		batches.Go(func() error { return o.insist(failed, Phone{Name: "audit", Client: template.Clone()}, batch, moved) })
 	}
-	groups := auditGroups{options, len(o.Logs), map[string]*auditGroup{}}
 	for label := range labels {
-		g, err := groups.of(label)
-		if err != nil || failed.Err() != nil {
-			return errors.Join(batches.Wait(), err, ctx.Err())
+		if failed.Err() != nil {
+			return errors.Join(batches.Wait(), ctx.Err())
 		}
-		if g.labels = append(g.labels, label); len(g.labels) == auditBatch {
-			start(g)
+		p := partition(label)
+		if groups[p] = append(groups[p], label); len(groups[p]) == auditBatch {
+			start(p)
 		}
 	}
-	for _, g := range groups.byHolders {
-		start(g)
+	for p := range groups {
+		start(p)
 	}
 	return batches.Wait()
-}
-
-// auditGroup is labels that have the same holders in every log, and a new phone that asks only those.
-type auditGroup struct {
-	labels   [][]byte
-	template *client.Client
-}
-
-type auditGroups struct {
-	options   client.Options
-	logs      int
-	byHolders map[string]*auditGroup
-}
-
-func (a *auditGroups) of(label []byte) (g *auditGroup, err error) {
-	options, holders := a.options, make([][]string, a.logs)
-	if options.Route != nil {
-		for i := range holders {
-			holders[i] = slices.Sorted(slices.Values(options.Route(client.Log{Index: i}, label)))
-		}
-		options.Locate = func(log client.Log) []string { return holders[log.Index] }
-	}
-	key := strings.Join(slices.Concat(holders...), " ")
-	if g = a.byHolders[key]; g == nil {
-		g = new(auditGroup)
-		g.template, err = client.New(options)
-		a.byHolders[key] = g
-	}
-	return g, err
 }
 
 func (o *Observer) insist(ctx context.Context, p Phone, labels [][]byte, moved bool) error {

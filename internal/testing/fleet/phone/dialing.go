@@ -19,6 +19,8 @@ func isUnconnected(ctx context.Context) bool { return ctx.Value(unconnectedKey{}
 type Dialing struct {
 	api.Transport
 	Options api.HTTPOptions
+	// Server returns the URL of any server of the log at some URL.
+	Server func(url string) string
 }
 
 // RoundTrip implements api.Transport.
@@ -28,5 +30,15 @@ func (t Dialing) RoundTrip(ctx context.Context, url string, request *api.Request
 	}
 	own := api.NewHTTPTransport(t.Options)
 	defer own.Close()
-	return own.RoundTrip(ctx, url, request)
+	return own.RoundTrip(ctx, t.Server(url), request)
+}
+
+// Kept sends every request on the connections that its transport keeps, since one process stands for many phones.
+type Kept struct{ api.Transport }
+
+// RoundTrip implements api.Transport.
+func (t Kept) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	own := *request
+	own.Anonymous, own.Reconnect = false, false
+	return t.Transport.RoundTrip(ctx, url, &own)
 }

@@ -51,9 +51,6 @@ func (t *Tombstones) For(state *client.Client) (*Mindful, error) {
 func startingAt(first client.Options, next kt.Configuration) client.Options {
 	o := first
 	o.Configuration, o.URLs, o.Transport, o.Moved = next, first.LaterURLs[next.Hash()], afterCopy{first.Transport}, nil
-	if first.Route != nil {
-		o.Route = func(log client.Log, label []byte) []string { return first.Route(inChain(log), label) }
-	}
 	if first.Locate != nil {
 		o.Locate = func(log client.Log) []string { return first.Locate(inChain(log)) }
 	}

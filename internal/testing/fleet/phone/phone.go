@@ -1,6 +1,5 @@
 // Package phone makes a simulated phone's calls through the real client. Each call is timed from
-// when it was scheduled, judged by the ledger, and written to the history. The phones share
-// one [Edge], as they would an edge server.
+// when it was scheduled, judged by the ledger, and written to the history.
 package phone
 
 import (

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -14,20 +16,21 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/pipeline"
 )
 
 // Access says how phones reach a cluster.
 type Access struct {
-	// Scatter sends each request to any replica, as a phone on its own would.
+	// Scatter leaves the edge out, and sends each request over HTTP to any server, as a phone on its own does.
 	Scatter bool
+	// Compact asks for the short and compact encodings over HTTP. An edge always does.
 	Compact bool
-	// Unpiped sends each request over HTTP, as a phone on its own does.
-	Unpiped bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
 	// This generator is number Index of Count.
@@ -38,12 +41,15 @@ type Access struct {
 type Site struct {
 	*local.Cluster
 	Operator move.Operator
-	Router   *phone.Router
 	Moves    *phone.Moves
-	Edge     *phone.Edge
+	Edge     *Edge
 
-	options client.Options
-	access  Access
+	options    client.Options
+	access     Access
+	placements []epoch.PlacementKey // by log
+	http       *api.HTTPTransport
+	pipes      *pipeline.Transport
+	viaEdge    api.Transport
 }
 
 // Launch makes a cluster in dir, gives its first log a past unless plan is nil, and starts it.
@@ -91,8 +97,6 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s := &Site{
 		Cluster:  cluster,
 		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
-		Router:   &phone.Router{Layout: cluster.Layout, Index: access.Index},
-		Edge:     phone.NewEdge(cluster.Credentials().Roots(), access.Compact),
 		options:  cluster.ClientOptions(),
 		access:   access,
 	}
@@ -101,41 +105,71 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.Router.Keys = append(s.Router.Keys, keys.PlacementKey())
+		s.placements = append(s.placements, keys.PlacementKey())
 	}
 	s.Moves = &phone.Moves{Unswept: func([]byte) bool { return true }}
 	s.options.Moved = s.Moves.Likely
-	if !access.Scatter {
-		s.options.Route = s.Router.Route
-		s.options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Replicas()) }
-	}
+	s.options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Replicas()) }
 	if access.MemoEntries > 0 {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)
 	}
-	dialing := phone.Dialing{Transport: s.Edge, Options: api.HTTPOptions{Roots: cluster.Credentials().Roots(), Plain: !access.Compact}}
-	metered := phone.Metered{Transport: dialing, Logs: map[string]int{}}
-	if access.Unpiped {
-		metered.Transport = s.Edge.HTTP
-	}
-	for _, n := range s.Layout().NodesAndInstances() {
-		metered.Logs[n.URL()] = max(slices.Index(s.Logs(), n.Log), 0)
-	}
-	s.options.Transport, s.options.Tokens = metered, newTokens(cluster.Minter()).token
-	return s, nil
+	s.options.Tokens = newTokens(cluster.Minter()).token
+	return s, s.connect()
 }
 
-// Options returns those of a phone that asks the replicas.
+// connect makes the transports: one straight to the servers, and one through the edge.
+func (s *Site) connect() (err error) {
+	const answerLimit = 20 * time.Second // far longer than a phone waits, since giving up costs the connection
+	if s.Edge, err = s.startEdge(); err != nil {
+		return err
+	}
+	http, logs := api.HTTPOptions{Roots: s.Credentials().Roots(), Plain: !s.access.Compact}, map[string]int{}
+	for _, n := range s.Layout().NodesAndInstances() {
+		logs[n.URL()] = max(slices.Index(s.Logs(), n.Log), 0)
+		logs[edgeURL+n.Log] = logs[n.URL()]
+	}
+	anyServer := func(url string) string {
+		servers := s.Layout().Logs[logs[url]].Entrances()
+		return servers[rand.N(len(servers))].URL()
+	}
+	s.viaEdge = phone.Metered{Transport: phone.Dialing{Transport: s.Edge, Options: http, Server: anyServer}, Logs: logs}
+	http.Timeout = answerLimit
+	s.http = api.NewHTTPTransport(http)
+	kept := phone.Kept{Transport: s.http}
+	s.pipes = pipeline.New(pipeline.Options{Roots: http.Roots, Plain: http.Plain, Others: kept})
+	s.options.Transport = phone.Metered{Transport: s.pipes, Logs: logs}
+	if s.access.Scatter {
+		s.options.Transport = phone.Metered{Transport: phone.Dialing{Transport: s.http, Options: http, Server: anyServer}, Logs: logs}
+	}
+	return nil
+}
+
+// Options returns those of a phone that asks the replicas, with no edge. The fleet prepares and checks with those.
 // All phones made from them share connections and checks.
 func (s *Site) Options() client.Options { return s.options }
 
-// LookupOptions is Options for a phone that asks the lookup servers, where a log has any, as public.json tells it to.
+// LookupOptions is Options for a phone of the load. It asks the edge, and so the lookup servers where a log has any.
 func (s *Site) LookupOptions() client.Options {
 	options := s.options
+	options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Entrances()) }
 	if !s.access.Scatter {
-		options.Route = s.Router.RouteLookup
-		options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Entrances()) }
+		var urls [][]string
+		for _, name := range s.Logs() {
+			urls = append(urls, []string{edgeURL + name})
+		}
+		options.Transport, options.Locate = s.viaEdge, func(log client.Log) []string { return urls[log.Index] }
 	}
 	return options
+}
+
+// Partition returns a label's partition in the log with some index.
+func (s *Site) Partition(log int, label []byte) epoch.Partition {
+	return s.Layout().Logs[log].PartitionBits.OfLabel(s.placements[log].Hash(label))
+}
+
+// Rank returns a label's place in the move out of the first log.
+func (s *Site) Rank(label []byte) epoch.Rank {
+	return s.Layout().Logs[0].PartitionBits.Rank(s.placements[0].Hash(label))
 }
 
 // Logs returns the logs' names, oldest first.
@@ -148,6 +182,8 @@ func (s *Site) Logs() (names []string) {
 
 // Close ends the connections, and leaves the nodes running.
 func (s *Site) Close() {
-	s.Edge.Close()
+	s.Edge.edge.Close()
+	s.pipes.Close()
+	s.http.Close()
 	s.Cluster.Close()
 }

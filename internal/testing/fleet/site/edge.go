@@ -1,0 +1,108 @@
+package site
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime/pprof"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/edge"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/pipeline"
+)
+
+// edgeURL is where phones reach the generator's edge. No socket is opened to it.
+const edgeURL = "https://edge.invalid/"
+
+// EdgeLabel marks, in a CPU profile, the goroutines that are at work for the edge.
+const EdgeLabel = "edge"
+
+var edgeLabels = pprof.WithLabels(context.Background(), pprof.Labels(EdgeLabel, "true"))
+
+// Edge is the product's edge, in the generator's process. Only the phones' connections to it are left out.
+type Edge struct {
+	edge    *edge.Edge
+	metrics *prometheus.Registry
+	tops    atomic.Pointer[func(bytes int)]
+	started atomic.Bool
+}
+
+func (s *Site) startEdge() (e *Edge, err error) {
+	e = &Edge{metrics: prometheus.NewRegistry()}
+	file := s.NewEdge(lookupLife, lookupRate)
+	pprof.SetGoroutineLabels(edgeLabels) // the goroutines that the edge starts inherit them
+	defer pprof.SetGoroutineLabels(context.Background())
+	e.edge, err = edge.New(edge.Options{
+		Servers: file.Servers, Authorities: []byte(file.Authorities), Token: func(context.Context) (string, error) { return file.Token, nil },
+		Memory: 8 << 30, Metrics: e.metrics, Logger: slog.New(slog.DiscardHandler),
+		Intercept: func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error) {
+			if count := e.tops.Load(); request.Op == api.OpTop && count != nil && pipeline.FetchesTop(ctx) {
+				request.Received = *count
+			}
+			reply, err := next.RoundTrip(ctx, url, request)
+			if request.Op == api.OpRoutes && api.ReasonOf(err) == api.UnknownPath {
+				return s.routesOf(ctx, url, next)
+			}
+			return reply, err
+		},
+	})
+	return e, err
+}
+
+// routesOf stands in for a server of release 0.5.0, which gives no routes, so that the same load can be run on that release.
+func (s *Site) routesOf(ctx context.Context, url string, server api.Transport) (*api.Reply, error) {
+	logs := s.Layout().Logs
+	index := slices.IndexFunc(logs, func(l *layout.Log) bool { return slices.Contains(layout.URLs(l.Entrances()), url) })
+	head, err := server.RoundTrip(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+	if err != nil || index < 0 || index >= len(s.placements) {
+		return nil, fmt.Errorf("%s gives no routes: %w", url, err)
+	}
+	body, err := json.Marshal(relay.Routes{
+		Format: relay.RoutesFormat, Log: logs[index].Name, Placement: s.placements[index][:],
+		Size: kt.UnverifiedSize(head.Body), Cluster: node.DescribeForEdges(s.Folder),
+	})
+	return &api.Reply{Body: body}, err
+}
+
+// RoundTrip implements api.Transport. Like the program's listener, it keeps a request waiting until the edge is first ready.
+func (e *Edge) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	pprof.SetGoroutineLabels(edgeLabels)
+	defer pprof.SetGoroutineLabels(context.Background())
+	if !e.started.Load() {
+		limited, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		e.started.Store(e.edge.WaitReady(limited) == nil)
+	}
+	return e.edge.RoundTrip(ctx, url, request)
+}
+
+// CountTops has a function told the length of each top that the edge fetches from now on. All lookups share those.
+func (e *Edge) CountTops(count func(bytes int)) { e.tops.Store(&count) }
+
+// Kept returns how many requests for a sealed log's own records the edge has had, and how many it answered by itself.
+func (e *Edge) Kept() (use measure.EdgeUse) {
+	families, _ := e.metrics.Gather() // these are all well formed
+	for _, family := range families {
+		if family.GetName() != relay.SharedAnswers {
+			continue
+		}
+		for _, metric := range family.GetMetric() {
+			count := uint64(metric.GetCounter().GetValue())
+			if use.Shared += count; metric.GetLabel()[0].GetValue() == "true" { // labels are sorted, and "kept" is the first
+				use.Kept += count
+			}
+		}
+	}
+	return use
+}
