@@ -16,7 +16,7 @@ OTHERS = $(filter-out $(shell go list $(HEAVY) ./client),$(shell go list ./...))
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
-.PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim test-sdk test-chart test-upgrade lint sim-long model
+.PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim test-sdk test-outbox test-chart test-upgrade lint sim-long model
 
 build:
 	go build -o bin/ ./cmd/...
@@ -77,6 +77,10 @@ lint:
 # Needs Node.js 20. The browser's test skips itself without Chromium, and Kotlin's without a JDK.
 test-sdk: build
 	cd sdk/js && npm install --no-audit --no-fund && npm run lint && npm test
+
+# Needs Node.js 20 and PostgreSQL's server.
+test-outbox: build
+	cd examples/outbox && npm install --no-audit --no-fund && npm run lint && npm test
 
 # Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See deploy/chart/README.md.
 test-chart:

@@ -1,0 +1,124 @@
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { chmod, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import pg from "pg";
+
+const ACCOUNTS = 3000;
+const here = (path) => fileURLToPath(new URL(path, import.meta.url));
+const program = here("../../bin/keyferry");
+const run = async (file, args, options) => (await promisify(execFile)(file, args, options)).stdout;
+
+let draws = 0;
+const draw = (n) =>
+  createHash("sha256")
+    .update(`${process.env.SEED ?? 1} ${draws++}`)
+    .digest()
+    .readUInt32BE() % n;
+
+async function startPostgres(undo) {
+  const folder = await mkdtemp(join(tmpdir(), "outbox-db-"));
+  undo(() => rm(folder, { recursive: true }));
+  await chmod(folder, 0o777);
+  const programs = (await run("pg_config", ["--bindir"])).trim();
+  const user = process.getuid() === 0 ? { uid: 65534, gid: 65534 } : {}; // PostgreSQL refuses to run as root
+  const control = (name, ...args) => run(join(programs, name), ["-D", "data", ...args], { cwd: folder, ...user });
+  await control("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale");
+  await control("pg_ctl", "start", "--log=log", `--options=-c listen_addresses= -k ${folder}`);
+  undo(() => control("pg_ctl", "stop"));
+  Object.assign(process.env, { PGHOST: folder, PGPORT: "5432", PGUSER: "postgres", PGDATABASE: "postgres" });
+  const database = new pg.Client();
+  await database.connect();
+  undo(() => database.end());
+  await database.query(await readFile(here("schema.sql"), "utf8"));
+  return async (sql, ...values) => (await database.query(sql, values)).rows;
+}
+
+// Runs a publisher and a relay, and kills both at random moments, until the signal says to stop.
+async function keepKilling(dir, signal) {
+  let kills = 0;
+  for (; !signal.aborted; kills++) {
+    const args = ["publisher", "--dir", join(dir, "publisher"), "--listen", "127.0.0.1:0", "--json"];
+    const publisher = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
+    const [line] = await once(createInterface(publisher.stdout), "line");
+    const { url, token_file } = JSON.parse(line);
+    const relay = spawn(process.execPath, [here("relay.js"), url, token_file], { stdio: "inherit" });
+    await sleep(draw(kills % 5 === 4 ? 20_000 : 3000), null, { signal }).catch(() => {});
+    relay.kill("SIGKILL");
+    publisher.kill("SIGKILL");
+  }
+  return kills;
+}
+
+test("the outbox reaches the directory through a move, however it is killed", { timeout: 900_000 }, async (t) => {
+  const steps = [];
+  const undo = (step) => steps.unshift(step);
+  t.after(async () => {
+    for (const step of steps) await step();
+  });
+  const sql = await startPostgres(undo);
+  const folder = await mkdtemp(join(tmpdir(), "outbox-"));
+  undo(() => rm(folder, { recursive: true }));
+  const dir = join(folder, "cluster");
+  const keyferry = (...args) => run(program, [...args, "--dir", dir, "--json"]);
+  await keyferry("up");
+  undo(() => keyferry("down"));
+
+  const diff = async () => {
+    await writeFile(join(folder, "dump"), (await sql("TABLE dump")).map((row) => `${row.line}\n`).join(""));
+    const { same, different, absent } = JSON.parse(await keyferry("diff", join(folder, "dump")).catch((e) => e.stdout));
+    return { same, different, absent };
+  };
+  const drained = async () => {
+    while ((await sql("SELECT FROM outbox WHERE error IS NULL LIMIT 1")).length > 0) {
+      await sleep(100, null, { signal: t.signal });
+    }
+  };
+  const save = (label, keys) =>
+    sql("INSERT INTO accounts VALUES ($1, $2) ON CONFLICT (label) DO UPDATE SET keys = $2", label, Buffer.from(keys));
+
+  await sql(`INSERT INTO accounts SELECT 'user-' || i, 'first' FROM generate_series(1, $1) i`, ACCOUNTS);
+  assert.deepEqual(await diff(), { same: 0, different: 0, absent: ACCOUNTS });
+  await keyferry("update", "--device", "phone", "user-1", "written by a phone"); // so its first row is a conflict
+
+  const stop = new AbortController();
+  const killers = Promise.all([keepKilling(dir, stop.signal), keepKilling(dir, stop.signal)]);
+  undo(() => stop.abort() ?? killers);
+  await drained();
+
+  let moving = true;
+  const changes = (async () => {
+    // A few accounts change often and go back to earlier keys. Some changes are sign-ups.
+    for (; moving; await sleep(5)) await save(`user-${draw(1 + draw(ACCOUNTS * 1.5))}`, `keys ${draw(3)}`);
+  })();
+  try {
+    await keyferry("migrate", "start", "--rate", "100");
+    await keyferry("migrate", "wait");
+    await keyferry("migrate", "seal");
+  } finally {
+    moving = false;
+    await changes;
+  }
+  await save("x".repeat(300), "under too long a label");
+  await save('zoë "\\', "after the seal");
+  await drained();
+  assert.equal((await sql("SELECT error FROM outbox")).length, 1);
+  await sql("UPDATE accounts SET keys = NULL WHERE length(label) = 300");
+
+  stop.abort();
+  const kills = await killers;
+  const [{ count, revisions }] = await sql("SELECT count(keys)::int, sum(revision) AS revisions FROM accounts");
+  t.diagnostic(
+    `${count} accounts had ${revisions} changes, and the two relays were killed ${kills.join(" and ")} times`,
+  );
+  assert.ok(Math.min(...kills) > 1);
+  assert.deepEqual(await diff(), { same: count, different: 0, absent: 0 });
+});
