@@ -129,10 +129,10 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.run(0, "migrate", "start", "--rate=5")
 	d.kill("old-mover")
-	d.eventually("frozen until they are copied, held up (no mover", func() string { return d.run(0, "status") })
+	d.eventually("frozen until they are copied, held up (no mover", func() string { return d.insist("status") })
 	d.says(0, "paused, and held up", "migrate", "pause")
 	d.run(0, "up")
-	d.eventually(`"frozen":0`, func() string { return d.run(0, "status", "--json") })
+	d.eventually(`"frozen":0`, func() string { return d.insist("status", "--json") })
 }
 
 func TestALookupServerHoldsMoreThanItsMemory(t *testing.T) {
