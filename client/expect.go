@@ -14,7 +14,8 @@ import (
 // OwnNew, Monitor reports every version that the device neither wrote nor expected, even one that is already there.
 // It makes no request, and may be repeated. It fails if the device already owns the label from a later version.
 func (c *Client) OwnNew(ctx context.Context, label []byte) error {
-	return c.d.store(ctx, label, func(s *state.State) error { return state.OwnNew(s, label) })
+	now := timestampOf(c.d.options.Runtime.Now())
+	return c.d.store(ctx, label, func(s *state.State) error { return state.OwnNew(s, label, now) })
 }
 
 // Expect says that the account service is about to be asked to write a value to a label which this device owns. It makes no

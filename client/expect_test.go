@@ -46,54 +46,61 @@ func (p *phone) hears() (heard []string) {
 // The phone restarts after every step. It has seen the label with the value A, unless the story has it sign up.
 func TestExpectations(t *testing.T) {
 	for story, want := range map[string]string{
-		"?B +B":                      "",
-		"?B monitor +B wait":         "",
-		"?B ?C +B +C wait":           "",
-		"?B ?C +C wait":              "",
-		"?A wait":                    "",
-		"?B ?A wait":                 "",
-		"+B ?B wait":                 "",
-		"=X ?B +B wait":              "",
-		"?B -B wait":                 "",
-		"?B -B +B":                   "B",
-		"+B monitor ?B wait":         "B",
-		"?B +B +B":                   "B",
-		"?B +T +B wait":              "T B",
-		"?B +B +T wait":              "T",
-		"?B +B +C +B":                "C B",
-		"?B ?C +C +B":                "B",
-		"?B =X +B":                   "B",
-		"?B +B ?A +A wait":           "A",
-		"?B +B monitor ?B +C +B":     "C B",
-		"?B +C monitor ?B +B":        "C B",
-		"?B wait":                    "!",
-		"?B wait +B":                 "! B",
-		"?B wait +B month":           "! B",
-		"?B +B month":                "",
-		"?B wait monitor +B":         "! B",
-		"?B wait monitor ?B +B wait": "!",
-		"?B ?C +B wait":              "!",
-		"?B +B ?A wait":              "!",
-		"+T ?A wait":                 "T !",
-		"?B +B erase wait":           "erased erased !",
-		"?B +B migrate month":        "",
-		"?B +B month migrate":        "",
-		"?B migrate +B wait":         "",
-		"?B migrate monitor +B wait": "",
-		"?B migrate wait":            "!",
-		"?B wait migrate":            "!",
-		"?B wait +B month migrate":   "! B",
-		"?B migrate wait +B":         "! B",
-		"?B migrate retire +B":       "",
-		"?B migrate retire wait":     "!",
-		"?B +B month migrate retire": "B",
-		"?B +B +A migrate retire +B": "B",
-		"?B =X migrate retire +B":    "B",
-		"?B recover +B wait":         "",
-		"?B recover wait":            "!",
-		"?B +B wait recover":         "B",
-		"?B =X recover +B":           "B",
-		"migrate +B monitor ?C recover monitor +C": "B",
+		"?B +B":                                       "",
+		"?B monitor +B wait":                          "",
+		"?B ?C +B +C wait":                            "",
+		"?B ?C +C wait":                               "",
+		"?A wait":                                     "",
+		"?B ?A wait":                                  "",
+		"+B ?B wait":                                  "",
+		"=X ?B +B wait":                               "",
+		"?B -B wait":                                  "",
+		"?B -B +B":                                    "B",
+		"+B monitor ?B wait":                          "B",
+		"?B +B +B":                                    "B",
+		"?B +T +B wait":                               "T B",
+		"?B +B +T wait":                               "T",
+		"?B +B +C +B":                                 "C B",
+		"?B ?C +C +B":                                 "B",
+		"?B =X +B":                                    "B",
+		"?B +B ?A +A wait":                            "A",
+		"?B +B monitor ?B +C +B":                      "C B",
+		"?B +C monitor ?B +B":                         "C B",
+		"?B wait":                                     "!",
+		"?B wait +B":                                  "! B",
+		"?B wait +B month":                            "! B",
+		"?B +B month":                                 "",
+		"?B wait monitor +B":                          "! B",
+		"?B wait monitor ?B +B wait":                  "!",
+		"?B ?C +B wait":                               "!",
+		"?B +B ?A wait":                               "!",
+		"+T ?A wait":                                  "T !",
+		"?B +B erase wait":                            "erased erased !",
+		"?B +B migrate month":                         "",
+		"?B +B month migrate":                         "",
+		"?B migrate +B wait":                          "",
+		"?B migrate monitor +B wait":                  "",
+		"?B migrate wait":                             "!",
+		"?B wait migrate":                             "!",
+		"?B wait +B month migrate":                    "! B",
+		"?B migrate wait +B":                          "! B",
+		"?B migrate retire +B":                        "",
+		"?B migrate retire wait":                      "!",
+		"?B +B month migrate retire":                  "B",
+		"?B +B +A migrate retire +B":                  "B",
+		"?B =X migrate retire +B":                     "B",
+		"?B recover +B wait":                          "",
+		"?B ?C recover +B +C":                         "B C",
+		"?B hour ?B +B monitor +T wait":               "T",
+		"new ?B +B +T +B recover":                     "B",
+		"new ?B wait +B recover":                      "B",
+		"new ?B +B +T +B migrate retire":              "B",
+		"monitor migrate retire new ?A +A":            "",
+		"recover monitor migrate new ?A +A wait":      "",
+		"?B recover wait":                             "!",
+		"?B +B wait recover":                          "B",
+		"?B =X recover +B":                            "B",
+		"migrate +B monitor ?C recover monitor +C":    "B",
 		"new ?A +A wait":                              "",
 		"+A month new ?A wait":                        "",
 		"+T +A month new ?A":                          "T A",
@@ -112,7 +119,7 @@ func TestExpectations(t *testing.T) {
 		"monitor recover new ?A wait +A":              "! A",
 		"recover new ?A +A wait":                      "",
 		"new monitor ?A +T +A migrate retire":         "A",
-		"new monitor ?A migrate retire monitor +A":    "",
+		"new monitor ?A migrate retire monitor +A":    "A",
 		"new monitor ?A +A month migrate retire wait": "A",
 	} {
 		t.Run(story, func(t *testing.T) {
@@ -140,6 +147,7 @@ func tellExpectations(t *testing.T, d *directory, story string) (heard []string)
 			"-" + value: func() { check(t, p.Unexpect(ctx, []byte("alice"), []byte(value))) },
 			"new":       func() { check(t, p.OwnNew(ctx, []byte("alice"))) },
 			"monitor":   func() { heard = append(heard, p.hears()...) },
+			"hour":      func() { d.pass(time.Hour, 1) },
 			"wait":      func() { d.sleep(2) },
 			"month":     func() { d.sleep(30) },
 			"erase":     func() { d.erase("alice") },
@@ -267,5 +275,35 @@ func TestExpectRefusesWhatItCannotKeep(t *testing.T) {
 		p.monitor("revoked")
 		check(t, p.Expect(ctx, label, []byte("15"), due))
 		p.monitor()
+	})
+}
+
+// A call that died may have left a claim or a part of closing. The requests for an expected value must follow on from either.
+func TestAnExpectationFollowsAnInterruptedMonitor(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for i := range 2 * 8 * 4 {
+			sealed, padding, save := i%2 == 1, i/2%8, i/16
+			d := start.fork()
+			p := d.phone()
+			p.update("alice", "old")
+			d.logs[0].Advance(padding, time.Second)
+			d.set("alice", "theirs")
+			if d.pass(20*day, 10); sealed {
+				d.migrate()
+			}
+			p.disk.failAt, p.disk.applies = p.disk.saves+save+1, true
+			_, _ = p.Monitor(ctx)
+			p.disk.failAt = 0
+			p.restart()
+			p.await("fresh")
+			d.pass(8*day, 8)
+			d.set("alice", "fresh")
+			if d.pass(20*day, 10); !sealed {
+				d.migrate()
+			}
+			if got := p.hears(); !slices.Equal(got, []string{"theirs", "!", "fresh"}) {
+				t.Errorf("in case %d the owner heard %q", i, got)
+			}
+		}
 	})
 }

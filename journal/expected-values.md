@@ -53,9 +53,21 @@ While a value is awaited the owner takes no recap and no page of closing, which 
 
 ## Evidence, and what failed
 
-`TestExpectations` has about 65 stories, with a restart after every step. One seed in three of the search for dishonest logs has a trace with an
+`TestExpectations` has about 75 stories, with a restart after every step. One seed in three of the search for dishonest logs has a trace with an
 account service, and five bugs are planted for it.
 
 We first never called a version 0 late if the log before had gone unread, since it might be a copy. The search's 176th trace
 broke that: after a recovery that the phone had yet to hear of, a sign-up was published 20 days late with no alarm. The notice says where the copies
 end, so a version after that is now judged like any other.
+
+Seed 11276443 found a second gap. The phone expected two keys, a recovery lost the later one unread, and the service then wrote the earlier one, which was excused.
+A recovery now leaves an excuse only to the newest expectation. That one may also have been written, revoked by another device and lost. We let it stand, and the search
+allows it, since an operator who writes it again gains no more than by never writing the revocation.
+
+Seeds 11502992 and 11513105 made two rules stricter. Every reported version now takes the excuses away, even one that was expected. And an absence after a log that
+retired unread vouches for nothing, since that log may have dropped the label.
+
+A review found two more faults. A retry with a later deadline left a second expectation, which raised a false alarm once another device had written. One version now meets both.
+And we had taken a log that the device never saw for one that ended before the sign-up, although `OwnNew` makes no request. The account now keeps the time of that call, to compare with the seal's.
+
+In a test log of a year and 1,100 entries, `OwnNew` and the first `Monitor` took 5 round trips and 29 kB, against 6 and 17 kB with `Own`. It checks every distinguished entry, so that grows with the log's age.

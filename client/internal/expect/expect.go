@@ -77,15 +77,19 @@ func (s *State) Withdraw(digest kt.Hash) {
 // Meet takes the label's next version, other than a copy, and the content that it replaces. It reports whether the version is excused.
 func (s *State) Meet(replaced update.Content, v update.Version) (excused bool) {
 	s.Revoke(replaced)
-	for i, e := range s.all {
-		if i >= s.ended && e.Digest == v.Digest && v.After(e.After) {
-			s.endThrough(i)
-			s.all[i].Overtaken = true // by its own version, so that it is never excused again
-			return !e.Overtaken && !slices.Contains(s.revoked, fingerprint(v.Digest))
+	meets := func(e Expectation) bool { return e.Digest == v.Digest && v.After(e.After) }
+	if i := s.ended + slices.IndexFunc(s.Awaited(), meets); i >= s.ended {
+		excused = !s.all[i].Overtaken && !slices.Contains(s.revoked, fingerprint(v.Digest))
+		for i+1 < len(s.all) && meets(s.all[i+1]) { // a retry with a later deadline
+			i++
 		}
+		s.endThrough(i)
+		s.all[i].Overtaken = true // by its own version, so that it is never excused again
 	}
-	s.Overtake(v.Place)
-	return false
+	if !excused {
+		s.Overtake(v.Place)
+	}
+	return excused
 }
 
 // Revoke notes that a content has been replaced.
@@ -125,9 +129,22 @@ func (s *State) Expire(current update.Content, at kt.Timestamp) (missed bool) {
 	return due > held
 }
 
-// endThrough ends the expectation at an index, and those before it, whose values it revokes. It leaves s.all unshared.
+// Lose is for a recovery, which may have lost any expected version. Only the newest expectation keeps its excuse.
+func (s *State) Lose() {
+	if len(s.all) > 0 {
+		s.supersede(len(s.all) - 1)
+	}
+}
+
+// endThrough ends the expectation at an index, and those before it. It leaves s.all unshared.
 func (s *State) endThrough(last int) {
-	s.all, s.ended = slices.Clone(s.all), last+1
+	s.supersede(last)
+	s.ended = last + 1
+}
+
+// supersede takes the excuse from the other values that were expected before the one at an index.
+func (s *State) supersede(last int) {
+	s.all = slices.Clone(s.all)
 	for i, e := range s.all[:last] {
 		s.all[i].Overtaken = e.Overtaken || e.Digest != s.all[last].Digest
 	}

@@ -175,7 +175,9 @@ func (s *State) without(a *Account, left []*Log) *Account {
 		a.Tracks[i].Log -= len(names)
 	}
 	if t := a.Track(0); t != nil {
-		t.Arrival = chain.Tombstone{}
+		if t.Arrival = (chain.Tombstone{}); t.AfterGap {
+			a.Expected.Lose()
+		}
 		switch {
 		case !a.Settled: // the app was given nothing that could be lost
 			t.Copy = CopyNone

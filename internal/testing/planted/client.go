@@ -69,7 +69,8 @@ var ClientBugs = []ClientBug{
 
 	// Expecting the account service's writes.
 	{Bug{"expectation-outlives-its-version", []Edit{
-		{"client/internal/expect/expect.go", "if i >= s.ended && e.Digest == v.Digest", "if i < s.ended && e.Digest == v.Digest {\nreturn true\n}\nif e.Digest == v.Digest"},
+		{"client/internal/expect/expect.go", "\treturn excused\n", "\treturn excused || slices.ContainsFunc(s.all[:s.ended], meets) && !awaited\n"},
+		{"client/internal/expect/expect.go", "\tif i := s.ended +", "\tawaited := slices.ContainsFunc(s.Awaited(), meets)\nif i := s.ended +"},
 	}}, unexcused},
 	{Bug{"expectation-outlives-a-revocation", []Edit{
 		{"client/internal/expect/expect.go", "\ts.Overtake(v.Place)\n", ""},
