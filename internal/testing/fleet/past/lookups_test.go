@@ -17,7 +17,7 @@ func TestABuiltLookupServerNeedNotLoad(t *testing.T) {
 	cluster := must(local.Prepare(t.TempDir(), shape))(t)
 	defer cluster.Close()
 	must(Build(t.Context(), cluster.Folder, smallPlan(), Options{Lookups: true}))(t)
-	defer cluster.Stop(t.Context())
+	defer cluster.Down(t.Context())
 	must(0, cluster.Start(t.Context()))(t)
 	must(0, cluster.WaitReady(t.Context()))(t)
 	phone := must(client.New(cluster.ClientOptions()))(t)
