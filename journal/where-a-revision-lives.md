@@ -76,8 +76,23 @@ made is replaced only by a row that names it.
 
 - The revision is voted on, but is not in the signed tree. A publisher verifies `saved` and `unchanged` values, and takes `stale` on a replica's word.
 - After a lossy recovery, every sign-up needs `replaces` for ever. Lateness has no bound, so nothing can lift that. A caller may keep the name, and then pays no extra call.
-- Erasing an absent label writes nothing, so it does not refuse a first row that is still on its way. A mark would put the name of an account that was never published into the log.
+- Nothing lowers a revision, so one row with the greatest possible revision ends publishing for its label.
 - The voters' next store must keep these bytes, and the fact in the digest.
+
+## An erasure with nothing to erase
+
+The first version left erasure alone, and a review found two holes. An erasure wrote nothing for a label that was absent or
+already erased. So a first row, or a row that named the earlier mark, was saved after `erase` had succeeded.
+
+Now each erasure adds a mark of its own. The operator draws the mark's opening, so a repeated call finds its mark and adds no
+second. That puts the name of an absent label into the log, which a directory that has no publisher should not pay. So it
+happens only in a log with the record `publishing`, which a log writes before it decides on its first row, and which moves and recoveries carry on.
+An erasure that ends before a log has that record still refuses no first row.
+
+## What the planted bugs showed
+
+A log that forgot the revision of an unchanged value passed 61 seeds of the simulation. The oracle had taken each label's greatest
+revision from the log's own answer. It now takes it from the row that was sent, and seed 0 catches the bug.
 
 ## The HTTP status
 
@@ -100,3 +115,7 @@ on tmpfs, and each run had 100,000 rows with values of 64 bytes.
 | Changed values over HTTP, 5,000 a request on four connections | 10.5 | 9,600 |
 
 The publisher takes about 105 µs of processor for each row that it verifies, against 7 µs for a stale one.
+
+`diff` is the same route and the same check, with a call that only reads. A million equal rows took 54.3, 54.5 and 68.1 s on those three cores, which is
+36 to 45 minutes for 40 million if the voters' files are in memory. That size was not run. Whole lookups would also prove that no later version exists, but a
+trial put them at five hours. An operator who compares its own two databases does not need that proof, and owners' phones check it anyway.

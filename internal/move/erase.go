@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -157,6 +158,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 		items := make([]protocol.Item, len(batches[i]))
 		for k, label := range batches[i] {
 			items[k].Label = label
+			rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
 		}
 		results[i], err = o.Put(ctx, log.Name, protocol.Erase, items)
 		if err != nil {

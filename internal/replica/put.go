@@ -76,13 +76,21 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	if puts.Intent == protocol.Precompute {
 		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.precompute(ctx, puts.Items)
 	}
-	var least kt.Size
+	var (
+		least     kt.Size
+		takesRows bool
+	)
 	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
 		v, err := w.follower.Freshest(ctx)
 		if err != nil {
 			return nil, err
 		}
 		least = v.Size()
+		if puts.Intent == protocol.Erase && !v.Head.Final {
+			if takesRows, err = w.hasRecord(ctx, protocol.Publishing(), v); err != nil {
+				return nil, err
+			}
+		}
 	}
 	cleared := puts.Intent == protocol.Copy
 	if puts.Intent == protocol.Erase {
@@ -95,6 +103,10 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared}
+		// While a recovery fills the log, a label that is absent may be about to be copied. The operator erases it again afterwards.
+		if takesRows && !cleared && item.Opening != (kt.Opening{}) {
+			changes[i].rule = p.eraseAndBar
+		}
 	}
 	v, err := w.drive(ctx, changes, least)
 	if err == nil && puts.Intent == protocol.Erase {

@@ -164,8 +164,9 @@ func (c *accountService) interfere() {
 	default:
 		account := c.all[i]
 		account.abandoned = i == 1
+		begun := slices.ContainsFunc(c.all, func(s *sourced) bool { return s.acked.Log == "new" })
 		erasure, err := c.erase(account.label)
-		account.gone = account.gone || account.abandoned && err == nil && erasure.Known[0]
+		account.gone = account.gone || account.abandoned && err == nil && (begun || erasure.Known[0])
 	}
 }
 

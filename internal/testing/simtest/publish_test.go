@@ -15,8 +15,10 @@ import (
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -96,11 +98,54 @@ func TestAnErasureOrAPhonesWriteRefusesRowsUntilOneNamesIt(t *testing.T) {
 	r.expect("bob", "A")
 }
 
+func TestEachErasureRefusesTheRowsThatWereOnTheirWay(t *testing.T) {
+	s := usual
+	s.lookups = 1
+	c := start(t, 1, s)
+	c.expectRows("alice A 1 = saved old:0")
+	eraseTwice := func(label, log string) {
+		t.Helper()
+		if erasure := c.mustErase(label); erasure.Known[0] {
+			t.Errorf("%s is said to have had a value", label)
+		}
+		if a, err := c.newPhone().Lookup(ctx, []byte(label)); err != nil || !a.Erased {
+			t.Errorf("%s gave %+v, %v", label, a, err)
+		}
+		c.expectRows(label + " A 1 = conflict erased " + log + ":0")
+		c.mustErase(label)
+		c.expectRows(label + " A 2 " + log + ":0 = conflict erased " + log + ":1")
+		c.expectRows(label + " A 3 " + log + ":1 = saved " + log + ":2")
+	}
+	eraseTwice("before", "old")
+	c.mustErase("left")
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	eraseTwice("during", "new")
+	c.migrate("old", move.Pace{})
+	eraseTwice("after", "new")
+	c.expectRows("left A 1 = conflict erased new:0")
+
+	repeated := []protocol.Item{{Label: []byte("alice"), Opening: kt.Opening{1}}}
+	for range 2 {
+		c.must(second(c.operator.Put(ctx, "new", protocol.Erase, repeated)))
+	}
+	c.expectRows("alice A 1 = conflict erased new:1")
+}
+
+func TestAnErasureBeforeTheFirstRowRefusesThatRow(t *testing.T) {
+	knownbug.Expect(t, "but got saved")
+	c := start(t, 1, lean)
+	c.mustErase("alice")
+	c.expectRows("alice A 1 = conflict erased old:0")
+}
+
 func TestARecoveryThatLosesNothingRefusesNoRow(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 3)
 	r.expectRows("alice A 5 = saved old:0", "bob A 5 = saved old:0")
 	r.set("bob", "P")
 	r.recover(r.job("new", r.kill("old")))
+	r.mustErase("dave")
+	r.expectRows("dave A 1 = conflict erased new:0")
 	r.expectRows("alice B 4 = stale", "alice A 5 = unchanged new:0", "bob B 6 = conflict written new:0", "carol A 1 = saved new:0")
 }
 

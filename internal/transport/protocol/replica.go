@@ -127,7 +127,7 @@ const MaxPuts = 4096
 type Item struct {
 	Label []byte
 	Value []byte
-	// Opening, unless it is zero, is the one that a Copy is to have. Only a Page and Puts carry it.
+	// Opening, unless it is zero, is the one that a Copy or a mark of erasure is to have. Only a Page and Puts carry it.
 	Opening kt.Opening
 	// Published is the publication that a Copy or a Create is to have. It is carried likewise.
 	Published epoch.Publication
