@@ -31,13 +31,39 @@ tmpfs, with no huge pages. Each cell is one run, in µs of processor time, for t
 | --- | --- | --- |
 | A search, with the tree as it was | 46 and 41 | 37 and 20; 38 and 22; 32 and 19 |
 | Without verifying a page that is only touched | | 33 and 19, which is no gain that we can see |
-| With a cache of popular keys' trails | **32 and 34** | **29 and 20** |
-| A leaf, with its share of sweeps | 24 and 12 | 9 and 6 |
+| With a cache of popular keys' trails | 32 and 34 | 29 and 20 |
+| The final code, in a run twice as long | **41 and 41** | **38 and 20** |
+| A leaf, with its share of sweeps | 27 and 12 | 19 and 5 |
 
-**A search in a young log in a move costs 9 µs more than it did,** of about 110 for a lookup. A trail holds until its page
+**A search in a young log in a move costs 9 to 18 µs more than it did,** of over 100 for a lookup. We wanted no more. A trail holds until its page
 gains a leaf, and a page is eight of the old buckets, so there it lasts about 20 s. A third of the time is waits for memory.
 
-RESULTS
+`drill steady` gave these, for one lookup server and edge traffic with no monitoring. The machine was busy, and each is one run.
+
+| | The paged store | 0.5.0 |
+| --- | --- | --- |
+| All the server's time for each lookup, at 4 million versions and 5,000 a second, before the trails and the changes below | 129 µs | 103 |
+| The same at 1 million and 2,500 a second, with the final code | **188 µs** | **172** |
+| Loading 4 million versions on two cores | 13 and 17 s, with history | 5.5 s, and 6 for the past |
+| Opening them, from tmpfs | 0.4 and 0.5 s | |
+
+We have not timed a restart at full size. The tree alone took 9 s there, and the journal adds up to 40 s of epochs to apply.
+
+### What the overload drill showed
+
+On one core, the base load took half as much again as on `present`, and waited longer. These are parts of a profile of 30 s
+in a move, before and after all five changes. The whole fell from 9.8 s to 8.0.
+
+| Cause | Change | Before | After |
+| --- | --- | ---: | ---: |
+| A top's nodes were hashed one by one, from their leaves | Runs of nodes, from stored values, in one batch | 1.42 s | 0.31 |
+| A young shard was not swept until one page had 512 fresh leaves | It is due at half its leaves and 16 | 2.14 s for all paths | 1.75 |
+| The sweeper visited every shard after each save | It looks only after a change | 0.42 s with the saves | 0.29 |
+| A scrub of a partition every 2 s | Every 10 s | 0.22 s | under 0.1 |
+| Sweeps and scrubs ran for 2 MiB with no pause | They give way to lookups after each 250 µs | | |
+
+Before the `one-range` strike, the p50 and p99 fell from 6.3 and 40 ms to 2.7 and 25. The `capacity` strike still failed, with 238
+lookups missed where it had 818. Those runs put the load of six cores on four.
 
 ## Why it is safe
 
@@ -63,6 +89,10 @@ RESULTS
   filled the simulated disk all the same. The room now leaves twice the journal's size free.
 - The tree settles three heads behind, so an erasure in the last epoch of a stopped log would never have reached the files.
   A head is now settled anyway once it is five to ten seconds old.
+- Sweeps ran whenever the heap passed its mark. If the last three epochs filled it between them, every shard was rewritten for
+  each epoch, and a server of 64 MiB fell minutes behind. Only heap that a sweep can free now starts one.
+- Every shard split its pages at the same size, and a split hashes the shard again, which takes about 4 s with history. A benchmark
+  that crossed that size took 103 µs for a leaf. Each shard now has a limit of its own, so splits are spread over each doubling.
 
 ## Not done
 
