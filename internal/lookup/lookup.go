@@ -45,6 +45,7 @@ type Server struct {
 	follower *follow.Follower
 	router   *route.Router
 	storage  *storage
+	dropTops func()
 }
 
 // New returns a lookup server and registers its calls. They are refused until Run has caught up.
@@ -71,7 +72,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Storage: storage, Confirmed: held.cell.Remember, ReadErasures: held.readErasures,
 	})
-	s := &Server{follower: held.follower, storage: storage}
+	s := &Server{follower: held.follower, storage: storage, dropTops: held.cell.KeepTops(env.Disk)}
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes),
 		Placement: o.Placement,
@@ -84,7 +85,10 @@ func New(env *role.Env, o Options) (*Server, error) {
 }
 
 // Run follows the log until ctx ends.
-func (s *Server) Run(ctx context.Context) error { return s.follower.Run(ctx) }
+func (s *Server) Run(ctx context.Context) error {
+	defer s.dropTops()
+	return s.follower.Run(ctx)
+}
 
 // Router returns what answers clients.
 func (s *Server) Router() *route.Router { return s.router }

@@ -27,7 +27,7 @@ type anyTree struct {
 }
 
 func (t *anyTree) open(ctx context.Context, c *cell.Cell, store *paged.Store, present *paged.Reader, q *query.Query) {
-	t.present, t.store = present, store
+	t.present, t.store, t.history.Size = present, store, store.Head().Size()
 	t.history.Reset(ctx, c, store.Log(), store, max(q.Lane, cell.Owner), &q.Turn) // history may have to come from the disk
 }
 

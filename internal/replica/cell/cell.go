@@ -31,6 +31,7 @@ type Cell struct {
 	peers    *rpc.Peers
 	classes  [lanes]rpc.Class // of the proofs that wait for peers
 	tops     *topCache
+	topFile  *topFile // nil unless KeepTops was called
 	batchers sync.Map // a route to its *batcher
 }
 
@@ -49,6 +50,12 @@ func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget i
 		}
 	}
 	return c
+}
+
+// KeepTops lets the cell cache tops on a disk, until stop is called. It must come before any Reader's use.
+func (c *Cell) KeepTops(disk host.Disk) (stop func()) {
+	c.topFile = &topFile{disk: disk}
+	return c.topFile.close
 }
 
 // Peers returns how quick each peer has lately been.

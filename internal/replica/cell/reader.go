@@ -10,6 +10,9 @@ import (
 // Reader is a kt.PrefixReader over a whole log. It serves one request at a time,
 // and keeps its buffers for the next.
 type Reader struct {
+	// Size is one that the log and the holdings have reached. Only a cell that keeps tops on disk needs it.
+	Size kt.Size
+
 	ctx    context.Context
 	cell   *Cell
 	log    kt.LogReader

@@ -124,6 +124,13 @@ func (j *joiner) answer(q *rootsRequest, held Holdings, all epoch.Range) (rootsA
 			return nil, err
 		}
 	}
+	if len(q.searched) == 0 { // no node is joined
+		answer := make(rootsAnswer, len(q.entries))
+		for i := range answer {
+			answer[i] = slices.Clone(j.changes[i])
+		}
+		return answer, nil
+	}
 	return j.join(q.appendNodes(nil, 1, all), len(q.entries)), nil
 }
 

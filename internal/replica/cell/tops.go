@@ -17,19 +17,31 @@ func (c *Cell) Remember(head *epoch.Head) { c.tops.remember(head.Position, head.
 
 // startPaths takes every path through its entry's top, and sets r.ended.
 func (r *Reader) startPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	var missing []int
 	r.ended = slices.Grow(r.ended[:0], len(queries))[:len(queries)]
+	start := func(i int) (found bool) {
+		q := &queries[i]
+		if top := r.cell.tops.get(q.Entry); top != nil {
+			r.ended[i] = top.Descend(&q.Key, &paths[i])
+			return true
+		}
+		r.ended[i], found = r.cell.topFile.descend(q.Entry, &q.Key, &paths[i])
+		return found
+	}
+	var missing []int
 	for i := range queries {
-		if top := r.cell.tops.get(queries[i].Entry); top != nil {
-			r.ended[i] = top.Descend(&queries[i].Key, &paths[i])
-		} else {
+		if !start(i) {
 			missing = append(missing, i)
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
+	slices.SortFunc(missing, func(a, b int) int { return cmp.Compare(queries[a].Entry, queries[b].Entry) })
 	g := gathering{Reader: r, queries: queries, paths: paths, waiting: missing}
+	if err := g.fileRuns(); err != nil {
+		return err
+	}
+	g.waiting = slices.DeleteFunc(missing, start)
 	return g.run()
 }
 
@@ -41,10 +53,44 @@ type gathering struct {
 	waiting []int // indexes of queries, in order of entry
 }
 
+// mostFiledRuns bounds the rounds that one proof spends on tops for others. One that holds all needs no round.
+const mostFiledRuns = 2
+
+// unspread is how many of the latest entries a peer may not have reached.
+const unspread = 4
+
+// fileRuns gives the file of tops the runs of the waiting entries, from the latest, as far as it will take them.
+func (g *gathering) fileRuns() error {
+	file, all, left := g.cell.topFile, g.cell.Place().Log.PartitionBits.All(), mostFiledRuns
+	if file != nil && g.cell.holdsAll() {
+		left = gatherLimit
+	}
+	for i := len(g.waiting) - 1; i >= 0 && left > 0; i-- {
+		query := g.waiting[i]
+		entry := g.queries[query].Entry
+		if _, found := file.descend(entry, &g.queries[query].Key, &g.paths[query]); found { // by now
+			continue
+		}
+		first, ok := file.claim(entry, g.Size)
+		if !ok {
+			continue
+		}
+		q, w := rootsRequest{partitions: all}, newTopWriter(all.Len())
+		for next := first; runOf(next) == runOf(entry) && (next <= entry || next.Size()+unspread <= g.Size); next++ {
+			q.entries = append(q.entries, next)
+		}
+		err := g.join(q, func(_ kt.Position, top *epoch.Top) { w.add(top) })
+		if file.add(first, w); err != nil {
+			return err
+		}
+		left--
+	}
+	return nil
+}
+
 // run gathers in full only the tops that are worth keeping. Catching up on an update needs some
 // twenty that no other phone wants, and of those a few hashes will do.
 func (g *gathering) run() error {
-	slices.SortFunc(g.waiting, func(a, b int) int { return cmp.Compare(g.queries[a].Entry, g.queries[b].Entry) })
 	var kept, passing []kt.Position
 	for i, query := range g.waiting {
 		switch entry := g.queries[query].Entry; {
@@ -73,10 +119,11 @@ func (g *gathering) searched() []epoch.Partition {
 func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error {
 	for entries := range slices.Chunk(all, gatherLimit) {
 		q := rootsRequest{entries, g.cell.Place().Log.PartitionBits.All(), searched}
-		shares, err := g.askCell(q)
-		if err == nil {
-			err = g.useShares(&q, shares)
-		}
+		err := g.join(q, func(entry kt.Position, top *epoch.Top) {
+			if g.descend(entry, top); searched == nil {
+				g.cell.tops.add(entry, top.Clone())
+			}
+		})
 		if err != nil {
 			return err
 		}
@@ -153,7 +200,12 @@ func (a rootsAnswer) fits(entries int, all epoch.Range) bool {
 	return len(a) == entries && !slices.ContainsFunc(a, func(nodes []topNode) bool { return slices.ContainsFunc(nodes, outside) })
 }
 
-func (g *gathering) useShares(q *rootsRequest, shares []rootsAnswer) error {
+// join shows use the top of each entry of a request, once it has compared that with the log. It holds only during the call.
+func (g *gathering) join(q rootsRequest, use func(kt.Position, *epoch.Top)) error {
+	shares, err := g.askCell(q)
+	if err != nil {
+		return err
+	}
 	j := joiners.Get().(*joiner)
 	defer joiners.Put(j)
 	j.reset(q.partitions)
@@ -165,10 +217,7 @@ func (g *gathering) useShares(q *rootsRequest, shares []rootsAnswer) error {
 		if j.top.Root() != g.log.Entry(entry).PrefixRoot {
 			return api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
 		}
-		g.descend(entry, j.top)
-		if q.searched == nil {
-			g.cell.tops.add(entry, j.top.Clone())
-		}
+		use(entry, j.top)
 	}
 	return nil
 }

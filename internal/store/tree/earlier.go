@@ -44,33 +44,26 @@ func (r *Reader) Roots(p epoch.Partition, entries []kt.Position, visit func(i in
 	if err := cmp.Or(v.admit(entries), r.tree.holds(p)); err != nil {
 		return err
 	}
-	r.start()
-	for _, entry := range entries {
-		if v.top(entry) == nil {
-			r.entries = append(r.entries, stamp(entry))
-		}
-	}
-	visitAll := func(b *branch) {
-		var root, last epoch.Root
-		for i, entry := range entries {
-			if top := v.top(entry); top != nil {
-				root = top.Node(1<<r.tree.config.Bits + int(p))
-			} else {
-				root = r.earlierRoot(b, stamp(entry))
-			}
+	// rootAt also returns an entry before which the root stays as it is.
+	visitAll := func(rootAt func(kt.Position) (epoch.Root, stamp)) {
+		var last epoch.Root
+		for i := 0; i < len(entries); {
+			root, until := rootAt(entries[i])
 			if i == 0 || root != last {
 				visit(i, root)
 			}
-			last = root
+			same, _ := slices.BinarySearch(entries[i+1:], kt.Position(until))
+			i, last = i+1+same, root
 		}
 	}
-	if len(r.entries) == 0 {
-		visitAll(nil)
+	if !slices.ContainsFunc(entries, func(entry kt.Position) bool { return v.top(entry) == nil }) {
+		visitAll(func(entry kt.Position) (epoch.Root, stamp) {
+			return v.top(entry).Node(1<<r.tree.config.Bits + int(p)), 0
+		})
 		return r.tree.Err()
 	}
 	return r.readEarlier(p, func(b *branch) {
-		b.askRoots(r.entries)
-		visitAll(b)
+		visitAll(func(entry kt.Position) (epoch.Root, stamp) { return r.earlierRoot(b, stamp(entry)) })
 	})
 }
 
@@ -85,7 +78,8 @@ func (r *Reader) Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) er
 func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []kt.Hash) {
 	switch s, half := b.shard, len(nodes)/2; {
 	case half == 0:
-		nodes[0] = b.earlierValue(entry).Hash
+		value, _ := b.earlierValue(entry)
+		nodes[0] = value.Hash
 	case s == nil:
 		r.earlierLevel(b.children[0], entry, nodes[:half])
 		r.earlierLevel(b.children[1], entry, nodes[half:])
@@ -201,30 +195,37 @@ func (t *hashedTile) set(slots []stamped.Change, plan *stamped.Plan) {
 	}
 }
 
-func (r *Reader) earlierRoot(b *branch, entry stamp) epoch.Root {
-	value := b.earlierValue(entry)
+func (r *Reader) earlierRoot(b *branch, entry stamp) (_ epoch.Root, until stamp) {
+	value, until := b.earlierValue(entry)
 	root := epoch.Root{Population: population(&value), Hash: value.Hash}
 	if root.Population == 1 {
 		var path kt.Path
 		r.walk(b, &walker{path: &path, ended: true}, entry)
 		root.Lone = path.Leaf
 	}
-	return root
+	return root, until
 }
 
 // earlierValue returns a branch's value at any entry, from the tables or the root tiles of its shards.
-func (b *branch) earlierValue(entry stamp) stamped.Change {
+// The branch keeps that value at least until just before the entry that is returned.
+func (b *branch) earlierValue(entry stamp) (_ stamped.Change, until stamp) {
 	switch s := b.shard; {
 	case s == nil:
-		left, right := b.children[0].earlierValue(entry), b.children[1].earlierValue(entry)
+		left, leftUntil := b.children[0].earlierValue(entry)
+		right, rightUntil := b.children[1].earlierValue(entry)
 		joined := epoch.Join(epoch.Root{Population: population(&left), Hash: left.Hash}, epoch.Root{Population: population(&right), Hash: right.Hash})
-		return stamped.Change{Hash: joined.Hash, Many: joined.Population > 1}
+		return stamped.Change{Hash: joined.Hash, Many: joined.Population > 1}, min(leftUntil, rightUntil)
 	case s.table.has(entry):
-		return *s.table.root.upTo(entry).latest()
+		return *s.table.root.upTo(entry).latest(), entry + 1
 	default:
 		var root [1]stamped.Change
-		s.readTile(root[:], rootTile, entry)
-		return root[0]
+		until = s.readTile(root[:], rootTile, entry)
+		if fresh := s.freshSoFar(); kt.Size(until) >= s.entries.size() {
+			if before := fresh.below(kt.Size(entry) + 1); before < fresh.count {
+				until = fresh.at(before + 1).Added
+			}
+		}
+		return root[0], until
 	}
 }
 
@@ -249,7 +250,10 @@ func (w *walker) step(children []stamped.Change, depth int) (side int) {
 // descend takes a walker from a branch down to a shard.
 func (w *walker) descend(b *branch, entry stamp) *shard {
 	for b.shard == nil {
-		children := [...]stamped.Change{b.children[0].earlierValue(entry), b.children[1].earlierValue(entry)}
+		var children [2]stamped.Change
+		for side, child := range b.children {
+			children[side], _ = child.earlierValue(entry)
+		}
 		b = b.children[w.step(children[:], depthOf(b.node))]
 	}
 	return b.shard
@@ -281,15 +285,17 @@ func (r *Reader) walk(b *branch, w *walker, entry stamp) {
 func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) {
 	s := root.find(nodeOf(key, deepestPage)).shard
 	page, _ := s.place(key)
-	host.Prefetch(s.pieces(page, 1))
-	s.askTile(upperTile, r.entries)
-	s.askTile(firstLowerTile+page/s.slots(firstLowerTile), r.entries)
-	if root.shard == nil {
-		root.askRoots(r.entries)
+	asks := r.tree.historyOutgrowsCache()
+	if asks {
+		host.Prefetch(s.pieces(page, 1))
+		s.askTile(upperTile, r.entries)
+		s.askTile(firstLowerTile+page/s.slots(firstLowerTile), r.entries)
 	}
 	way := &r.past.way
 	if first := slices.IndexFunc(r.entries, s.table.has); first >= 0 {
-		s.askTable(page)
+		if asks {
+			s.askTable(page)
+		}
 		way.read(s, page, r.entries[first], r.entries[len(r.entries)-1], &r.plan)
 	}
 	ended := 0 // trees only grow, so the searches that end above the page are the first
@@ -315,12 +321,8 @@ func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) 
 	extend(paths[ended:], whole, s.pageDepth())
 }
 
-// askRoots has the disk start to read what earlierValue needs at some entries.
-func (b *branch) askRoots(entries []stamp) {
-	for s := range b.shards {
-		s.askTile(rootTile, entries)
-	}
-}
+// historyOutgrowsCache reports whether history may well be on the disk alone. It takes about twice what hot files do.
+func (t *Tree) historyOutgrowsCache() bool { return 3*t.hotBytes.Load() > t.config.Cache }
 
 // askTile has the disk start to read a tile's blocks for those of some entries that the table lacks.
 func (s *shard) askTile(tile int, entries []stamp) {

@@ -84,9 +84,11 @@ func appendChange(block []byte, c *change) []byte {
 }
 
 // replay sets a tile's slots to the values that a verified block gives them at an entry.
-func replay(slots []stamped.Change, block []byte, entry stamp) {
+// It returns the entry of the block's next change, or else the first that the block does not serve.
+func replay(slots []stamped.Change, block []byte, entry stamp) (until stamp) {
 	var last [mostSlots]int // the offset of each slot's last change, or zero
-	for at := rangeSize; at+changeSize <= len(block) && le.Uint32(block[at:]) <= entry; at += changeSize {
+	at := rangeSize
+	for ; at+changeSize <= len(block) && le.Uint32(block[at:]) <= entry; at += changeSize {
 		last[block[at+4]%mostSlots] = at
 	}
 	for slot := range slots {
@@ -96,6 +98,10 @@ func replay(slots []stamped.Change, block []byte, entry stamp) {
 			slots[slot] = stamped.Change{}
 		}
 	}
+	if at+changeSize > len(block) {
+		at = 4
+	}
+	return le.Uint32(block[at:])
 }
 
 // fullBlock returns a tile's i-th block, unverified.
@@ -118,19 +124,28 @@ func (s *shard) locate(tile int, entry stamp) (block []byte, tag checked.Tag) {
 }
 
 // readTile sets a tile's slots to their values at any entry that the shard has reached.
-func (s *shard) readTile(slots []stamped.Change, tile int, entry stamp) {
+// It returns the next entry at which the files may have other values.
+func (s *shard) readTile(slots []stamped.Change, tile int, entry stamp) (until stamp) {
 	block := checked.Open(s.locate(tile, entry))
 	checked.Require(len(block) >= rangeSize && le.Uint32(block) <= entry && entry < le.Uint32(block[4:]), "an index of blocks is wrong")
-	if replay(slots, block, entry); kt.Size(entry) < s.entries.size() {
-		return
+	if until = replay(slots, block, entry); kt.Size(entry) >= s.entries.size() {
+		s.replayFresh(slots, tile, entry)
 	}
+	return until
+}
+
+// replayFresh gives a tile's slots the values that fresh leaves have given them by an entry.
+func (s *shard) replayFresh(slots []stamped.Change, tile int, entry stamp) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if tile < firstLowerTile {
 		var seen [mostSlots]bool
+		depth := s.depth() + depthOf(len(slots))
 		for number, unseen := s.fresh.below(kt.Size(entry)+1), len(slots); number > 0 && unseen > 0; number-- {
-			if _, c := s.changeIn(tile, s.fresh.at(number)); !seen[c.slot] {
-				slots[c.slot], seen[c.slot], unseen = c.Change, true, unseen-1
+			l := s.fresh.at(number)
+			if slot := nodeOf(&l.Key, depth) & (len(slots) - 1); !seen[slot] {
+				_, c := s.changeIn(tile, l)
+				slots[slot], seen[slot], unseen = c.Change, true, unseen-1
 			}
 		}
 		return
