@@ -95,7 +95,7 @@ func (c *Cell) answerRoots(ctx context.Context, q *rootsRequest, turn *admission
 type joiner struct {
 	top     *epoch.Top
 	all     epoch.Range
-	changes [gatherLimit][]topNode
+	changes [][]topNode     // by entry
 	turn    *admission.Turn // may be nil
 }
 
@@ -106,13 +106,14 @@ func (j *joiner) reset(all epoch.Range) {
 	if j.all != all {
 		j.top, j.all = epoch.EmptyTop(all.Len()), all
 	}
-	for i := range j.changes {
-		j.changes[i] = j.changes[i][:0]
-	}
 }
 
 func (j *joiner) answer(q *rootsRequest, held Holdings, all epoch.Range) (rootsAnswer, error) {
 	j.reset(all)
+	j.changes = slices.Grow(j.changes[:0], len(q.entries))[:len(q.entries)]
+	for i := range j.changes {
+		j.changes[i] = j.changes[i][:0]
+	}
 	for p := q.partitions.First; p < q.partitions.End; p++ {
 		if int(p)%max(rootsPerStep/len(q.entries), 1) == 0 {
 			j.turn.Yield()

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 
@@ -47,7 +48,8 @@ type topFile struct {
 	closed  bool
 	runs    map[kt.Position]*topRun // by their first entries
 	records uint64                  // written so far
-	entries uint64                  // likewise
+	quiet   bool                    // the last entries that were added had few leaves
+	entries uint64                  // added so far
 }
 
 // topRun is the tops of the gatherLimit entries from a multiple of that.
@@ -102,27 +104,41 @@ func isWithinReach(age, capacity, records, entries uint64) bool {
 	return float64(age)*float64(records) <= float64(capacity)/2*float64(entries)
 }
 
-// claim has the caller add an entry that descend has not found, in a log of some size. It returns the first entry of
-// its run that the file lacks. It refuses if the run is too old or another task has claimed it. Otherwise the caller must call add.
-func (f *topFile) claim(entry kt.Position, size kt.Size) (first kt.Position, ok bool) {
+// quietRuns is how many runs are joined together, where that takes no call and the entries have few leaves.
+// Most of the work is then in the first top.
+const quietRuns = 8
+
+// claim returns the entries that the caller is to add, in a log of some size, since descend has not found one.
+// It returns none if that is too old, or another task has claimed it. Otherwise the caller must call add.
+func (f *topFile) claim(entry kt.Position, size kt.Size, local bool) (entries []kt.Position) {
 	if f == nil {
-		return 0, false
+		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed || f.mapped == nil && f.open() != nil || !isWithinReach(uint64(size)-uint64(entry), f.capacity(), f.records, f.entries) {
-		return 0, false
+		return nil
 	}
-	run := f.runs[runOf(entry)]
-	if run != nil && run.claimed {
-		return 0, false
+	if run := f.runs[runOf(entry)]; run != nil && run.claimed {
+		return nil
+	} else if run != nil && int(entry%gatherLimit) < len(run.roots) { // it has been lost
+		run.roots = nil
 	}
-	if run == nil || int(entry%gatherLimit) < len(run.roots) { // it has been lost
-		run = new(topRun)
-		f.runs[runOf(entry)] = run
+	span := kt.Position(gatherLimit)
+	if local && f.quiet {
+		span *= quietRuns
 	}
-	run.claimed = true
-	return runOf(entry) + kt.Position(len(run.roots)), true
+	for first := entry - entry%span; first < entry-entry%span+span && kt.Size(first) < size; first += gatherLimit {
+		run := cmp.Or(f.runs[first], new(topRun))
+		if run.claimed {
+			continue
+		}
+		for next := first + kt.Position(len(run.roots)); next < first+gatherLimit && kt.Size(next) < size; next++ {
+			entries, run.claimed = append(entries, next), true
+		}
+		f.runs[first] = run
+	}
+	return entries
 }
 
 // open may take an eighth of the free disk, as the tops come.
@@ -144,8 +160,8 @@ func (f *topFile) open() error {
 	return err
 }
 
-// add ends a claim, and keeps the tops that a writer was given for the entries from the first on. There may be none.
-func (f *topFile) add(first kt.Position, w *topWriter) {
+// add ends a claim, and keeps the tops that a writer was given for the first of its entries. There may be none.
+func (f *topFile) add(entries []kt.Position, w *topWriter) {
 	base, capacity := f.reserve(w)
 	count := uint64(len(w.records) / topRecordSize)
 	kept := count <= capacity
@@ -159,12 +175,16 @@ func (f *topFile) add(first kt.Position, w *topWriter) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if run := f.runs[runOf(first)]; run != nil {
+	if len(w.roots) >= gatherLimit {
+		f.quiet = count < 8*uint64(len(w.roots)) // a leaf takes about eight
+	}
+	for i := 0; i < len(entries) && !f.closed; i++ {
+		run := f.runs[runOf(entries[i])]
 		if run.claimed = false; len(run.roots) == 0 {
 			run.oldest = base
 		}
-		if kept {
-			run.roots = append(run.roots, w.roots...)
+		if kept && i < len(w.roots) {
+			run.roots = append(run.roots, w.roots[i])
 		}
 	}
 }

@@ -35,25 +35,25 @@ func TestAFiledTopIsRightOrMissed(t *testing.T) {
 		return found
 	}
 	for last := kt.Position(0); last < entries; last += kt.Position(1 + r.IntN(60)) {
-		first, ok := file.claim(last, last.Size())
-		if _, twice := file.claim(last, last.Size()); !ok || twice {
+		claimed := file.claim(last, last.Size(), true)
+		if ok, twice := len(claimed) > 0, file.claim(last, last.Size(), true) != nil; !ok || twice {
 			t.Fatalf("entry %d was claimed: %v, and again: %v", last, ok, twice)
 		}
 		w, fails := newTopWriter(partitions), r.IntN(10) == 0 && last > 0
-		for _, top := range tops[first : last+1] {
-			w.add(top)
+		for _, entry := range claimed {
+			w.add(tops[entry])
 		}
 		if fails {
 			disk.FailOnce(sim.Write, 0)
 		}
-		if file.add(first, w); finds(last) == fails {
+		if file.add(claimed, w); finds(last) == fails {
 			t.Fatalf("entry %d is found only if its write has failed", last)
 		}
 		for range 100 {
 			finds(kt.Position(r.IntN(int(last) + 1)))
 		}
 	}
-	if _, ok := file.claim(0, entries); ok || file.records < 2*file.capacity() || len(file.runs) > entries/gatherLimit/2 {
+	if ok := file.claim(0, entries, false) != nil; ok || file.records < 2*file.capacity() || len(file.runs) > entries/gatherLimit/2 {
 		t.Errorf("after %d records it lists %d runs, and claiming the first gave %v", file.records, len(file.runs), ok)
 	}
 }

@@ -53,37 +53,33 @@ type gathering struct {
 	waiting []int // indexes of queries, in order of entry
 }
 
-// mostFiledRuns bounds the rounds that one proof spends on tops for others. One that holds all needs no round.
-const mostFiledRuns = 2
-
-// unspread is how many of the latest entries a peer may not have reached.
-const unspread = 4
+const (
+	// mostFilingRounds bounds the rounds of calls that one proof spends on tops for others.
+	mostFilingRounds = 2
+	// unspread is how many of the latest entries a peer may not have reached.
+	unspread = 4
+)
 
 // fileRuns gives the file of tops the runs of the waiting entries, from the latest, as far as it will take them.
 func (g *gathering) fileRuns() error {
-	file, all, left := g.cell.topFile, g.cell.Place().Log.PartitionBits.All(), mostFiledRuns
-	if file != nil && g.cell.holdsAll() {
-		left = gatherLimit
-	}
-	for i := len(g.waiting) - 1; i >= 0 && left > 0; i-- {
-		query := g.waiting[i]
+	file, rounds := g.cell.topFile, 0
+	local := file != nil && g.cell.holdsAll()
+	for _, query := range slices.Backward(g.waiting) {
 		entry := g.queries[query].Entry
 		if _, found := file.descend(entry, &g.queries[query].Key, &g.paths[query]); found { // by now
 			continue
 		}
-		first, ok := file.claim(entry, g.Size)
-		if !ok {
+		entries := file.claim(entry, max(entry.Size(), g.Size-min(g.Size, unspread)), local)
+		if len(entries) == 0 {
 			continue
 		}
-		q, w := rootsRequest{partitions: all}, newTopWriter(all.Len())
-		for next := first; runOf(next) == runOf(entry) && (next <= entry || next.Size()+unspread <= g.Size); next++ {
-			q.entries = append(q.entries, next)
-		}
-		err := g.join(q, func(_ kt.Position, top *epoch.Top) { w.add(top) })
-		if file.add(first, w); err != nil {
+		all := g.cell.Place().Log.PartitionBits.All()
+		w := newTopWriter(all.Len())
+		err := g.join(rootsRequest{entries: entries, partitions: all}, func(_ kt.Position, top *epoch.Top) { w.add(top) })
+		file.add(entries, w)
+		if rounds++; err != nil || !local && rounds == mostFilingRounds {
 			return err
 		}
-		left--
 	}
 	return nil
 }
@@ -213,9 +209,11 @@ func (g *gathering) join(q rootsRequest, use func(kt.Position, *epoch.Top)) erro
 		for _, share := range shares {
 			j.apply(share[i])
 		}
-		g.turn.Yield()
-		if j.top.Root() != g.log.Entry(entry).PrefixRoot {
-			return api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
+		// Trees only grow, so a top that is right at two entries is right at those between.
+		if i+1 == len(q.entries) || slices.ContainsFunc(shares, func(share rootsAnswer) bool { return len(share[i])+len(share[i+1]) > 0 }) {
+			if g.turn.Yield(); j.top.Root() != g.log.Entry(entry).PrefixRoot {
+				return api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
+			}
 		}
 		use(entry, j.top)
 	}

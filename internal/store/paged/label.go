@@ -1,8 +1,10 @@
 package paged
 
 import (
+	"bytes"
 	"errors"
 	"sort"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/tree"
@@ -80,11 +82,6 @@ func (l *Label) find(v kt.Version) *foundVersion {
 		l.found = map[kt.Version]*foundVersion{}
 	}
 	found := new(foundVersion)
-	for _, rung := range l.front.found {
-		if rung.step.Version == v {
-			found.rung[0], found.hasStep, found.hasLeaf = rung, true, true
-		}
-	}
 	l.found[v] = found
 	return found
 }
@@ -119,6 +116,9 @@ func (l *Label) Count() int { return l.count }
 
 // Step implements kt.LabelReader.
 func (l *Label) Step(v kt.Version) kt.Step {
+	if rung := l.known(v); rung != nil {
+		return rung.step
+	}
 	found := l.find(v)
 	if step := &found.rung[0].step; !found.hasStep {
 		if *step, found.hasStep = l.read(v).record.step(); !found.hasStep {
@@ -128,7 +128,37 @@ func (l *Label) Step(v kt.Version) kt.Step {
 	return found.rung[0].step
 }
 
+// rungCache has the steps and leaves of earlier versions that were lately read. Neither ever changes, or is erased.
+// An owner who has missed many versions asks about each in turn, and every answer reads mostly the same few dozen.
+type rungCache [4096]atomic.Pointer[cachedRung]
+
+type cachedRung struct {
+	hash epoch.LabelHash
+	foundRung
+}
+
+func (l *Label) slot(v kt.Version) *atomic.Pointer[cachedRung] {
+	const scatter = 0x9e3779b1 // 2^32 divided by the golden ratio, since a ladder's versions end alike
+	return &l.front.store.rungs[(le.Uint32(l.query.Hash[8:])+uint32(v))*scatter>>20]
+}
+
+// known returns a version that needs no reading, or nil.
+func (l *Label) known(v kt.Version) *foundRung {
+	for i := range l.front.found {
+		if l.front.found[i].step.Version == v {
+			return &l.front.found[i]
+		}
+	}
+	if c := l.slot(v).Load(); c != nil && c.hash == l.query.Hash && c.step.Version == v {
+		return &c.foundRung
+	}
+	return nil
+}
+
 func (l *Label) leafOf(v kt.Version) *foundRung {
+	if rung := l.known(v); rung != nil {
+		return rung
+	}
 	found := l.find(v)
 	if !found.hasLeaf {
 		l.Step(v)
@@ -137,6 +167,10 @@ func (l *Label) leafOf(v kt.Version) *foundRung {
 			l.fail(err)
 		} else if !found.rung[0].exists && int(v) < l.front.Count() {
 			l.misfit()
+		} else if found.rung[0].exists && len(found.rung[0].step.Proof) > 0 {
+			c := &cachedRung{l.query.Hash, found.rung[0]}
+			c.step.Proof = bytes.Clone(c.step.Proof) // without the value that follows it
+			l.slot(v).Store(c)
 		}
 	}
 	return &found.rung[0]

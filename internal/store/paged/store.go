@@ -93,7 +93,8 @@ type Store struct {
 
 	confirmed  atomic.Pointer[confirmed]
 	pending    atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
-	backfilled atomic.Bool                 // an attempt at a backfill has ended
+	rungs      rungCache
+	backfilled atomic.Bool // an attempt at a backfill has ended
 
 	mu         sync.Mutex
 	unrecorded []signedEpoch    // in order, from the journal's end up to the confirmed head

@@ -72,7 +72,7 @@ type labelVersions struct {
 	stored versionIndex
 	fresh  []supersession // those that have records, in order of version
 	erased kt.Version     // the records below it are given only as redacted
-	cached bool           // the disk has been asked for the whole file
+	cached bool           // the system has the whole file, or has been asked for it
 }
 
 // allVersions is greater than the number of any version.
@@ -160,6 +160,7 @@ func (r *Versions) Open(t *Tree, hash epoch.LabelHash, size kt.Size) (err error)
 	if s == nil {
 		return ErrNoFronts
 	}
+	r.label.cached = !t.historyOutgrowsCache()
 	return r.read(func() { r.label.load(t, s, hash, size) })
 }
 
