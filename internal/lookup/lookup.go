@@ -76,7 +76,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes),
 		Placement: o.Placement,
-		Peers:     held.cell.Peers(), Holds: held.holds, Holders: held.holders,
+		Peers:     held.cell.Peers(), Holds: held.holds, Holders: held.holders, MirrorsHistory: held.KeepsAll,
 	})
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	protocol.ConfirmErasures.Handle(env.Mux, held.serveConfirmErasures)

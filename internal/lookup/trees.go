@@ -88,6 +88,12 @@ func (h *holdings) Keeps(p epoch.Partition) bool {
 	return store != nil && store.HasHistory(p)
 }
 
+// KeepsAll implements cell.Sharing.
+func (h *holdings) KeepsAll() bool {
+	store := h.serving()
+	return store != nil && store.MirrorsHistory()
+}
+
 // Keepers implements cell.Sharing.
 func (h *holdings) Keepers(p epoch.Partition) []string { return h.current().others[p] }
 

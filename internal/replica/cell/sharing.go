@@ -13,6 +13,8 @@ import (
 type Sharing interface {
 	// Keeps reports whether this server has a partition's history.
 	Keeps(epoch.Partition) bool
+	// KeepsAll reports whether it has every partition's.
+	KeepsAll() bool
 	// Keepers names the other servers that should have it.
 	Keepers(epoch.Partition) []string
 }
@@ -33,12 +35,10 @@ func (c *Cell) holds(p epoch.Partition) bool {
 }
 
 func (c *Cell) holdsAll() bool {
-	for p := range c.Place().Log.PartitionBits.All().End {
-		if !c.holds(p) {
-			return false
-		}
+	if c.sharing != nil {
+		return c.sharing.KeepsAll()
 	}
-	return true
+	return c.width() == 1
 }
 
 // width returns how many servers one of them usually gathers from, itself included.

@@ -157,12 +157,15 @@ func (x *request) answerRuns(ctx context.Context, own []int) {
 	})
 }
 
-// runLength is how many of some items one task answers in a row. A lookup server waits for peers only if it reads the past.
+// runLength is how many of some items one task answers in a row. Those that may wait for peers get all the tasks.
 func (x *request) runLength(items []int) int {
-	if x.isLookupServer() && len(items) > 0 && !x.items[items[0]].Lane.ReadsPast() {
-		return queriesPerRun
+	switch {
+	case !x.isLookupServer():
+		return 1
+	case len(items) > 0 && x.items[items[0]].Lane.ReadsPast() && !x.MirrorsHistory():
+		return min(1+(len(items)-1)/batchTasks, queriesPerRun)
 	}
-	return 1
+	return queriesPerRun
 }
 
 // answerRun passes a turn from each query to the next, since most take less time than queueing for one does.

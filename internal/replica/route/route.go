@@ -32,6 +32,8 @@ type Options struct {
 	Peers         *rpc.Peers
 	// Holds reports whether this server can answer a query by itself.
 	Holds func(*follow.View, *query.Query) bool
+	// MirrorsHistory reports whether a lookup server reads earlier trees with no call to a peer.
+	MirrorsHistory func() bool
 	// Holders names the other servers that hold a query's label, the preferred first: the lookup servers, and
 	// a replica in each cell. The caller must not change the lists.
 	Holders func(*query.Query) (lookupServers, replicas []string)

@@ -44,6 +44,9 @@ func (s *Store) Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) err
 // HasHistory reports whether Paths and Roots serve every entry of a partition, and not only those that searches read.
 func (s *Store) HasHistory(p epoch.Partition) bool { return s.tree.HasHistory(p) }
 
+// MirrorsHistory reports whether HasHistory holds for every partition.
+func (s *Store) MirrorsHistory() bool { return s.mirrors.Load() }
+
 // tabledWindows is nine and a half months, at a window of a week.
 const tabledWindows = 48
 
@@ -83,6 +86,11 @@ const historyPause = 5 * time.Second
 
 // keepHistory keeps the tables current, and drops the history of partitions outside the share while the disk is short.
 func (s *Store) keepHistory() error {
+	mirrors := true
+	for p := range s.config.Bits.All().End {
+		mirrors = mirrors && s.HasHistory(p)
+	}
+	s.mirrors.Store(mirrors)
 	for {
 		if err := s.tree.Tabulate(tabledEntries(s.Log(), s.Head().Size(), s.config.Window)); err != nil {
 			return err
@@ -110,6 +118,7 @@ func (s *Store) shrinkMirror() error {
 		if err != nil || len(mirrored) == 0 || keepsMirror(held, free) {
 			return err
 		}
+		s.mirrors.Store(false)
 		if err := s.tree.DropHistory(mirrored[0]); err != nil {
 			return err
 		}

@@ -94,6 +94,7 @@ type Store struct {
 	confirmed  atomic.Pointer[confirmed]
 	pending    atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
 	rungs      rungCache
+	mirrors    atomic.Bool // every partition has its history
 	backfilled atomic.Bool // an attempt at a backfill has ended
 
 	mu         sync.Mutex

@@ -24,7 +24,7 @@ type shape struct {
 	tableStep   int64 // the fewest entries by which a new table reaches beyond the last
 }
 
-var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20, tableLevels: 6, tableStep: 1 << 16}
+var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20, tableLevels: 3, tableStep: 1 << 16}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
 //

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
@@ -152,6 +153,7 @@ func (r *Reader) readEarlier(p epoch.Partition, reader func(root *branch)) error
 	}
 	err := r.tree.read(p, func(root *branch) {
 		if history = root.hasHistory(); history {
+			r.past.upper.block, r.past.lower.block = nil, nil
 			reader(root)
 		}
 	})
@@ -172,6 +174,7 @@ type rewinder struct {
 
 // hashedTile is a tile's nodes at the last entry that was read, by their numbers within it.
 type hashedTile struct {
+	block []byte // the last that this read of the tree has verified
 	slots int
 	nodes [2 * mostSlots]stamped.Change
 }
@@ -265,7 +268,10 @@ func (r *Reader) walk(b *branch, w *walker, entry stamp) {
 	depth := s.depth()
 	cross := func(tile int, hashed *hashedTile) (slot int) {
 		slots, node := r.past.slots[:s.slots(tile)], 1
-		s.readTile(slots, tile, entry)
+		if block, tag := s.locate(tile, entry); len(block) != len(hashed.block)+checked.Overhead || len(hashed.block) == 0 || &block[0] != &hashed.block[0] {
+			hashed.block = checked.Open(block, tag)
+		}
+		s.readBlock(slots, hashed.block, tile, entry)
 		for hashed.set(slots, &r.plan); node < len(slots); depth++ {
 			node += node + w.step(hashed.nodes[2*node:], depth)
 		}

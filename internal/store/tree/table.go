@@ -156,6 +156,7 @@ func (s *shard) writeTable(out sink, l tableListing) error {
 	for node := s.pages() - 1; node > 0; node-- {
 		left, right := nodes[2*node], nodes[2*node+1]
 		nodes[node] = plan.AppendJoined(make(series, 0, min(len(left)+len(right), len(l.columns))), left, right)
+		out.Add(nil) // ends a step
 	}
 	out.Add(id.header(tableFormat))
 	for ordinal, node := range s.nodesInOrder() {

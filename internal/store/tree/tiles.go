@@ -126,7 +126,11 @@ func (s *shard) locate(tile int, entry stamp) (block []byte, tag checked.Tag) {
 // readTile sets a tile's slots to their values at any entry that the shard has reached.
 // It returns the next entry at which the files may have other values.
 func (s *shard) readTile(slots []stamped.Change, tile int, entry stamp) (until stamp) {
-	block := checked.Open(s.locate(tile, entry))
+	return s.readBlock(slots, checked.Open(s.locate(tile, entry)), tile, entry)
+}
+
+// readBlock is readTile, given the verified block that locate has found.
+func (s *shard) readBlock(slots []stamped.Change, block []byte, tile int, entry stamp) (until stamp) {
 	checked.Require(len(block) >= rangeSize && le.Uint32(block) <= entry && entry < le.Uint32(block[4:]), "an index of blocks is wrong")
 	if until = replay(slots, block, entry); kt.Size(entry) >= s.entries.size() {
 		s.replayFresh(slots, tile, entry)
@@ -203,6 +207,7 @@ func (w *hotWriter) hashTiles(pages []series) {
 				left, right := level[2*i], level[2*i+1]
 				level[2*i], level[2*i+1] = nil, nil
 				level[i] = plan.AppendJoined(make(series, 0, len(left)+len(right)), left, right)
+				w.out.Add(nil) // ends a step
 			}
 		}
 		return level
