@@ -29,8 +29,9 @@ type call struct {
 }
 
 type outcome struct {
-	reply *api.Reply
-	err   error
+	reply  *api.Reply
+	err    error
+	server string
 }
 
 var (
@@ -76,7 +77,7 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Closing
 	reply, err := c.forward(ctx)
 	if err == nil {
-		l.kept.remember(&q, reply)
+		l.kept.remember(l, &q, reply, c.outcome.Load().server)
 	}
 	return reply, err
 }
@@ -163,7 +164,7 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	case api.AsError(err).Code.Temporary():
 		return err
 	}
-	if c.outcome.CompareAndSwap(nil, &outcome{reply, err}) && received > 0 && c.request.Received != nil {
+	if c.outcome.CompareAndSwap(nil, &outcome{reply, err, s.Node}) && received > 0 && c.request.Received != nil {
 		c.request.Received(received)
 	}
 	return nil

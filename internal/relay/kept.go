@@ -32,13 +32,20 @@ type kept struct {
 	final    atomic.Uint64 // the size of the final head, or zero while the log is live
 	source   atomic.Pointer[seal.Source]
 	fetching atomic.Bool
-	rest     time.Duration                      // guarded by fetching
-	closings *lru.TwoQueueCache[string, []byte] // by the request's body; one token's made-up requests cannot evict those in demand
+	rest     time.Duration                       // guarded by fetching
+	closings *lru.TwoQueueCache[string, closing] // by the request's body; one token's made-up requests cannot evict those in demand
+}
+
+// closing is a server's answer for the successor's record. The edge lacks the phone's state, so it cannot verify one.
+type closing struct {
+	body   []byte
+	server string // that gave it
+	agreed bool   // another server gave the same bytes, so it may be replayed
 }
 
 func (k *kept) init(sealLabel, successorLabel []byte) {
 	k.sealLabel, k.successorLabel = sealLabel, successorLabel
-	k.closings, _ = lru.New2Q[string, []byte](mostClosings) // which fails only for a size below 1
+	k.closings, _ = lru.New2Q[string, closing](mostClosings) // which fails only for a size below 1
 }
 
 // fetchSeal notes the final head's size, and starts to fetch the seal's source from a server, unless that is done or under way.
@@ -81,9 +88,9 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 		l.metrics.seals.misses.Inc()
 	}
 	if k.isClosing(q) {
-		if body, known := k.closings.Get(string(q.Body)); known {
+		if held, _ := k.closings.Get(string(q.Body)); held.agreed {
 			l.metrics.closings.hits.Inc()
-			return &api.Reply{Body: bytes.Clone(body), Sealed: true}
+			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
 		}
 		l.metrics.closings.misses.Inc()
 	}
@@ -104,9 +111,14 @@ func (k *kept) isClosing(q *query.Query) bool {
 	return q.Op == api.OpOwnerClose && final > 0 && q.OwnerClose.Last == final && q.Least == final && bytes.Equal(q.Label, k.successorLabel)
 }
 
-// remember keeps a server's reply if it is such a closing.
-func (k *kept) remember(q *query.Query, reply *api.Reply) {
-	if k.isClosing(q) && reply.Sealed && !reply.Short && !reply.Absent && len(reply.Body) <= longestClosing {
-		k.closings.Add(string(q.Body), bytes.Clone(reply.Body))
+// remember keeps a server's reply if it is such a closing. Two servers must agree on it, or one's fault would reach
+// every returning phone, and outlast that server. A log's only server must agree with itself.
+func (k *kept) remember(l *log, q *query.Query, reply *api.Reply, server string) {
+	if !k.isClosing(q) || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
+		return
+	}
+	if before, known := k.closings.Peek(string(q.Body)); !before.agreed {
+		second := known && (server != before.server || len(l.table.Load().servers) == 1)
+		k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), server, second && bytes.Equal(before.body, reply.Body)})
 	}
 }

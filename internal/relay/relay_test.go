@@ -211,7 +211,7 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 	}
 	lookup := crossing(kt.SearchRequest{Last: 7, Label: alice})
 	replayed := func(request *api.Request, pass *token.Pass) bool {
-		w.ask(request, pass)
+		w.crowd(request, pass)
 		calls, _, err := w.ask(request, pass)
 		return len(calls) == 0 && err == nil
 	}
@@ -264,5 +264,32 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 	w.unready = true
 	if w.Sleep(relay.Lease); replayed(lookup, phone) || replayed(closing(w.label(chain.TopicSuccessor)), phone) {
 		t.Error("it answered for a log that has no ready server")
+	}
+}
+
+func TestOneServersDamagedClosingIsNotKept(t *testing.T) {
+	for server := range 4 {
+		t.Run(fmt.Sprint(server), func(t *testing.T) {
+			w := start(t)
+			w.seal()
+			body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor)}.Encode()
+			closing := &api.Request{Op: api.OpOwnerClose, Body: body, Closing: true}
+			want, _ := w.serve("old", closing)
+			w.damaging = fmt.Sprint("https://old-", server)
+			replays := 0
+			for range 10 {
+				calls, got, err := w.ask(closing, phone)
+				if len(calls) > 0 {
+					w.crowd(closing, phone)
+					continue
+				}
+				if replays++; err != nil || !bytes.Equal(got.Body, want.Body) {
+					t.Fatalf("the edge replayed a damaged closing, or gave %v", err)
+				}
+			}
+			if replays == 0 {
+				t.Error("the edge never kept the closing on which the other servers agree")
+			}
+		})
 	}
 }

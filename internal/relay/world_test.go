@@ -44,6 +44,7 @@ type world struct {
 	unready  bool
 	delays   map[string]time.Duration // by URL, in place of a millisecond
 	refuse   func(url string, request *api.Request) error
+	damaging string // the URL of a server that damages its closings
 	calls    []sent // all but those for routes
 }
 
@@ -117,7 +118,11 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 	if err := w.refuse(url, q); err != nil {
 		return nil, err
 	}
-	return w.serve(name, q)
+	reply, err := w.serve(name, q)
+	if err == nil && url == w.damaging && q.Op == api.OpOwnerClose {
+		reply.Body[len(reply.Body)-1] ^= 1
+	}
+	return reply, err
 }
 
 func (w *world) serve(name string, q *api.Request) (_ *api.Reply, err error) {
@@ -169,6 +174,14 @@ func (w *world) ask(request *api.Request, pass *token.Pass) ([]sent, *api.Reply,
 	w.calls = nil
 	reply, err := w.Answer(ctx, "old", request, pass)
 	return w.calls, reply, err
+}
+
+// crowd makes a request for so many phones at once that several servers get it.
+func (w *world) crowd(request *api.Request, pass *token.Pass) {
+	for range 16 {
+		w.Operator.Host.Go(func() { w.Answer(ctx, "old", request, pass) })
+	}
+	w.Sleep(10 * time.Millisecond)
 }
 
 // load starts a lookup every millisecond, and returns the sorted waits of those that were answered.
