@@ -63,16 +63,16 @@ type connection struct {
 	channel
 	gateway *Gateway
 	socket  socket
-	busy    atomic.Bool // it waits for the server, and not for its caller
-	used    atomic.Bool // it has carried a request
-	vouched atomic.Bool // it is a pipeline that has shown a valid token
-	ended   atomic.Bool // its caller has hung up
+	busy    atomic.Int32 // counts what waits for the server, and not for its caller: its handshake, or its requests
+	used    atomic.Bool  // it has carried a request
+	vouched atomic.Bool  // it is a pipeline that has shown a valid token
+	ended   atomic.Bool  // its caller has hung up
 }
 
 // Handshake waits at the gate before any cryptography. A refusal can only be a closed connection.
 func (c *connection) Handshake() error {
 	err := c.gateway.scheduler.Admit(c.gateway.ctx, admission.Handshake, nil)
-	c.busy.Store(false)
+	c.busy.Store(0)
 	if err != nil {
 		c.Abort()
 		return err
@@ -141,7 +141,7 @@ func (all *connections) add(c *connection) bool {
 	if all.taken() >= all.limit && !all.evictIdle() {
 		return false
 	}
-	c.busy.Store(true)
+	c.busy.Store(1)
 	c.socket.touch()
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -206,7 +206,7 @@ func (all *connections) evictIdle() bool {
 		if spare && c.vouched.Load() && idle < pipeGrace {
 			continue
 		}
-		if idle > longest && !c.busy.Load() {
+		if idle > longest && c.busy.Load() == 0 {
 			victim, longest = c, idle
 		}
 	}

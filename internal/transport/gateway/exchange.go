@@ -39,6 +39,7 @@ var (
 	errMethod  = api.Errorf(api.Invalid, "every operation is a POST")
 	errNoToken = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
 	errMinSize = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)
+	errHeaders = api.Errorf(api.TooLarge, "a request's headers hold at most %d bytes", maxHeader)
 	errBody    = api.Errorf(api.Invalid, "the request's body is cut short")
 )
 
@@ -153,9 +154,9 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 			return g.delayRefusal(c, err)
 		}
 	}
-	conn.busy.Store(true)
+	conn.busy.Add(1)
 	reply, err := mount.Backend(x.ticket.Context(ctx), &x.request, pass, x.out)
-	conn.busy.Store(false)
+	conn.busy.Add(-1)
 	if err != nil {
 		return err
 	}
@@ -174,8 +175,8 @@ func (g *Gateway) admit(ctx context.Context, c *fasthttp.RequestCtx, conn *conne
 	if !op.Public() {
 		pass = verifier.Recall(credential, c.Time())
 	}
-	conn.busy.Store(true)
-	defer conn.busy.Store(false)
+	conn.busy.Add(1)
+	defer conn.busy.Add(-1)
 	conn.used.Store(true)
 	err := g.scheduler.Admit(ctx, class, pass.Account())
 	switch {
@@ -343,7 +344,7 @@ func (g *Gateway) refuse(c *fasthttp.RequestCtx, mount *Mount, op api.Op, refusa
 func (g *Gateway) handleUnreadable(c *fasthttp.RequestCtx, err error) {
 	refusal := api.Errorf(api.Invalid, "this is not a complete HTTP/1.1 request")
 	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](err); long {
-		refusal = api.Errorf(api.TooLarge, "a request's headers hold at most %d bytes", maxHeader)
+		refusal = errHeaders
 	}
 	g.refuse(c, nil, "", refusal)
 }

@@ -22,6 +22,8 @@ const (
 	mostStreams = 1000
 	// streamWindow is the least that net/http allows. A connection's window fits several, so one that waits at the gate holds up no other.
 	streamWindow = 64 << 10
+	// Past decodedHeaders net/http ends the whole connection, which a proxy shares among phones. So it is above what proxies pass on.
+	decodedHeaders = 64 << 10
 )
 
 var errStreams = &api.Error{Code: api.Overloaded, Message: "this server has no room for more requests in progress", RetryAfter: 100 * time.Millisecond}
@@ -72,7 +74,7 @@ func (g *Gateway) acceptHTTP2() (*http.Server, net.Listener) {
 	})
 	server := &http.Server{
 		Handler: http.HandlerFunc(g.serveStream), Protocols: new(http.Protocols), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
-		ReadTimeout: transferLimit, WriteTimeout: 2 * transferLimit, IdleTimeout: idleLimit, MaxHeaderBytes: maxHeader,
+		ReadTimeout: transferLimit, WriteTimeout: 2 * transferLimit, IdleTimeout: idleLimit, MaxHeaderBytes: decodedHeaders,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: mostStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: transferLimit,
 			MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: 4 * streamWindow,
@@ -96,19 +98,16 @@ func (g *Gateway) serveStream(w http.ResponseWriter, r *http.Request) {
 		streams.Put(c)
 	}()
 	c.Init2(&stream{conn, r.Context()}, quiet{}, true)
-	c.Request.Header.SetMethod(r.Method)
-	c.Request.Header.SetRequestURI(r.RequestURI)
-	c.Request.Header.SetHost(r.Host)
-	for name, values := range r.Header {
-		c.Request.Header.Set(name, values[0])
-	}
 	room := g.connections.addStream()
 	defer g.connections.streams.Add(-1)
-	if room {
-		c.Request.SetBodyStream(r.Body, int(r.ContentLength))
-		g.handleCrossOrigin(c)
-	} else {
+	switch {
+	case !room:
 		g.refuse(c, nil, "", errStreams)
+	case headerLength(r) > maxHeader:
+		g.refuse(c, nil, "", errHeaders)
+	default:
+		copyRequest(&c.Request, r)
+		g.handleCrossOrigin(c)
 	}
 	c.Response.Header.SetContentLength(len(c.Response.Body()))
 	for name, value := range c.Response.Header.All() { // net/http turns "Connection: close" into a GOAWAY
@@ -117,6 +116,26 @@ func (g *Gateway) serveStream(w http.ResponseWriter, r *http.Request) {
 	w.Header()["Date"] = nil
 	w.WriteHeader(c.Response.StatusCode())
 	_, _ = w.Write(c.Response.Body()) // a caller that has gone needs no answer
+}
+
+func headerLength(r *http.Request) int {
+	length := len(r.Method) + len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			length += len(name) + len(value)
+		}
+	}
+	return length
+}
+
+func copyRequest(to *fasthttp.Request, r *http.Request) {
+	to.Header.SetMethod(r.Method)
+	to.Header.SetRequestURI(r.RequestURI)
+	to.Header.SetHost(r.Host)
+	for name, values := range r.Header {
+		to.Header.Set(name, values[0])
+	}
+	to.SetBodyStream(r.Body, int(r.ContentLength))
 }
 
 // stream is the connection of a request that came over HTTP/2.

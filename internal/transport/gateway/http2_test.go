@@ -116,3 +116,32 @@ func TestStreamsCountAsConnectionsAndEndWithTheirCallers(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+// A proxy carries many phones' requests on one connection.
+func TestOneStreamsRefusalCostsNoOtherItsConnection(t *testing.T) {
+	for code, credential := range map[api.Code]string{api.TooLarge: strings.Repeat("x", 60<<10), api.Unauthenticated: "forged"} {
+		t.Run(string(code), func(t *testing.T) {
+			entered, release, result := make(chan bool), make(chan bool), make(chan error)
+			r := newRigOver(t, false, 2, 1<<30, func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+				entered <- true
+				<-release
+				return mirror(ctx, q, pass, out)
+			})
+			go func() {
+				_, err := r.send(api.Request{Op: api.OpUpdate})
+				result <- err
+			}()
+			<-entered
+			if _, err := r.send(api.Request{Op: api.OpUpdate, Token: credential}); !api.Is(err, code) {
+				t.Errorf("the refusal was %v", err)
+			}
+			if r.connections.evictIdle() {
+				t.Error("a connection with a request in progress was evicted as idle")
+			}
+			close(release)
+			if err := <-result; err != nil {
+				t.Errorf("the request in progress got %v", err)
+			}
+		})
+	}
+}
