@@ -66,3 +66,16 @@ func TestTheUsualHandshakesGoOnBesideAFloodOfLookups(t *testing.T) {
 		t.Errorf("the handshakes came to %+v, and the flood to %+v", handshakes, flood)
 	}
 }
+
+// The server has one turn, and each of the sleepers keeps it for 400 ms.
+func TestAnUpdateDoesNotWaitForALongTurnOfMonitoring(t *testing.T) {
+	const d, step = 2 * time.Second, 200 * time.Microsecond
+	c := newCore(t)
+	var sleepers, updates outcome
+	c.run(t,
+		c.offer(2, d, &sleepers, func() error { return c.serve(admission.Monitor, nil, 2000, step) }),
+		c.offer(30, d, &updates, func() error { return c.serve(admission.Owner, nil, 2, step) }))
+	if updates.refused+sleepers.refused > 0 || updates.longest > 20*time.Millisecond {
+		t.Errorf("updates came to %+v, and the sleepers to %+v", updates, sleepers)
+	}
+}

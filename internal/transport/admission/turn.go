@@ -29,11 +29,13 @@ type turns struct {
 	queue
 	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
 	running, overdrawn int
+	owners             int  // those of them that are of class Owner; likewise
 	applying           bool // likewise
 	sinceMonitor       int  // turns handed out since monitoring had one; likewise
 
 	ticketless [classCount]atomic.Int64 // the waiters that have no Ticket
 
+	sharing      atomic.Int64 // a copy of running: the turns that share what bulk work keeps in a flood
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
 	lookupsUntil atomic.Int64 // an uptime
@@ -136,7 +138,9 @@ func (t *Turn) take() error {
 	}
 	s.turns.Lock()
 	w := s.turns.add(t.class, t.account, max(t.arrived, t.account.overdrawn(t.class, t.since))+class.lag)
-	s.dispatch(t.since)
+	if s.dispatch(t.since); t.class == Owner {
+		s.turns.admitOwner(t.since)
+	}
 	queued := w.index >= 0
 	s.turns.Unlock()
 	if queued {
@@ -177,7 +181,7 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	if s.giveWay(used, slice, keptPart*s.cores) {
+	if s.giveWay(used, slice, keptPart*max(s.cores, int(s.turns.sharing.Load()))) {
 		t.since = s.host.Uptime()
 	}
 }
@@ -209,7 +213,9 @@ func (t *Turn) End() {
 		t.Yield()
 		s.turns.Lock()
 		s.turns.count(t.held, -1)
-		s.dispatch(t.since)
+		if s.dispatch(t.since); t.class == Owner {
+			s.turns.admitOwner(t.since)
+		}
 		s.turns.Unlock()
 	case t.timed:
 		t.charge()
@@ -284,6 +290,35 @@ func (s *Scheduler) dispatch(now time.Duration) {
 	}
 }
 
+// admitOwner gives updates one turn beyond the limit, unless they have one. A turn is never taken back, and a long
+// request keeps its place for all its turns. So each step of an update would otherwise wait for a sleeper's whole batch.
+func (q *turns) admitOwner(now time.Duration) {
+	if q.owners > 0 {
+		return
+	}
+	if q.promote(func(w *waiter) bool { return w.class == Owner && w.account.overdrawn(Owner, now) == 0 }) {
+		q.waiters[0].overdrawn = false
+		w := q.pop()
+		q.count(w, 1)
+		w.wake()
+	}
+}
+
+// promote moves the earliest of some waiters to the front, and reports whether there is one.
+func (q *turns) promote(eligible func(*waiter) bool) bool {
+	var earliest *waiter
+	for _, w := range q.waiters {
+		if eligible(w) && (earliest == nil || w.key < earliest.key) {
+			earliest = w
+		}
+	}
+	if earliest != nil {
+		earliest.key = q.waiters[0].key - 1
+		heap.Fix(&q.waiters, earliest.index)
+	}
+	return earliest != nil
+}
+
 // favourMonitoring gives one turn in a few to the monitoring that has waited longest, once that is about to be refused.
 // Its lag is longer than its patience, so while any other work queued without a break it would get none at all.
 func (q *turns) favourMonitoring(now time.Duration) {
@@ -292,20 +327,15 @@ func (q *turns) favourMonitoring(now time.Duration) {
 		return
 	}
 	q.sinceMonitor = 0 // so that a queue with none is not searched at every turn
-	var oldest *waiter
-	for _, w := range q.waiters {
-		if w.class == Monitor && (oldest == nil || w.key < oldest.key) {
-			oldest = w
-		}
-	}
-	if oldest != nil && now-(oldest.key-classes[Monitor].lag) >= longWait {
-		oldest.key = q.waiters[0].key - 1
-		heap.Fix(&q.waiters, oldest.index)
-	}
+	q.promote(func(w *waiter) bool { return w.class == Monitor && now-(w.key-classes[Monitor].lag) >= longWait })
 }
 
 func (q *turns) count(w *waiter, change int) {
 	q.running += change
+	q.sharing.Store(int64(q.running))
+	if w.class == Owner {
+		q.owners += change
+	}
 	if w.overdrawn {
 		q.overdrawn += change
 	}
