@@ -66,3 +66,33 @@ We did not read them at the seal. The wave begins at the seal, so that would hav
 
 Lookup servers are 70 to 95% busy under the base load, which looked like more than 70% of their capacity. But requests get cheaper once they queue. On quiet cores the `capacity` strike, which offers 143%,
 had a p99 of 22 ms after the seal. Within that phase the new log's share varied from 0.29 to 0.38 of a core, and the old log's from 0.13 to 0.21. So the gauge was not too harsh, and we did not change it.
+
+## On shared servers that keep files, and through the edge
+
+Three changes then arrived within an hour: one server for both logs, the paged store, and the product's edge inside the generator. The rest of the machine was now full, with a load average of 100 to 200.
+
+- **An owner cost about three times as much,** since each earlier entry's top was gathered from 256 partitions. Of 9,500, about 3,400 finished in the 90 s watched. With those tops cached, nearly all did.
+- **Reading a top made lookups wait.** A level took up to 38 ms of processor with no pause, and a small tree's paths 76 ms. Both now yield. With the first, `capacity` in the move missed no bystander, against 153 on other cores.
+- **Updates waited for monitoring's turn.** One core has one turn, which is never taken back. In simulated time an update waited 400 ms for each step. Updates now always have a turn.
+  Beside the owners before the move, their p99 was 1.7 s, against 2.6 s in a run that also lacked the edge and the store's gentler upkeep.
+- **The gauge may now be a little harsh.** More of a server's time is real work. In the move, 143% gave a p99 of 139 ms.
+
+**The drill does not pass, and all its strikes have never run together.** These are the latest runs of the hard strikes. A pair of figures is the bystanders missed and the seconds to recover.
+
+| Strike | With the fleet's own pipelines | Through the edge |
+| --- | --- | --- |
+| Before the move, `owners` | 0, 24 | 0, 0.4 |
+| Before the move, `release` | 0, 6.3 | **619**, 5.7; and **7,983**, 9.2 |
+| Before the move, `restart-lookups` | 0, 0.9 | 0, 0.8 |
+| In the move, `owners` | 0, **18.5** | 0, **18** |
+| In the move, `monitors+owners` | | **5, 64** |
+| In the move, `veterans` | 0, **46** | 0, **over 75** |
+| In the move, `release` | 0, 7.1 | **13,757, 12** |
+| In the move, `restart-lookups` | 0, 1.2 | **211**, 6.9 |
+
+What we know of each failure:
+
+- **`release`** came with the edge, and we did not find why. The second run before the move lacked the updates' turn, so that is not the cause. The bystanders fare little better than the surge, as if the gate no longer favoured their token.
+  The edge repeats nothing after a refusal for load, and a phone has only its one address. The generator also needs 4 to 6 s for a burst that it used to send in 2.
+- **`owners` in the move** failed last in one window, at the same second in both runs. That is about when our profiler stopped, so repeat it with none. The six cores were 75 to 90% full.
+- **`veterans`** do not finish within 90 s in a running log, so the drill watches for all of its 75 s. In the move, calm updates have a p99 of 1.9 to 2.2 s against a limit of 2.5, and one late head fails the strike.
