@@ -74,7 +74,7 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 	if reply := l.kept.recall(l, &q, leased); reply != nil {
 		return reply, nil
 	}
-	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Closing
+	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Closing && !c.grant.Owner
 	reply, err := c.forward(ctx)
 	if err == nil {
 		l.kept.remember(l, &q, reply, c.outcome.Load().server)

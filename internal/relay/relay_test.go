@@ -65,6 +65,7 @@ func TestOnlyALookupThatTheEdgeHasCheckedGoesUnderItsToken(t *testing.T) {
 	}{
 		"a lookup":             {searchFor("alice"), phone, "edge's"},
 		"a listed label":       {searchFor("bea"), limited, "edge's"},
+		"an owner's lookup":    {searchFor("alice"), owner, "phone's"},
 		"an unlisted label":    {searchFor("alice"), limited, refused},
 		"one seen before":      {search(kt.SearchRequest{Label: alice, Seen: kt.Hash{1}}), limited, "phone's"},
 		"an earlier version":   {search(kt.SearchRequest{Label: alice, Version: kt.Some[kt.Version](0)}), phone, "phone's"},
