@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
@@ -55,21 +56,30 @@ func (n *node) deleteInstance(self *layout.Node) error {
 	return errors.Join(n.deleteFolder(data, self), n.deleteFolder(n.mirrorOf(self), self), MarkStopped(data, false))
 }
 
-// deleteFolder deletes nothing from a folder that belongs to another.
+// deleteFolder removes the files that an instance wrote, and the folder if that leaves it empty. The folder may be the root
+// of a disk, so anything else in it stays. It deletes nothing from a folder that belongs to another.
 func (n *node) deleteFolder(path string, owner *layout.Node) error {
-	if entries, err := os.ReadDir(path); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+	entries, err := os.ReadDir(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	if _, err := checkOwner(path, n.folder.Layout(), owner); err != nil { // which writes nothing, since the disk may be full
 		return err
 	}
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+	files := slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() || !roleFiles[layout.Lookup].MatchString(e.Name()) })
+	for _, file := range files {
+		err = errors.Join(err, os.Remove(filepath.Join(path, file.Name())))
 	}
-	if err == nil {
-		_ = os.Remove(path) // an empty mount point stays
+	if err != nil {
+		return err
+	}
+	for _, rest := range []string{filepath.Join(path, ownerFile.Name), lockPath(path), filepath.Dir(lockPath(path)), path} {
+		_ = os.Remove(rest) // none of these holds a value, and a mount point stays
+	}
+	if len(files) > 0 {
 		n.Logger.Info("deleted the files of a log that has retired", "log", owner.Log, "folder", path)
 	}
-	return err
+	return nil
 }

@@ -81,14 +81,24 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 		t.Fatal("the old log's folders went before the cluster file let the log go")
 	}
 
+	// The second folder stands for a disk that the operator also keeps a replica's backup on.
+	backup := filepath.Join(oldFolders[1], "backups", "log-tree")
+	r.must(deploy.Save(backup, nil))
+
 	oldKey := string(must(must(deploy.ReadKeys(r.Dir, "old")).VRF.MarshalText()))
 	r.underLoad(func() {
 		r.change(func(l *deploy.LogSpec) {
 			l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses = true, nil, nil, nil, nil
 		})
-		r.eventually("the retired log's files are deleted", func() bool { return !exists(oldFolders[0]) && !exists(oldFolders[1]) })
+		r.eventually("the retired log's files are deleted", func() bool {
+			left, _ := os.ReadDir(oldFolders[1])
+			return !exists(oldFolders[0]) && len(left) <= 1
+		})
 		r.update()
 	})
+	if !exists(backup) {
+		t.Error("the server deleted a file that it had not written")
+	}
 	if strings.Contains(string(must(os.ReadFile(filepath.Join(deploy.Bundle(r.Dir, "lookup-1"), "config/keys.json")))), oldKey) {
 		t.Error("the bundle still has the retired log's VRF key")
 	}
