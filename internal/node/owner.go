@@ -37,6 +37,10 @@ func ownerOf(cluster *layout.Cluster, id layout.Identity) owner {
 	return owner{id, cmp.Or(cluster.Log(id.Log), cluster.Logs[0]).ID()}
 }
 
+// upgradedLookup is the role in a lookup server's mark, so that release 0.5.0 takes the folder for another node's.
+// That release knows nothing of the values in it, and would confirm an erasure while they stayed there.
+const upgradedLookup layout.Role = "upgraded lookup"
+
 // Code implements wire.Message.
 func (o *owner) Code(c *wire.Codec) {
 	wire.String(c, &o.Name)
@@ -58,16 +62,25 @@ func Claim(data string, cluster *layout.Cluster, node *layout.Node) error {
 	if marked, err := checkOwner(data, cluster, node); marked || err != nil {
 		return err
 	}
-	return ownerFile.Save(host.Dir(data), new(ownerOf(cluster, node.Identity)))
+	mark := ownerOf(cluster, node.Identity)
+	if mark.Role == layout.Lookup {
+		mark.Role = upgradedLookup
+	}
+	return ownerFile.Save(host.Dir(data), &mark)
 }
 
-// checkOwner fails if a folder is another node's, and otherwise reports whether it is marked as this one's.
+// checkOwner fails if a folder is another node's, and otherwise reports whether it has the mark that Claim writes.
 func checkOwner(data string, cluster *layout.Cluster, node *layout.Node) (marked bool, _ error) {
 	self := ownerOf(cluster, node.Identity)
 	var mark owner
-	switch err := ownerFile.Load(host.Dir(data), &mark); {
+	err := ownerFile.Load(host.Dir(data), &mark)
+	current := mark.Role != layout.Lookup
+	if mark.Role == upgradedLookup {
+		mark.Role = layout.Lookup
+	}
+	switch {
 	case err == nil && mark == self:
-		return true, nil
+		return current, nil
 	case err == nil:
 		return false, errForeign(data, node, "it belongs to "+mark.describeTo(self))
 	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged):

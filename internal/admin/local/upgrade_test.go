@@ -251,6 +251,9 @@ func (r *rig) roll(program, other string, order []string) {
 		if strings.HasSuffix(name, "-seq-1") || strings.HasSuffix(name, "-a-1") {
 			r.must(r.Wipe(name))
 		}
+		if program == *upgradeFrom && r.Node(name).Role == layout.Lookup {
+			r.emptyRefusedFolder(name)
+		}
 		r.must(r.Start(r.Context(), name))
 		r.must(r.WaitReady(r.Context(), name))
 		if usage := must(deploy.Vitals.Call(r.Context(), r.Net(), name, &rpc.None{}, time.Minute)); !strings.Contains(version, "keyferry "+usage.Release+"\n") {
@@ -312,4 +315,15 @@ func (r *rig) summarise(what string, times []time.Duration) {
 	}
 	slices.Sort(times)
 	r.Logf("%d %s: median %v, 99th percentile %v, slowest %v", len(times), what, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+}
+
+// emptyRefusedFolder takes a lookup server back to release 0.5.0, which must not run beside values that it cannot erase.
+func (r *rig) emptyRefusedFolder(name string) {
+	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+	defer cancel()
+	said, _ := exec.CommandContext(ctx, r.Program, "node", "--dir", deploy.Bundle(r.Dir, name)).CombinedOutput()
+	if !strings.Contains(string(said), "or an empty one") {
+		r.Fatalf("on the files of a later release, %s said %q", name, said)
+	}
+	r.must(r.Wipe(name))
 }
