@@ -25,6 +25,7 @@ type storage struct {
 	env      *role.Env
 	holdings *holdings
 	config   paged.Config
+	attempts paged.Attempts
 	refusal  error                       // why the last Open failed, until Copy has acted on that
 	open     atomic.Pointer[paged.Store] // which may have failed since
 	full     atomic.Bool                 // the server is waiting for room on its disk
@@ -112,7 +113,7 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
 	}
 	s.config.Share = s.holdings.share()
 	began := s.env.Host.Uptime()
-	err := paged.Load(ctx, s.env.Host, s.config, &paged.Donors{
+	err := s.attempts.Load(ctx, s.env.Host, s.config, &paged.Donors{
 		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.peers, Spares: s.holdings.locator.Place().Holders,
 	})
 	if s.full.Store(errors.Is(err, paged.ErrFull)); err == nil {

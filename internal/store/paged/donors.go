@@ -27,12 +27,15 @@ type Donors struct {
 	// Spares, if set, returns all the replicas that hold a partition, for when the cell's own fails.
 	Spares func(epoch.Partition) []*layout.Node
 
+	called bool // the load has asked for a head, which is its first call
+
 	mu     sync.Mutex
 	lost   []string // replicas that have failed
 	spares []string // those that stand in for them
 }
 
 func (d *Donors) head(ctx context.Context) (least *epoch.Head, err error) {
+	d.called = true
 	for _, donor := range d.Cell.Replicas {
 		head, err := store.CallDonor(ctx, d.Donors, headCall, donor.Name, &rpc.None{})
 		if err != nil {

@@ -34,13 +34,9 @@ type Source interface {
 // It builds partitions as of the journal's last head, if the feed can still continue that. Otherwise it removes them
 // all, and starts again from the source's head, which must extend the journal's. It can be repeated after a crash.
 func Load(ctx context.Context, h host.Host, config Config, from Source) error {
-	inv, err := config.takeInventory(h)
+	inv, err := config.removeLacking(h) // first, since those may be what fills the disk
 	if err != nil {
 		return err
-	}
-	// Those that cannot be used go first, since they may be what fills the disk.
-	if err := config.removePartitions(func(p epoch.Partition) bool { return slices.Contains(inv.lacking, p) }); err != nil {
-		return classify(err)
 	}
 	if err := checkRoom(config); err != nil || len(inv.lacking) == 0 && inv.logTree {
 		return err
@@ -67,6 +63,15 @@ func Load(ctx context.Context, h host.Host, config Config, from Source) error {
 		return nil
 	})
 	return classify(context.Cause(ctx))
+}
+
+// removeLacking takes an inventory, and removes the files of the partitions that cannot be used.
+func (c *Config) removeLacking(h host.Host) (inventory, error) {
+	inv, err := c.takeInventory(h)
+	if err != nil {
+		return inv, err
+	}
+	return inv, classify(c.removePartitions(func(p epoch.Partition) bool { return slices.Contains(inv.lacking, p) }))
 }
 
 type loader struct {
