@@ -85,7 +85,7 @@ Each seed was played with both kinds of operator. The machine was crowded, so th
 | 11006000 to 11009999 | 9bb6fdbd | None |
 | 11010000 to 11013999, and 11100000 to 11102999 | 168bbf22, which lacked the excuse of an unconfirmed seal | 11013851, above. It passes with that excuse. |
 
-A later run added 79,000, with no failure. With about 45,000 from before, some 76,000 of the 200,000 are still owed. The next fresh seed is 11276000.
+A later run added 79,000, with no failure. Another 4,000 passed with [expected values](expected-values.md), from 11278000 and from 11282000. With about 45,000 from before, some 72,000 of the 200,000 are still owed. The next fresh seed is 11284000.
 
 | Seeds | Code |
 | --- | --- |

@@ -70,4 +70,7 @@ retired unread vouches for nothing, since that log may have dropped the label.
 A review found two more faults. A retry with a later deadline left a second expectation, which raised a false alarm once another device had written. One version now meets both.
 And we had taken a log that the device never saw for one that ended before the sign-up, although `OwnNew` makes no request. The account now keeps the time of that call, to compare with the seal's.
 
+With these fixes, seeds 11282000 to 11283999 pass whole. So do the account service's traces of seeds 0 to 11999, and 6,000 more that we drew alone from seeds 11530000 to 11532999.
+The machine was crowded, so that is thin: one of the gaps above showed only after 13,000 such traces.
+
 In a test log of a year and 1,100 entries, `OwnNew` and the first `Monitor` took 5 round trips and 29 kB, against 6 and 17 kB with `Own`. It checks every distinguished entry, so that grows with the log's age.
