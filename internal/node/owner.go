@@ -126,7 +126,7 @@ func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) erro
 var roleFiles = map[layout.Role]*regexp.Regexp{
 	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`),
 	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|journal-.*)$`),
-	layout.Lookup:    regexp.MustCompile(`^(log-tree|tree-.*|journal-.*)$`),
+	layout.Lookup:    regexp.MustCompile(`^(log-tree|tree-\d{4}.*|journal-\d{10}.*)$`),
 	layout.Witness:   regexp.MustCompile(`^witnessed$`),
 	layout.Auditor:   regexp.MustCompile(`^audit$`),
 	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`),

@@ -83,7 +83,9 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 
 	// The second folder stands for a disk that the operator also keeps a replica's backup on.
 	backup := filepath.Join(oldFolders[1], "backups", "log-tree")
+	archive := filepath.Join(oldFolders[1], "tree-backup.tar")
 	r.must(deploy.Save(backup, nil))
+	r.must(deploy.Save(archive, nil))
 
 	oldKey := string(must(must(deploy.ReadKeys(r.Dir, "old")).VRF.MarshalText()))
 	r.underLoad(func() {
@@ -92,11 +94,11 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 		})
 		r.eventually("the retired log's files are deleted", func() bool {
 			left, _ := os.ReadDir(oldFolders[1])
-			return !exists(oldFolders[0]) && len(left) <= 1
+			return !exists(oldFolders[0]) && len(left) <= 2
 		})
 		r.update()
 	})
-	if !exists(backup) {
+	if !exists(backup) || !exists(archive) {
 		t.Error("the server deleted a file that it had not written")
 	}
 	if strings.Contains(string(must(os.ReadFile(filepath.Join(deploy.Bundle(r.Dir, "lookup-1"), "config/keys.json")))), oldKey) {
