@@ -29,6 +29,10 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [A cold start](cold-start.md) | How does a log rule out a later head than the one that it has? |
 | | [Witnesses are asked first](reserving-heads.md) | How does a restored log sign no second head? This replaces the cold start's rule of recent witnesses. |
 | | [Incarnations](incarnations.md) | How does only one process count under a node's name? |
+| | [A voucher for the first start](a-voucher-for-the-first-start.md) | Why can no bundle start a log by itself? |
+| | [A closed log stops answering](a-closed-log-stops-answering.md) | How does a log learn that a recovery has left it? |
+| | [No token before a lease](no-token-before-a-lease.md) | How does a sealed server with old files refuse a dropped key? |
+| | [Where a revision lives](where-a-revision-lives.md) | Why can a late published row never become current again? |
 | | [When a leader hands over](when-a-leader-hands-over.md) | Which slowness should change the leader, and how often? |
 | | [Spreading the feed](spreading-the-feed.md) | How does a leader keep its lead through a full-size move? |
 | | [Leases and readiness](leases-and-readiness.md) | When does a frozen machine's lease end, and what should a balancer be told? |
@@ -56,6 +60,10 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
 | | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
 | | [The past on disk](past-on-lookup-servers.md) | How does a lookup server answer monitoring at any time? |
+| | [Lookup servers keep files](lookup-servers-keep-files.md) | How does one restart from its own files, and what do they cost? This and the next replace the two above. |
+| | [Lookup servers lack nothing](lookup-servers-lack-nothing.md) | How do earlier values and trees leave the voters? |
+| | [Shared lookup servers](shared-lookup-servers.md) | How does one process serve every log? |
+| | [The edge](edge.md) | Whose token does an edge use, and what may it keep? |
 | | [A cheaper past](a-cheaper-past.md) | What do phones really ask of it, and why did replicas still take so much of a wave? |
 | | [A full server](a-full-server.md) | What should a lookup server do when its log outgrows it? |
 | | [Loading all at once](loading-all-at-once.md) | Why did lookup servers that restarted together not come back? |
@@ -99,6 +107,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [One slot](one-slot.md) | How did two write paths and eight flags become one compare-and-set? |
 | | [The app acknowledges an outcome](the-app-acknowledges-an-outcome.md) | When is a repeated update a new one? |
 | | [The opening identifies a write](the-opening-identifies-a-write.md) | How does a device tell its own write from equal bytes? |
+| | [Expected values](expected-values.md) | How does a phone tell its own published key from a forgery? |
 | | [One rule for a revived key](one-rule-for-a-revived-key.md) | What sets the `Reverted` flag, and what ends it? |
 | | [The client, in parts](client-in-parts.md) | How is it built so that no check is forgotten? |
 | | [Forks, by default](forks-by-default.md) | How does a phone look for a fork with no other phone's help? |
@@ -131,7 +140,12 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [A review of what a phone checks](a-review-of-what-a-phone-checks.md) | What did one find in the client, and which limits can no system lift? |
 | | [An outside check of witnesses and the roll](an-outside-check-of-witnesses-and-the-roll.md) | Do the promises hold on real processes? |
 | | [The overload drill](overload-drill.md) | How does one machine show a collapse? |
-| | [Causes of overload](overload-causes.md) | Why does that drill still fail, and which fixes were tried? |
+| | [Causes of overload](overload-causes.md) | Why did that drill fail at first, and which fixes were tried? |
+| | [The usual rate goes first](the-usual-rate-goes-first.md) | How does a full server tell steady callers from a surge? |
+| | [A crowd of owners](a-crowd-of-owners.md) | Why did returning phones get lookups refused, and which strikes still fail? |
+| | [Seeds after the voucher](seeds-after-the-voucher.md) | Which seeds and second readings has the safety code had? |
+| | [An outside check of lookup servers](an-outside-check-of-lookup-servers.md) | Do their files keep the promises on real processes? |
+| | [A review of publishing](review-of-publishing-and-expectations.md) | What did a second reader find there, and in a phone's expectations? |
 | | [Overload in the simulation](overload-in-the-simulation.md) | What can simulated time show of the same triggers? |
 | | [A review of the reviewers' fixes](a-review-of-the-last-fixes.md) | What did a second reader find in the reviewers' own fixes? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |
