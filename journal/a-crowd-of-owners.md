@@ -81,7 +81,7 @@ Three changes then arrived within an hour: one server for both logs, the paged s
 
 | Strike | With the fleet's own pipelines | Through the edge |
 | --- | --- | --- |
-| Before the move, `owners` | 0, 24 | 0, 0.4 |
+| Before the move, `owners` | 0, **24** | 0, 0.4 |
 | Before the move, `release` | 0, 6.3 | **619**, 5.7; and **7,983**, 9.2 |
 | Before the move, `restart-lookups` | 0, 0.9 | 0, 0.8 |
 | In the move, `owners` | 0, **18.5** | 0, **18** |
@@ -89,10 +89,18 @@ Three changes then arrived within an hour: one server for both logs, the paged s
 | In the move, `veterans` | 0, **46** | 0, **over 75** |
 | In the move, `release` | 0, 7.1 | **13,757, 12** |
 | In the move, `restart-lookups` | 0, 1.2 | **211**, 6.9 |
+| After the seal, `owners` | **5, 41**, before the yields | |
+| After the seal, `slow-cell+owners` | | 0, 9.4 |
+| After the seal, `monitors+owners` | | 0, 0.8 |
+| After the seal, `veterans` | 0, **10.3**, before the yields | 0, 0.6 |
+| After the seal, `restart-lookups` | | 0, 0.7 |
+
+Through the edge, the runs before the move and after the seal had a smaller directory than the whole drill's.
 
 What we know of each failure:
 
-- **`release`** came with the edge, and we did not find why. The second run before the move lacked the updates' turn, so that is not the cause. The bystanders fare little better than the surge, as if the gate no longer favoured their token.
-  The edge repeats nothing after a refusal for load, and a phone has only its one address. The generator also needs 4 to 6 s for a burst that it used to send in 2.
+- **`release`** came with the edge, which sent the searches that precede updates under its own token. The burst then counted as the bystanders' own. We had suspected the updates' turn, but the second run before the move lacked that.
+  With those searches under the owners' tokens, it passed before the move. In the move it still missed **1,327**, and `restart-lookups` none.
+  The generator took 19 s to send that burst, which it used to send in 2. So six cores no longer hold this strike, and a pass on them would show little.
 - **`owners` in the move** failed last in one window, at the same second in both runs. That is about when our profiler stopped, so repeat it with none. The six cores were 75 to 90% full.
 - **`veterans`** do not finish within 90 s in a running log, so the drill watches for all of its 75 s. In the move, calm updates have a p99 of 1.9 to 2.2 s against a limit of 2.5, and one late head fails the strike.
