@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -222,5 +223,37 @@ func TestAGatheredLandmarkIsAReplicas(t *testing.T) {
 	c.must(err)
 	if got, err := c.RoundTrip(ctx, "old-lookup-1", &request); err != nil || !slices.Equal(got.Body, want.Body) || levels == 0 || len(want.Body) < 500 {
 		t.Errorf("a landmark of %d bytes differs, or gave %v after %d calls", len(want.Body), err, levels)
+	}
+}
+
+func TestWrongRootsFromAPeerAreNeitherServedNorKept(t *testing.T) {
+	c, flips := start(t, 1, gathering), 0
+	c.accounts(200)
+	labels := c.confide(10)
+	c.Sleep(20 * time.Second)
+	c.reload(layout.Names(c.Layout.Logs[0].Lookups)...)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if strings.HasPrefix(m.Method, "roots") && m.Answer && len(m.Body) > 32 {
+			if end := len(bytes.TrimRight(m.Body, "\x00")); end > 32 { // which is that of the last hash
+				m.Body[end-10] ^= 1
+				flips++
+			}
+		}
+		return true
+	}
+	first := func(label string) *api.Request {
+		return &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Version: kt.Some[kt.Version](0)}.Encode()}
+	}
+	refused := false
+	for _, label := range labels {
+		_, err := c.RoundTrip(ctx, "old-lookup-1", first(label))
+		refused = refused || err != nil && strings.Contains(err.Error(), "do not add up")
+	}
+	if c.Net.Intercept = nil; !refused {
+		t.Errorf("%d wrong roots went unnoticed", flips)
+	}
+	c.Sleep(10 * time.Second)
+	for _, label := range labels {
+		c.must(second(c.newPhone("old-lookup-1").LookupVersion(ctx, 0, []byte(label), 0)))
 	}
 }
