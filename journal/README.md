@@ -146,6 +146,8 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Seeds after the voucher](seeds-after-the-voucher.md) | Which seeds and second readings has the safety code had? |
 | | [An outside check of lookup servers](an-outside-check-of-lookup-servers.md) | Do their files keep the promises on real processes? |
 | | [A review of publishing](review-of-publishing-and-expectations.md) | What did a second reader find there, and in a phone's expectations? |
+| | [A review of the edge](edge-review.md) | Could one bad reply or one request harm other phones? |
+| | [A second reading of the new store](a-second-reading-of-the-new-store.md) | Which replaced tests are weaker than before? |
 | | [Overload in the simulation](overload-in-the-simulation.md) | What can simulated time show of the same triggers? |
 | | [A review of the reviewers' fixes](a-review-of-the-last-fixes.md) | What did a second reader find in the reviewers' own fixes? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |

@@ -22,7 +22,7 @@ experiment under "Weaker". It found no fault that loses data or gives a wrong pr
 | Test | What is now untested |
 | --- | --- |
 | `TestALookupServersMemoryHoldsBackAnImportAMoveAndASeal` | That `migrate seal` refuses a full lookup server. Imports and moves are still tested, but in the simulation and the forecast's unit tests, and not through the command. |
-| `TestAPastThatDoesNotFitTheHeadIsRefused` | The comparison of a joined top with the log, in `cell/tops.go`, which alone keeps a wrong top out of the file. With it switched off, the tests of `replica`, `lookup` and `store/paged` passed. The simulation's run timed out, but a search found no test there that alters a `roots` answer. Wrong stamps are still tested at a load's kept entries. |
+| `TestAPastThatDoesNotFitTheHeadIsRefused` | The comparison of a joined top with the log, in `cell/tops.go`, which alone keeps a wrong top out of the file. With it switched off, the tests of `replica`, `lookup` and `store/paged` passed. The simulation's run timed out, but a search found no test there that alters a `roots` answer. Wrong stamps are still tested at a load's kept entries. **Commit 5eeec34e has since added a test of that comparison.** |
 | `TestDamagedFilesGiveNoWrongAnswer` | Flipped bits in the file of tops. Its test has only failed writes and records that were written over. `TestFlippedBits` covers the tree's files. |
 | `TestMonitoringOutlastsLookupServersDisks` | That a failed disk holds a seal back. The checks on who answers monitoring remain. |
 | `TestAnErasureShowsAtEverySizeAndLeavesMemory` | That an erased opening leaves a lookup server's heap. Its files are searched more strictly than before. |

@@ -11,3 +11,9 @@ Each took a documented refusal for a failure. None showed a wrong answer.
 They now repeat a step while it is refused for now, for up to two minutes, and assert what they did before. Nothing restarts a node, so one that a dry run had stopped would still fail its test.
 
 We ran two copies of each, with the race detector, beside 16 busy loops on two cores. Four of the six passed after the change. In the other two, which shared a process, whole clusters answered nothing for two minutes, and no sensible limit covers that.
+
+## Four more
+
+Whole runs of the tests beside other work later failed four more, each on a refusal for lack of time. `TestStatusCountsFrozenLabels` and `TestStatusOrLookupNoticesThatPhonesCannotConnect` now repeat such steps too.
+`TestRepliesFindTheirOwnSearches` was meant to shed nothing, but a piped request's wait is judged by the clock, so its host's clock now runs slowly. Nobody else has checked those three changes.
+`TestAnswersTooLongToCopyArriveWholeAmongShortOnes` found its peer silent for two seconds at a load of 400, and is unchanged.
