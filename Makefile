@@ -39,8 +39,9 @@ test:
 test-client:
 	nice -n 19 go test -race -short -timeout 40m $(TESTFLAGS) ./client
 
+# A cluster works at every period, even when idle. With one for each core, they would all miss their time-outs.
 test-others:
-	go test -race -short -p $$((($(JOBS) + 7) / 4)) -timeout 40m $(TESTFLAGS) $(OTHERS)
+	go test -race -short -p $$((($(JOBS) + 7) / 4)) -parallel $$((($(JOBS) + 10) / 6)) -timeout 40m $(TESTFLAGS) $(OTHERS)
 	for m in $(filter-out .,$(MODULES)); do go -C $$m test -race $(TESTFLAGS) ./... || exit; done
 
 test-heavy:

@@ -17,3 +17,8 @@ We ran two copies of each, with the race detector, beside 16 busy loops on two c
 Whole runs of the tests beside other work later failed four more, each on a refusal for lack of time. `TestStatusCountsFrozenLabels` and `TestStatusOrLookupNoticesThatPhonesCannotConnect` now repeat such steps too.
 `TestRepliesFindTheirOwnSearches` was meant to shed nothing, but a piped request's wait is judged by the clock, so its host's clock now runs slowly. Nobody else has checked those three changes.
 `TestAnswersTooLongToCopyArriveWholeAmongShortOnes` found its peer silent for two seconds at a load of 400, and is unchanged.
+
+## The tests starved themselves
+
+We had blamed other work, until three more failed with nothing else running. Go runs one test for each core, so `internal/cli` alone had 32 clusters under the race detector at once.
+Its tests took 4,123 s in all, against 973 at a93a3cae, and one `keyferry up` took 56 s. We did not find what tipped it. `make test` now runs seven of a package's tests at once on 32 cores.
