@@ -21,4 +21,4 @@ Whole runs of the tests beside other work later failed four more, each on a refu
 ## The tests starved themselves
 
 We had blamed other work, until three more failed with nothing else running. Go runs one test for each core, so `internal/cli` alone had 32 clusters under the race detector at once.
-Its tests took 4,123 s in all, against 973 at a93a3cae, and one `keyferry up` took 56 s. We did not find what tipped it. `make test` now runs seven of a package's tests at once on 32 cores.
+Its tests took 4,123 s in all, against 973 at a93a3cae, and one `keyferry up` took 56 s. We did not find what tipped it. `make test` now runs seven of a package's tests at once on 32 cores. Those then took 537 s in all, and the whole passed in 257 s, against 404.
