@@ -45,6 +45,10 @@ Only the chosen design was built.
 The first version let a voucher last a day, and accepted that it outlived a start by `vouch` from another folder. A reviewer, a model, forked a real log that way: `vouch` in a copy, a reset, and then `status` in the original.
 The chart's page even advised that copy. Now `vouch` at size 0 spends the voucher, or refuses in a folder whose `config/` shows that another may hold one. A voucher lasts an hour, so it allows no start that the old rule refused.
 
+That still took a missing stamp for consent. A colleague who was sent only `config/cluster.json` after a log was added had no stamp, and could vouch. A spent voucher now leaves a stamp that says so,
+and a folder with none waits until its own manifest is an hour old: `init` issues the voucher before it writes any manifest with the log, and no copy can have an earlier time of change.
+A time of issue in the manifest would have done too, but manifests that machines build from one seed must be equal. The way on is now the flag `--voucher-deleted`, since deleting the stamp no longer says anything.
+
 ## What is left
 
 Within that hour, a block-level snapshot of the operator's disk from before the first start brings the voucher back. If every node and witness is reset too, the whole world has gone back, and nothing could tell.

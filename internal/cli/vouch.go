@@ -18,7 +18,8 @@ import (
 )
 
 func (a *app) vouchCommand() *cobra.Command {
-	return a.dirFlag(&cobra.Command{
+	var voucherDeleted bool
+	cmd := &cobra.Command{
 		Use: "vouch --dir D LOG SIZE", Short: "Let a log go on when its witnesses cannot speak for it", Args: cobra.ExactArgs(2),
 		Long: `Give your word that a log has never signed a head larger than SIZE, so that it can start again.
 
@@ -30,11 +31,15 @@ So does a running log, if one witness is down and most of the others' processes 
 first: if the log has gone back, or another copy of it runs, vouching for it forks it and loses updates.
 Turn off any witness that was cloned or replaced, or it could later let a restored log start.
 Never run this from a start-up script.`,
-		RunE: a.with(currentFolder, a.vouch),
-	})
+		RunE: a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+			return a.vouch(ctx, f, args, voucherDeleted)
+		}),
+	}
+	cmd.Flags().BoolVar(&voucherDeleted, "voucher-deleted", false, "for a first start: you have deleted vouchers/ in the folder where init ran")
+	return a.dirFlag(cmd)
 }
 
-func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error {
+func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, voucherDeleted bool) error {
 	log := f.Layout().Log(args[0])
 	if log == nil {
 		return usagef("there is no log called %q", args[0])
@@ -47,7 +52,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error 
 		return err
 	}
 	if size == 0 {
-		if err := f.ForgoVoucher(log); err != nil {
+		if err := f.ForgoVoucher(log, voucherDeleted); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ const (
 )
 
 // voucher is the paths of an empty file and of its stamp, which no copy of that file can match.
-// The stamp is in config/, so that every operator's copy knows that a voucher is out.
+// The stamp is in config/, so that every operator's copy knows whether the voucher has been spent.
 type voucher struct{ file, stampFile string }
 
 // voucherStamp ties a voucher to its log's keys, and to one file. No program can set a file's time of change.
@@ -45,6 +45,7 @@ type voucherStamp struct {
 	Log     kt.Hash `json:"log"`
 	Inode   uint64  `json:"inode"`
 	Changed int64   `json:"changed_ns"`
+	Spent   bool    `json:"spent,omitempty"`
 }
 
 func (*voucherStamp) format() string { return "keyferry voucher 1" }
@@ -57,17 +58,17 @@ func (s *voucherStamp) expired(now time.Time) bool {
 	return now.Sub(time.Unix(0, s.Changed)).Abs() > voucherLife
 }
 
-func (v voucher) stamp(log *layout.Log) (voucherStamp, error) {
+func stampOf(file string, log *layout.Log) (voucherStamp, error) {
 	var stat unix.Stat_t
-	err := unix.Stat(v.file, &stat)
-	return voucherStamp{log.ID(), stat.Ino, stat.Ctim.Nano()}, err
+	err := unix.Stat(file, &stat)
+	return voucherStamp{Log: log.ID(), Inode: stat.Ino, Changed: stat.Ctim.Nano()}, err
 }
 
 func (v voucher) issue(log *layout.Log) error {
 	if err := Save(v.file, nil); err != nil {
 		return err
 	}
-	stamp, err := v.stamp(log)
+	stamp, err := stampOf(v.file, log)
 	if err != nil {
 		return err
 	}
@@ -77,19 +78,34 @@ func (v voucher) issue(log *layout.Log) error {
 // valid reports whether the file is the very one that Init made for the log, and has not expired.
 func (v voucher) valid(log *layout.Log, now time.Time) bool {
 	var issued voucherStamp
-	found, err := v.stamp(log)
+	found, err := stampOf(v.file, log)
 	return err == nil && load(v.stampFile, &issued) == nil && found == issued && !issued.expired(now)
 }
 
 // spend deletes the voucher durably. It reports true to at most one of any number of callers.
-func (v voucher) spend() (bool, error) {
+func (v voucher) spend(log *layout.Log) (bool, error) {
 	if err := os.Remove(v.file); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	err := errors.Join(os.Remove(v.stampFile), flushPath(filepath.Dir(v.file)))
+	if err := flushPath(filepath.Dir(v.file)); err != nil {
+		return false, err
+	}
+	err := Save(v.stampFile, encode(&voucherStamp{Log: log.ID(), Spent: true}))
 	return err == nil, err
+}
+
+// voucherMayBeOut reports whether another folder may have a valid voucher for a log, as far as the one in dir can tell.
+// A missing stamp shows nothing. But Init issues the voucher before it writes any manifest that has the log,
+// so the voucher has expired by the time that this folder's manifest is as old as a voucher can be.
+func voucherMayBeOut(dir string, log *layout.Log, now time.Time) (bool, error) {
+	var known voucherStamp
+	err := loadIfThere(voucherOf(dir, log.Name).stampFile, &known)
+	if err == nil && known.Log != log.ID() {
+		known, err = stampOf(filepath.Join(dir, manifestFile), log)
+	}
+	return !known.Spent && !known.expired(now), err
 }
 
 // HasVoucher reports whether this folder can still give a log its first start.
@@ -97,20 +113,21 @@ func (f *Folder) HasVoucher(log *layout.Log) bool {
 	return voucherOf(f.Dir, log.Name).valid(log, time.Now())
 }
 
-// ForgoVoucher must succeed before the operator vouches for a log's first start. It spends this folder's voucher,
-// and fails if the folder is a copy of one that may still have its own.
-func (f *Folder) ForgoVoucher(log *layout.Log) error {
-	v := voucherOf(f.Dir, log.Name)
+// ForgoVoucher must succeed before the operator vouches for a log's first start. It spends this folder's voucher.
+// In any other folder it fails while the voucher may be valid, unless the operator has said that it is deleted.
+func (f *Folder) ForgoVoucher(log *layout.Log, deleted bool) error {
 	if f.HasVoucher(log) {
-		_, err := v.spend()
+		_, err := voucherOf(f.Dir, log.Name).spend(log)
 		return err
 	}
-	var issued voucherStamp
-	if err := loadIfThere(v.stampFile, &issued); err != nil || issued.Log != log.ID() || issued.expired(time.Now()) {
+	if deleted {
+		return nil
+	}
+	if out, err := voucherMayBeOut(f.Dir, log, time.Now()); err != nil || !out {
 		return err
 	}
 	return fmt.Errorf("the folder in which init created log %q may still have its voucher, and could start the log a second time. "+
-		"Run `keyferry status` in that folder instead. If you cannot, delete its %s/, and then %s", log.Name, vouchersDir, v.stampFile)
+		"Run `keyferry status` in that folder instead. If you cannot, delete its %s/, and run this again with --voucher-deleted", log.Name, vouchersDir)
 }
 
 // OfferVoucher starts a new log if it waits only for the operator's word, and this folder has its voucher.
@@ -123,7 +140,7 @@ func (f *Folder) OfferVoucher(ctx context.Context, log *layout.Log) error {
 	if waiting == "" && !started {
 		return nil
 	}
-	if spent, err := voucherOf(f.Dir, log.Name).spend(); !spent || started {
+	if spent, err := voucherOf(f.Dir, log.Name).spend(log); !spent || started {
 		return err
 	}
 	// A crash here loses the word, and status then asks for `keyferry vouch`.

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,7 +20,7 @@ func TestAVoucherIsSpentOnceAndInitGivesNoSecond(t *testing.T) {
 	var spent atomic.Int32
 	for range 8 {
 		spenders.Go(func() {
-			if must(voucherOf(f.Dir, log.Name).spend()) {
+			if must(voucherOf(f.Dir, log.Name).spend(log)) {
 				spent.Add(1)
 			}
 		})
@@ -57,8 +58,31 @@ func TestVouchingForAFirstStartSpendsTheVoucher(t *testing.T) {
 	f := open(t, deployed(t))
 	log := f.Layout().Logs[0]
 	for range 2 {
-		if err := f.ForgoVoucher(log); err != nil || f.HasVoucher(log) {
+		if err := f.ForgoVoucher(log, false); err != nil || f.HasVoucher(log) {
 			t.Fatalf("it gave %v, and the voucher is left: %t", err, f.HasVoucher(log))
 		}
 	}
+}
+
+func TestAFolderWithNoStampAssumesThatTheVoucherIsOut(t *testing.T) {
+	f, colleague := open(t, deployed(t)), t.TempDir()
+	must(0, os.CopyFS(colleague, os.DirFS(f.Dir)))
+	must(0, initText(f.Dir, Options{}, `"b:2"`, `"b:2"`+successor))
+	share := func(path string) {
+		must(0, Save(filepath.Join(colleague, must(filepath.Rel(f.Dir, path))), must(os.ReadFile(path))))
+	}
+	share(filepath.Join(f.Dir, manifestFile))
+	other := open(t, colleague)
+	added := other.Layout().Logs[1]
+	if other.ForgoVoucher(added, false) == nil {
+		t.Error("a folder that was given only the manifest may vouch while the voucher is valid")
+	}
+	if must(voucherMayBeOut(colleague, added, time.Now().Add(voucherLife+time.Minute))) {
+		t.Error("it may not vouch once the voucher has expired")
+	}
+	must(0, other.ForgoVoucher(added, true))
+
+	must(0, f.ForgoVoucher(added, false))
+	share(voucherOf(f.Dir, added.Name).stampFile)
+	must(0, other.ForgoVoucher(added, false))
 }
