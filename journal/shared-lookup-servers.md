@@ -47,8 +47,11 @@ The gateway closes a connection after a refusal if the server is not ready. With
 So it closes one only if no log is ready.
 
 **Deleting a retired log's files.** They are copies, but they hold values that no later erasure would reach, so they must go. A server deletes them only when its revision lists the log
-with no cells. `init` writes such a revision only after a later log has shown a retirement or a recovery, or on the operator's `--lost`; the revision has a digest; and a node never goes back from one.
+as retired. `init` marks it so only after a later log has shown the retirement; the revision has a digest; and a node never goes back from one.
 A log that is merely missing deletes nothing. The same task runs the instance and deletes its folder, so the two cannot overlap, and the folder's owner mark is checked first.
+
+At first any log with no cells was deleted, which took in a recovery and `init --lost`. In both the lookup servers may hold the last copy of confirmed updates, so that broke the rule to delete last.
+We considered refusing `--lost` while a lookup server has files, but no tool can recover from them yet, so that would only block the way out. The price of keeping them is one more folder for the operator to destroy.
 A stopped local cluster skips `init`'s question. There the replicas' data stays where it is, and an instance would load from it again.
 
 **Stopping one instance.** A recovery begins with "stop every node of the log", and a stolen sequencer could go on feeding a lookup server that kept running. A setting in the cluster file would have needed the

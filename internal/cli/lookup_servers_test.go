@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
@@ -29,8 +28,16 @@ func TestSharedLookupServersStopOneLogAndOutliveARecovery(t *testing.T) {
 	d.destroy("old-seq")
 	d.run(0, "recover")
 	d.says(0, "imported key 1", "lookup", "--device=reader", "account-1")
-	d.eventually("no such file", func() string { _, err := os.Stat(d.path("nodes/lookup-1/data/logs/old")); return fmt.Sprint(err) })
+	d.eventually("no longer serving a log", func() string { text, _ := os.ReadFile(c.LogFile("lookup-1")); return string(text) })
 	if c.PID("lookup-1") != pid {
 		t.Error("the recovery restarted the lookup server")
+	}
+
+	// The server's copy may have entries that the recovery lost. A start makes sure that it has judged those files.
+	d.must(c.Kill("lookup-1"))
+	d.must(c.Start(t.Context(), "lookup-1"))
+	d.must(c.WaitReady(t.Context(), "lookup-1.new"))
+	if _, err := os.Stat(d.path("nodes/lookup-1/data/logs/old/log-tree")); err != nil {
+		t.Errorf("the server has not kept its copy of the log that the recovery left: %v", err)
 	}
 }

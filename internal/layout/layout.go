@@ -93,6 +93,9 @@ type Log struct {
 	Witnesses  []*Node `json:"witnesses,omitempty"`
 	Auditor    *Node   `json:"auditor,omitempty"` // run by another organisation, if the log has one
 	Lookups    []*Node `json:"lookups,omitempty"` // its own lookup servers, and its instance in each shared one
+
+	// Retired says that the logs recorded this one's retirement before its cells went, so shared lookup servers may delete it.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // EnoughWitnesses is the fewest with which a log outlives the loss of one.

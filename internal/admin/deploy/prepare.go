@@ -63,6 +63,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseEarlySharing(before)); err != nil {
 			return err
 		}
+		d.carryRetirements(before)
 		if err := d.refuseEarlyRelease(before); err != nil {
 			return err
 		}

@@ -33,6 +33,17 @@ func (f *Folder) operator() move.Operator {
 	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
 }
 
+// carryRetirements keeps what earlier revisions have learnt from the logs, unless a log has been given cells again.
+func (d *deployment) carryRetirements(before *layout.Cluster) {
+	if before == nil || len(d.manifest.Layout.Lookups) == 0 {
+		return
+	}
+	for _, log := range d.manifest.Layout.Logs {
+		was := before.Log(log.Name)
+		log.Retired = was != nil && was.Retired && len(log.Cells) == 0
+	}
+}
+
 func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 	if before == nil || !d.options.asksLogs() {
 		return nil
@@ -94,7 +105,9 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 	case ending == move.Ended && slices.Contains(r.lost, log.Name):
 		return r.checkLost(ctx, log)
 	case ending == move.Ended:
-		return r.checkRetired(ctx, log)
+		err := r.checkRetired(ctx, log)
+		after.Retired = err == nil && len(r.after.Lookups) > 0 // nothing else reads it, and the first format of manifest lacks it
+		return err
 	case err != nil:
 		return err
 	}

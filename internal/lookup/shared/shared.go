@@ -100,14 +100,14 @@ const (
 )
 
 // dutyFor returns a server's duty, and its instance in the log unless that duty is to rest.
-// Only a layout that lists the log without cells lets its files go. Init writes one only after the logs have shown that
-// it has retired, or that a recovery has left it. A log that is merely missing shows nothing.
+// Only a layout that lists the log as retired lets its files go. Those of a log that is missing, was lost, or was left by
+// a recovery may be the last copy.
 func dutyFor(cluster *layout.Cluster, server, log string, stopped bool) (duty, *layout.Node) {
 	l := cluster.Log(log)
 	if l == nil {
 		return rest, nil
 	}
-	if i := slices.Index(layout.Names(cluster.Lookups), server); i >= 0 && len(l.Cells) == 0 {
+	if i := slices.Index(layout.Names(cluster.Lookups), server); i >= 0 && l.Retired {
 		return discard, cluster.Lookups[i].Instance(l)
 	}
 	if i := slices.IndexFunc(l.Lookups, func(n *layout.Node) bool { return n.Server == server }); i >= 0 && !stopped {

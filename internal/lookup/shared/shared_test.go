@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 )
 
-// chain returns a cluster of three shared servers. A log whose name has a leading "-" is listed with no cells.
+// chain returns a cluster of three shared servers. A log whose name has a leading "-" has retired, and one with a "?" was lost.
 func chain(logs ...string) *layout.Cluster {
 	c := new(layout.Cluster)
 	for i := range 3 {
@@ -23,8 +23,9 @@ func chain(logs ...string) *layout.Cluster {
 	}
 	for _, name := range logs {
 		name, retired := strings.CutPrefix(name, "-")
-		log := &layout.Log{Name: name}
-		if c.Logs = append(c.Logs, log); retired {
+		name, lost := strings.CutPrefix(name, "?")
+		log := &layout.Log{Name: name, Retired: retired}
+		if c.Logs = append(c.Logs, log); retired || lost {
 			continue
 		}
 		log.Cells = []*layout.Cell{{Name: "a"}}
@@ -45,11 +46,12 @@ func TestDuty(t *testing.T) {
 		{"lookup-1", "new", true, rest},
 		{"lookup-1", "old", false, discard},
 		{"lookup-1", "old", true, discard},
+		{"lookup-1", "lost", false, rest},
 		{"lookup-1", "missing", false, rest},
 		{"removed", "new", false, rest},
 		{"removed", "old", false, rest},
 	} {
-		got, self := dutyFor(chain("-old", "new"), test.server, test.log, test.stopped)
+		got, self := dutyFor(chain("-old", "?lost", "new"), test.server, test.log, test.stopped)
 		if got != test.want || got != rest && self.Name != test.server+"."+test.log {
 			t.Errorf("%+v: got %v for %v", test, got, self)
 		}
