@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/store/paged"
 )
 
 // closers has what must be released when a role ends.
@@ -68,7 +69,7 @@ func (n *node) deleteFolder(path string, owner *layout.Node) error {
 	if _, err := checkOwner(path, n.folder.Layout(), owner); err != nil { // which writes nothing, since the disk may be full
 		return err
 	}
-	files := slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() || !roleFiles[layout.Lookup].MatchString(e.Name()) })
+	files := slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() || !paged.IsFile(e.Name()) })
 	for _, file := range files {
 		err = errors.Join(err, os.Remove(filepath.Join(path, file.Name())))
 	}

@@ -83,7 +83,7 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 
 	// The second folder stands for a disk that the operator also keeps a replica's backup on.
 	backup := filepath.Join(oldFolders[1], "backups", "log-tree")
-	archive := filepath.Join(oldFolders[1], "tree-backup.tar")
+	archive := filepath.Join(oldFolders[1], "tree-2027.tar")
 	r.must(deploy.Save(backup, nil))
 	r.must(deploy.Save(archive, nil))
 

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -234,6 +235,13 @@ func (c *Config) removePartitions(condemned func(epoch.Partition) bool) error {
 		}
 	}
 	return nil
+}
+
+// IsFile reports whether a name is one that a store writes.
+func IsFile(name string) bool {
+	_, ofTree := tree.PartitionOf(name)
+	name = strings.TrimSuffix(name, checked.Unfinished)
+	return ofTree || name == logfile.Name || journal.IsSegment(name)
 }
 
 func removeFiles(disk host.Disk, condemned func(name string) bool) error {

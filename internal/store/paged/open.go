@@ -32,7 +32,7 @@ func Open(h host.Host, config Config) (*Store, error) {
 	}
 	s := &Store{host: h, config: config, recordsFrom: inv.recordsFrom, writing: host.NewSlots(h, 1, 2)}
 	unfinished := func(name string) bool {
-		return strings.HasPrefix(name, "journal-") && strings.HasSuffix(name, checked.Unfinished)
+		return strings.HasSuffix(name, checked.Unfinished) && journal.IsSegment(strings.TrimSuffix(name, checked.Unfinished))
 	}
 	if err := errors.Join(config.removePartitions(func(epoch.Partition) bool { return false }), removeFiles(config.Disk, unfinished)); err != nil {
 		return nil, classify(err)

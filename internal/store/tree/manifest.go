@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -147,11 +148,13 @@ func Inspect(disk host.Disk, bits epoch.Bits, p epoch.Partition) (size kt.Size, 
 	return m.entries.size(), m.note, nil
 }
 
+// fileName matches every name that this package writes, and no other, since callers delete by it.
+var fileName = regexp.MustCompile(`^tree-\d{4}(\.\d+\.(hot|tail|cold|table|versions))?$`)
+
 // PartitionOf returns the partition whose manifest or other file has a name, if any has.
 func PartitionOf(name string) (p epoch.Partition, ok bool) {
-	stem, _, _ := strings.Cut(name, ".")
-	_, err := fmt.Sscanf(stem, "tree-%04d", &p)
-	return p, err == nil && stem == manifestName(p)
+	_, err := fmt.Sscanf(name, "tree-%04d", &p)
+	return p, err == nil && fileName.MatchString(strings.TrimSuffix(name, checked.Unfinished))
 }
 
 // openListed opens a file that a manifest lists, which must have a header and at least some length.
