@@ -61,7 +61,9 @@ func stepLength(record []byte) int {
 }
 
 // redact implements tree.Config.Redact.
-func redact(record []byte) []byte { return record[:min(stepLength(record), len(record))] }
+func redact(_ []byte, _ kt.Version, record []byte) []byte {
+	return record[:min(stepLength(record), len(record))]
+}
 
 // supersede implements tree.Config.Supersede, for a write that follow has accepted.
 func supersede(encoded []byte, w *epoch.Write, add func(kt.Version, []byte)) error {

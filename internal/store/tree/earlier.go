@@ -20,8 +20,8 @@ func (r *Reader) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path
 		return err
 	}
 	for len(entries) > 0 {
-		kept, count := v.top(entries[0]) != nil, 1
-		for count < len(entries) && kept == (v.top(entries[count]) != nil) {
+		kept, count := v.horizon.keeps(stamp(entries[0])), 1
+		for count < len(entries) && kept == v.horizon.keeps(stamp(entries[count])) {
 			count++
 		}
 		r.start()

@@ -137,7 +137,7 @@ func (c *versionSweep) addSourced(hash epoch.LabelHash) error {
 	var refusal error
 	err := c.source(hash, c.size, func(record []byte) {
 		if c.out.count < c.label.erased {
-			record = c.label.redact(record)
+			record = c.label.redact(c.label.front, c.out.count, record)
 		}
 		if len(record) > MostRecordBytes {
 			refusal = errLongRecord

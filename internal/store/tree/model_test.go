@@ -77,7 +77,7 @@ func supersede(before []byte, w *epoch.Write, add func(kt.Version, []byte)) erro
 	return nil
 }
 
-func redact(record []byte) []byte { return record[:4] }
+func redact(_ []byte, _ kt.Version, record []byte) []byte { return record[:4] }
 
 // versions returns the records of a label's earlier versions at a size, with the erasures of another.
 func (m *model) versions(hash epoch.LabelHash, size, erasedBy kt.Size) (records [][]byte) {
@@ -88,7 +88,7 @@ func (m *model) versions(hash epoch.LabelHash, size, erasedBy kt.Size) (records 
 			front, _ = follow(nil, front, &w.Write)
 		}
 		for v := 0; w.Hash == hash && w.Kind == epoch.Erase && w.size <= erasedBy && v < min(len(records), int(w.First)); v++ {
-			records[v] = redact(records[v])
+			records[v] = redact(nil, 0, records[v])
 		}
 	}
 	return records

@@ -58,9 +58,11 @@ type Config struct {
 	// A tree that has fronts needs it. Workers call it side by side.
 	Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
 	// Supersede shows add, in order, the records of the versions that a write puts before the label's last, given its
-	// last front or nil. Redact returns the start of a record that outlasts an erasure. Follow needs both.
+	// last front or nil. Follow needs it.
 	Supersede func(before []byte, w *epoch.Write, add func(v kt.Version, record []byte)) error
-	Redact    func(record []byte) []byte
+	// Redact returns what outlasts an erasure of a version's record, given any of its label's fronts. It must leave
+	// the record as it is, and return an equal one if that was already redacted.
+	Redact func(front []byte, v kt.Version, record []byte) []byte
 
 	shape shape // tests make it small
 }

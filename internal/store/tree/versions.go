@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -67,8 +68,9 @@ func cutCounted(b []byte) (counted, rest []byte) {
 // labelVersions is the earlier versions of one label at one size. Its methods must run under checked.Catch.
 type labelVersions struct {
 	shard  *frontShard
-	redact func(record []byte) []byte
+	redact func(front []byte, v kt.Version, record []byte) []byte
 	hash   epoch.LabelHash
+	front  []byte // the label's earliest that the shard has
 	stored versionIndex
 	fresh  []supersession // those that have records, in order of version
 	erased kt.Version     // the records below it are given only as redacted
@@ -88,7 +90,7 @@ func (l *labelVersions) loadSettled(t *Tree, s *frontShard, hash epoch.LabelHash
 	l.shard, l.redact, l.hash, l.fresh, l.erased = s, t.config.Redact, hash, l.fresh[:0], 0
 	for f := range s.freshOf(hash) {
 		did := parseSupersession(f.versions)
-		if kt.Size(f.entry) < settled {
+		if l.front = f.front; kt.Size(f.entry) < settled {
 			l.erased = max(l.erased, did.erased)
 		}
 		if kt.Size(f.entry) < size && len(did.records) > 0 {
@@ -99,7 +101,10 @@ func (l *labelVersions) loadSettled(t *Tree, s *frontShard, hash epoch.LabelHash
 	if _, withheld := t.withheld.Load(hash); withheld {
 		l.erased = allVersions
 	}
-	l.stored = parseIndex(s.stored(hash).versions)
+	stored := s.stored(hash)
+	if l.stored = parseIndex(stored.versions); stored.front != nil {
+		l.front = stored.front
+	}
 }
 
 // end returns the number after that of the last version which may have a record.
@@ -119,7 +124,7 @@ func (l *labelVersions) end() kt.Version {
 func (l *labelVersions) record(v kt.Version) (_ []byte, held bool) {
 	record, held := l.unredacted(v)
 	if held && v < l.erased {
-		return l.redact(record), true
+		return l.redact(l.front, v, record), true
 	}
 	return record, held
 }
@@ -278,7 +283,7 @@ func (t *Tree) mayHoldValues(s *frontShard, hash epoch.LabelHash) bool {
 	var label labelVersions
 	label.load(t, s, hash, MaxSize)
 	for v := range label.end() {
-		if record, held := label.unredacted(v); held && len(t.config.Redact(record)) < len(record) {
+		if record, held := label.unredacted(v); held && !bytes.Equal(label.redact(label.front, v, record), record) {
 			return true
 		}
 	}
