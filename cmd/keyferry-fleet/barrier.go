@@ -52,7 +52,7 @@ func (p *participant) readSpec(path string) (err error) {
 	case err != nil:
 		return err
 	case len(p.spec.Generators()) < 2:
-		return fmt.Errorf("%s needs a mirror on two machines or more, since those make the load", path)
+		return fmt.Errorf("%s needs a mirror or a load on two machines or more", path)
 	case !slices.Contains(p.spec.Machines(), p.index):
 		return fmt.Errorf("%s has nothing on machine %d", path, p.index)
 	}

@@ -28,6 +28,8 @@ func (a *app) drillCommands() *cobra.Command {
 		a.waveCommand(),
 		a.ownersCommand(),
 		a.overloadDrillCommand(),
+		a.stagesCommand(),
+		a.growthCommand(),
 		a.faultsCommand(),
 		a.recoveryCommand(),
 	)
@@ -58,6 +60,8 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.Scale, "scale", 0.001, "the size, as a fraction of 40 million accounts and 200,000 lookups a second")
 	f.Uint64Var(&f.Seed, "seed", 1, "the seed of the accounts, the traffic and the faults")
 	f.Uint64Var((*uint64)(&f.Heads), "heads", 0, "own cluster: heads in the old log's past (default 47.3 million times the scale)")
+	f.BoolVar(&f.People.Grown, "grown", false, "end the past with a week at the usual rate of updates, for 50 versions an account in place of 5")
+	f.UintVar(&f.People.Each, "versions", 0, "give every account so many past versions, in place of a skewed number")
 	f.DurationVar(&f.Calm, "calm", d.calm, "how long the load runs with nothing else going on")
 	f.Float64Var(&f.Mix.Lookups, "lookups", 0, "lookups a second, by all shards together (default 200,000 times the scale)")
 	f.Float64Var(&f.Mix.Updates, "updates", 0, "updates a second (default 3,000 times the scale)")
@@ -71,7 +75,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	// --aim, --probe, --scatter and --audited make a drill meet rarer paths, and have found bugs that the usual load missed.
 	// They are off because that load is the customer's. Turn them on to check correctness. See journal/independent-check.md.
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
-	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move")
+	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move, or after the log has grown")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
 	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
@@ -97,7 +101,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 
 // complete works out what the command line left unsaid.
 func (f *drillFlags) complete() error {
-	if err := population.CheckScale(f.Scale); err != nil {
+	if err := cmp.Or(population.CheckScale(f.Scale), population.CheckEach(f.People.Each)); err != nil {
 		return err
 	}
 	f.populate()
@@ -130,7 +134,7 @@ func (f *drillFlags) complete() error {
 
 // populate makes the accounts and the past of the scale.
 func (f *drillFlags) populate() {
-	f.People = population.New(f.Seed, f.Scale)
+	f.People.Seed, f.People.Accounts = f.Seed, population.New(f.Seed, f.Scale).Accounts
 	fill(f, "heads", &f.Heads, kt.Size(math.Ceil(f.Scale*float64(past.FullHeads))))
 }
 

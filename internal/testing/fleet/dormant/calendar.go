@@ -38,8 +38,9 @@ func (c *calendar) ago(d time.Duration) time.Time {
 
 // versions returns how many an account had in a head of the past.
 func (c *calendar) versions(a population.Account, head kt.Timestamp) int {
-	return sort.Search(c.people.Versions(a), func(v int) bool {
-		return c.start+kt.Timestamp(1000*c.people.Second(a, kt.Version(v))) > head
+	schedule := c.people.Schedule(a)
+	return sort.Search(schedule.Versions, func(v int) bool {
+		return c.start+kt.Timestamp(1000*schedule.Second(kt.Version(v))) > head
 	})
 }
 

@@ -75,7 +75,7 @@ func TestOnlyATrueReportPasses(t *testing.T) {
 
 func TestAPastAnswerMustHaveTheVersionOfItsMoment(t *testing.T) {
 	c, account := &calendar{people: people, start: 5000}, accountWith(3)
-	written := c.start + kt.Timestamp(1000*people.Second(account, 1))
+	written := c.start + kt.Timestamp(1000*people.Schedule(account).Second(1))
 	answer := &client.Answer{Label: people.Label(account), Found: true, Version: 1, Value: people.Value(account, 1)}
 	for at, right := range map[kt.Timestamp]bool{c.start: false, written - 1: false, written: true, written + 1: true} {
 		if err := c.checkPast(answer, &past.Moment{Timestamp: at}); (err == nil) != right {
@@ -87,7 +87,7 @@ func TestAPastAnswerMustHaveTheVersionOfItsMoment(t *testing.T) {
 func TestAContactIsLookedUpForAWindowAfterItChanges(t *testing.T) {
 	const week, start = 7 * 24 * 3600 * 1000, 1 << 40
 	c, a := calendar{people: people, start: start, window: week}, accountWith(1)
-	born := start + kt.Timestamp(1000*people.Second(a, 0))
+	born := start + kt.Timestamp(1000*people.Schedule(a).Second(0))
 	for head, want := range map[kt.Timestamp]bool{born - 1: false, born: true, born + week - 1: true, born + week: false} {
 		if c.changedLately(a, head) != want {
 			t.Errorf("%d ms after its only version, it must be %t", head-born, want)

@@ -33,6 +33,8 @@ type Scenario struct {
 	Retires bool
 	// Abandons says that it is recovered from instead. The load cannot follow that, so Play checks the labels.
 	Abandons bool
+	// ChecksUnwritten has labels that nobody wrote checked too, as they are after a move.
+	ChecksUnwritten bool
 }
 
 // Config describes a drill.
@@ -136,7 +138,7 @@ func (d *Drill) playAndCheck(ctx, interrupt context.Context, scenario *Scenario)
 		return err
 	}
 	var unwritten float64
-	if !d.moveBegan.IsZero() {
+	if !d.moveBegan.IsZero() || scenario.ChecksUnwritten {
 		unwritten = d.CheckShare
 	}
 	return errors.Join(err, d.Audit(ctx, d.Phones, d.Traffic.Labels(unwritten)))

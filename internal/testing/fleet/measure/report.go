@@ -48,6 +48,7 @@ type Report struct {
 	WriteGap     float64 `json:"write_gap_s,omitempty"`
 
 	*Overload
+	*Growth
 
 	Wave   *WaveReport `json:"wave,omitempty"`
 	WarmUp *Summary    `json:"warm_up,omitempty"`
@@ -59,6 +60,7 @@ type Report struct {
 	Calm        *Summary      `json:"calm,omitempty"`
 	InFaults    *Summary      `json:"during_faults,omitempty"`
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
+	Stages      []StageReport `json:"stages,omitempty"`
 	Faults      []FaultReport `json:"faults,omitempty"`
 
 	Machines map[string]float64 `json:"machine_cores,omitempty"`
@@ -143,7 +145,8 @@ func (r *Run) Report() *Report {
 	}
 	r.reportServers(report)
 	r.reportWaveTimes(report)
-	report.Overload = overload(r.Strikes)
+	r.reportStages(report)
+	report.Overload, report.Growth = overload(r.Strikes), r.Growth
 	if report.InWave != nil {
 		r.reportWaveCost(report)
 	}

@@ -57,6 +57,10 @@ type Run struct {
 	// Strikes are those of an overload drill, which has one shard.
 	Strikes []Strike `json:"-"`
 
+	// Growth is likewise that of a growth drill. Stages are the same in every shard that has reached them.
+	Growth *Growth `json:"-"`
+	Stages []Stage `json:"stages,omitempty"`
+
 	CheckTook time.Duration `json:"check_took"`
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
@@ -91,6 +95,7 @@ func (r *Run) Merge(other *Run) error {
 	}
 	r.WarmUp.merge(&other.WarmUp)
 	r.Faults = append(r.Faults, other.Faults...)
+	r.Stages = append(r.Stages, other.Stages[min(len(r.Stages), len(other.Stages)):]...)
 	r.Moving, r.Waving = r.Moving.union(other.Moving), r.Waving.union(other.Waving)
 	r.Violations += other.Violations
 	r.describe(other.Examples...)

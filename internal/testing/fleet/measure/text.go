@@ -19,6 +19,7 @@ func (r *Report) String() string {
 	r.printCosts(line)
 	r.printEvents(line)
 	r.printStrikes(line)
+	r.printGrowth(line)
 	return b.String()
 }
 

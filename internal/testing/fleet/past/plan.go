@@ -44,9 +44,10 @@ func Generated(people population.Population, heads kt.Size, end time.Time) Plan 
 	start := timestamp(end) - span
 	return Plan{Even(heads, end), int(people.Accounts), func(i int) History {
 		account := population.Account(i)
-		h := History{people.Label(account), make([]Version, people.Versions(account))}
+		schedule := people.Schedule(account)
+		h := History{people.Label(account), make([]Version, schedule.Versions)}
 		for v := range h.Versions {
-			written := start + kt.Timestamp(1000*people.Second(account, kt.Version(v)))
+			written := start + kt.Timestamp(1000*schedule.Second(kt.Version(v)))
 			h.Versions[v] = Version{written, people.Value(account, population.Serial(v))}
 		}
 		return h

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -18,7 +19,8 @@ const (
 	// PastSeconds is the length of the old log's history: 18 months.
 	PastSeconds = 47_304_000
 	// MaxVersions is the most past versions that an account has.
-	MaxVersions = 8000
+	MaxVersions = quietMost + weekMost
+	quietMost   = 8000
 )
 
 // Account numbers a label. The accounts below Population.Accounts exist from the start.
@@ -32,6 +34,18 @@ type Population struct {
 	// Veterans is how many of the last accounts have VeteranVersions, spread over the whole past.
 	// A small directory may otherwise have no account with thousands.
 	Veterans Account
+	// Each, unless it is zero, is how many versions every account has, before any busy week. See CheckEach.
+	Each uint
+	// Grown ends the past with a busy week, which brings the mean from 5 versions to 50.
+	Grown bool
+}
+
+// CheckEach refuses more versions than a population's Each can be.
+func CheckEach(versions uint) error {
+	if versions > quietMost {
+		return fmt.Errorf("an account can be given at most %d versions", quietMost)
+	}
+	return nil
 }
 
 // VeteranVersions is how many past versions each of a population's Veterans has.
@@ -66,28 +80,55 @@ func AccountOf(label []byte) Account {
 	return Account(a)
 }
 
-// Versions returns how many versions an account has in the past. The count follows a Lomax
+// Versions returns how many versions an account has in the past.
+func (p Population) Versions(a Account) int { return p.quietVersions(a) + p.weekVersions(a) }
+
+// quietVersions returns how many of those come before any busy week. The count follows a Lomax
 // distribution with mean 5: about one account in 10,000 has over a thousand.
-func (p Population) Versions(a Account) int {
+func (p Population) quietVersions(a Account) int {
 	if p.isVeteran(a) {
 		return VeteranVersions
+	} else if p.Each > 0 {
+		return int(p.Each)
 	}
 	const shape, scale = 1.5, 2.26
 	extra := scale * (math.Pow(unit(p.draw(a, aboutVersions, 0)), -1/shape) - 1)
-	return 1 + int(min(extra, MaxVersions-1))
+	return 1 + int(min(extra, quietMost-1))
 }
 
-// Second returns when a past version was written, counted from the start of the past.
-// It is below PastSeconds, and rises strictly with the version.
-func (p Population) Second(a Account, v kt.Version) uint64 {
-	const leastGap = 600 // on average, between one account's versions
-	versions := uint64(p.Versions(a))
-	birth := p.draw(a, aboutBirth, 0) % (PastSeconds - versions*leastGap)
-	if p.isVeteran(a) {
-		birth = 0
+// Schedule says when one account's past versions were written.
+type Schedule struct {
+	Versions int
+
+	people      Population
+	account     Account
+	quiet       uint64 // versions before any busy week
+	birth, slot uint64 // each of those is written in a slot of its own, from birth on
+}
+
+// Schedule returns an account's.
+func (p Population) Schedule(a Account) Schedule {
+	const leastGap = 600 // on average, between one account's quiet versions
+	s, end := Schedule{people: p, account: a, quiet: uint64(p.quietVersions(a))}, uint64(PastSeconds)
+	if p.Grown {
+		end -= weekSeconds
 	}
-	slot := (PastSeconds - birth) / versions
-	return birth + uint64(v)*slot + p.draw(a, aboutTime, uint64(v))%slot
+	if !p.isVeteran(a) && p.Each == 0 {
+		s.birth = p.draw(a, aboutBirth, 0) % (end - s.quiet*leastGap)
+	}
+	s.Versions, s.slot = int(s.quiet)+p.weekVersions(a), (end-s.birth)/s.quiet
+	return s
+}
+
+// Second returns when a version was written, counted from the start of the past.
+// It is below PastSeconds, and rises strictly with the version.
+func (s Schedule) Second(v kt.Version) uint64 {
+	first, slot, nth := s.birth, s.slot, uint64(v)
+	if nth >= s.quiet {
+		first, slot, nth = PastSeconds-weekSeconds, weekSeconds/(uint64(s.Versions)-s.quiet), nth-s.quiet
+		first += s.people.draw(s.account, aboutBirth, 1) % (1 + weekSeconds%(uint64(s.Versions)-s.quiet)) // so the spare seconds are not all at the end
+	}
+	return first + nth*slot + s.people.draw(s.account, aboutTime, uint64(v))%slot
 }
 
 // subject keeps the draws about one account independent of each other.

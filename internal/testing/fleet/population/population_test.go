@@ -24,13 +24,46 @@ func TestVersionsHaveMeanFiveAndALongTail(t *testing.T) {
 }
 
 func TestVersionsAreWrittenInOrderWithinThePast(t *testing.T) {
-	p := New(2, 0.0005)
-	for a := range p.Accounts {
-		for v := range kt.Version(p.Versions(a)) {
-			if at := p.Second(a, v); at >= PastSeconds || v > 0 && at <= p.Second(a, v-1) {
-				t.Fatalf("account %d, version %d: second %d", a, v, at)
+	for _, p := range []Population{New(2, 0.0005), {Accounts: 20_000, Grown: true}, {Accounts: 5, Each: quietMost, Grown: true}} {
+		for a := range p.Accounts {
+			s := p.Schedule(a)
+			for v := range kt.Version(p.Versions(a)) {
+				if at := s.Second(v); at >= PastSeconds || v > 0 && at <= s.Second(v-1) || !Serial(v).Past() {
+					t.Fatalf("account %d, version %d: second %d", a, v, at)
+				}
 			}
 		}
+	}
+}
+
+func TestAGrownPastEndsWithAWeekAtTheFullRate(t *testing.T) {
+	const scale, day = 0.001, 24 * 60 * 60
+	p, perDay := New(5, scale), map[uint64]float64{}
+	p.Grown = true
+	for a := range p.Accounts {
+		s := p.Schedule(a)
+		for v := range kt.Version(s.Versions) {
+			perDay[(PastSeconds-1-s.Second(v))/day]++
+		}
+	}
+	for ago := range uint64(8) {
+		if rate := perDay[ago] / day / scale; ago < 7 && math.Abs(rate-3000) > 60 || ago == 7 && rate > 100 {
+			t.Errorf("%d days before the end there are %.0f updates a second", ago, rate)
+		}
+	}
+	if first, ratio := p.weekVersions(0), float64(p.weekVersions(100))/float64(p.weekVersions(1000)); first != weekMost || math.Abs(ratio-math.Pow(10, 0.9)) > 0.1 {
+		t.Errorf("the busiest account gains %d versions, and the 100th %.2f times as many as the 1,000th", first, ratio)
+	}
+}
+
+func TestTheMeanValueSizeIsAsStated(t *testing.T) {
+	const draws = 1_000_000
+	total := 0
+	for i := range uint64(draws) {
+		total += valueSize(mix(i))
+	}
+	if mean := float64(total) / draws; math.Abs(mean-MeanValueSize) > 0.5 {
+		t.Errorf("it is %.1f", mean)
 	}
 }
 

@@ -30,6 +30,9 @@ func (p Population) Value(a Account, s Serial) []byte {
 	return value[:size]
 }
 
+// MeanValueSize is the mean length of a Value.
+const MeanValueSize = 141.5
+
 // valueSize is 100 to 150 bytes. One value in fifty holds many devices' keys, up to 3,000 bytes.
 func valueSize(draw uint64) int {
 	if draw%50 != 0 {

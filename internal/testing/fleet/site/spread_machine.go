@@ -28,8 +28,11 @@ type Machine struct {
 const NoMachine = -1
 
 // Prepare writes, under dir, the operator's folder and the bundles of the machine with the given
-// index. It is safe to repeat, also on a spec that has gained cells.
+// index. It is safe to repeat, also on a spec that has gained cells or replicas.
 func (s *Spec) Prepare(dir string, index int) (m *Machine, err error) {
+	if err := s.writeFirstRevision(dir); err != nil {
+		return nil, err
+	}
 	placed := s.place()
 	m = &Machine{Nodes: placed.on(index), spec: s}
 	m.measured, err = s.write(dir, placed, m.Nodes)
@@ -46,6 +49,20 @@ func (s *Spec) Prepare(dir string, index int) (m *Machine, err error) {
 		m.Cluster, m.Nodes = m.mirror, nodes
 	}
 	return m, err
+}
+
+// writeFirstRevision lets a machine that joins with an added replica number its revisions as the others do.
+func (s *Spec) writeFirstRevision(dir string) error {
+	if deploy.Exists(dir) || s.Old.Added.Count+s.New.Added.Count == 0 {
+		return nil
+	}
+	first := *s
+	first.Old.Added, first.New.Added = Group{}, Group{}
+	cluster, err := first.write(dir, first.place(), nil)
+	if err == nil {
+		cluster.Close()
+	}
+	return err
 }
 
 // MirrorDir returns where the mirror's deployment is kept beside the cluster's, or "" if there is none.

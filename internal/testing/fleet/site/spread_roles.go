@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"slices"
@@ -12,9 +13,10 @@ func (s *Spec) host(machine int) string {
 	return strings.ReplaceAll(s.Host, "{}", strconv.Itoa(machine))
 }
 
-// Generators returns the machines that make the load, in the order of their shards. They are the mirror's machines.
+// Generators returns the machines that make the load, in the order of their shards.
 func (s *Spec) Generators() (machines []int) {
-	for machine := s.Mirror.Machines[0]; s.Mirror.Count > 0 && machine <= s.Mirror.Machines[1]; machine++ {
+	span := cmp.Or(s.Load, s.Mirror.Machines)
+	for machine := span[0]; span != [2]int{} && machine <= span[1]; machine++ {
 		machines = append(machines, machine)
 	}
 	return machines
@@ -30,5 +32,5 @@ func (s *Spec) Machines() []int {
 // BarrierAddress is where the machines wait for each other. It is on the first generator, which no fault strikes,
 // at the port before that of [Machine.Echo].
 func (s *Spec) BarrierAddress() string {
-	return net.JoinHostPort(s.host(s.Mirror.Machines[0]), strconv.Itoa(s.FirstPort-2))
+	return net.JoinHostPort(s.host(s.Generators()[0]), strconv.Itoa(s.FirstPort-2))
 }

@@ -31,6 +31,7 @@ type Spec struct {
 	Suite   kt.Suite  `toml:"suite"` // of the old log
 	Heads   kt.Size   `toml:"heads"`
 	PastEnd time.Time `toml:"past_end"`
+	Grown   bool      `toml:"grown"` // see population.Population
 
 	// Host is a machine's name, with {} in place of its index.
 	Host          string          `toml:"host"`
@@ -46,6 +47,8 @@ type Spec struct {
 	// Mirror, if it has a count, is the replicas of a second deployment with the same keys and the same past, on
 	// machines of its own. They build that past, and devices are made in it. No measured node knows of them.
 	Mirror Group `toml:"mirror"`
+	// Load is the first and the last of the machines that make the load, if there is no mirror whose machines would.
+	Load [2]int `toml:"load"`
 }
 
 // LogSpec places one log's nodes.
@@ -55,6 +58,7 @@ type LogSpec struct {
 	Followers  int   `toml:"followers"`
 	Sequencers Group `toml:"sequencers"`
 	Replicas   Group `toml:"replicas"`
+	Added      Group `toml:"added"`   // replicas that have joined the first cell since the log was built
 	Lookups    Group `toml:"lookups"` // that serve only this log
 	Movers     Group `toml:"movers"`
 	Witnesses  Group `toml:"witnesses"`
@@ -110,21 +114,23 @@ func (s *Spec) check() error {
 	switch {
 	case s.Host == "":
 		return errors.New(`it needs a host, such as "machine{}"`)
+	case s.Mirror.Count > 0 && s.Load != [2]int{}:
+		return errors.New("the mirror's machines make the load, so it cannot have a load too")
 	case s.PastEnd.IsZero():
 		return errors.New("it needs a past_end, such as 2027-01-04T12:00:00Z, so that all machines build the same past")
 	}
 	return cmp.Or(population.CheckScale(s.Scale), s.Old.check("old"), s.New.check("new"), (&LogSpec{Cells: 1, Replicas: s.Mirror}).check("mirror"),
-		(&LogSpec{Lookups: s.Lookups}).check("lookups"))
+		(&LogSpec{Lookups: s.Lookups}).check("lookups"), (&LogSpec{Replicas: Group{Machines: s.Load}}).check("load"))
 }
 
 func (l *LogSpec) check(name string) error {
 	cells := l.Cells + l.Followers
-	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Sequencers.Count, l.Lookups.Count, l.Movers.Count, l.Witnesses.Count} {
+	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Added.Count, l.Sequencers.Count, l.Lookups.Count, l.Movers.Count, l.Witnesses.Count} {
 		if n < 0 || n > maxNodes {
 			return fmt.Errorf("%s: a count must be between 0 and %d", name, maxNodes)
 		}
 	}
-	for _, g := range []Group{l.Sequencers, l.Replicas, l.Lookups, l.Movers, l.Witnesses, l.Auditor} {
+	for _, g := range []Group{l.Sequencers, l.Replicas, l.Added, l.Lookups, l.Movers, l.Witnesses, l.Auditor} {
 		if first, last := g.Machines[0], g.Machines[1]; first < 0 || last < first || last > maxMachines {
 			return fmt.Errorf("%s: machines is [first, last], not %v", name, g.Machines)
 		}
@@ -133,7 +139,11 @@ func (l *LogSpec) check(name string) error {
 }
 
 // People returns the accounts that the old log starts with.
-func (s *Spec) People() population.Population { return population.New(s.Seed, s.Scale) }
+func (s *Spec) People() population.Population {
+	people := population.New(s.Seed, s.Scale)
+	people.Grown = s.Grown
+	return people
+}
 
 // placement is a cluster file, and the machine of each of its nodes.
 type placement struct {
@@ -164,7 +174,20 @@ func (s *Spec) place() *placement {
 			p.deal(s, []*deploy.NodeSpec{auditor}, l.Auditor, false)
 		}
 	}
+	p.widen(s, p.Logs[0], s.Old.Added)
+	p.widen(s, p.Logs[1], s.New.Added)
 	return p
+}
+
+// widen adds replicas to a log's first cell. It spreads them evenly among the others, so that few partitions change hands.
+func (p *placement) widen(s *Spec, log *deploy.LogSpec, g Group) {
+	cell, added := log.Cells[0], make([]*deploy.NodeSpec, g.Count)
+	before := len(cell.Replicas)
+	for i := range added {
+		added[i] = &deploy.NodeSpec{Name: fmt.Sprintf("%s-%s-%d", log.Name, cell.Name, before+i+1)}
+		cell.Replicas = slices.Insert(cell.Replicas, i+(before*(2*i+1)+g.Count)/(2*g.Count), added[i])
+	}
+	p.deal(s, added, g, true)
 }
 
 // placeMirror returns one cell of the old log, with a sequencer and a witness. Its new log is never started.
