@@ -15,28 +15,40 @@ import (
 const (
 	scrubRate = 2 << 20 // bytes a second
 	scrubRest = 30 * time.Second
+	// On a slow or busy machine, a scrub rests scrubLeisure times as long as it has worked. It keeps one part in scrubSlowest of its rate.
+	scrubLeisure, scrubSlowest = 50, 8
 )
 
 func (s *Store) keepScrubbing(ctx context.Context) error {
-	owed := time.Duration(0)
-	pace := func(bytes int) error {
-		owed += time.Duration(bytes) * time.Second / scrubRate
-		if owed < 100*time.Millisecond {
-			return nil
-		}
-		defer func() { owed = 0 }()
-		return host.Sleep(ctx, s.host, owed)
-	}
 	for {
 		if err := host.Sleep(ctx, s.host, scrubRest); err != nil {
 			return err
 		}
-		if err := s.scrub(pace); ctx.Err() != nil {
+		if err := s.scrub(scrubPace(ctx, s.host)); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			return s.fail(err)
 		}
 	}
+}
+
+// scrubPace returns the Pace of a scrub that starts now.
+func scrubPace(ctx context.Context, h host.Host) checked.Pace {
+	unrested, woke := 0, h.Uptime()
+	return func(bytes int) error {
+		if unrested += bytes; unrested < checked.ScrubStep/2 {
+			return nil
+		}
+		err := host.Sleep(ctx, h, restAfter(unrested, h.Uptime()-woke))
+		unrested, woke = 0, h.Uptime()
+		return err
+	}
+}
+
+// restAfter returns how long a scrub rests once it has taken some time over some bytes.
+func restAfter(bytes int, took time.Duration) time.Duration {
+	usual := time.Duration(bytes) * time.Second / scrubRate
+	return min(max(usual, scrubLeisure*took), scrubSlowest*usual)
 }
 
 // scrub verifies the checksums of every file.

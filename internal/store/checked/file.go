@@ -61,13 +61,16 @@ func Unpaced(int) error { return nil }
 // aligned pieces of this size as huge pages, which makes a random read cheaper.
 const Stretch = 2 << 20
 
+// ScrubStep is how much a scrub verifies at once. A read cannot be interrupted, so a server
+// of one slow core applies no epoch and answers no lookup until the step has ended.
+const ScrubStep = 64 << 10
+
 // Scrub reads a file that ends in Writer.Sum, and verifies that.
 func Scrub(file host.File, name string, size int64, pace Pace) error {
-	buf, sum := Borrow(), uint32(0)
-	defer buf.Return()
+	buf, sum := make([]byte, ScrubStep), uint32(0)
 	end := max(size-Overhead, 0)
-	for at := int64(0); at < end; at += Stretch {
-		part := buf[:min(end-at, Stretch)]
+	for at := int64(0); at < end; at += ScrubStep {
+		part := buf[:min(end-at, ScrubStep)]
 		if err := Read(file, name, part, at); err != nil {
 			return err
 		}
@@ -79,7 +82,7 @@ func Scrub(file host.File, name string, size int64, pace Pace) error {
 	if err := Read(file, name, buf[:Overhead], end); err != nil {
 		return err
 	}
-	if sum != binary.LittleEndian.Uint32(buf[:]) {
+	if sum != binary.LittleEndian.Uint32(buf) {
 		return Damaged("%s has a wrong checksum", name)
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -78,27 +77,4 @@ func (erasures Erasures) blank(e *epoch.Epoch) (changed bool) {
 		}
 	}
 	return changed
-}
-
-// Scrub verifies every segment. Unlike the rest of the upkeep, it may run in any task.
-func (j *Journal) Scrub(pace checked.Pace) error {
-	for _, s := range j.list() {
-		if _, err := s.reread(); err != nil && j.holds(&s) {
-			return err
-		}
-		if err := pace(int(s.end)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// holds reports whether a segment's file was neither dropped nor replaced.
-func (j *Journal) holds(s *segment) bool {
-	for _, held := range j.list() {
-		if held.file == s.file {
-			return true
-		}
-	}
-	return false
 }

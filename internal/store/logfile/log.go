@@ -207,7 +207,7 @@ func (l *Log) Verify(size kt.Size, pace checked.Pace) (kt.Hash, error) {
 	var expected []byte
 	err := l.checkHeader()
 	for err == nil && e.size < size {
-		entries, raw, readErr := l.entries(e.size, min(e.size+kt.Size(checked.Stretch/entrySize), size))
+		entries, raw, readErr := l.entries(e.size, min(e.size+kt.Size(checked.ScrubStep/entrySize), size))
 		if readErr != nil {
 			return kt.Hash{}, readErr
 		}
