@@ -32,8 +32,6 @@ const dueInADay, dueInYears = 0, 1
 // traceService is what the account service has been asked for, and has written.
 type traceService struct {
 	outbox    []string
-	newest    string                   // the last value that was asked for
-	activeIn  int                      // the era of the last request or write
 	suspect   int                      // how many values of the outbox were there when an unexpected version was written
 	excused   map[placedVersion]bool   // the versions that the owner was expecting
 	unexcused map[placedVersion]string // the others, until it is told of them
@@ -68,7 +66,6 @@ func (w *traceWorld) expect(m traceMove) string {
 		}
 	}
 	w.known, w.outbox = append(w.known, knownValue{value: value}), append(w.outbox, value)
-	w.newest, w.activeIn = value, w.era()
 	return fmt.Sprintf("the owner expects %q within %.0f days", value, within.Hours()/24)
 }
 
@@ -89,10 +86,9 @@ func (w *traceWorld) publish(m traceMove) string {
 	at, asked := placedVersion{l.Config.Hash(), kt.Version(l.Count([]byte(tracedLabel)))}, slices.Index(w.outbox, value)
 	if asked >= w.suspect {
 		w.excused[at] = true
-	} else if !w.lostAllBut(value) {
+	} else {
 		w.unexcused[at] = value
 	}
-	w.activeIn = w.era()
 	if w.outbox, w.suspect = w.outbox[asked+1:], max(w.suspect-asked-1, 0); asked < 0 {
 		w.suspect = len(w.outbox)
 	}
@@ -102,12 +98,6 @@ func (w *traceWorld) publish(m traceMove) string {
 		p.busy.overlapped = true
 	}
 	return fmt.Sprintf("the account service writes %q", value)
-}
-
-// lostAllBut reports whether a value is the newest that the owner expects, and the service's first since a recovery from a backup.
-// Whatever went before it may have been lost unread, and the owner then sees just what an honest service would have shown it.
-func (w *traceWorld) lostAllBut(value string) bool {
-	return value == w.newest && w.lossy && w.activeIn < w.era()
 }
 
 // judgeChange is shown each change that Monitor reports. Where no log is gone, nothing casts doubt on an honest service.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
@@ -12,10 +14,28 @@ import (
 
 // OwnNew starts to watch the label of a new account from version 0. Own takes the first value that it finds on trust, but after
 // OwnNew, Monitor reports every version that the device neither wrote nor expected, even one that is already there.
-// It makes no request, and may be repeated. It fails if the device already owns the label from a later version.
+// It may be repeated. It fails if the device already owns the label from a later version.
+//
+// The first call asks which logs have retired or been left by a recovery, and succeeds with no token and no network. If the device
+// hears of such a log only later, Monitor reports even an expected first value, since that log may have held its revocation.
 func (c *Client) OwnNew(ctx context.Context, label []byte) error {
-	now := timestampOf(c.d.options.Runtime.Now())
-	return c.d.store(ctx, label, func(s *state.State) error { return state.OwnNew(s, label, now) })
+	if checkLabel(label) == nil && read(c.d, func(s *state.State) bool { return s.Accounts[string(label)] == nil }) {
+		findEndedLogs(ctx, c.d)
+	}
+	return c.d.store(ctx, label, func(s *state.State) error { return state.OwnNew(s, label) })
+}
+
+// findEndedLogs follows the latest notice of a recovery, and takes each log that is gone from its archive.
+// A failure only costs an excuse, and an alarm is stored for Monitor to report.
+func findEndedLogs(ctx context.Context, d *device) {
+	_, _ = guarded(ctx, d, pollAfterFailure, func(ctx context.Context) (_ struct{}, err error) {
+		for log := 0; log < d.logs() && err == nil; log++ {
+			if l, _ := d.snapshot(log); !l.Stands() {
+				err = ignoreRetired(d.work(ctx, log, fetch.Lookup, monitor.Head()))
+			}
+		}
+		return struct{}{}, err
+	})
 }
 
 // Expect says that the account service is about to be asked to write a value to a label which this device owns. It makes no

@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -44,6 +46,7 @@ func (p *phone) hears() (heard []string) {
 
 // In a story, ?X expects a value within a day, +X has the service write it, =X has the phone write it, and -X withdraws it.
 // The phone restarts after every step. It has seen the label with the value A, unless the story has it sign up.
+// Its clock is 20 days fast from "fast" until it has signed up. "restore" is a recovery that loses all since "backup".
 func TestExpectations(t *testing.T) {
 	for story, want := range map[string]string{
 		"?B +B":                                       "",
@@ -89,7 +92,14 @@ func TestExpectations(t *testing.T) {
 		"?B +B month migrate retire":                  "B",
 		"?B +B +A migrate retire +B":                  "B",
 		"?B =X migrate retire +B":                     "B",
-		"?B recover +B wait":                          "",
+		"?B recover +B wait":                          "B",
+		"recover monitor ?B +B wait":                  "",
+		"?B backup +B +C restore +B":                  "B",
+		"new ?A backup +A +C restore +A":              "A",
+		"fast new ?A +A +T +A migrate retire":         "A",
+		"fast new ?A backup +A +C restore +A":         "A",
+		"migrate retire offline new ?A online +A":     "A",
+		"offline new ?A online +A wait":               "",
 		"?B ?C recover +B +C":                         "B C",
 		"?B hour ?B +B monitor +T wait":               "T",
 		"new ?B +B +T +B recover":                     "B",
@@ -100,7 +110,7 @@ func TestExpectations(t *testing.T) {
 		"?B recover wait":                             "!",
 		"?B +B wait recover":                          "B",
 		"?B =X recover +B":                            "B",
-		"migrate +B monitor ?C recover monitor +C":    "B",
+		"migrate +B monitor ?C recover monitor +C":    "B C",
 		"new ?A +A wait":                              "",
 		"+A month new ?A wait":                        "",
 		"+T +A month new ?A":                          "T A",
@@ -133,7 +143,15 @@ func TestExpectations(t *testing.T) {
 }
 
 func tellExpectations(t *testing.T, d *directory, story string) (heard []string) {
-	p := d.phone(withRecoveryKey)
+	var fast time.Duration
+	var backup *directory
+	var archive fstest.MapFS
+	unreachable := func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
+		return nil, errors.New("no network")
+	}
+	p := d.phone(withRecoveryKey, func(o *client.Options) {
+		o.Runtime = dated{client.SystemRuntime(), func() time.Time { return d.now().Add(fast) }}
+	})
 	if !strings.Contains(story, "new") {
 		d.set("alice", "A")
 		p.own("alice")
@@ -145,8 +163,9 @@ func tellExpectations(t *testing.T, d *directory, story string) (heard []string)
 			"+" + value: func() { d.set("alice", value) },
 			"=" + value: func() { p.update("alice", value) },
 			"-" + value: func() { check(t, p.Unexpect(ctx, []byte("alice"), []byte(value))) },
-			"new":       func() { check(t, p.OwnNew(ctx, []byte("alice"))) },
+			"new":       func() { check(t, p.OwnNew(ctx, []byte("alice"))); fast = 0 },
 			"monitor":   func() { heard = append(heard, p.hears()...) },
+			"fast":      func() { fast = 20 * day },
 			"hour":      func() { d.pass(time.Hour, 1) },
 			"wait":      func() { d.sleep(2) },
 			"month":     func() { d.sleep(30) },
@@ -154,10 +173,30 @@ func tellExpectations(t *testing.T, d *directory, story string) (heard []string)
 			"migrate":   d.migrate,
 			"retire":    func() { d.retire(0) },
 			"recover":   func() { d.postNotice(*d.abandon(), offlineKey) },
+			"backup":    func() { backup = d.fork() },
+			"restore":   func() { d = backup; p.recoverTo(backup) },
+			"offline":   func() { archive, d.files, p.network = d.files, nil, unreachable },
+			"online":    func() { d.files, p.network = archive, nil },
 		}[word]()
 		p.restart()
 	}
 	return heard
+}
+
+func TestASignUpAfterARetirementNeedsNoToken(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.migrate()
+		d.retire(0)
+		p := d.phone(func(o *client.Options) {
+			o.Tokens = func(context.Context, []byte) (string, error) { return "", errors.New("no account yet") }
+		})
+		check(t, p.OwnNew(ctx, []byte("alice")))
+		p.await("first")
+		d.set("alice", "first")
+		if p.tune = nil; len(p.hears()) > 0 {
+			t.Error("the owner was told of its own first value")
+		}
+	})
 }
 
 // testdata/state-7-claim is from a client that had no expectations. It died while it held "theirs" as a claim.

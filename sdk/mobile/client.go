@@ -134,7 +134,8 @@ func (c *Client) Own(call *Call, label []byte) (*Answer, error) {
 	return answered(c.client.Own(call.context(), own(label)))
 }
 
-// OwnNew starts watching a new account's label from version 0, so that no first value is taken on trust. It makes no request.
+// OwnNew starts watching a new account's label from version 0, so that no first value is taken on trust.
+// It may wait for the network, and succeeds without it.
 func (c *Client) OwnNew(label []byte) error { return c.client.OwnNew(context.Background(), own(label)) }
 
 // Expect stores that the account service is about to be asked to write a value to an owned label. Monitor then does not report it

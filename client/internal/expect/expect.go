@@ -9,6 +9,7 @@ package expect
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"keyferry.example/keyferry/client/internal/update"
@@ -129,22 +130,13 @@ func (s *State) Expire(current update.Content, at kt.Timestamp) (missed bool) {
 	return due > held
 }
 
-// Lose is for a recovery, which may have lost any expected version. Only the newest expectation keeps its excuse.
-func (s *State) Lose() {
-	if len(s.all) > 0 {
-		s.supersede(len(s.all) - 1)
-	}
-}
+// Lose is for a recovery, which may have lost any expected version and its revocation too. No expectation keeps its excuse.
+func (s *State) Lose() { s.Overtake(update.Place{Log: math.MaxInt}) }
 
-// endThrough ends the expectation at an index, and those before it. It leaves s.all unshared.
+// endThrough ends the expectation at an index and those before it, and takes the excuse from the other values among them.
+// It leaves s.all unshared.
 func (s *State) endThrough(last int) {
-	s.supersede(last)
-	s.ended = last + 1
-}
-
-// supersede takes the excuse from the other values that were expected before the one at an index.
-func (s *State) supersede(last int) {
-	s.all = slices.Clone(s.all)
+	s.all, s.ended = slices.Clone(s.all), last+1
 	for i, e := range s.all[:last] {
 		s.all[i].Overtaken = e.Overtaken || e.Digest != s.all[last].Digest
 	}

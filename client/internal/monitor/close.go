@@ -8,7 +8,6 @@ import (
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt/archive"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 // How a device finishes with a log: by closing it, or by leaving it to its archive. Either may leave a caveat.
@@ -181,9 +180,6 @@ func Retire(s *state.State, l *state.Log, files *archive.Archive) error {
 		return err
 	}
 	l.Retired, l.SealExamined, l.Announced = true, true, l.Announced || files.Announced
-	if _, seal, err := chain.TopicSealed.ReadKept(l.Verifier, l.ID, files.Seal); err == nil {
-		l.Cache.SealedAt = seal.View.Timestamp()
-	}
 	if l.History == state.Open {
 		l.History = state.Unverified
 	}

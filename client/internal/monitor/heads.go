@@ -20,6 +20,9 @@ func (*latestHead) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	return r.Log.Verifier.Head(r.Basis, reply.Body)
 }
 
+// Head asks a log for its latest head, which needs no token.
+func Head() Task { return once(func(r *Round) { r.ask(new(latestHead)) }) }
+
 // link asks for proof that the round's head extends a bare one. Another question must tie that head to the device's view.
 type link struct {
 	about

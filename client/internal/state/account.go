@@ -28,8 +28,6 @@ type Account struct {
 	Writes update.State
 	// Expected has the values that the device expects its account service to write.
 	Expected expect.State
-	// Created is the device's time when it took the account for a new one, or zero if it never did.
-	Created kt.Timestamp
 }
 
 // Track is the duty to monitor an account in one log. It ends when that log is closed.
@@ -176,7 +174,7 @@ func (a *Account) Untouched() bool {
 }
 
 // past returns an account once a log is gone. If it lived there it keeps its track, in case the
-// log comes back, unless the device had yet to start from anything that the log showed, or the account is newer than its seal.
+// log comes back, unless the device had yet to start from anything that the log showed.
 func (s *State) past(a *Account, l *Log) *Account {
 	a, log := a.Clone(), l.Index
 	a.Writes.Pass(log)
@@ -209,12 +207,11 @@ func (s *State) past(a *Account, l *Log) *Account {
 	}
 	a.Home().Copy = CopySkipped
 	a.Leave(chain.Tombstone{}, CopyPossible)
-	absent := a.Last.Kind == update.Absent
-	if createdLater := absent && l.Cache.SealedAt > 0 && a.Created >= l.Cache.SealedAt; !a.Settled || createdLater {
+	if !a.Settled {
 		a.Drop(log)
 		return a
 	}
-	if a.Home().AfterGap = true; absent && l.Retired { // no copy will vouch for what the log held
+	if a.Home().AfterGap = true; a.Last.Kind == update.Absent && l.Retired { // no copy will vouch for what the log held
 		a.Expected.Overtake(update.Place{Log: log + 1, Versions: 1})
 	}
 	return a

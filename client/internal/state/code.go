@@ -134,7 +134,7 @@ func (a *Account) Code(c *wire.Codec) {
 
 func (a *Account) codeFormat8(c *wire.Codec) {
 	a.Expected.Code(c)
-	wire.Uint(c, &a.Created)
+	wire.Uint(c, new(uint64)) // unused
 	for i := range a.Tracks {
 		t := &a.Tracks[i]
 		c.Bool(&t.AfterGap)

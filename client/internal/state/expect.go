@@ -8,7 +8,7 @@ import (
 )
 
 // OwnNew owns a label as if the device had seen it absent before the first entry of the first log that may hold it.
-func OwnNew(s *State, label []byte, now kt.Timestamp) error {
+func OwnNew(s *State, label []byte) error {
 	if a := s.Accounts[string(label)]; a != nil && a.Settled {
 		if a.Writes.Joined.Value.Versions > 0 {
 			return api.Errorf(api.Invalid, "this device already owns the label from a later version; disown it first")
@@ -21,7 +21,6 @@ func OwnNew(s *State, label []byte, now kt.Timestamp) error {
 	}
 	a, absence := NewAccount(label, log), update.Absence(log)
 	a.Home().FromZero, a.Settled, a.Last, a.Writes.Latest = true, true, absence.Content, absence
-	a.Created = now
 	a.Writes.Join(absence.Place)
 	s.SetAccount(a)
 	return nil

@@ -84,7 +84,6 @@ type Judged struct{ Seal, Receipt, Order bool }
 type Cache struct {
 	Unsealed    kt.Size          // the greatest size at which the log is proven to have no seal
 	ComparedIn  int              // the latest log whose copy of the record of the final head has been read
-	SealedAt    kt.Timestamp     // the time of the final head, once the archive has shown it
 	Replayed    bool             // a closing auditor has signed the final head
 	Unsupported error            // why the device cannot follow the successor
 	Uncompared  error            // why a comparison is still owed

@@ -91,7 +91,7 @@ export class Client {
     return this.#call("own", { label: bytes("label", label) }, options);
   }
 
-  /** Starts watching a new account's label from version 0, so that no first value is taken on trust. It makes no request. */
+  /** Starts watching a new account's label from version 0, so that no first value is taken on trust. It needs no token. */
   async ownNew(label: Bytes): Promise<void> {
     await this.#call("ownNew", { label: bytes("label", label) });
   }
