@@ -40,7 +40,8 @@ type kept struct {
 type closing struct {
 	body   []byte
 	server string // that gave it
-	agreed bool   // another server gave the same bytes, so it may be replayed
+	// until is the uptime at which replays end. It is zero unless another server gave the same bytes.
+	until time.Duration
 }
 
 func (k *kept) init(sealLabel, successorLabel []byte) {
@@ -88,7 +89,7 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 		l.metrics.seals.misses.Inc()
 	}
 	if k.isClosing(q) {
-		if held, _ := k.closings.Get(string(q.Body)); held.agreed {
+		if held, _ := k.closings.Get(string(q.Body)); l.Host.Uptime() < held.until {
 			l.metrics.closings.hits.Inc()
 			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
 		}
@@ -112,13 +113,20 @@ func (k *kept) isClosing(q *query.Query) bool {
 }
 
 // remember keeps a server's reply if it is such a closing. Two servers must agree on it, or one's fault would reach
-// every returning phone, and outlast that server. A log's only server must agree with itself.
+// every returning phone. A log's only server must agree with itself. Both servers may have passed the question on to
+// one faulty holder, so an agreement lasts for one Lease, and must then be reached afresh.
 func (k *kept) remember(l *log, q *query.Query, reply *api.Reply, server string) {
 	if !k.isClosing(q) || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
 		return
 	}
-	if before, known := k.closings.Peek(string(q.Body)); !before.agreed {
-		second := known && (server != before.server || len(l.table.Load().servers) == 1)
-		k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), server, second && bytes.Equal(before.body, reply.Body)})
+	before, known := k.closings.Peek(string(q.Body))
+	now := l.Host.Uptime()
+	if now < before.until {
+		return
 	}
+	next := closing{body: bytes.Clone(reply.Body), server: server}
+	if known && before.until == 0 && (server != before.server || len(l.table.Load().servers) == 1) && bytes.Equal(before.body, reply.Body) {
+		next.until = now + Lease
+	}
+	k.closings.Add(string(q.Body), next)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/relay"
@@ -233,7 +235,7 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 			t.Errorf("a phone at head %d caused %v, or got another answer than the seal: %v", last, calls, err)
 		}
 	}
-	for name, c := range map[string]struct {
+	cases := map[string]struct {
 		request *api.Request
 		pass    *token.Pass
 		kept    bool
@@ -249,8 +251,9 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 		"a later head":            {crossing(kt.SearchRequest{Last: final + 1, Label: alice}), phone, false},
 		"a head":                  {&api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}, nil, false},
 		"a comparison":            {&api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()}, nil, false},
-	} {
-		if replayed(c.request, c.pass) != c.kept {
+	}
+	for _, name := range slices.Sorted(maps.Keys(cases)) { // the order decides which servers a crowd reaches
+		if c := cases[name]; replayed(c.request, c.pass) != c.kept {
 			t.Errorf("%s: kept is not %v", name, c.kept)
 		}
 	}
@@ -268,6 +271,26 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 	}
 }
 
+// All servers give the same damaged bytes, as they would if they passed the question on to one holder.
+func TestADamagedClosingOutlastsItsSourceByAtMostALease(t *testing.T) {
+	w := start(t)
+	w.seal()
+	body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor)}.Encode()
+	closing := &api.Request{Op: api.OpOwnerClose, Body: body, Closing: true}
+	sound, _ := w.serve("old", closing)
+	for _, damaging := range [][]string{layout.URLs(w.Layout.Log("old").Lookups), nil} {
+		w.damaging = damaging
+		for range 10 {
+			w.crowd(closing, phone)
+		}
+		calls, got, err := w.ask(closing, phone)
+		if err != nil || len(calls) > 0 || bytes.Equal(got.Body, sound.Body) != (damaging == nil) {
+			t.Fatalf("with %d damaging servers, the edge made %d calls, replayed other bytes than theirs, or gave %v", len(damaging), len(calls), err)
+		}
+		w.Sleep(relay.Lease)
+	}
+}
+
 func TestOneServersDamagedClosingIsNotKept(t *testing.T) {
 	for server := range 4 {
 		t.Run(fmt.Sprint(server), func(t *testing.T) {
@@ -276,7 +299,7 @@ func TestOneServersDamagedClosingIsNotKept(t *testing.T) {
 			body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor)}.Encode()
 			closing := &api.Request{Op: api.OpOwnerClose, Body: body, Closing: true}
 			want, _ := w.serve("old", closing)
-			w.damaging = fmt.Sprint("https://old-", server)
+			w.damaging = []string{fmt.Sprint("https://old-", server)}
 			replays := 0
 			for range 10 {
 				calls, got, err := w.ask(closing, phone)

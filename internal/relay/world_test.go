@@ -44,8 +44,8 @@ type world struct {
 	unready  bool
 	delays   map[string]time.Duration // by URL, in place of a millisecond
 	refuse   func(url string, request *api.Request) error
-	damaging string // the URL of a server that damages its closings
-	calls    []sent // all but those for routes
+	damaging []string // the URLs of the servers that give damaged closings
+	calls    []sent   // all but those for routes
 }
 
 type sent struct {
@@ -119,7 +119,7 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 		return nil, err
 	}
 	reply, err := w.serve(name, q)
-	if err == nil && url == w.damaging && q.Op == api.OpOwnerClose {
+	if err == nil && slices.Contains(w.damaging, url) && q.Op == api.OpOwnerClose {
 		reply.Body[len(reply.Body)-1] ^= 1
 	}
 	return reply, err
