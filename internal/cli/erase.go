@@ -233,7 +233,8 @@ func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte) error {
 			"To erase regardless, say --including-later", err)
 	case len(saved) > 0:
 		return fmt.Errorf("nothing was erased: this repeats an erasure that a recovery lacked, and these labels may have been saved after it: %q\n"+
-			"To keep their values, erase only the other labels, and then run 'keyferry erasures --withdraw ID'. To destroy them too, say --including-later", saved)
+			"To keep their later values, erase only the other labels, and then run 'keyferry erasures --withdraw ID'. Their erased values then stay readable as earlier versions.\n"+
+			"To destroy all their values, say --including-later", saved)
 	}
 	return nil
 }

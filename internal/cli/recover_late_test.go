@@ -102,3 +102,16 @@ func TestTheRepeatOfALateErasureAsksBeforeItDestroysALaterValue(t *testing.T) {
 	d.phone("second reader", "").sees("leaver", "erased")
 	d.run(0, "erasures")
 }
+
+// Only a withdrawal spares a later value. Until then the erasure is reported as lacking, so no erasure that stands has a readable value unannounced.
+func TestALateErasureOfALabelThatIsSparedCountsAsLackingUntilItIsWithdrawn(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.recoverBeforeATrailIsBrought()
+	d.run(0, "update", "--device=another", "leaver", "later")
+	d.says(1, "stay readable as earlier versions", "erase", "leaver")
+	d.run(0, "erase", "account-0")
+	id := strings.Fields(d.run(3, "erasures", "leaver"))[0]
+	d.says(0, "withdrawn", "erasures", "--withdraw="+id)
+	d.says(0, "withdrawn", "erasures", "leaver")
+	d.says(0, "later", "lookup", "--device=another", "leaver")
+}
