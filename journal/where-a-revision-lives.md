@@ -85,9 +85,8 @@ The first version left erasure alone, and a review found two holes. An erasure w
 already erased. So a first row, or a row that named the earlier mark, was saved after `erase` had succeeded.
 
 Now each erasure adds a mark of its own. The operator draws the mark's opening, so a repeated call finds its mark and adds no
-second. That puts the name of an absent label into the log, which a directory that has no publisher should not pay. So it
-happens only in a log with the record `publishing`, which a log writes before it decides on its first row, and which moves and recoveries carry on.
-An erasure that ends before a log has that record still refuses no first row.
+second. That puts the name of an absent label into the log. We first spared a directory that had never been sent a row, and
+[that left a hole](bugs/an-erasure-before-the-first-row.md).
 
 ## What the planted bugs showed
 

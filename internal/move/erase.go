@@ -60,7 +60,11 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {
 		report := LogErasure{Log: log.Name}
-		size, err := o.eraseIn(ctx, log, labels, &erasure)
+		var size kt.Size
+		marked, err := o.canMark(ctx, log, erasure.Logs)
+		if err == nil {
+			size, err = o.eraseIn(ctx, log, labels, marked, &erasure)
+		}
 		if err != nil {
 			report.Failure = err.Error()
 		} else {
@@ -70,6 +74,9 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 		}
 		if err == nil {
 			err = o.checkSuccessorKnown(ctx, log)
+		}
+		if err == nil && len(errs) == 0 {
+			err = o.checkMarked(ctx, log, marked)
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("log %q: %w", log.Name, err))
@@ -85,6 +92,27 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 		}
 	}
 	return erasure, errors.Join(errs...)
+}
+
+// canMark reports whether a log can give an absent label a version. Until it has taken over, it needs its predecessor's word
+// that the label has left. If that log has failed or has no replica, this one is asked only to destroy values.
+func (o Operator) canMark(ctx context.Context, log *layout.Log, earlier []LogErasure) (bool, error) {
+	if log.Predecessor == "" || slices.ContainsFunc(earlier, func(e LogErasure) bool { return e.Log == log.Predecessor && e.Failure == "" }) {
+		return true, nil
+	}
+	return o.HasTakenOver(ctx, log)
+}
+
+// checkMarked fails if a log that could mark no label is about to take over by a recovery, since it would then save their rows.
+func (o Operator) checkMarked(ctx context.Context, log *layout.Log, marked bool) error {
+	if marked {
+		return nil
+	}
+	filled, err := o.filled(ctx, log)
+	if filled {
+		return api.Errorf(api.Unfinished, "it cannot refuse the labels' published rows until it has taken over: finish the recovery, and erase again")
+	}
+	return err
 }
 
 // NoteMissed leaves word of an erasure for a log that has left the cluster file, since its disks may be put back.
@@ -124,8 +152,8 @@ func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) erro
 }
 
 // eraseIn commits the erasure for one log, and returns a size from which its replicas heed it.
-func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, erasure *Erasure) (size kt.Size, err error) {
-	results, err := o.putErasures(ctx, log, labels)
+func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, mark bool, erasure *Erasure) (size kt.Size, err error) {
+	results, err := o.putErasures(ctx, log, labels, mark)
 	if err != nil {
 		return 0, err
 	}
@@ -146,7 +174,8 @@ func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte,
 }
 
 // putErasures is Put for any number of labels. It stops at the first batch that fails.
-func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte) (all protocol.PutResults, err error) {
+// With mark, even a label that has no value gets a version, which refuses the published rows that are on their way.
+func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte, mark bool) (all protocol.PutResults, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	batches := slices.Collect(slices.Chunk(labels, protocol.MaxErasures))
@@ -158,7 +187,9 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 		items := make([]protocol.Item, len(batches[i]))
 		for k, label := range batches[i] {
 			items[k].Label = label
-			rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
+			if mark {
+				rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
+			}
 		}
 		results[i], err = o.Put(ctx, log.Name, protocol.Erase, items)
 		if err != nil {

@@ -77,7 +77,7 @@ func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 		if err := o.carryDoubts(ctx, logs); err != nil {
 			return err
 		}
-		if err := o.carryRowRecords(ctx, logs); err != nil {
+		if err := o.carryRowsLost(ctx, logs); err != nil {
 			return err
 		}
 	}

@@ -11,18 +11,14 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// carryRowRecords comes before any label moves, since those records say how a log is to treat labels that it lacks.
-func (o Operator) carryRowRecords(ctx context.Context, logs pair) error {
-	for _, record := range []protocol.Item{protocol.RowsLost(), protocol.Publishing()} {
-		_, err := o.Read(ctx, logs.from.Name, record.Label)
-		if err == nil {
-			err = o.record(ctx, logs.to, protocol.Record, record)
-		}
-		if err != nil && !api.Is(err, api.NotFound) {
-			return err
-		}
+// carryRowsLost comes before any label moves, since that record says how a log is to treat labels that it lacks.
+func (o Operator) carryRowsLost(ctx context.Context, logs pair) error {
+	if _, err := o.Read(ctx, logs.from.Name, protocol.RowsLost().Label); api.Is(err, api.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return nil
+	return o.record(ctx, logs.to, protocol.Record, protocol.RowsLost())
 }
 
 // UnfinishedUpgrade says what keeps a log from taking revisions, which release 0.5.0 cannot read.

@@ -37,6 +37,7 @@ type change struct {
 	settled  bool
 	cleared  bool // the label is known to have left the previous log, or need not have
 	notMoved bool // it was stopped because the label has not
+	onlyBars bool // it is an erasure with no value to destroy
 	// proposal is kept from round to round, so that its openings stay the same.
 	proposal *proposal
 	due      bool // proposal is to be submitted in this round

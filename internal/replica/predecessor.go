@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -25,10 +26,10 @@ const (
 	sealPoll  = 2 * time.Second
 )
 
-// gated reports whether a change needs that word. A label with two versions has had it.
+// gated reports whether a change needs that word. A label with two versions has had it, unless they are a recovery's copy and its erasure.
 func (c *change) gated() bool {
 	p := c.proposal
-	return c.due && !c.cleared && p.First <= 1 && (p.Kind == epoch.Value || p.Kind == epoch.Erase && len(p.Values) > 0)
+	return c.due && !c.cleared && (p.First <= 1 || c.onlyBars) && (p.Kind == epoch.Value || p.Kind == epoch.Erase && len(p.Values) > 0)
 }
 
 // gate stops the changes to labels that still live in the previous log.
@@ -73,12 +74,8 @@ func (w *writer) watchPredecessor(ctx context.Context) error {
 		if before == nil {
 			return nil
 		}
-		_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicFinal.Label(before.ID())}})
-		if api.Is(err, api.NotFound) {
-			_, err = w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicRecovery.Label(place.Log.ID())}})
-		}
+		err := w.openGate(ctx, before)
 		if err == nil {
-			w.predecessorSealed.Store(true)
 			return nil
 		}
 		if api.Is(err, api.NotFound) {
@@ -90,6 +87,18 @@ func (w *writer) watchPredecessor(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// openGate sets predecessorSealed if this log has the previous one's final head or the notice that ends it, and is api.NotFound otherwise.
+func (w *writer) openGate(ctx context.Context, before *layout.Log) error {
+	_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicFinal.Label(before.ID())}})
+	if api.Is(err, api.NotFound) {
+		_, err = w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicRecovery.Label(w.cell.Place().Log.ID())}})
+	}
+	if err == nil {
+		w.predecessorSealed.Store(true)
+	}
+	return err
 }
 
 // takeOver records the previous log's final head if that can be proved, and reports whether it has.

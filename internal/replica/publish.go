@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/replica/cell"
-	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -74,11 +73,8 @@ func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*pro
 	if err != nil {
 		return nil, err
 	}
-	if err := w.notePublishing(ctx, v); err != nil {
-		return nil, err
-	}
 	// A log has this record before any label lives in it, and a row is sent only to the log where its label lives.
-	lost, err := w.hasRecord(ctx, protocol.RowsLost(), v)
+	lost, err := w.hasRecord(ctx, protocol.RowsLost().Label, v.Size())
 	if err != nil {
 		return nil, err
 	}
@@ -99,45 +95,10 @@ func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*pro
 	return partly(results, failure)
 }
 
-// hasRecord reports whether the log has a record at v's head or a later one.
-func (n *node) hasRecord(ctx context.Context, record protocol.Item, v *follow.View) (bool, error) {
-	found, err := n.fetchReserved(ctx, &reservedQuestion{record.Label, v.Size()})
+// hasRecord reports whether the log has a record at a head of at least some size.
+func (n *node) hasRecord(ctx context.Context, label []byte, size kt.Size) (bool, error) {
+	found, err := n.fetchReserved(ctx, &reservedQuestion{label, size})
 	return err == nil && len(found.value) > 0, err
-}
-
-// notePublishing writes protocol.Publishing before the log decides on its first row.
-func (w *writer) notePublishing(ctx context.Context, v *follow.View) error {
-	noted, err := w.hasRecord(ctx, protocol.Publishing(), v)
-	if err == nil && !noted { // only a sealed log refuses it, and that takes no row either
-		_, err = w.servePut(ctx, &protocol.Puts{Intent: protocol.Record, Items: []protocol.Item{protocol.Publishing()}})
-	}
-	return err
-}
-
-// eraseAndBar is put.erase for a log that takes rows. A row that is on its way may be a label's first, or may name its last mark of erasure.
-// So each erasure leaves a mark of its own, which it knows by the opening, even where there is no value to destroy.
-func (p put) eraseAndBar(s *standing) *write.Draft {
-	if s.Count() == 0 {
-		p.result.Outcome = protocol.Absent
-	}
-	switch {
-	case s.head.Final || s.Tombstoned():
-	case s.frozen && s.Count() == 0: // its mark belongs in the next log, where the erasure goes next
-		return s.add(nil)
-	case s.frozen: // it takes no more rows here
-	case s.Count() == 0 || s.lastOpening() != p.opening:
-		mark := epoch.OpenedValue{Opening: p.opening, Value: chain.Value{Kind: chain.KindErased}.Encode()}
-		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kt.Version(s.Count()), Values: []epoch.OpenedValue{mark}}
-	}
-	if p.result.Outcome == protocol.Absent && s.Count() == 1 && (s.Tombstoned() || s.lastOpening() == p.opening) { // no value came between
-		return s.settle()
-	}
-	return p.erase(s)
-}
-
-func (s *standing) lastOpening() kt.Opening {
-	opening, _, _ := s.Value(kt.Version(s.Count() - 1))
-	return opening
 }
 
 // publish is add for values that come with a publication. A tombstone in their place has none.

@@ -76,21 +76,13 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	if puts.Intent == protocol.Precompute {
 		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.precompute(ctx, puts.Items)
 	}
-	var (
-		least     kt.Size
-		takesRows bool
-	)
+	var least kt.Size
 	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
 		v, err := w.follower.Freshest(ctx)
 		if err != nil {
 			return nil, err
 		}
 		least = v.Size()
-		if puts.Intent == protocol.Erase && !v.Head.Final {
-			if takesRows, err = w.hasRecord(ctx, protocol.Publishing(), v); err != nil {
-				return nil, err
-			}
-		}
 	}
 	cleared := puts.Intent == protocol.Copy
 	if puts.Intent == protocol.Erase {
@@ -103,8 +95,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared}
-		// While a recovery fills the log, a label that is absent may be about to be copied. The operator erases it again afterwards.
-		if takesRows && !cleared && item.Opening != (kt.Opening{}) {
+		if puts.Intent == protocol.Erase && item.Opening != (kt.Opening{}) {
 			changes[i].rule = p.eraseAndBar
 		}
 	}
@@ -131,11 +122,15 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 
 // filled reports whether a recovery has begun to fill a log whose gate is shut. Its copies are of labels that never left.
 func (w *writer) filled(ctx context.Context) (bool, error) {
-	log := w.cell.Place().Log
-	if log.Predecessor == "" || w.predecessorSealed.Load() {
+	place := w.cell.Place()
+	before := place.Cluster.Log(place.Log.Predecessor)
+	if before == nil || w.predecessorSealed.Load() {
 		return false, nil
 	}
-	_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{protocol.TopicFilling.Label(log.ID())}})
+	if err := w.openGate(ctx, before); !api.Is(err, api.NotFound) { // watchPredecessor may be seconds behind
+		return false, err
+	}
+	_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{protocol.TopicFilling.Label(place.Log.ID())}})
 	if api.Is(err, api.NotFound) {
 		return false, nil
 	}
@@ -167,6 +162,8 @@ func (w *writer) emptied(v *follow.View, hash epoch.LabelHash) (protocol.Moment,
 	}
 	return protocol.Moment{Size: size, Time: v.Store.Log().Entry(size.Last()).Timestamp}, v.Store.Err()
 }
+
+var erasedMark = chain.Value{Kind: chain.KindErased}.Encode()
 
 // put is one of the operator's writes.
 type put struct {
@@ -245,9 +242,7 @@ func (p put) erase(s *standing) *write.Draft {
 		return p.end(s, protocol.Absent)
 	}
 	last := kt.Version(s.Count() - 1)
-	marker := chain.Value{Kind: chain.KindErased}.Encode()
-	_, value, _ := s.Value(last)
-	closed := s.Tombstoned() || bytes.Equal(value, marker)
+	closed := s.Tombstoned() || s.endsErased()
 	switch {
 	case closed && last == 0:
 		return p.end(s, protocol.Saved)
@@ -260,8 +255,43 @@ func (p put) erase(s *standing) *write.Draft {
 	case s.frozen: // a mover needs the value, and its copy is erased in turn
 		return nil
 	default:
-		return s.draft(epoch.Erase, marker)
+		return s.draft(epoch.Erase, erasedMark)
 	}
+}
+
+// eraseAndBar is put.erase, and also refuses the rows that are on their way. Such a row may be a label's first, or may name
+// its last mark of erasure. So each erasure leaves a mark of its own, which it knows by the opening, even where there is no value to destroy.
+func (p put) eraseAndBar(s *standing) *write.Draft {
+	if s.Count() == 0 {
+		p.result.Outcome = protocol.Absent
+	}
+	// A mark that destroys nothing belongs only where the label lives. Elsewhere a recovery would take it for a sign that the label had moved.
+	s.onlyBars = s.Count() == 0 || s.endsErased()
+	s.cleared = s.cleared && !s.onlyBars
+	switch {
+	case s.head.Final || s.Tombstoned():
+	case s.frozen && s.Count() == 0: // its mark belongs in the next log, where the erasure goes next
+		return s.add(nil)
+	case s.frozen: // it takes no more rows here
+	case s.Count() == 0 || s.lastOpening() != p.opening:
+		mark := epoch.OpenedValue{Opening: p.opening, Value: erasedMark}
+		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kt.Version(s.Count()), Values: []epoch.OpenedValue{mark}}
+	}
+	if p.result.Outcome == protocol.Absent && s.Count() == 1 && (s.Tombstoned() || s.lastOpening() == p.opening) { // no value came between
+		return s.settle()
+	}
+	return p.erase(s)
+}
+
+// endsErased reports whether the last version of a label that has some is a mark of erasure.
+func (s *standing) endsErased() bool {
+	_, value, _ := s.Value(kt.Version(s.Count() - 1))
+	return bytes.Equal(value, erasedMark)
+}
+
+func (s *standing) lastOpening() kt.Opening {
+	opening, _, _ := s.Value(kt.Version(s.Count() - 1))
+	return opening
 }
 
 func (s *standing) opens(v kt.Version) bool {

@@ -118,7 +118,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 		case chain.IsReserved(label) && slices.ContainsFunc(s.lineage, func(log kt.Hash) bool { return chain.IsDoubtsLabel(log, label) }):
 			value, _ := chain.ParseValue(recordItem(label, record).Value) // a replica has checked the envelope
 			found.doubts[string(label)] = value.Bytes
-		case slices.Contains(chain.Topics, topic), topic == protocol.TopicRowsLost, topic == protocol.TopicPublishing:
+		case slices.Contains(chain.Topics, topic), topic == protocol.TopicRowsLost:
 			found.records = append(found.records, recordItem(label, record))
 		case !chain.IsReserved(label):
 			found.labels++

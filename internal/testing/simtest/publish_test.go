@@ -15,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -133,10 +132,72 @@ func TestEachErasureRefusesTheRowsThatWereOnTheirWay(t *testing.T) {
 }
 
 func TestAnErasureBeforeTheFirstRowRefusesThatRow(t *testing.T) {
-	knownbug.Expect(t, "but got saved")
-	c := start(t, 1, lean)
-	c.mustErase("alice")
-	c.expectRows("alice A 1 = conflict erased old:0")
+	for name, between := range map[string]func(*rescue) (log string){
+		"at once":      func(*rescue) string { return "old" },
+		"after a move": func(r *rescue) string { r.migrate("old", move.Pace{}); return "new" },
+		"after a recovery": func(r *rescue) string {
+			r.recover(r.job("new", r.kill("old")))
+			return "new"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			r.set("bob", "P")
+			r.mustErase("bob")
+			r.mustErase("alice", "bob")
+			log, bobs := between(r), "new:0"
+			if log == "old" {
+				bobs = "old:2"
+			}
+			r.expectRows("alice A 1 = conflict erased "+log+":0", "bob A 1 old:1 = conflict erased "+bobs, "carol A 1 = saved "+log+":0")
+		})
+	}
+}
+
+func TestAnErasureRefusesAFirstRowInALogThatARecoveryHasFilled(t *testing.T) {
+	t.Run("cancelled", func(t *testing.T) {
+		r := startWitnessedRescue(t, 1, 3)
+		r.moveAll("old")
+		r.fill(r.job("new", r.kill("old")))
+		r.need(second(r.job("new").Cancel(ctx)))
+		r.restart("old")
+		r.mustErase("alice")
+		r.expectRows("alice A 1 = conflict erased new:0")
+	})
+	t.Run("just published", func(t *testing.T) {
+		r := startWitnessedRescue(t, 1, 3)
+		r.need(fillAndPublish(ctx, r.job("new", r.kill("old"))))
+		r.need(second(r.operator.Put(ctx, "new", protocol.Erase, []protocol.Item{{Label: []byte("alice"), Opening: kt.Opening{1}}})))
+		r.publish("new")
+		r.expectRows("alice A 1 = conflict erased new:0")
+	})
+	t.Run("the dead log has left the file first", func(t *testing.T) {
+		r := startWitnessedRescue(t, 1, 3)
+		r.fill(r.job("new", r.kill("old")))
+		r.dismiss("old")
+		if _, err := r.operator.Erase(ctx, []byte("alice")); !api.Is(err, api.Unfinished) {
+			t.Errorf("an erasure that could leave no mark gave %v", err)
+		}
+		r.publish("new")
+		r.mustErase("alice")
+		r.expectRows("alice A 1 = conflict erased new:0")
+	})
+}
+
+// A later recovery takes a label with a third version in the filled log for one that has moved there.
+func TestRepeatedErasuresDoNotMakeACancelledFillsCopyCount(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "personal")
+	r.fill(r.job("new", r.kill("old")))
+	r.cancelAndSave()
+	r.restart("old")
+	r.erase("alice")
+	r.erase("alice")
+	r.Sleep(time.Minute)
+	r.set("alice", "later")
+	latest := r.kill("old")
+	r.recover(trusting(r.job(r.addLog(), latest, r.kill("new")), latest))
+	r.expect("alice", "later")
 }
 
 func TestARecoveryThatLosesNothingRefusesNoRow(t *testing.T) {

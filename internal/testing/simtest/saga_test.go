@@ -206,8 +206,10 @@ func (s *saga) checkTold(u *user) {
 	}
 }
 
-func (s *saga) eraseOne() {
-	label := pick(s.cluster, s.labels)
+func (s *saga) eraseOne() { s.noteMarked(s.eraseAny()) }
+
+func (s *saga) eraseAny() (label string) {
+	label = pick(s.cluster, s.labels)
 	if s.Chance(0.5) {
 		s.erase(label)
 	} else {
@@ -215,6 +217,17 @@ func (s *saga) eraseOne() {
 		s.need(s.eraseFrom(s.distant[len(s.distant)-1], label))
 	}
 	s.noteErased(label)
+	return label
+}
+
+// noteMarked follows an erasure that the running logs have taken. That gives an absent label a version, which a recovery can lose.
+func (s *saga) noteMarked(label string) {
+	if s.current[label] == nil {
+		answer, err := s.device().Lookup(ctx, []byte(label))
+		s.need(err)
+		s.current[label] = &version{label: label, erased: true}
+		s.logs[s.Layout.LogWithID(answer.Log.ID).Name].held[label] = s.current[label]
+	}
 }
 
 func (s *saga) noteErased(label string) {
@@ -233,6 +246,7 @@ func (s *saga) eraseUnheard() {
 	}
 	s.attemptToErase(label)
 	s.noteErased(label)
+	s.noteMarked(label)
 	s.afterStep8 = func(abandoned []string) {
 		s.afterStep8 = nil
 		s.Sleep(15 * time.Second)
@@ -454,10 +468,11 @@ func (s *saga) recoverSomehow() {
 		s.bringTrails()
 		s.eraseAgain(func(label string) { s.attemptToErase(label) })
 	}
+	var erasedAgain []string
 	if s.publish(target); late {
 		s.t.Log("  and trails are brought")
 		s.bringTrails()
-		s.eraseAgain(s.erase)
+		s.eraseAgain(func(label string) { s.erase(label); erasedAgain = append(erasedAgain, label) })
 	}
 	s.checkUnapplied()
 	s.noteListed(job, ends, tried != nil)
@@ -469,6 +484,9 @@ func (s *saga) recoverSomehow() {
 	}
 	s.logs[target].held, s.logs[target].tookOver = overlay(s.logs[target].held, ends), true
 	s.current, s.charge = maps.Clone(s.logs[target].held), slices.Index(logNames, target)
+	for _, label := range erasedAgain {
+		s.noteMarked(label)
+	}
 }
 
 // noteListed marks the values that a recovery must list. It may list others.
@@ -522,7 +540,7 @@ func (s *saga) eraseOnAFork(root moment, dead []string) {
 		return
 	}
 	s.rewind(root.backup)
-	s.eraseOne()
+	s.eraseAny() // no recovery reads this branch, so its mark is lost
 	s.Sleep(refillTime)
 	s.stop(dead...)
 }
@@ -591,7 +609,7 @@ func (s *saga) checkAll() {
 
 // serves asks a log for each version that a label could have.
 func (s *saga) serves(log string, v *version) bool {
-	for number := range kt.Version(2*len(s.versions) + 1) {
+	for number := range kt.Version(4 * sagaSteps) {
 		search := kt.SearchRequest{Label: []byte(v.label), Version: kt.Optional[kt.Version]{Value: number, Set: true}}
 		reply, err := s.RoundTrip(ctx, s.replica(log).Name, &api.Request{Op: api.OpSearch, Body: search.Encode()})
 		if err == nil && bytes.Contains(reply.Body, []byte(v.text)) {

@@ -28,13 +28,6 @@ const TopicRowsLost chain.Topic = "rows-lost"
 // RowsLost returns that record. It is the same in every log.
 func RowsLost() Item { return RecordItem(TopicRowsLost, kt.Hash{}, []byte{1}) }
 
-// TopicPublishing is the record that this log, or one before it, has been sent a row.
-// Another may then be on its way for any label, so each erasure adds a version that refuses it.
-const TopicPublishing chain.Topic = "publishing"
-
-// Publishing returns that record. It is the same in every log.
-func Publishing() Item { return RecordItem(TopicPublishing, kt.Hash{}, []byte{1}) }
-
 // Row is a label's value at one revision of its source.
 type Row struct {
 	Label    []byte
