@@ -198,7 +198,10 @@ func (m *manifest) removeUnlisted(disk host.Disk, names []string) (err error) {
 	}
 	prefix := manifestName(m.partition) + "."
 	for _, name := range names {
-		if strings.HasPrefix(name, prefix) && !slices.Contains(listed, name) {
+		if !strings.HasPrefix(name, prefix) || slices.Contains(listed, name) {
+			continue
+		}
+		if _, ours := PartitionOf(name); ours {
 			err = errors.Join(err, disk.Remove(name))
 		}
 	}
