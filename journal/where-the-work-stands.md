@@ -32,14 +32,6 @@ This round began at 0.5.0 (6f6d00aa), and has four parts. Two are over. The READ
 
 Each needs a fix, or a test and a row in the README.
 
-- An operator's folder that was given only `config/cluster.json` does not know that a voucher is out. If it vouches for a first start, the original's voucher stays good for its hour, and could start a second log after a reset.
-- `init --lost` makes shared lookup servers delete their copies of that log, which may be the last. No tool can use those yet.
-- A phone's newest expectation keeps its excuse through a recovery. If that lost a revocation which the phone had not read, the revoked key's return is excused. A fast clock can do the like for a sign-up just before a seal.
-- Retiring a log would delete an operator's file in a lookup server's folder if it had a name such as `tree-2027.tar`.
-- An edge keeps a closing once two servers agree on it, but both may have relayed one holder's answer.
-- A label that a repeated erasure spares keeps its erased value as an earlier version.
-- A closed log that does not yet reserve goes on signing if it reaches no closed witness. A colleague can vouch for an abandoned log while every node that knows of the recovery is down.
-- A mover of 0.5.0 stalls a move of published labels, and `status` did not say why.
 - A server's respite also refuses monitoring that a peer has already admitted.
 - Replicas map their files without `MADV_RANDOM`. With short memory and a read-ahead of 8 MB, one search read 44 MB in a benchmark.
 
