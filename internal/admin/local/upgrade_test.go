@@ -177,17 +177,18 @@ func (r *rig) shareLookups(program string) {
 	r.command(program, "status")
 }
 
-var erased = []string{"erased-in-the-move", "erased-after-the-seal"}
+var erased = []string{"erased-in-the-move", "erased-after-the-seal", "erased-while-absent"}
 
 // operate does what an operator does after an upgrade, so that every role holds something that a program wrote.
 func (r *rig) operate(program string) {
 	r.command(program, "init", filepath.Join(r.Dir, "cluster.toml"))
 	recoveryKey := must(exec.CommandContext(r.Context(), program, "notice", "keygen", filepath.Join(r.Dir, "recovery.key")).Output())
 	r.command(program, "notice", "trust", "--threshold=1", string(recoveryKey))
-	for _, label := range erased {
+	for _, label := range erased[:2] {
 		r.command(program, "update", "--device=leaver", label, "key")
 	}
 	r.command(program, "erase", erased[0])
+	r.command(program, "erase", erased[2])
 	roster := must(exec.CommandContext(r.Context(), program, "cohort", "key", "--device=closer", "--dir", r.Dir).Output())
 	r.must(os.WriteFile(filepath.Join(r.Dir, "roster"), roster, 0o600))
 	r.command(program, "cohort", "enrol", "phones", filepath.Join(r.Dir, "roster"))
