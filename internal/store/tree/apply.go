@@ -148,7 +148,7 @@ func (w *workspace) insert(b *branch, entry stamp, leaves []kt.Leaf, h horizon) 
 		if err := w.insertInShard(b.shard, entry, leaves, h); err != nil {
 			return nil, err
 		}
-		next.values = slices.Clone(b.shard.series(1))
+		next.values = b.shard.rootValues()
 		return &next, nil
 	}
 	right := sort.Search(len(leaves), func(i int) bool { return leaves[i].Key.Bit(depthOf(b.node)) == 1 })
@@ -188,7 +188,7 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 	w.rehash(s, w.pages, entry, h)
 	for i := range leaves { // no reader looks at these fields before the entry is shown
 		l := s.fresh.at(s.fresh.count - len(leaves) + 1 + i)
-		middle, root := s.series((s.pages()+w.spots[i].page)>>(s.levels-s.middle())).latest(), s.series(1).latest()
+		middle, root := s.lastValue((s.pages()+w.spots[i].page)>>(s.levels-s.middle())), s.lastValue(1)
 		l.middleHash, l.middleMany, l.rootHash, l.rootMany = middle.Hash, middle.Many, root.Hash, root.Many
 	}
 	w.grown += s.freshBytes() - before
@@ -277,12 +277,12 @@ func (w *workspace) rehash(s *shard, pages []int, entry stamp, h horizon) {
 func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
 	w.lines.touchPairs(s, nodes)
 	for i, node := range nodes {
-		w.values[i] = w.values[i][:0].with(h, s.series(node)...).with(h, stamped.Change{Entry: entry})
+		w.values[i] = w.values[i][:0].with(h, s.recent(s.ordinal(node))...).with(h, stamped.Change{Entry: entry})
 		if value := w.values[i].latest(); node >= s.pages() {
 			l := s.fresh.at(s.lastFresh(node - s.pages()))
 			value.Hash, value.Many = l.pageHash, l.pageMany
 		} else {
-			planParent(&w.plan, value, s.series(2*node).latest(), s.series(2*node+1).latest())
+			planParent(&w.plan, value, s.lastValue(2*node), s.lastValue(2*node+1))
 		}
 	}
 	w.plan.Run()

@@ -21,7 +21,7 @@ type branch struct {
 // join returns the branch over some shards, which must cover its node in order. It must run under checked.Catch.
 func join(node int, shards []*shard, plan *stamped.Plan) *branch {
 	if len(shards) == 1 && shards[0].node == node {
-		return &branch{node: node, shard: shards[0], values: slices.Clone(shards[0].series(1))}
+		return &branch{node: node, shard: shards[0], values: shards[0].rootValues()}
 	}
 	right := slices.IndexFunc(shards, func(s *shard) bool { return s.node>>max(s.depth()-depthOf(node)-1, 0) != 2*node })
 	checked.Require(right > 0, "the shards do not cover their partition")

@@ -45,7 +45,7 @@ func (r *Reader) readRun(root *branch, entry stamp, first int, nodes []kt.Hash) 
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for i := range nodes {
-		nodes[i] = s.series(node + i).upTo(entry).latest().Hash
+		nodes[i] = s.valueAt(node+i, entry).Hash
 	}
 	return len(nodes)
 }

@@ -198,8 +198,10 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 			at.shard.ask(at.page)
 			r.asked[r.asks%batch], r.asks = keyStart(d.key), r.asks+1
 		}
-		if len(d.known) > 0 {
-			at.siblings = min(at.shard.levels, at.shard.pageDepth()-slices.Min(d.known))
+		for k, known := range d.known {
+			if at.siblings = max(at.siblings, min(at.shard.levels, at.shard.pageDepth()-known)); kt.Size(d.entries[k]) < at.shard.entries.size() {
+				at.stored = at.siblings
+			}
 		}
 		r.spots = append(r.spots, at)
 	}
@@ -245,28 +247,42 @@ func (r *Reader) descend(some []descent) {
 func (d *descent) readAbovePage(at *spot) {
 	for b := d.root; b.shard == nil; {
 		side := d.key.Bit(depthOf(b.node))
-		d.setSiblings(depthOf(b.node), b.children[1-side].values)
+		d.setSiblings(depthOf(b.node), len(d.paths), b.children[1-side].values)
 		b = b.children[side]
 	}
 	s := at.shard
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for level := range at.siblings {
-		d.setSiblings(s.pageDepth()-1-level, s.series((s.pages()+at.page)>>level^1))
+		depth, ordinal := s.pageDepth()-1-level, s.ordinal((s.pages()+at.page)>>level^1)
+		if earlier := d.setRecentSiblings(depth, len(d.paths), s.recent(ordinal)); earlier > 0 {
+			d.setSiblings(depth, earlier, s.stored(ordinal))
+		}
 	}
 }
 
-func (d *descent) setSiblings(depth int, values series) {
-	for i := len(d.paths) - 1; i >= 0; i-- {
-		if depth < d.known[i] {
-			continue
-		}
-		if values = values.upTo(d.entries[i]); len(values) > 0 {
-			d.paths[i].Siblings[depth] = values[len(values)-1].Hash
-		} else {
+// setSiblings gives the first few paths their siblings at a depth, from a node's series.
+func (d *descent) setSiblings(depth, count int, values series) {
+	for i := range d.setRecentSiblings(depth, count, values) {
+		if depth >= d.known[i] {
 			d.paths[i].Siblings[depth] = kt.Hash{}
 		}
 	}
+}
+
+// setRecentSiblings is setSiblings for the end of a series. It returns how many of the first paths it has left, since
+// they need earlier values.
+func (d *descent) setRecentSiblings(depth, count int, values series) (left int) {
+	for i := count - 1; i >= 0; i-- {
+		if depth < d.known[i] {
+			continue
+		}
+		if values = values.upTo(d.entries[i]); len(values) == 0 {
+			return i + 1
+		}
+		d.paths[i].Siblings[depth] = values[len(values)-1].Hash
+	}
+	return 0
 }
 
 // planPage plans the trail through r.page, at the plan's entries. It hashes the key's own bucket, and joins the other seven.

@@ -23,7 +23,7 @@ type shard struct {
 	fresh freshLeaves
 	// Both indexes are nil until there is a fresh leaf.
 	latest  []uint32    // by page: the number of its last fresh leaf, or zero
-	changed []arena.Ref // by ordinal: one more than the place of the node's whole series in values, or zero
+	changed []arena.Ref // by ordinal: one more than the place in values of the node's values since the hot file, or zero
 	values  arena.Arena // each: a uint32 count, and values as in a hot file
 
 	tail  host.File
@@ -128,7 +128,7 @@ func (s *shard) lastFresh(page int) int {
 	return int(s.latest[page])
 }
 
-// changedAt returns the memory that starts with a node's series, or nil if the hot file has the series.
+// changedAt returns the memory that starts with a node's values since the hot file, or nil if it has none.
 func (s *shard) changedAt(ordinal int) []byte {
 	if s.changed == nil || s.changed[ordinal] == 0 {
 		return nil
@@ -136,16 +136,30 @@ func (s *shard) changedAt(ordinal int) []byte {
 	return s.values.From(s.changed[ordinal] - 1)
 }
 
-// series returns the values of a page or a node above the pages. They hold until the shard's lock is released.
-func (s *shard) series(node int) series {
-	ordinal := s.ordinal(node)
+// recent returns the values that a page, or a node above the pages, has taken since the hot file.
+// They follow those in the file, and hold until the shard's lock is released.
+func (s *shard) recent(ordinal int) series {
 	if b := s.changedAt(ordinal); b != nil {
 		return inPlace[stamped.Change](b[4:][:le.Uint32(b)*valueSize])
 	}
-	return s.stored(ordinal)
+	return nil
 }
 
-// replace gives a node another series. The caller holds the lock, and lends room for the encoding.
+// valueAt returns such a node's value at a kept entry, likewise.
+func (s *shard) valueAt(node int, entry stamp) *stamped.Change {
+	ordinal := s.ordinal(node)
+	if values := s.recent(ordinal).upTo(entry); len(values) > 0 {
+		return values.latest()
+	}
+	return s.stored(ordinal).upTo(entry).latest()
+}
+
+func (s *shard) lastValue(node int) *stamped.Change { return s.valueAt(node, stamp(MaxSize)) }
+
+// rootValues returns a copy of the whole series of the shard's root. Only the partition's writer may call it.
+func (s *shard) rootValues() series { return slices.Concat(s.stored(0), s.recent(0)) }
+
+// replace gives a node other values since the hot file. The caller holds the lock, and lends room for the encoding.
 func (s *shard) replace(node int, values series, room *[]byte) {
 	ordinal := s.ordinal(node)
 	if b := s.changedAt(ordinal); b != nil {
@@ -155,11 +169,13 @@ func (s *shard) replace(node int, values series, room *[]byte) {
 	s.changed[ordinal] = s.values.Put(*room) + 1
 }
 
-// appendSeries is series for a caller that holds no lock. It appends the values that begin by an entry.
+// appendSeries appends a node's values that begin by an entry. The caller holds no lock.
 func (s *shard) appendSeries(to series, node int, entry stamp) series {
+	ordinal := s.ordinal(node)
+	to = append(to, s.stored(ordinal).upTo(entry)...)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return append(to, s.series(node).upTo(entry)...)
+	return append(to, s.recent(ordinal).upTo(entry)...)
 }
 
 // page is a stored page with its fresh leaves. It holds for as long as the hot file is open.

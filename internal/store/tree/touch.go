@@ -54,12 +54,12 @@ func (l *lines) wantOffset(s *shard, node int) {
 	}
 }
 
-// wantSeries adds the series itself. One in the heap is taken to have a value more for each level above the pages.
-func (l *lines) wantSeries(s *shard, node int) {
+// wantSeries adds a node's values since the hot file, and those in the file if it has none or if the whole series is wanted.
+// The first are taken to be one more for every two levels above the pages.
+func (l *lines) wantSeries(s *shard, node int, whole bool) {
 	ordinal := s.ordinal(node)
-	if b := s.changedAt(ordinal); b != nil {
-		l.want(b[:min(len(b), (3+min(s.levels-depthOf(node), 6))*valueSize)])
-	} else {
+	b := s.changedAt(ordinal)
+	if l.want(b[:min(len(b), (1+(s.levels-depthOf(node))/2)*valueSize)]); b == nil || whole {
 		l.want(s.pieces(s.pages()+ordinal, 1))
 	}
 }
@@ -68,8 +68,8 @@ func (l *lines) wantSeries(s *shard, node int) {
 func (l *lines) touchPairs(s *shard, nodes []int) {
 	for _, node := range nodes {
 		if node > 1 {
-			l.wantSeries(s, node)
-			l.wantSeries(s, node^1)
+			l.wantSeries(s, node, false)
+			l.wantSeries(s, node^1, false)
 			l.wantOffset(s, node/2)
 		}
 	}
@@ -81,6 +81,7 @@ type spot struct {
 	shard        *shard
 	page, bucket int
 	siblings     int // how many will be read, from the page's upwards
+	stored       int // how many of those will be read at an entry that the hot file has
 
 	// These are unset for a writer.
 	key    *kt.SearchKey
@@ -149,7 +150,7 @@ func (l *lines) wantHead(at *spot) {
 		l.wantFresh(at, at.state.fresh)
 	}
 	for level := range at.siblings {
-		l.wantSeries(s, (s.pages()+at.page)>>level^1)
+		l.wantSeries(s, (s.pages()+at.page)>>level^1, level < at.stored)
 	}
 }
 
