@@ -217,14 +217,19 @@ func (m *machine) lookUp(searches *[2]waits) (stop func()) {
 			a := m.popular.At(rand.Float64())
 			hash := m.old.hash(a)
 			moved := uint64(m.bits.Rank(hash)) < m.swept.Load()
-			if m.old.Holds(hash) && (!moved || rand.IntN(2) == 0) {
+			if m.old.isAskedFor(hash) && (!moved || rand.IntN(2) == 0) {
 				searches[0].time(func() { searchers[0].search(m.old, a) })
 			}
-			if moved && m.new.Holds(m.new.hash(a)) {
+			if moved && m.new.isAskedFor(m.new.hash(a)) {
 				searches[1].time(func() { searchers[1].search(m.new, a) })
 			}
 		}
 	})
+}
+
+// isAskedFor reports whether edge servers prefer this one of a label's two holders.
+func (l *machineLog) isAskedFor(hash epoch.LabelHash) bool {
+	return l.Holds(hash) && l.config.Bits.Rank(hash)>>26%2 == 0
 }
 
 // atRate has four tasks do so many jobs between them in each period, until stop is called. A late task skips some.

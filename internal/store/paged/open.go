@@ -54,7 +54,7 @@ func (s *Store) open(held *span) (err error) {
 	}
 	config := tree.Config{
 		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(), Cache: s.config.Memory - s.config.heap(),
-		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1), Pace: s.pace(sweepRate, func() bool { return s.tree.IsPressed() }),
+		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1), Pace: s.pace(sweepRate, func() float64 { return s.tree.Urgency() }),
 		Applied: s.applied, Follow: s.follow, Supersede: supersede, Redact: redact,
 	}
 	if s.tree, err = tree.Open(s.host, s.config.diskOf, config); err != nil {

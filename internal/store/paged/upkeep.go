@@ -150,17 +150,17 @@ func (s *Store) saveAtSeal() error {
 }
 
 // pace returns a checked.Pace that holds some work to a rate, in bytes a second, and lets requests go first between its steps.
-// Work that is urgent goes at full speed.
-func (s *Store) pace(rate time.Duration, urgent func() bool) checked.Pace {
-	step := s.config.steps(s.host, urgent)
+// Its rests shorten as the work's urgency rises from 0, and end at 1.
+func (s *Store) pace(rate time.Duration, urgency func() float64) checked.Pace {
+	step := s.config.steps(s.host, func() bool { return urgency() == 1 })
 	return func(bytes int) error {
-		switch step(); {
-		case bytes == 0:
+		if step(); bytes == 0 {
 			return nil
-		case urgent():
-			return s.Err()
 		}
-		return s.rest(time.Duration(bytes) * time.Second / rate)
+		if rested := time.Duration(float64(bytes) * (1 - urgency())); rested > 0 {
+			return s.rest(rested * time.Second / rate)
+		}
+		return s.Err()
 	}
 }
 
@@ -181,7 +181,7 @@ func (s *Store) rest(d time.Duration) error { return s.fail(host.Sleep(s.life, s
 
 // keepScrubbing finds damage where nobody reads. It starts at a partition that varies, so that restarts starve none.
 func (s *Store) keepScrubbing() error {
-	pace := s.pace(scrubRate, never)
+	pace := s.pace(scrubRate, func() float64 { return 0 })
 	partitions := s.config.Bits.All().Len()
 	for turn := int(s.opened.Size()); ; turn++ {
 		err := s.rest(scrubRest)

@@ -31,7 +31,7 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 		t.changed.Fire() // so that Run looks
 	}
 	err := t.changed.Until(ctx, t.host, host.Forever, func() bool {
-		return t.Err() != nil || t.pressure() <= t.config.Budget || t.fullest().shard == nil
+		return t.Err() != nil || t.pressure() <= t.config.Budget || t.fullest(everyPartition).shard == nil
 	})
 	if err := cmp.Or(err, t.Err()); err != nil {
 		return err

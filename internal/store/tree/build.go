@@ -17,6 +17,7 @@ import (
 // shape has the sizes at which pages and shards split, and at which a shard is crowded. It affects no answer.
 type shape struct {
 	pageLeaves  int   // about the most that a shard's pages have on average
+	overfill    int   // the percentage by which a shard that is in use passes that before its pages split
 	shardLevels int   // the most from a shard's root down to its pages
 	smallShard  int   // leaves that cost about as much to rewrite as a file's syncs do
 	frontBytes  int64 // the most in a shard of fronts
@@ -24,7 +25,7 @@ type shape struct {
 	tableStep   int64 // the fewest entries by which a new table reaches beyond the last
 }
 
-var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontBytes: 64 << 20, tableLevels: 3, tableStep: 1 << 16}
+var usualShape = shape{pageLeaves: 64, overfill: 33, shardLevels: 14, smallShard: 2048, frontBytes: 16 << 20, tableLevels: 3, tableStep: 1 << 16}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
 //
@@ -33,6 +34,11 @@ var usualShape = shape{pageLeaves: 64, shardLevels: 14, smallShard: 2048, frontB
 func (s shape) levelsFor(node, leaves int) int {
 	limit := max(s.pageLeaves*3*(1<<16+int(uint16(node*40503)))>>18, 1) // 40503 is 2^16 over the golden ratio
 	return min(bits.Len(uint(max(leaves-1, 0)/limit)), deepestPage-depthOf(node))
+}
+
+// levelsInUse is levelsFor for a sweep. A tree that was just built can take a move's tombstones with no split.
+func (s shape) levelsInUse(node, leaves int) int {
+	return s.levelsFor(node, leaves*100/(100+s.overfill))
 }
 
 // Source appends, in order of key, the leaves under a node. Nodes are numbered as an epoch.Top's are.

@@ -57,7 +57,7 @@ func (t *Tree) Backfill(index epoch.Partition, source VersionSource) error {
 
 // versionsPerFrontByte is how many bytes of versions count as one of fronts, towards the length at which a shard splits.
 // A sweep rewrites only the fronts, but an erasure rewrites both.
-const versionsPerFrontByte = 4
+const versionsPerFrontByte = 16
 
 // rewriteFronts writes the files that replace a shard of fronts, and puts them to use. The old files stay on the disk.
 func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard, source VersionSource) error {

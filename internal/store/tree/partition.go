@@ -30,6 +30,7 @@ type partition struct {
 
 	saving   *host.Slots // has one place, for the task that saves the partition
 	nextFile uint64      // only that task uses it
+	sweeping atomic.Bool // a call of Sweep has chosen one of its shards
 	filling  atomic.Bool // a backfill may keep that place for long
 }
 

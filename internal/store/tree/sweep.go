@@ -22,6 +22,29 @@ const (
 
 // Run sweeps shards as they fall due, and saves the partitions in turn, until ctx ends or the tree fails.
 func (t *Tree) Run(ctx context.Context) error {
+	workers := max(t.config.Workers, 1)
+	return host.Each(t.host, workers, workers, func(i int) error {
+		if i == 0 {
+			return t.sweepAndSave(ctx)
+		}
+		return t.helpSweep(ctx)
+	})
+}
+
+// helpSweep sweeps while the heap is nearly full. It waits for no other sweep, since one that splits pages takes seconds.
+func (t *Tree) helpSweep(ctx context.Context) (err error) {
+	for err == nil {
+		if changed := t.changed.Next(); t.Urgency() == 1 && t.SweepIsDue() {
+			err = t.Sweep()
+		} else if err = t.Err(); err == nil {
+			err = t.host.Wait(ctx, changed, host.Forever)
+		}
+		err = cmp.Or(err, ctx.Err())
+	}
+	return err
+}
+
+func (t *Tree) sweepAndSave(ctx context.Context) error {
 	pause := savePeriod / time.Duration(len(t.partitions))
 	var looked <-chan struct{} // the signal that was next when no sweep was due
 	for turn, due := 0, t.host.Uptime()+pause; ; {
@@ -44,10 +67,10 @@ func (t *Tree) Run(ctx context.Context) error {
 	}
 }
 
-// saveInTurn saves a partition, unless that would wait for a backfill. If the heap is in no need of a sweep,
+// saveInTurn saves a partition, unless that would wait for a backfill or a sweep. If the heap is in no need of a sweep,
 // it also renews a table that is due.
 func (t *Tree) saveInTurn(p *partition) error {
-	if p.filling.Load() {
+	if p.filling.Load() || p.sweeping.Load() {
 		return nil
 	}
 	wanted := t.wantedColumns(t.Settled())
@@ -65,25 +88,23 @@ func (t *Tree) Save() error {
 }
 
 // Sweep rewrites the shard whose heap is greatest beside its file, if any has something settled and fresh.
-// If the heap is nearly full, each of the other workers does the same in a partition of its own.
+// It passes over the partitions that other tasks are sweeping.
 func (t *Tree) Sweep() error {
-	var chosen []candidate
-	for len(chosen) == 0 || len(chosen) < t.config.Workers && t.IsPressed() {
-		c := t.fullest(chosen...)
-		if c.shard == nil {
-			break
-		}
-		chosen = append(chosen, c)
+	c := t.fullest(unclaimed)
+	if c.shard == nil || c.partition.sweeping.Swap(true) {
+		return t.Err()
 	}
-	return cmp.Or(host.Each(t.host, len(chosen), len(chosen), func(i int) error { return t.save(chosen[i].partition, chosen[i].shard) }), t.Err())
+	defer t.changed.Fire()
+	defer c.partition.sweeping.Store(false)
+	return cmp.Or(t.save(c.partition, c.shard), t.Err())
 }
 
-// IsPressed reports whether the heap is so full that Apply may soon have to wait for sweeps.
-func (t *Tree) IsPressed() bool { return t.Fullness() > 7./8 }
+// Urgency rises from 0, where sweeps fall due, to 1, where the heap is so full that Apply may soon have to wait for them.
+func (t *Tree) Urgency() float64 { return min(max(8*t.Fullness()-6, 0), 1) }
 
 // SweepIsDue reports whether Run would sweep now.
 func (t *Tree) SweepIsDue() bool {
-	c := t.fullest()
+	c := t.fullest(unclaimed)
 	return c.shard != nil && isDue(c.share, t.pressure(), t.config.Budget)
 }
 
@@ -101,15 +122,17 @@ type candidate struct {
 	share     float64
 }
 
+func everyPartition(*partition) bool { return true }
+func unclaimed(p *partition) bool    { return !p.sweeping.Load() }
+
 // fullest returns the candidate with the greatest share, which has no shard if nothing can be swept.
-// It passes over the partitions of those that are taken.
-func (t *Tree) fullest(taken ...candidate) (best candidate) {
+func (t *Tree) fullest(among func(*partition) bool) (best candidate) {
 	v := t.view.Load()
 	if v.size < v.horizon.size() {
 		return best
 	}
 	for i := range t.partitions {
-		if slices.ContainsFunc(taken, func(c candidate) bool { return c.partition == &t.partitions[i] }) {
+		if !among(&t.partitions[i]) {
 			continue
 		}
 		for s := range t.partitions[i].parts {
@@ -221,7 +244,7 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept rewriting
 func (t *Tree) rewrite(p *partition, b *builder, old *branch, history bool) (err error) {
 	s, h, first := old.shard, b.entries, len(b.shards)
 	fresh := s.freshSoFar()
-	if levels := t.config.shape.levelsFor(s.node, s.leaves+fresh.below(h.size())); levels > s.levels {
+	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size())); levels > s.levels {
 		err = b.hashShards(s.node, levels, history, s.source(h.size()))
 	} else {
 		id := s.identity

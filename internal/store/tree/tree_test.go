@@ -158,7 +158,7 @@ func TestSweepsFreeAllThatTheyCounted(t *testing.T) {
 		must(t, w.step())
 	}
 	must(t, w.tree.Settle(w.searchEntries(200)))
-	for w.tree.fullest().shard != nil {
+	for w.tree.fullest(everyPartition).shard != nil {
 		must(t, w.tree.Sweep())
 	}
 	if u := w.tree.Usage(); u.Fresh != 0 || u.FreshBytes != 0 || u.IndexBytes != 0 || u.Leaves != int64(len(w.leaves)) {

@@ -19,12 +19,16 @@ type sink interface {
 	Err() error
 }
 
-// stepping is a sink that ends a step at each piece.
+// stepping is a sink that ends a step after each stepBytes, and whenever it is given none.
 type stepping struct{ *checked.Writer }
 
+// stepBytes take up to a tenth of a millisecond to hash. The end of a step costs a system call, for the time.
+const stepBytes = 16 << 10
+
 func (s stepping) Add(b []byte) {
-	s.Writer.Add(b)
-	_ = s.Pace(0) // the next stretch meets any failure again
+	if s.Writer.Add(b); len(b) == 0 || s.Offset()%stepBytes < int64(len(b)) {
+		_ = s.Pace(0) // the next stretch meets any failure again
+	}
 }
 
 // hotWriter encodes one hot file. The bytes depend only on the identity and the leaves, whether the values are
