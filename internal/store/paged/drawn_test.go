@@ -125,7 +125,7 @@ func (d *drawnDonor) shards(context.Context, epoch.Partition) func(*shardsReques
 		copied, leaves := shardCopy{recordsAt: q.size}, make(stamped.Leaves, len(d.leaves[q.first]))
 		for i, drawn := range d.leaves[q.first] {
 			a, v := population.Account(drawn.account), kt.Version(drawn.version)
-			leaves[i] = &stamped.Leaf{Leaf: d.leaf(a, v, d.value(a, v)), Added: uint32(d.people.Second(a, v) * uint64(d.pastSize) / population.PastSeconds)}
+			leaves[i] = &stamped.Leaf{Leaf: d.leaf(a, v, d.value(a, v)), Added: uint32(d.people.Schedule(a).Second(v) * uint64(d.pastSize) / population.PastSeconds)}
 		}
 		slices.SortFunc(leaves, func(a, b *stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 		for _, l := range leaves {

@@ -18,6 +18,7 @@ import (
 type shape struct {
 	pageLeaves  int   // about the most that a shard's pages have on average
 	overfill    int   // the percentage by which a shard that is in use passes that before its pages split
+	leanLevels  int   // the most levels that a node without history has before its pages get twice the leaves, or zero for no limit
 	shardLevels int   // the most from a shard's root down to its pages
 	smallShard  int   // leaves that cost about as much to rewrite as a file's syncs do
 	frontBytes  int64 // the most in a shard of fronts
@@ -25,20 +26,26 @@ type shape struct {
 	tableStep   int64 // the fewest entries by which a new table reaches beyond the last
 }
 
-var usualShape = shape{pageLeaves: 64, overfill: 33, shardLevels: 14, smallShard: 2048, frontBytes: 16 << 20, tableLevels: 3, tableStep: 1 << 16}
+var usualShape = shape{pageLeaves: 64, overfill: 33, leanLevels: 12, shardLevels: 14, smallShard: 2048, frontBytes: 16 << 20, tableLevels: 3, tableStep: 1 << 16}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
 //
 // Splitting pages means hashing them all again, and shards grow evenly. So each node has a limit of its own, from
 // three quarters of the usual to one and a half times it, and the splits are spread over each doubling of the log.
-func (s shape) levelsFor(node, leaves int) int {
+//
+// Larger pages take a tenth less room, which counts in a large mirror. A path through history hashes its whole page, so those stay small.
+func (s shape) levelsFor(node, leaves int, history bool) int {
 	limit := max(s.pageLeaves*3*(1<<16+int(uint16(node*40503)))>>18, 1) // 40503 is 2^16 over the golden ratio
-	return min(bits.Len(uint(max(leaves-1, 0)/limit)), deepestPage-depthOf(node))
+	levels := bits.Len(uint(max(leaves-1, 0) / limit))
+	if !history && s.leanLevels > 0 && levels > s.leanLevels {
+		levels--
+	}
+	return min(levels, deepestPage-depthOf(node))
 }
 
 // levelsInUse is levelsFor for a sweep. A tree that was just built can take a move's tombstones with no split.
-func (s shape) levelsInUse(node, leaves int) int {
-	return s.levelsFor(node, leaves*100/(100+s.overfill))
+func (s shape) levelsInUse(node, leaves int, history bool) int {
+	return s.levelsFor(node, leaves*100/(100+s.overfill), history)
 }
 
 // Source appends, in order of key, the leaves under a node. Nodes are numbered as an epoch.Top's are.
@@ -81,7 +88,7 @@ func Build(disk host.Disk, config Config, p epoch.Partition, content Content) er
 	}
 	b := builder{disk, config.withDefaults(), manifest{bits: config.Bits, partition: p, entries: h}}
 	node := 1<<config.Bits | int(p)
-	if err := b.hashShards(node, b.config.shape.levelsFor(node, content.Leaves), content.History, content.Source); err != nil {
+	if err := b.hashShards(node, b.config.shape.levelsFor(node, content.Leaves, content.History), content.History, content.Source); err != nil {
 		return err
 	}
 	if content.Fronts != nil {

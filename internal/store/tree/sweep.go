@@ -244,7 +244,7 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept rewriting
 func (t *Tree) rewrite(p *partition, b *builder, old *branch, history bool) (err error) {
 	s, h, first := old.shard, b.entries, len(b.shards)
 	fresh := s.freshSoFar()
-	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size())); levels > s.levels {
+	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size()), history); levels > s.levels {
 		err = b.hashShards(s.node, levels, history, s.source(h.size()))
 	} else {
 		id := s.identity

@@ -55,11 +55,11 @@ func (l *lines) wantOffset(s *shard, node int) {
 }
 
 // wantSeries adds a node's values since the hot file, and those in the file if it has none or if the whole series is wanted.
-// The first are taken to be one more for every two levels above the pages.
+// The first are taken to be one more for each level above the pages.
 func (l *lines) wantSeries(s *shard, node int, whole bool) {
 	ordinal := s.ordinal(node)
 	b := s.changedAt(ordinal)
-	if l.want(b[:min(len(b), (1+(s.levels-depthOf(node))/2)*valueSize)]); b == nil || whole {
+	if l.want(b[:min(len(b), 4+(1+min(s.levels-depthOf(node), 7))*valueSize)]); b == nil || whole {
 		l.want(s.pieces(s.pages()+ordinal, 1))
 	}
 }
