@@ -224,6 +224,7 @@ func newWorld(t *testing.T, seed uint64, size int) *world {
 	}
 	w.history = w.IntN(16) | w.IntN(16)
 	w.config.shape.tableLevels, w.config.shape.tableStep = w.IntN(3), 1<<w.IntN(6)
+	w.config.shape.overfill, w.config.shape.leanLevels = int(seed%2)*33, int(seed%3)
 	t.Cleanup(w.close)
 	return w
 }
