@@ -236,3 +236,28 @@ func TestABackfillUsesNoPageFromBeforeItsSize(t *testing.T) {
 		t.Errorf("the record is from size %d", got)
 	}
 }
+
+// One reader may put a version in the cache just after another has looked for it there.
+func TestReadersOfOneLabelShareItsVersions(t *testing.T) {
+	s := newServer(t, 1, 0)
+	for s.counts[0] < 500 {
+		s.commit(s.write(0, epoch.Value, 100))
+	}
+	s.backfillFrom("replica")
+	s.catchUp()
+	s.live(2)
+	defer s.close()
+	must(0, host.Each(host.OS{}, 4, 4, func(int) error {
+		for round := range 3000 {
+			label, done := s.openLabel(s.store, 0, s.frontier.Size)
+			v := kt.Version(100 + round/1000)
+			label.Position(v)
+			label.slot(v).Store(nil) // as another label's version would displace it
+			err := label.Err()
+			if done(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+}

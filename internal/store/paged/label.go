@@ -119,13 +119,18 @@ func (l *Label) Step(v kt.Version) kt.Step {
 	if rung := l.known(v); rung != nil {
 		return rung.step
 	}
+	return l.withStep(v).rung[0].step
+}
+
+// withStep returns a version with its step. It leaves the cache alone, which other readers change at any moment.
+func (l *Label) withStep(v kt.Version) *foundVersion {
 	found := l.find(v)
 	if step := &found.rung[0].step; !found.hasStep {
 		if *step, found.hasStep = l.read(v).record.step(); !found.hasStep {
 			*step, found.hasStep = l.query.Evaluate(v), true
 		}
 	}
-	return found.rung[0].step
+	return found
 }
 
 // rungCache has the steps and leaves of earlier versions that were lately read. Neither ever changes, or is erased.
@@ -159,9 +164,8 @@ func (l *Label) leafOf(v kt.Version) *foundRung {
 	if rung := l.known(v); rung != nil {
 		return rung
 	}
-	found := l.find(v)
+	found := l.withStep(v)
 	if !found.hasLeaf {
-		l.Step(v)
 		found.hasLeaf = true
 		if err := l.front.findLeaves(found.rung[:]); err != nil {
 			l.fail(err)
