@@ -234,6 +234,15 @@ func TestOnlyWhatIsLackingIsLoaded(t *testing.T) {
 		"the log tree is hurt": {flip("log-tree", ""), 0},
 		"the journal is hurt":  {flip("journal", ""), 4},
 		"the disk was full":    {func(s *server) { s.disks()[0].Fill(0); s.live(9); s.disks()[0].Mend() }, 0},
+		"a record does not fit": {func(s *server) {
+			number := slices.IndexFunc([]int{0, 1, 2, 3, 4, 5, 6, 7}, func(n int) bool { return s.store.Holds(hashOf(n)) })
+			r := new(Reader)
+			defer r.Close()
+			must(0, r.Open(s.store, hashOf(number), s.store.Head().Size()))
+			if r.Complete([]byte("another label"), nil) == nil {
+				s.Error("the commitment was not checked")
+			}
+		}, 1},
 		"the mirror is empty, and the feed has gone on": {func(s *server) {
 			s.stop()
 			s.disks()[1].Wipe()

@@ -71,7 +71,7 @@ func (l *Label) fail(err error) {
 
 // misfit ends the store's use. No root covers a version's record, and a proof from a wrong one would accuse an honest log.
 func (l *Label) misfit() {
-	l.fail(refusal(l.front.store.fail(diverged("an earlier version's record does not fit the tree"))))
+	l.fail(refusal(l.front.store.failRecord(l.query.Hash, "an earlier version's record does not fit the tree")))
 }
 
 func (l *Label) find(v kt.Version) *foundVersion {

@@ -21,6 +21,7 @@ type Reader struct {
 	Yield func()
 
 	store *Store
+	hash  epoch.LabelHash
 	size  kt.Size
 	tree  tree.Reader
 
@@ -44,8 +45,9 @@ func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) (err error) 
 	case size < s.recordsFrom:
 		return ErrPassed
 	}
+	r.hash = hash
 	if r.encoded, err = s.tree.AppendFront(r.encoded[:0], hash, size); len(r.encoded) > 0 && wire.Parse(r.encoded, &r.Record) != nil {
-		err = s.fail(diverged("a label's record is malformed"))
+		err = s.failRecord(hash, "a label's record is malformed")
 	}
 	return refusal(err)
 }
@@ -139,7 +141,7 @@ func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error
 	}
 	for i := range existing {
 		if !r.fits(label, &r.found[i]) {
-			return refusal(r.store.fail(diverged("a label's record does not fit the tree at size %d", r.size)))
+			return refusal(r.store.failRecord(r.hash, "a label's record does not fit the tree"))
 		}
 	}
 	return nil

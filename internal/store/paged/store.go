@@ -165,6 +165,12 @@ func (s *Store) fail(err error) error {
 	return context.Cause(s.life)
 }
 
+// failRecord is fail for a label's record that is wrong. Signed roots cover the leaves that it was compared with,
+// so only the label's own partition is in doubt.
+func (s *Store) failRecord(hash epoch.LabelHash, why string) error {
+	return s.fail(&tree.PartitionError{Partition: s.config.Bits.OfLabel(hash), Err: diverged("%s", why)})
+}
+
 // classify gives a failure the kind that decides what becomes of the files.
 func classify(err error) error {
 	switch {
