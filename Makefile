@@ -19,7 +19,7 @@ export GORACE ?= atexit_sleep_ms=0
 .PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim test-sdk test-outbox test-chart test-upgrade lint sim-long model
 
 build:
-	go build -o bin/ ./cmd/...
+	go build -tags release -o bin/ ./cmd/...
 
 # For use before each commit: the tests of `make test`, with no race detector and without the packages that start clusters.
 CLUSTERS := ./cmd/keyferry-fleet ./internal/cli ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest
