@@ -172,12 +172,27 @@ func (c *Config) takeInventory(h host.Host) (inv inventory, err error) {
 	if head := inv.head(); head != nil && c.VerifyHead(head.Signed()) != nil {
 		return inventory{}, errForeign
 	}
-	names, err := c.Disk.List()
-	inv.logTree = slices.Contains(names, logfile.Name)
+	inv.logTree, err = c.hasLogTree()
 	for p := epoch.Partition(0); p < c.Bits.All().End && err == nil; p++ {
 		err = c.inspect(p, &inv)
 	}
 	return inv, err
+}
+
+// hasLogTree opens the file, since that may be a link to another volume, which a folder's list leaves out.
+func (c *Config) hasLogTree() (bool, error) {
+	file, err := c.Disk.Open(logfile.Name)
+	if err != nil {
+		return false, unlessAbsent(err)
+	}
+	return true, file.Close()
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (c *Config) inspect(p epoch.Partition, inv *inventory) error {
@@ -218,7 +233,7 @@ func Discard(config Config, failure error) error {
 	case len(damaged) > 0:
 		return config.removePartitions(func(p epoch.Partition) bool { return slices.Contains(damaged, p) })
 	case errors.Is(failure, errLogTree):
-		return removeFiles(config.Disk, func(name string) bool { return name == logfile.Name })
+		return errors.Join(unlessAbsent(config.Disk.Remove(logfile.Name)), config.Disk.Sync())
 	case errors.Is(failure, errJournal):
 		return removeFiles(config.Disk, journal.IsSegment)
 	}
@@ -257,7 +272,7 @@ func removeFiles(disk host.Disk, condemned func(name string) bool) error {
 		if !condemned(name) {
 			continue
 		}
-		if err := disk.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := unlessAbsent(disk.Remove(name)); err != nil {
 			return err
 		}
 	}

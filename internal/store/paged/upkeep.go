@@ -157,8 +157,8 @@ func (s *Store) pace(rate time.Duration, urgency func() float64) checked.Pace {
 		if step(); bytes == 0 {
 			return nil
 		}
-		if rested := time.Duration(float64(bytes) * (1 - urgency())); rested > 0 {
-			return s.rest(rested * time.Second / rate)
+		if rested := int(float64(bytes) * (1 - urgency())); rested > 0 {
+			return s.rest(time.Duration(rested) * time.Second / rate)
 		}
 		return s.Err()
 	}
