@@ -79,6 +79,7 @@ func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {
 }
 
 type edPublic struct {
+	inLanes laneKey
 	encoded []byte
 	negated func() *keyTable[edwards25519.Point, *edwards25519.Point]
 }
@@ -90,7 +91,7 @@ func ParseEd25519(public []byte) (PublicKey, error) {
 	if !edDecode(&y, public) || new(edwards25519.Point).MultByCofactor(&y).Equal(edIdentity) == 1 {
 		return nil, ErrKey
 	}
-	return &edPublic{bytes.Clone(public), lazyKeyTable(y.Negate(&y))}, nil
+	return &edPublic{encoded: bytes.Clone(public), negated: lazyKeyTable(y.Negate(&y))}, nil
 }
 
 func (k *edPublic) Verify(input, proof []byte) (Output, error) {

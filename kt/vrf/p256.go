@@ -93,6 +93,7 @@ func mac(key []byte, parts ...[]byte) []byte {
 }
 
 type p256Public struct {
+	inLanes laneKey
 	encoded []byte
 	negated func() *keyTable[nistec.P256Point, *nistec.P256Point]
 }
@@ -103,7 +104,7 @@ func ParseP256(public []byte) (PublicKey, error) {
 	if err != nil || len(public) != p256PointSize {
 		return nil, ErrKey
 	}
-	return &p256Public{bytes.Clone(public), lazyKeyTable(y.Negate(y))}, nil
+	return &p256Public{encoded: bytes.Clone(public), negated: lazyKeyTable(y.Negate(y))}, nil
 }
 
 func (k *p256Public) Verify(input, proof []byte) (Output, error) {

@@ -6,8 +6,16 @@
 
 package vrf
 
+// VectorBuild reports whether the program has the vector code. Code that only gathers proofs for VerifyAll tests
+// it, so that the compiler leaves that code out of phones' programs.
+const VectorBuild = false
+
 const instructions, batchSize = "", portableBatch
 
 func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation { return k.provePortably(inputs) }
 
 func (k *p256Private) Prove(inputs ...[]byte) []Evaluation { return k.provePortably(inputs) }
+
+type laneKey = struct{}
+
+func acceptInLanes(PublicKey, []Claim, []Verdict) {}

@@ -13,6 +13,10 @@ import (
 	"keyferry.example/keyferry/kt/vrf/internal/lanes"
 )
 
+// VectorBuild reports whether the program has the vector code. Code that only gathers proofs for VerifyAll tests
+// it, so that the compiler leaves that code out of phones' programs.
+const VectorBuild = true
+
 // Eight proofs in lanes take as long as one. The last two are the fewest for which that beats the portable code.
 var instructions, batchSize, edFewest, p256Fewest = func() (string, int, int, int) {
 	switch {
@@ -60,7 +64,11 @@ type edBatch struct {
 }
 
 func (b *edBatch) Candidate(input int, counter byte) [32]byte {
-	digest := sha512.Sum512(frame(make([]byte, 0, frameSize), edSuite, domainCurve, b.public, b.inputs[input], []byte{counter}))
+	return edCandidate(b.public, b.inputs[input], counter)
+}
+
+func edCandidate(public, input []byte, counter byte) [32]byte {
+	digest := sha512.Sum512(frame(make([]byte, 0, frameSize), edSuite, domainCurve, public, input, []byte{counter}))
 	return [32]byte(digest[:])
 }
 
@@ -91,7 +99,11 @@ type p256Batch struct {
 }
 
 func (b *p256Batch) Candidate(input int, counter byte) [32]byte {
-	return sha256.Sum256(frame(make([]byte, 0, frameSize), p256Suite, domainCurve, b.public, b.inputs[input], []byte{counter}))
+	return p256Candidate(b.public, b.inputs[input], counter)
+}
+
+func p256Candidate(public, input []byte, counter byte) [32]byte {
+	return sha256.Sum256(frame(make([]byte, 0, frameSize), p256Suite, domainCurve, public, input, []byte{counter}))
 }
 
 func (b *p256Batch) Nonce(input int, h *lanes.Encoding) []byte {

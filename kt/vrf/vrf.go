@@ -5,7 +5,10 @@
 // not, in these suites: its time depends on the input and the public key.
 package vrf
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // The sizes of proofs.
 const (
@@ -64,6 +67,28 @@ const portableBatch = 4
 type PublicKey interface {
 	// Verify returns the output that proof establishes for input, or ErrProof.
 	Verify(input, proof []byte) (Output, error)
+}
+
+// Claim is an input with what is said to be its proof.
+type Claim struct{ Input, Proof []byte }
+
+// Verdict is what PublicKey.Verify returns for a Claim.
+type Verdict struct {
+	Output Output
+	Err    error
+}
+
+// VerifyAll returns the verdict of key.Verify on each claim. With the vector code, eight valid proofs cost about as much
+// as two or three do alone, and BatchSize of them get all of the gain. An invalid proof is checked twice.
+func VerifyAll(key PublicKey, claims []Claim) []Verdict {
+	verdicts := slices.Repeat([]Verdict{{Err: ErrProof}}, len(claims))
+	acceptInLanes(key, claims, verdicts)
+	for i, c := range claims {
+		if v := &verdicts[i]; v.Err != nil {
+			v.Output, v.Err = key.Verify(c.Input, c.Proof)
+		}
+	}
+	return verdicts
 }
 
 // frame appends to out what is hashed for the given parts in one domain of a suite.

@@ -79,6 +79,35 @@ func TestBatchesEqualSingleProofs(t *testing.T) {
 	}
 }
 
+func claimsOf(key PrivateKey, inputs [][]byte) (claims []Claim) {
+	for i, e := range key.Prove(inputs...) {
+		claims = append(claims, Claim{inputs[i], e.Proof})
+	}
+	return claims
+}
+
+func verifyEach(key PublicKey, claims []Claim) []Verdict {
+	verdicts := make([]Verdict, len(claims))
+	for i, c := range claims {
+		verdicts[i].Output, verdicts[i].Err = key.Verify(c.Input, c.Proof)
+	}
+	return verdicts
+}
+
+func TestVerifyAllJudgesEachClaimByItself(t *testing.T) {
+	for _, s := range suites {
+		private, public := s.keys()
+		claims := claimsOf(private, inputs(70))
+		claims[1].Proof, claims[9].Input, claims[31].Proof, claims[65].Proof = nil, nil, claims[32].Proof, claims[65].Proof[1:]
+		want := verifyEach(public, claims)
+		for n := range len(claims) + 1 {
+			if !slices.Equal(VerifyAll(public, claims[:n]), want[:n]) {
+				t.Errorf("%s: a batch of %d has other verdicts", s.name, n)
+			}
+		}
+	}
+}
+
 func TestEveryChangedByteIsRejected(t *testing.T) {
 	for _, s := range suites {
 		private, public := s.keys()
@@ -150,6 +179,10 @@ func Benchmark(b *testing.B) {
 		}
 		run("output", 1, func(i int) { private.Output(in[i]) })
 		run("verify", 1, func(i int) { must(public.Verify(in[i], proofs[i].Proof)) })
+		claims := claimsOf(private, in)
+		for _, n := range []int{4, 8, 32} {
+			run(fmt.Sprint("verify-", n), n, func(i int) { VerifyAll(public, claims[i:i+n]) })
+		}
 		for _, n := range []int{1, 2, 8, 32} {
 			run(fmt.Sprint("prove-", n), n, func(i int) { private.Prove(in[i : i+n]...) })
 		}

@@ -46,10 +46,14 @@ func (s *signs) set(lane int, k, order number) {
 	}
 	odd[len(k)] = 1
 	for i := range k {
-		word := (odd[i]>>1 | odd[i+1]<<63) ^ even
-		for bit := range s[i] {
-			s[i][bit] |= word >> bit & 0x0101010101010101 << lane
-		}
+		s.setWord(lane, i, (odd[i]>>1|odd[i+1]<<63)^even)
+	}
+}
+
+// setWord gives a lane a plus at 64i + b for each bit b that is set in word.
+func (s *signs) setWord(lane, i int, word uint64) {
+	for bit := range s[i] {
+		s[i][bit] |= word >> bit & 0x0101010101010101 << lane
 	}
 }
 
@@ -111,9 +115,13 @@ func (c *Curve) multiply(w *workspace, out *point, by *affineComb, k *signs) {
 
 // read sets term to the sum that the scalars' signs ask of one table. It loads every entry.
 func (c *Curve) read(term *point, from *affineComb, table int, k *signs, bit int) {
-	bit += table * combTeeth * combSpacing
-	negative := ^k.plus(bit + 3*combSpacing)
-	m0, m1, m2, t := k.plus(bit)^negative, k.plus(bit+combSpacing)^negative, k.plus(bit+2*combSpacing)^negative, &from[table]
+	c.readTeeth(term, from, table, k, bit+table*combTeeth*combSpacing, combSpacing)
+}
+
+// readTeeth is read for a table whose teeth take the signs at bit, bit + spacing, and so on.
+func (c *Curve) readTeeth(term *point, from *affineComb, table int, k *signs, bit, spacing int) {
+	negative := ^k.plus(bit + 3*spacing)
+	m0, m1, m2, t := k.plus(bit)^negative, k.plus(bit+spacing)^negative, k.plus(bit+2*spacing)^negative, &from[table]
 	c.pick(&term.x, &t.x, m0, m1, m2)
 	c.pick(&term.y, &t.y, m0, m1, m2)
 	if c.usesT {

@@ -44,7 +44,10 @@ type formulas interface {
 	toAffine(p *point, zInverse *element, s *scratch)
 	fromAffine(p *point)
 	encode(out *[Width]Encoding, p *point) // p is affine
+	// decode sets the point of each valid candidate, with Z = 1. Other lanes get coordinates that mean nothing.
 	decode(tries []try, roots []powers, s *scratch)
+	// candidate returns what decode takes for an encoded point, and whether decode then gives the point's negation.
+	candidate(e *Encoding) (_ [32]byte, negated bool)
 }
 
 // Curve is a group of prime order. It is safe for concurrent use.

@@ -1,4 +1,4 @@
-// Package lanes does the curve arithmetic of eight VRF proofs at once, one in each lane of the processor's
+// Package lanes does the curve arithmetic that makes or checks eight VRF proofs at once, one in each lane of the processor's
 // vector registers. It is empty unless it is built with GOEXPERIMENT=simd by Go 1.26, whose
 // simd/archsimd is not yet a stable interface.
 //

@@ -104,7 +104,9 @@ func (c *edwards) encode(out *[Width]Encoding, p *point) {
 	}
 }
 
-// decode follows RFC 8032, section 5.1.3, and clears the cofactor. With u = y² - 1 and v = dy² + 1,
+func (*edwards) candidate(e *Encoding) ([32]byte, bool) { return [32]byte(e[:]), false }
+
+// decode follows RFC 8032, section 5.1.3, but lets an x of zero have either sign. With u = y² - 1 and v = dy² + 1,
 // x is u(uv)^((p-5)/8), or that times the root of -1. Until x is known, z and t hold u and v.
 func (c *edwards) decode(tries []try, roots []powers, s *scratch) {
 	for i := range tries {
@@ -144,7 +146,6 @@ func (c *edwards) solve(t *try, power *element, s *scratch) {
 		odd |= mask(t.candidates[lane][31]>>7) << lane
 	}
 	c.negate(&p.x, c.isOdd(&p.x)^odd)
-	c.set(&p.z, &c.one)
-	c.double(p, edCofactorBits, s)
-	t.valid &= (right | negated) &^ c.isZero(&p.x)
+	c.fromAffine(p)
+	t.valid &= right | negated
 }

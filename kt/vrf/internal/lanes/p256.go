@@ -109,6 +109,8 @@ func (c *jacobian) encode(out *[Width]Encoding, p *point) {
 	}
 }
 
+func (*jacobian) candidate(e *Encoding) ([32]byte, bool) { return [32]byte(e[1:]), e[0]&1 == 1 }
+
 // decode takes y to be (x³ - 3x + b)^((p+1)/4), which is the root if there is one.
 func (c *jacobian) decode(tries []try, roots []powers, s *scratch) {
 	for i := range tries {

@@ -8,15 +8,20 @@ import (
 	"simd/archsimd"
 )
 
-// MaxBatch is the most inputs that Prove takes. They share two inversions.
+// MaxBatch is the most inputs that Prove or Recompute takes. They share two inversions.
 const MaxBatch = maxGroups * Width
 
 const maxGroups = 4
 
-// Prover supplies what the VRF hashes. Inputs are known by their index.
-type Prover interface {
+// Hasher hashes inputs, which are known by their index.
+type Hasher interface {
 	// Candidate returns one of an input's tries at a point.
 	Candidate(input int, counter byte) [32]byte
+}
+
+// Prover supplies all that the making of proofs hashes.
+type Prover interface {
+	Hasher
 	// Nonce returns the scalar for an input's point. It is called once for each input.
 	Nonce(input int, h *Encoding) []byte
 }
@@ -68,9 +73,7 @@ func (c *Curve) Prove(out []Points, secret []byte, p Prover) bool {
 		c.multiply(w, &r.v, &w.byH, &nonces)
 		c.multiply(w, &r.u, c.generator, &nonces)
 		c.setPoint(&r.cleared, &r.gamma)
-		if c.cofactorBits > 0 {
-			c.double(&r.cleared, c.cofactorBits, &w.scratch)
-		}
+		c.clearCofactor(w, &r.cleared)
 		points = append(points, &r.gamma, &r.u, &r.v, &r.cleared)
 	}
 	if !c.normalize(w, points) {
@@ -82,12 +85,18 @@ func (c *Curve) Prove(out []Points, secret []byte, p Prover) bool {
 	return true
 }
 
+func (c *Curve) clearCofactor(w *workspace, p *point) {
+	if c.cofactorBits > 0 {
+		c.double(p, c.cofactorBits, &w.scratch)
+	}
+}
+
 // group returns the part of a batch that is in one group of lanes.
 func group(all []Points, g int) []Points { return all[g*Width : min(len(all), (g+1)*Width)] }
 
 // hashToCurve sets the first n lanes of w.h. Half of all tries fail, so in each round the inputs that
 // are left share the lanes that would be idle, for their next counters. Spare lanes of w.h repeat the last.
-func (c *Curve) hashToCurve(w *workspace, n int, p Prover) {
+func (c *Curve) hashToCurve(w *workspace, n int, p Hasher) {
 	var (
 		counters [MaxBatch]byte
 		found    [MaxBatch]bool
@@ -110,6 +119,11 @@ func (c *Curve) hashToCurve(w *workspace, n int, p Prover) {
 			counters[input]++
 		}
 		c.decode(w.tries[:groups], w.roots[:groups], &w.scratch)
+		for g := 0; g < groups && c.cofactorBits > 0; g++ {
+			t := &w.tries[g]
+			c.clearCofactor(w, &t.point)
+			t.valid &^= c.isZero(&t.point.x) // the identity
+		}
 		for i := range groups * Width {
 			input, t := left[i%len(left)], &w.tries[i/Width]
 			if !found[input] && t.valid>>(i%Width)&1 == 1 {
