@@ -172,8 +172,7 @@ func (v *Verifier) verifyHead(head SignedRoot) error {
 }
 
 func (v *Verifier) searchKey(label []byte, version Version, proof []byte) (SearchKey, error) {
-	subject := append(appendHash(make([]byte, 0, 384), v.id), memoStep)
-	return v.memo.do(append(appendLabelVersion(subject, label, version), proof...), func() (SearchKey, error) {
+	return v.memo.do(v.appendStepSubject(make([]byte, 0, stepSubjectSize), label, version, proof), func() (SearchKey, error) {
 		return v.vrf.Verify(label, version, proof)
 	})
 }
@@ -209,9 +208,13 @@ func (x *exchange) learnSteps(label []byte, versions []Version, mayCommit func(V
 	if len(x.steps) != len(versions) {
 		x.fail("the ladder has the wrong number of steps")
 	}
+	verifier := x.verifier
+	if VectorBuild && x.err == nil && len(versions) >= fewestPrechecked {
+		verifier = verifier.Precheck(x.appendClaims(make([]VRFClaim, 0, maxLadder), label, versions))
+	}
 	for i := 0; i < len(versions) && x.err == nil; i++ {
 		step := &x.steps[i]
-		key, err := x.verifier.searchKey(label, versions[i], step.proof)
+		key, err := verifier.searchKey(label, versions[i], step.proof)
 		x.note(err)
 		if step.commitment.Set && !mayCommit(versions[i]) {
 			x.fail("a ladder step has a commitment where none belongs")

@@ -59,14 +59,19 @@ func (x *exchange) checkAbsent(found *Found) error {
 	return x.err
 }
 
-func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
-	target := fixed.Value
-	if !fixed.Set {
+// readFound decodes what a SearchResponse has between its head and its CombinedTreeProof.
+func (x *exchange) readFound(fixed Optional[Version]) (target Version, opening Opening, value []byte) {
+	if target = fixed.Value; !fixed.Set {
 		target = readNumber[Version](&x.in)
 	}
-	opening := readOpening(&x.in)
-	found.Version, found.Value = target, readOpaque[uint32](&x.in)
+	opening, value = readOpening(&x.in), readOpaque[uint32](&x.in)
 	x.readSteps(int(readNumber[uint8](&x.in)))
+	return target, opening, value
+}
+
+func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
+	target, opening, value := x.readFound(fixed)
+	found.Version, found.Value = target, value
 	if err := x.start(false); err != nil {
 		return err
 	}
