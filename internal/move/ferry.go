@@ -128,10 +128,12 @@ func checkKeys(config *kt.Configuration, items []protocol.Item, copies []protoco
 	if err != nil {
 		return err
 	}
+	claims, claimed := make([]kt.VRFClaim, len(copies)), make([]kt.SearchKey, len(copies))
 	for i, copied := range copies {
-		if key, err := vrf.Verify(items[i].Label, 0, copied.Proof); err != nil || key != copied.Leaf.Key {
-			return errors.New("a copy is not under its label's key")
-		}
+		claims[i], claimed[i] = kt.VRFClaim{Label: items[i].Label, Proof: copied.Proof}, copied.Leaf.Key
+	}
+	if keys, err := vrf.VerifyAll(claims); err != nil || !slices.Equal(keys, claimed) {
+		return errors.New("a copy is not under its label's key")
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func (p *Publisher) verify(ctx context.Context, log *layout.Log, replicas []stri
 
 // claimedLeaves returns the distinct leaves that the tree must have, if phones are to find the rows' values.
 func claimedLeaves(config *kt.Configuration, rows []protocol.Row, results []protocol.RowResult) (leaves []kt.PrefixLookup, _ error) {
-	vrf, err := kt.NewVRFVerifier(config)
+	keys, err := provenKeys(config, rows, results)
 	if err != nil {
 		return nil, err
 	}
@@ -61,10 +61,8 @@ func claimedLeaves(config *kt.Configuration, rows []protocol.Row, results []prot
 		if !r.Outcome.Current() {
 			continue
 		}
-		key, err := vrf.Verify(rows[i].Label, r.Versions-1, r.Proof)
-		if err != nil || r.Versions == 0 {
-			return nil, errors.New("a value is not under its label's key")
-		}
+		key := keys[0]
+		keys = keys[1:]
 		commitment := kt.Commit(r.Opening, rows[i].Label, r.Versions-1, rows[i].Value)
 		if earlier, repeated := seen[key]; !repeated {
 			seen[key], leaves = commitment, append(leaves, kt.PrefixLookup{Leaf: kt.Leaf{Key: key, Commitment: commitment}, Included: true})
@@ -73,4 +71,28 @@ func claimedLeaves(config *kt.Configuration, rows []protocol.Row, results []prot
 		}
 	}
 	return leaves, nil
+}
+
+var errWrongKey = errors.New("a value is not under its label's key")
+
+// provenKeys returns the search key of each row whose value is said to be current, in order.
+func provenKeys(config *kt.Configuration, rows []protocol.Row, results []protocol.RowResult) ([]kt.SearchKey, error) {
+	vrf, err := kt.NewVRFVerifier(config)
+	if err != nil {
+		return nil, err
+	}
+	var claims []kt.VRFClaim
+	for i, r := range results {
+		if !r.Outcome.Current() {
+			continue
+		} else if r.Versions == 0 {
+			return nil, errWrongKey
+		}
+		claims = append(claims, kt.VRFClaim{Label: rows[i].Label, Version: r.Versions - 1, Proof: r.Proof})
+	}
+	keys, err := vrf.VerifyAll(claims)
+	if err != nil {
+		return nil, errWrongKey
+	}
+	return keys, nil
 }

@@ -61,6 +61,7 @@ type Round struct {
 	visits      []*visit
 	indivisible bool          // it must change nothing unless every question is answered
 	history     state.History // the log's, when the round was planned
+	prechecked  *kt.Verifier  // see precheck
 
 	findings  []finding
 	unsealed  *kt.View  // a head at which the log has volunteered that it has no seal
@@ -162,6 +163,9 @@ func (r *Round) Check(results []api.BatchResult, now time.Time) error {
 func (r *Round) checkAll(results []api.BatchResult, now time.Time) error {
 	if r.Basis.Now = now; r.answeredBySeal(results) {
 		r.takeSeal(&results[0].Reply)
+	}
+	if kt.VectorBuild {
+		r.precheck(results)
 	}
 	for i, q := range r.questions {
 		err := r.check(q, &results[i])

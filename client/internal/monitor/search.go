@@ -68,7 +68,7 @@ func (q *search) request(r *Round) api.Request {
 
 func (q *search) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	found, err := readSearch(reply, func(absent bool) (*kt.Found, error) {
-		return r.Log.Verifier.Search(r.Basis, q.body(r), reply.Body, absent)
+		return r.verifier().Search(r.Basis, q.body(r), reply.Body, absent)
 	})
 	if err != nil {
 		return nil, err
