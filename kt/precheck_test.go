@@ -29,6 +29,7 @@ func answeredSearches(t testing.TB, suite kt.Suite, labels int) (*user, []answer
 	}
 	log.Advance(3, time.Second)
 	u := newUser(log)
+	u.Verifier = must(kt.NewVerifier(u.Config(), nil))
 	for i := range all {
 		var err error
 		all[i].response, all[i].absent, err = u.ask("search", all[i].request)
