@@ -3,7 +3,6 @@ package vrf
 import (
 	"bytes"
 	"crypto/elliptic"
-	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
 
@@ -69,27 +68,41 @@ func (k *p256Private) respond(nonce *bigmod.Nat, h, gamma, u, v []byte) Evaluati
 func (k *p256Private) nonce(h []byte) *bigmod.Nat {
 	digest := sha256.Sum256(h)
 	reduced := must(bigmod.NewNat().SetOverflowingBytes(digest[:], p256Order)).Bytes(p256Order)
-	key, v := make([]byte, sha256.Size), bytes.Repeat([]byte{1}, sha256.Size)
+	var key hmacKey
+	v := [sha256.Size]byte(bytes.Repeat([]byte{1}, sha256.Size))
 	for round := range byte(2) {
-		key = mac(key, v, []byte{round}, k.secret[:], reduced)
-		v = mac(key, v)
+		key = key.sum(v[:], []byte{round}, k.secret[:], reduced)
+		v = key.sum(v[:])
 	}
 	for {
-		v = mac(key, v)
-		if nonce, ok := p256Scalar(v); ok {
+		v = key.sum(v[:])
+		if nonce, ok := p256Scalar(v[:]); ok {
 			return nonce
 		}
-		key = mac(key, v, []byte{0})
-		v = mac(key, v)
+		key = key.sum(v[:], []byte{0})
+		v = key.sum(v[:])
 	}
 }
 
-func mac(key []byte, parts ...[]byte) []byte {
-	m := hmac.New(sha256.New, key)
-	for _, part := range parts {
-		m.Write(part)
+// hmacKey is a key of HMAC-SHA-256, as in RFC 2104. A nonce takes three keys, and with crypto/hmac, which allocates
+// for each, it was a fifth of a proof's time.
+type hmacKey [sha256.Size]byte
+
+func (k *hmacKey) sum(parts ...[]byte) [sha256.Size]byte {
+	inner := k.hashPadded(0x36, parts...)
+	return k.hashPadded(0x5c, inner[:])
+}
+
+func (k *hmacKey) hashPadded(pad byte, parts ...[]byte) [sha256.Size]byte {
+	message := make([]byte, sha256.BlockSize, frameSize)
+	copy(message, k[:])
+	for i := range message {
+		message[i] ^= pad
 	}
-	return m.Sum(nil)
+	for _, part := range parts {
+		message = append(message, part...)
+	}
+	return sha256.Sum256(message)
 }
 
 type p256Public struct {
