@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,23 +24,28 @@ const (
 	precomputationBytes = 400
 	// precomputationLife is the least time for which one is kept.
 	precomputationLife = time.Minute
+	// precomputationsPerTurn labels take two or three milliseconds. A tombstone needs no proof or several, so the last
+	// of a turn's vector lanes are idle, and with fewer labels that would be much of the turn.
+	precomputationsPerTurn = 64
 )
 
 // precompute implements protocol.Precompute. It goes after the writes to labels that are already frozen.
-func (w *writer) precompute(ctx context.Context, items []protocol.Item) error {
+func (w *writer) precompute(ctx context.Context, items []protocol.Item) (*protocol.PutResults, error) {
 	v, err := w.follower.Await(ctx, 0, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return inTurns(ctx, w.env.Scheduler, admission.Precompute, items, func(chunk []protocol.Item, yield func()) error {
+	results := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
+	chunks := slices.Collect(slices.Chunk(items, precomputationsPerTurn))
+	return results, w.env.Scheduler.Each(ctx, admission.Precompute, len(chunks), func(i int, turn *admission.Turn) error {
 		if !w.precomputations.haveRoom(w.env.Host.Uptime()) {
 			return nil
 		}
-		return w.precomputeTogether(v, chunk, yield)
+		return w.precomputeTogether(v, chunks[i], results.Each[i*precomputationsPerTurn:], turn.Yield)
 	})
 }
 
-func (w *writer) precomputeTogether(v *follow.View, items []protocol.Item, yield func()) error {
+func (w *writer) precomputeTogether(v *follow.View, items []protocol.Item, results []protocol.PutResult, yield func()) error {
 	hashes, growths := make([]epoch.LabelHash, len(items)), make([]write.Growth, len(items))
 	var record store.Record
 	for i, item := range items {
@@ -51,8 +57,11 @@ func (w *writer) precomputeTogether(v *follow.View, items []protocol.Item, yield
 		record.Release()
 	}
 	for i, steps := range w.preparer.Steps(growths, yield) {
-		if len(steps) > 0 {
-			w.precomputations.put(hashes[i], steps)
+		if len(steps) == 0 {
+			continue
+		}
+		if w.precomputations.put(hashes[i], steps); steps[0].Version == 0 {
+			results[i].Proof = steps[0].Proof
 		}
 	}
 	return v.Store.Err()

@@ -74,7 +74,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 
 func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
 	if puts.Intent == protocol.Precompute {
-		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.precompute(ctx, puts.Items)
+		return w.precompute(ctx, puts.Items)
 	}
 	var least kt.Size
 	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly

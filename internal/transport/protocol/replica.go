@@ -116,7 +116,8 @@ const (
 	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
 	Erase
 	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
-	// the result for a Copy or a Tombstone that is soon to come. Value is unused.
+	// the result for a Copy or a Tombstone that is soon to come. Value is unused. For a label with no version, the
+	// result has the Proof that a Copy will have, unless the holder lacks room for it or runs release 0.5.0.
 	Precompute
 )
 
