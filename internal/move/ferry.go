@@ -22,6 +22,8 @@ type ferry struct {
 	*mover
 	pair
 	route    route
+	keys     *provenKeys   // the piece's
+	pass     *pass         // nil for a precomputation
 	patience time.Duration // for each write
 }
 
@@ -67,9 +69,12 @@ func (f *ferry) precompute(ctx context.Context, source string, scan protocol.Sca
 	}
 	replicas, puts := []string{source, f.target()}, &protocol.Puts{Intent: protocol.Precompute, Items: page.Items}
 	return host.Each(f.Host, len(replicas), len(replicas), func(i int) error {
-		_, err := protocol.Put.Call(ctx, f.Net, replicas[i], puts, f.patience)
+		results, err := protocol.Put.Call(ctx, f.Net, replicas[i], puts, f.patience)
 		if replicas[i] == source { // it has just answered, and to suspect it would waste all that it has precomputed
 			return err
+		}
+		if err == nil {
+			err = f.keys.learn(f.to.Config(), page.Items, results.Each)
 		}
 		return f.scheduler.judge(replicas[i], err)
 	})
@@ -100,7 +105,9 @@ func (f *ferry) drain(ctx context.Context, source string, scan protocol.Scan) er
 func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombstone, error) {
 	config := f.to.Config()
 	target := f.target()
+	leave := f.pass.lane.copying.enter(ctx, f.Host, len(items), f.pass.labels, f.to.Period)
 	copies, err := f.put(ctx, target, protocol.Copy, items)
+	leave()
 	if err != nil {
 		return chain.Tombstone{}, fmt.Errorf("copying: %w", err)
 	}
@@ -115,27 +122,11 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 	if f.scheduler.judge(target, err) != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}
-	if err := cmp.Or(CheckInclusion(config, inclusion, lookups), checkKeys(config, items, copies.Each)); err != nil {
+	if err := cmp.Or(CheckInclusion(config, inclusion, lookups), f.keys.check(config, items, copies.Each)); err != nil {
 		f.Logger.Error("the new log's proof of some copies is wrong", "error", err)
 		return chain.Tombstone{}, f.scheduler.judge(target, err)
 	}
 	return chain.Tombstone{Successor: config.Hash(), CopiedBy: inclusion.Head.Size}, nil
-}
-
-// checkKeys checks that each copy is where a phone will look for it.
-func checkKeys(config *kt.Configuration, items []protocol.Item, copies []protocol.PutResult) error {
-	vrf, err := kt.NewVRFVerifier(config)
-	if err != nil {
-		return err
-	}
-	claims, claimed := make([]kt.VRFClaim, len(copies)), make([]kt.SearchKey, len(copies))
-	for i, copied := range copies {
-		claims[i], claimed[i] = kt.VRFClaim{Label: items[i].Label, Proof: copied.Proof}, copied.Leaf.Key
-	}
-	if keys, err := vrf.VerifyAll(claims); err != nil || !slices.Equal(keys, claimed) {
-		return errors.New("a copy is not under its label's key")
-	}
-	return nil
 }
 
 // CheckInclusion checks that the last entry of a signed head holds every leaf.
@@ -159,6 +150,7 @@ func (f *ferry) writeTombstones(ctx context.Context, source string, items []prot
 	for i := range items {
 		items[i].Value = value
 	}
+	defer f.pass.lane.tombstoning.enter(ctx, f.Host, len(items), f.pass.labels, f.from.Period)()
 	results, err := f.put(ctx, source, protocol.Tombstone, items)
 	if err != nil {
 		return 0, fmt.Errorf("tombstoning: %w", err)

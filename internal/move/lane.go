@@ -28,6 +28,8 @@ type lane struct {
 	passes  []*pass       // from the first that is under way, in order of rank
 	done    epoch.Rank    // all ranks below have their tombstones
 	doneAt  time.Duration // the uptime at which done last rose, or was level with the fence
+
+	copying, tombstoning window // the only fields that passes use
 }
 
 // extend cuts the lane into pieces up to a rank, and returns the new ones.

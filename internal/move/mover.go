@@ -127,7 +127,7 @@ func (m *mover) work(ctx context.Context, l *lane, log *layout.Log, state *proto
 	}
 	if l.started < state.Marks.Fenced && l.underWay() < maxPasses {
 		frozen := slices.DeleteFunc(slices.Clone(l.pieces), func(p *piece) bool { return p.From >= state.Marks.Fenced })
-		l.passes = append(l.passes, m.startPass(ctx, frozen, l.started, state))
+		l.passes = append(l.passes, m.startPass(ctx, l, frozen, log, state))
 		l.skip(state.Marks.Fenced)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
@@ -24,18 +25,23 @@ const (
 // pass moves the labels that one step of the fence froze in a lane. A label needs an epoch of
 // each log, so passes overlap to keep both logs busy.
 type pass struct {
+	lane     *lane
 	to       epoch.Rank
+	labels   int // that it is expected to have
 	finished atomic.Bool
 }
 
-// startPass moves the part of each piece that lies between a rank and the fence.
-func (m *mover) startPass(ctx context.Context, pieces []*piece, from epoch.Rank, state *protocol.Move) *pass {
-	p := &pass{to: state.Marks.Fenced}
+// startPass moves the part of each piece that lies between where the lane's last pass ended and the fence.
+func (m *mover) startPass(ctx context.Context, l *lane, pieces []*piece, log *layout.Log, state *protocol.Move) *pass {
+	p, from := &pass{lane: l, to: state.Marks.Fenced}, l.started
+	share := float64(p.to-from) / float64(epoch.EndRank) * float64(l.partitions.Len()) / float64(log.PartitionBits.All().Len())
+	p.labels = int(share * float64(state.Census.Labels))
 	m.Host.Go(func() {
 		err := host.Each(m.Host, len(pieces), maxPieces, func(i int) error {
 			scan := pieces[i].Scan
 			scan.From, scan.To, scan.MinSize = max(scan.From, from), min(scan.To, p.to), state.Size
-			return m.movePiece(ctx, scan, pieces[i].take())
+			f := ferry{mover: m, route: pieces[i].take(), keys: &pieces[i].keys, pass: p}
+			return f.movePiece(ctx, scan)
 		})
 		p.finished.Store(err == nil)
 	})
@@ -43,29 +49,28 @@ func (m *mover) startPass(ctx context.Context, pieces []*piece, from epoch.Rank,
 }
 
 // movePiece returns nil once every label in a scan has its tombstone. It gives up only when ctx ends.
-func (m *mover) movePiece(ctx context.Context, scan protocol.Scan, way route) error {
-	return retry.Run(ctx, m.Host, retry.Policy{Pause: pause}, func(attempt int) error {
-		err := m.tryPiece(ctx, scan, &way, attempt)
+func (f *ferry) movePiece(ctx context.Context, scan protocol.Scan) error {
+	return retry.Run(ctx, f.Host, retry.Policy{Pause: pause}, func(attempt int) error {
+		err := f.tryPiece(ctx, scan, attempt)
 		if err != nil {
-			m.retries.Inc()
-			m.Logger.Debug("moving some labels failed", "error", err)
+			f.retries.Inc()
+			f.Logger.Debug("moving some labels failed", "error", err)
 		}
 		return err
 	})
 }
 
 // tryPiece soon gives up on a slow write. That costs little: the next try finds those that were made.
-func (m *mover) tryPiece(ctx context.Context, scan protocol.Scan, way *route, attempt int) error {
-	logs, err := findPair(m.Layout(), m.Self.Log)
-	if err != nil {
+func (f *ferry) tryPiece(ctx context.Context, scan protocol.Scan, attempt int) (err error) {
+	if f.pair, err = findPair(f.Layout(), f.Self.Log); err != nil {
 		return err
 	}
 	if attempt >= loyalAttempts {
-		*way = route{}
+		f.route = route{}
 	}
-	way.from = m.scheduler.choose(logs.from, attempt/poolAttempts, scan.Range, way.from)
-	way.to = m.scheduler.choose(logs.to, attempt/poolAttempts, logs.to.PartitionBits.All(), way.to)
-	limit := firstWriteLimit + max(logs.from.Period, logs.to.Period)*3/2
-	f := ferry{mover: m, pair: logs, route: *way, patience: max(limit, min(limit*time.Duration(1+attempt/2), writeLimit))}
+	f.route.from = f.scheduler.choose(f.from, attempt/poolAttempts, scan.Range, f.route.from)
+	f.route.to = f.scheduler.choose(f.to, attempt/poolAttempts, f.to.PartitionBits.All(), f.route.to)
+	limit := firstWriteLimit + max(f.from.Period, f.to.Period)*3/2
+	f.patience = max(limit, min(limit*time.Duration(1+attempt/2), writeLimit))
 	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.drain(ctx, source, part) })
 }

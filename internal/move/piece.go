@@ -33,6 +33,7 @@ type piece struct {
 	protocol.Scan
 	// route is nil until the piece has been precomputed, or no longer needs to be.
 	route atomic.Pointer[route]
+	keys  provenKeys
 }
 
 // take returns the cells that have precomputed the piece. Either may be nil.
@@ -97,7 +98,7 @@ func (m *mover) precompute(ctx context.Context, p *piece, state *protocol.Move) 
 	scan, way := p.Scan, new(route)
 	scan.Ahead, scan.MinSize = true, state.Size
 	for attempt := 0; attempt < precomputationAttempts && p.route.Load() == nil; attempt++ {
-		err := m.tryPrecomputation(ctx, scan, way)
+		err := m.tryPrecomputation(ctx, scan, way, &p.keys)
 		if err == nil {
 			break
 		}
@@ -106,7 +107,7 @@ func (m *mover) precompute(ctx context.Context, p *piece, state *protocol.Move) 
 	p.route.CompareAndSwap(nil, way)
 }
 
-func (m *mover) tryPrecomputation(ctx context.Context, scan protocol.Scan, way *route) error {
+func (m *mover) tryPrecomputation(ctx context.Context, scan protocol.Scan, way *route, keys *provenKeys) error {
 	logs, err := findPair(m.Layout(), m.Self.Log)
 	if err != nil {
 		return err
@@ -116,7 +117,7 @@ func (m *mover) tryPrecomputation(ctx context.Context, scan protocol.Scan, way *
 	defer m.scheduler.occupy(way.from, scan.Range)()
 	way.to = m.scheduler.choose(logs.to, 0, all, nil)
 	defer m.scheduler.occupy(way.to, all)()
-	f := ferry{mover: m, pair: logs, route: *way, patience: precomputationLimit}
+	f := ferry{mover: m, pair: logs, route: *way, keys: keys, patience: precomputationLimit}
 	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.precompute(ctx, source, part) })
 }
 
