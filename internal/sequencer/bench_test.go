@@ -267,6 +267,7 @@ func realEnv(log *layout.Log, self layout.Identity) (*role.Env, *rpc.Server) {
 
 func (r *rig) startFollower(n *layout.Node) *follow.Follower {
 	env, server := realEnv(r.log, n.Identity)
+	env.Disk = host.Dir(r.TempDir()) // for its incarnation
 	store := &hollow{ctx: r.Context()}
 	if n.Role == layout.Lookup {
 		store.share = new(epoch.Share)
