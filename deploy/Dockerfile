@@ -5,7 +5,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 GOEXPERIMENT=simd go build -trimpath -o /keyferry ./cmd/keyferry
+RUN CGO_ENABLED=0 GOEXPERIMENT=simd go build -tags release -trimpath -o /keyferry ./cmd/keyferry
 
 # This base has a shell and tar, so the same image serves as the operator's pod.
 FROM debian:trixie-slim
