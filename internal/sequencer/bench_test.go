@@ -27,6 +27,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -181,6 +182,7 @@ func (r *rig) write(ctx context.Context, f *follow.Follower, n int) error {
 // hollow is a follow.Storage and its store, which takes a while over each epoch and votes for empty partitions.
 type hollow struct {
 	ctx      context.Context
+	env      *role.Env
 	follower *follow.Follower
 	share    *epoch.Share
 	cursor   epoch.Cursor
@@ -212,6 +214,9 @@ func (h *hollow) Apply(e *epoch.Epoch) error {
 	size, ballot := h.cursor.Epochs, &protocol.Ballot{Cell: h.follower.Place().Own().Name, Chain: h.chain, Range: e.Range, States: make([]epoch.State, e.Range.Len())}
 	go func() {
 		for h.share == nil && h.ctx.Err() == nil && h.follower.State().Head.Size < size {
+			roster := incarnation.New(h.env, "incarnation") // as the follower has stored it
+			roster.Load()
+			ballot.Incarnation = roster.Stamp().Known[h.env.Self.Name]
 			follow.ToLeader(h.ctx, h.follower, protocol.Vote, ballot, 500*time.Millisecond)
 			time.Sleep(200 * time.Millisecond)
 		}
@@ -268,7 +273,7 @@ func realEnv(log *layout.Log, self layout.Identity) (*role.Env, *rpc.Server) {
 func (r *rig) startFollower(n *layout.Node) *follow.Follower {
 	env, server := realEnv(r.log, n.Identity)
 	env.Disk = host.Dir(r.TempDir()) // for its incarnation
-	store := &hollow{ctx: r.Context()}
+	store := &hollow{ctx: r.Context(), env: env}
 	if n.Role == layout.Lookup {
 		store.share = new(epoch.Share)
 		for p, holders := range r.log.LookupHolders() {
