@@ -32,17 +32,21 @@ func TestAPageIsEncodedAsTheFeedThatWasAskedFor(t *testing.T) {
 	const bits = epoch.Bits(2)
 	e := &epoch.Epoch{Range: bits.All(), Slices: make([]epoch.Slice, 4)}
 	var filling encoder
+	gained := make([]epoch.Slice, 4)
 	filling.finish(&epoch.Epoch{Slices: []epoch.Slice{{Writes: make([]epoch.Write, 3)}, {}, {}, {}}}) // the epoch before
 	for i := range byte(12) {
 		if i%5 == 0 {
-			filling.catchUp(e.Slices)
+			filling.add(gained)
+			clear(gained)
 		}
 		w := epoch.Write{Hash: epoch.LabelHash{i % 3 << 6, i}, Kind: []epoch.Kind{epoch.Value, epoch.Reserved}[i%2], Label: []byte{i}}
-		e.Slices[i%3].Writes, e.Slices[i%4].Leaves = append(e.Slices[i%3].Writes, w), append(e.Slices[i%4].Leaves, kt.Leaf{Key: kt.SearchKey{i}})
+		for _, s := range [][]epoch.Slice{e.Slices, gained} {
+			s[i%3].Writes, s[i%4].Leaves = append(s[i%3].Writes, w), append(s[i%4].Leaves, kt.Leaf{Key: kt.SearchKey{i}})
+		}
 	}
 	head := epoch.Head{States: make([]epoch.State, 4)}
 	var f feed
-	f.addEpoch(filling.finish(e), 1, nil)
+	f.addEpoch(filling.finish(&epoch.Epoch{Range: e.Range, Slices: gained}), 1, nil)
 	f.addHead(&head)
 	for _, share := range []*epoch.Share{nil, {}, {Partitions: []epoch.Partition{0, 3}, Labels: []epoch.LabelHash{{1 << 6, 1}, {2 << 6, 11}}}} {
 		for _, r := range []epoch.Range{bits.All(), {First: 1, End: 3}} {

@@ -89,8 +89,9 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	case outcome.Epoch != nil:
 		after.openBytes, after.warm = 0, before.warm || at.Fresh
 		m.latest.Store(after)
-		m.feed.addEpoch(m.encoder.finish(outcome.Epoch), before.openBytes, &checkpoint{at.ID, after.Snapshot})
-		if slices.ContainsFunc(outcome.Epoch.Slices, erases) {
+		ended := m.encoder.finish(outcome.Epoch)
+		m.feed.addEpoch(ended, before.openBytes, &checkpoint{at.ID, after.Snapshot})
+		if slices.ContainsFunc(ended.slices, erases) {
 			m.feed.noteErasure(after.Cursor().Epochs)
 		}
 		m.noteMove()
@@ -101,7 +102,7 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		m.feed.addHead(head)
 	default:
 		m.latest.Store(after)
-		m.encoder.catchUp(m.state.Admitted())
+		m.state.HandOver(m.encoder.add)
 	}
 	if after.halted != before.halted {
 		m.env.Logger.Error("the log has halted for good", "reason", after.halted)
@@ -110,6 +111,6 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	return outcome, nil
 }
 
-func erases(s epoch.Slice) bool {
-	return slices.ContainsFunc(s.Writes, func(w epoch.Write) bool { return w.Kind == epoch.Erase })
+func erases(s encodedSlice) bool {
+	return slices.ContainsFunc(s.reserved, func(w epoch.Write) bool { return w.Kind == epoch.Erase })
 }

@@ -20,7 +20,7 @@ type encodedEpoch struct {
 
 type encodedSlice struct {
 	writes, leaves encodedList
-	reserved       []epoch.Write // those of the writes that a share may name
+	reserved       []epoch.Write // those of the writes that a share may name, every erasure among them
 }
 
 // encodedList is what wire.Slice writes, in a form that can grow.
@@ -53,28 +53,28 @@ func (l *leaf) Code(c *wire.Codec) { epoch.CodeLeaf((*kt.Leaf)(l), c) }
 // for which every lease and the next head would wait.
 type encoder struct{ slices []encodedSlice }
 
-// catchUp encodes what the open epoch has gained since the last call.
-func (e *encoder) catchUp(open []epoch.Slice) {
+// add encodes what the open epoch has gained since the last call.
+func (e *encoder) add(open []epoch.Slice) {
 	if e.slices == nil {
 		e.slices = make([]encodedSlice, len(open))
 	}
 	for p := range open {
 		slice, into := &open[p], &e.slices[p]
-		for into.writes.count < len(slice.Writes) {
-			w := &slice.Writes[into.writes.count]
+		for i := range slice.Writes {
+			w := &slice.Writes[i]
 			if into.writes.add(w); w.Kind != epoch.Value && w.Kind != epoch.Tombstone {
 				into.reserved = append(into.reserved, *w)
 			}
 		}
-		for into.leaves.count < len(slice.Leaves) {
-			into.leaves.add((*leaf)(&slice.Leaves[into.leaves.count]))
+		for i := range slice.Leaves {
+			into.leaves.add((*leaf)(&slice.Leaves[i]))
 		}
 	}
 }
 
-// finish returns the epoch that has just ended, and starts on the next.
+// finish adds the rest of the epoch that has just ended. It returns the whole, and starts on the next.
 func (e *encoder) finish(ended *epoch.Epoch) *encodedEpoch {
-	e.catchUp(ended.Slices)
+	e.add(ended.Slices)
 	encoded := &encodedEpoch{ended.Header, ended.Range, e.slices}
 	e.slices = make([]encodedSlice, len(encoded.slices))
 	for p, last := range encoded.slices {

@@ -98,18 +98,20 @@ func Restore(snapshot *Snapshot) *State {
 	return s
 }
 
-// openNext starts an epoch with room for a little more than the last one held.
 func (s *State) openNext() {
-	last := s.open.slices
 	s.open = openEpoch{slices: make([]epoch.Slice, s.Bits.All().Len()), digest: sha256.New()}
-	for p := range last {
-		room := len(last[p].Writes) * 5 / 4
-		s.open.slices[p] = epoch.Slice{Writes: make([]epoch.Write, 0, room), Leaves: make([]kt.Leaf, 0, room)}
-	}
 }
 
-// Admitted returns the open epoch's slices, which only grow until it ends.
-func (s *State) Admitted() []epoch.Slice { return s.open.slices }
+// HandOver gives take what the open epoch has admitted since the last call, and then forgets it, so the epoch that End
+// returns holds only the rest. A whole epoch of a move would be megabytes of fresh memory, full of pointers.
+// take must not keep the slices.
+func (s *State) HandOver(take func([]epoch.Slice)) {
+	take(s.open.slices)
+	for p, slice := range s.open.slices {
+		clear(slice.Writes)
+		s.open.slices[p] = epoch.Slice{Writes: slice.Writes[:0], Leaves: slice.Leaves[:0]}
+	}
+}
 
 // Last returns the header of the last epoch that ended, which is all zero if none has.
 func (s *Snapshot) Last() *epoch.Header {
