@@ -29,9 +29,9 @@ func epochSizes(t *testing.T, headTime, lateBy time.Duration) []int {
 			return err
 		}
 		defer w.enter(context.Background(), h, pieceWrites, passWrites, period)()
-		epoch := (h.Uptime() - begin) / period
+		epoch := int((h.Uptime() - begin) / period)
 		sizes[epoch] += pieceWrites
-		return sleepUntil((epoch+1)*period + headTime)
+		return sleepUntil(time.Duration(epoch+1)*period + headTime)
 	}); err != nil {
 		t.Fatal(err)
 	}
