@@ -540,8 +540,15 @@ func (s *saga) eraseOnAFork(root moment, dead []string) {
 		return
 	}
 	s.rewind(root.backup)
-	s.eraseAny() // no recovery reads this branch, so its mark is lost
+	label := s.eraseAny()
 	s.Sleep(refillTime)
+	// No recovery reads this branch, so an absent label's mark lasts only if the fence has sent it on to the next log.
+	if next := s.Layout.Successor(dead[0]); next != nil {
+		found, err := s.operator.Greatest(ctx, next, []byte(label))
+		if s.need(err); !found[0].Absent {
+			s.logs[next.Name].held[label] = &version{label: label, erased: true}
+		}
+	}
 	s.stop(dead...)
 }
 
