@@ -17,7 +17,8 @@ type conversation struct {
 	clerk      Clerk
 	ctx        context.Context
 
-	admitted bool // some call has been
+	inline   atomic.Pointer[inlineCall] // the latest
+	watched  atomic.Bool                // it is on the watchdog's list
 	inFlight atomic.Int64
 	refusal  atomic.Pointer[encodedRefusal] // the last
 	answered atomic.Bool                    // since the last heartbeat
@@ -32,12 +33,18 @@ type packet struct{ open atomic.Int64 }
 type Call struct {
 	on     *conversation
 	number uint32
-	packet *packet // nil for a slow call
+	packet *packet     // nil for a slow call
+	inline *inlineCall // nil unless the reader began the work
 }
 
 type job struct {
 	Call
-	work Work
+	task task
+}
+
+// task is what a worker runs: a call's Work, or a connection's reader.
+type task interface {
+	Do(ctx context.Context, call Call)
 }
 
 var (
@@ -60,62 +67,10 @@ func (c *conversation) reassure() {
 	}
 }
 
-func (c *conversation) receive() error {
-	for {
-		p := new(packet)
-		p.open.Store(1)
-		for more := true; more; more = c.in.Buffered() > 0 {
-			f, err := readFrame(c.in, c.dispatcher.limits().Request)
-			if err != nil || f.kind != kindRequest {
-				return errors.Join(errFrame, err)
-			}
-			if err := c.awaitRoom(c.room()); err != nil {
-				return err
-			}
-			if err := c.dispatch(f, p); err != nil {
-				return err
-			}
-		}
-		c.settle(p)
-	}
-}
-
 func (c *conversation) settle(p *packet) {
 	if p.open.Add(-1) == 0 {
 		nudge(c.urgent)
 	}
-}
-
-// room returns the bytes that may wait for the caller. Refusals need no admission, so only this bounds them.
-func (c *conversation) room() int64 {
-	limits := c.dispatcher.limits()
-	if !c.admitted || c.dispatcher.Unsent() > limits.AllUnsent {
-		return limits.Unsent / scantShare
-	}
-	return limits.Unsent
-}
-
-func (c *conversation) dispatch(f frame, p *packet) error {
-	c.dispatcher.inFlight.Add(1)
-	work, err := c.admit(f, c.inFlight.Add(1))
-	if _, refusal := errors.AsType[*api.Error](err); err != nil && !refusal {
-		c.dispatcher.inFlight.Add(-1)
-		return err
-	}
-	call := Call{on: c, number: f.call}
-	if err != nil || !work.Slow() {
-		call.packet = p
-		p.open.Add(1)
-	}
-	if err != nil {
-		call.Refuse(err)
-		return nil
-	}
-	c.admitted = true
-	if work.Ready(call) {
-		call.Start(work)
-	}
-	return nil
 }
 
 // Unsent returns the bytes of replies that the caller has yet to take from the call's connection.
@@ -153,6 +108,9 @@ func (call Call) end(f frame) {
 	c := call.on
 	f.call = call.number
 	switch others := c.inFlight.Add(-1); {
+	case call.inline.keepsReader():
+		c.enqueue(f, 0)
+		call.packet.open.Add(-1)
 	case call.packet != nil:
 		c.send(f, c.dispatcher.Linger)
 		c.settle(call.packet)

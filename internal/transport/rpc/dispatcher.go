@@ -29,7 +29,8 @@ type Clerk func(request []byte) (Work, error)
 type Work interface {
 	// Ready reports whether Do may start now. Otherwise the work calls Start later. It must not block.
 	Ready(call Call) bool
-	// Do ends the call with one Answer or one Refuse.
+	// Do ends the call with one Answer or one Refuse. A quick call holds up its connection for
+	// a few Lingers if it waits for anything without asking ctx for Done.
 	Do(ctx context.Context, call Call)
 	// Slow reports whether the call may take much longer than a round trip. No other answer waits for its own.
 	Slow() bool
@@ -40,6 +41,7 @@ type Work interface {
 type Dispatcher struct {
 	// Linger is how long an answer may wait for those to the other requests of its packet.
 	// That of a slow call may wait slowLinger times as long, for any other.
+	// It is also how long a connection's reader may spend on answering quick calls itself.
 	Linger time.Duration
 	// Limits, if set, makes the dispatcher fit for strangers.
 	Limits *Limits
@@ -50,6 +52,7 @@ type Dispatcher struct {
 	draining atomic.Bool
 	inFlight atomic.Int64
 	unsent   tally
+	watchdog watchdog
 }
 
 // Limits bounds what one connection may take.
@@ -75,19 +78,19 @@ func (d *Dispatcher) limits() *Limits {
 // Unsent returns the bytes of all the answers that callers have not taken.
 func (d *Dispatcher) Unsent() int64 { return d.unsent.Load() }
 
-// Drain refuses new calls, and waits until the others are answered or ctx ends.
+// Drain refuses new calls, and waits until the answers to the others have been written or ctx ends.
 func (d *Dispatcher) Drain(ctx context.Context) {
 	d.draining.Store(true)
 	for busy := true; busy && ctx.Err() == nil; {
-		busy = d.inFlight.Load() > 0
-		time.Sleep(10 * time.Millisecond) // the last one lets the writers send what is queued
+		busy = d.inFlight.Load() > 0 || d.Unsent() > 0
+		time.Sleep(10 * time.Millisecond) // the last one lets the callers read before their connections are reset
 	}
 }
 
 // Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
 // names the method, for which open returns the clerk. An answer's context ends with the connection.
 func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
-	d.prepare.Do(func() { d.work = make(chan job) })
+	d.prepare.Do(func() { d.work, d.watchdog.limit = make(chan job), d.Linger })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
@@ -104,7 +107,9 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 		return err
 	}
 	go c.everyHeartbeat(c.reassure)
-	return c.receive()
+	(&reader{conversation: c, end: cancel, busySince: time.Since(firstHeartbeat)}).Do(ctx, Call{})
+	<-c.closed
+	return c.cause
 }
 
 func (d *Dispatcher) assign(j job) {
@@ -118,7 +123,7 @@ func (d *Dispatcher) assign(j job) {
 // serve does one job, and then others if few workers are idle.
 func (d *Dispatcher) serve(j job) {
 	for more := true; more; d.idle.Add(-1) {
-		j.work.Do(j.on.ctx, j.Call)
+		j.task.Do(j.on.ctx, j.Call)
 		more = d.idle.Add(1) <= maxIdleWorkers
 		if more {
 			select {

@@ -43,6 +43,15 @@ func (f frame) appendHeader(out []byte) []byte {
 	return append(append(out, byte(f.kind)), f.lead...)
 }
 
+// hasFrame reports whether a whole frame is buffered.
+func hasFrame(in *bufio.Reader) bool {
+	if in.Buffered() < headerSize {
+		return false
+	}
+	header, _ := in.Peek(headerSize) // cannot fail, since it reads nothing
+	return int64(in.Buffered()-headerSize) >= int64(binary.BigEndian.Uint32(header))
+}
+
 // readFrame returns the next frame, whose payload the caller owns.
 func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 	return watchFrame(in, limit, func(uint32) {})

@@ -47,16 +47,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// Drain refuses new calls, and waits until the others are answered or ctx ends.
+// Drain refuses new calls, and waits until the answers to the others have been written or ctx ends.
 func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
-
-// Flush waits until every answer has been written, or ctx ends. Drain allows the writers only a moment,
-// which is enough where a caller can ask another node.
-func (s *Server) Flush(ctx context.Context) {
-	for s.dispatcher.Unsent() > 0 && ctx.Err() == nil {
-		time.Sleep(time.Millisecond)
-	}
-}
 
 func (s *Server) converse(ctx context.Context, raw net.Conn) error {
 	conn := tlsconn.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -39,8 +39,8 @@ func giveBack(queue *[]byte) {
 // tally counts the bytes that some streams have not yet sent.
 type tally struct{ atomic.Int64 }
 
-// stream is one end of a connection. Sending only queues a frame, so nobody but the stream's
-// own writer ever waits for the peer, and frames queued together share a packet.
+// stream is one end of a connection. Sending only queues a frame, so a sender never
+// waits for the peer, and frames queued together share a packet.
 type stream struct {
 	conn     *tlsconn.Conn
 	in       *bufio.Reader
@@ -52,6 +52,8 @@ type stream struct {
 	wrote      chan struct{} // holds a token once unsent has fallen
 	writeLimit time.Duration // zero for none
 	paced      bool          // its senders say when a packet is complete
+
+	writing sync.Mutex // held from taking the queue until it is written, so that frames leave whole and in order
 
 	mu    sync.Mutex
 	queue *[]byte   // nil while it is empty
@@ -134,9 +136,8 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 	if s.queue == nil {
 		s.queue = queues.Get().(*[]byte)
 	}
-	if leaves := time.Since(firstHeartbeat) + hold; hold > 0 && (s.leaves == 0 || leaves < s.leaves) {
-		s.leaves = leaves
-		s.due.Reset(hold)
+	if hold > 0 {
+		s.schedule(hold)
 	}
 	if f.kind != kindAnswer || len(f.payload) <= KeptBuffer {
 		if size > cap(*s.queue)-len(*s.queue) { // by doubling, since append would copy a long queue many times
@@ -167,13 +168,44 @@ func (s *stream) write() {
 		if !s.paced {
 			runtime.Gosched() // lets the other runnable callers join the batch
 		}
-		ahead, queue := s.take(last)
-		for _, batch := range ahead {
-			s.flush(batch)
-		}
-		if queue != nil {
-			s.flush(queue)
-		}
+		s.writing.Lock()
+		s.flushAll(last)
+		s.writing.Unlock()
+	}
+}
+
+// writeNow writes the queue on the caller's goroutine, unless the writer is at work. It may wait for the peer.
+func (s *stream) writeNow() {
+	if !s.writing.TryLock() {
+		nudge(s.urgent)
+		return
+	}
+	defer s.writing.Unlock()
+	s.flushAll(false)
+}
+
+// writeWithin has the writer send what is queued after some time at most.
+func (s *stream) writeWithin(hold time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.schedule(hold)
+}
+
+// schedule is writeWithin for a caller that holds the lock.
+func (s *stream) schedule(hold time.Duration) {
+	if leaves := time.Since(firstHeartbeat) + hold; s.leaves == 0 || leaves < s.leaves {
+		s.leaves = leaves
+		s.due.Reset(hold)
+	}
+}
+
+func (s *stream) flushAll(last bool) {
+	ahead, queue := s.take(last)
+	for _, batch := range ahead {
+		s.flush(batch)
+	}
+	if queue != nil {
+		s.flush(queue)
 	}
 }
 
@@ -195,7 +227,7 @@ func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
 	s.due.Stop()
 	s.asked.Store(s.requests)
 	ahead, queue = s.ahead, s.queue
-	s.ahead, s.queue, s.leaves, s.ended = nil, nil, 0, last
+	s.ahead, s.queue, s.leaves, s.ended = nil, nil, 0, s.ended || last
 	return ahead, queue
 }
 

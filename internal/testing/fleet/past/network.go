@@ -88,8 +88,7 @@ func (b *build) join(mux *rpc.Mux) (leave func(), err error) {
 		ctx, cancel := context.WithTimeout(ctx, drainLimit)
 		defer cancel()
 		for _, server := range servers {
-			server.Drain(ctx)
-			server.Flush(ctx) // nobody stays to answer a repeat of the last call
+			server.Drain(ctx) // nobody stays to answer a repeat of the last call
 		}
 	}, nil
 }

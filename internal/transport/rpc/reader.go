@@ -1,0 +1,216 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+)
+
+// leastWait is longer than a read takes when its bytes have already arrived.
+const leastWait = 50 * time.Microsecond
+
+// reader takes in one connection's requests. One goroutine at a time runs it, and only that goroutine uses its fields.
+//
+// Waking a worker and a writer costs about as much as a search. So if the dispatcher has a Linger, the reader answers
+// quick calls inline, and writes their answers itself. Three rules keep that from holding up the connection:
+//
+//   - A call that is about to wait hands the reader to another goroutine. See inlineCall.
+//   - So does a call that stalls without warning, as on a page fault. See watchdog.
+//   - Once the reader has gone for a Linger without waiting for the network, it gives calls to workers until it has caught up.
+type reader struct {
+	*conversation
+	end context.CancelFunc
+
+	admitted  bool          // some call has been
+	busySince time.Duration // the time since firstHeartbeat at which it last waited for the network
+
+	// These describe the packet that is being read.
+	packet    *packet // nil until one of its quick calls leaves the reader
+	unwritten bool    // the reader has queued an answer, and nothing is set to write it
+	delegated bool    // one of its quick calls has gone to a worker, and so should end soon
+}
+
+// Do implements task. It returns when the connection has failed, or another goroutine has taken the reader over.
+func (r *reader) Do(context.Context, Call) {
+	var err error
+	for err == nil {
+		err = r.next()
+	}
+	if !errors.Is(err, errHandedOver) {
+		r.close(err)
+		r.end()
+	}
+}
+
+var errHandedOver = errors.New("another goroutine runs the reader")
+
+func (r *reader) next() error {
+	if !hasFrame(r.in) {
+		r.endPacket()
+		asked := time.Since(firstHeartbeat)
+		if _, err := r.in.Peek(1); err != nil {
+			return errors.Join(errFrame, err)
+		}
+		if arrived := time.Duration(r.lastRead.Load()); arrived-asked > leastWait {
+			r.busySince = arrived
+		}
+	}
+	f, err := readFrame(r.in, r.dispatcher.limits().Request)
+	if err != nil || f.kind != kindRequest {
+		return errors.Join(errFrame, err)
+	}
+	if err := r.awaitRoom(r.room()); err != nil {
+		return err
+	}
+	return r.dispatch(f)
+}
+
+// room returns the bytes that may wait for the caller. Refusals need no admission, so only this bounds them.
+func (r *reader) room() int64 {
+	limits := r.dispatcher.limits()
+	if !r.admitted || r.dispatcher.Unsent() > limits.AllUnsent {
+		return limits.Unsent / scantShare
+	}
+	return limits.Unsent
+}
+
+func (r *reader) dispatch(f frame) error {
+	r.dispatcher.inFlight.Add(1)
+	work, err := r.admit(f, r.inFlight.Add(1))
+	call := Call{on: r.conversation, number: f.call}
+	if _, refusal := errors.AsType[*api.Error](err); refusal {
+		call.packet, r.delegated = r.joinPacket(), true
+		call.Refuse(err)
+		return nil
+	} else if err != nil {
+		r.dispatcher.inFlight.Add(-1)
+		return err
+	}
+	if r.admitted = true; !work.Slow() {
+		call.packet = r.joinPacket()
+	}
+	ready := work.Ready(call)
+	if ready && call.packet != nil && r.paced {
+		if now := time.Since(firstHeartbeat); now-r.busySince < r.dispatcher.Linger {
+			return r.answer(work, call, now)
+		}
+	}
+	if r.delegated = r.delegated || call.packet != nil; ready {
+		call.Start(work)
+	}
+	return nil
+}
+
+// answer does a call's work on the reader's goroutine.
+func (r *reader) answer(work Work, call Call, now time.Duration) error {
+	x := &inlineCall{Context: r.ctx, reader: r, began: now}
+	call.inline = x
+	r.inline.Store(x)
+	r.dispatcher.watchdog.watch(r.conversation)
+	if work.Do(x, call); x.state.Load() != answeredInline {
+		return errHandedOver
+	}
+	r.unwritten = true
+	return nil
+}
+
+func (r *reader) joinPacket() *packet {
+	if r.packet == nil {
+		r.packet = new(packet)
+		r.packet.open.Store(1)
+	}
+	r.packet.open.Add(1)
+	return r.packet
+}
+
+// endPacket sends the answers that the reader has queued. They wait for those of the packet's workers, but not for a call that is itself waiting.
+func (r *reader) endPacket() {
+	switch {
+	case r.packet == nil:
+	case r.delegated:
+		if r.unwritten {
+			r.writeWithin(r.dispatcher.Linger)
+		}
+		r.settle(r.packet)
+	case r.packet.open.Add(-1) == 0 || r.unwritten:
+		r.writeNow()
+	}
+	r.packet, r.unwritten, r.delegated = nil, false, false
+}
+
+// inlineCall is the context of a call that the reader answers. Code that is about to wait asks its context for Done.
+// That gives the reader to another goroutine, and leaves this one to the call.
+type inlineCall struct {
+	context.Context
+	reader *reader
+	began  time.Duration // since firstHeartbeat
+	state  atomic.Int32  // changes once
+}
+
+const (
+	runningInline = iota
+	answeredInline
+	handedOver
+)
+
+// Done implements context.Context.
+func (x *inlineCall) Done() <-chan struct{} {
+	x.handOver()
+	return x.Context.Done()
+}
+
+func (x *inlineCall) handOver() {
+	if x.state.CompareAndSwap(runningInline, handedOver) {
+		x.reader.dispatcher.assign(job{Call{on: x.reader.conversation}, x.reader})
+	}
+}
+
+// keepsReader is called with the answer in hand. It reports whether the call's goroutine still runs the reader, and will go on doing so.
+func (x *inlineCall) keepsReader() bool {
+	return x != nil && x.state.CompareAndSwap(runningInline, answeredInline)
+}
+
+// watchdog hands over the reader of each inline call that has run for a limit. It looks once in watchPeriod limits, and
+// only while there are such calls. A timer for each call would wake a thread for each packet.
+type watchdog struct {
+	limit time.Duration
+
+	mu      sync.Mutex
+	watched []*conversation // a look is due while there are any
+}
+
+const watchPeriod = 3
+
+// watch makes sure that the next look includes a conversation.
+func (w *watchdog) watch(c *conversation) {
+	if c.watched.Load() || c.watched.Swap(true) {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.watched = append(w.watched, c); len(w.watched) == 1 {
+		time.AfterFunc(watchPeriod*w.limit, w.look)
+	}
+}
+
+func (w *watchdog) look() {
+	w.mu.Lock()
+	watched := w.watched
+	w.watched = nil
+	w.mu.Unlock()
+	now := time.Since(firstHeartbeat)
+	for _, c := range watched {
+		c.watched.Store(false) // before the load, so a call that begins meanwhile is either seen here or watched anew
+		switch x := c.inline.Load(); {
+		case x.state.Load() != runningInline:
+		case now-x.began >= w.limit:
+			x.handOver()
+		default:
+			w.watch(c)
+		}
+	}
+}
