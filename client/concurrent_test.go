@@ -133,6 +133,10 @@ type goroutines struct{ client.Runtime }
 
 func (goroutines) Yield() { host.OS{}.Yield() }
 
+func (goroutines) After(delay time.Duration, task func()) func() bool {
+	return host.OS{}.After(delay, task)
+}
+
 func (g goroutines) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
 	if g.Runtime.Wait(ctx, done, limit) != nil {
 		return cmp.Or(ctx.Err(), host.ErrTimeout)

@@ -27,6 +27,9 @@ type Host interface {
 	Uptime() time.Duration
 	// Go starts a task.
 	Go(task func())
+	// After starts a task once a delay has passed, unless stop is called first. Stop reports whether it was,
+	// and may be called only once. Until the task starts it has no stack, so it is cheaper than one that waits.
+	After(delay time.Duration, task func()) (stop func() bool)
 	// Yield returns once the tasks that are ready to run, or that the network can wake, have had a processor.
 	Yield()
 	// Wait returns nil once done is closed, ErrTimeout after limit, or the context's error.

@@ -29,6 +29,11 @@ func (OS) Uptime() time.Duration {
 // Go implements Host.
 func (OS) Go(task func()) { go task() }
 
+// After implements Host.
+func (OS) After(delay time.Duration, task func()) (stop func() bool) {
+	return time.AfterFunc(delay, task).Stop
+}
+
 // Wait implements Host.
 func (OS) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
 	select {

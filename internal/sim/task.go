@@ -68,6 +68,21 @@ func (p *process) Go(work func()) {
 	w.ready = append(w.ready, t)
 }
 
+// After implements host.Host.
+func (p *process) After(delay time.Duration, work func()) (stop func() bool) {
+	stopped, started := make(chan struct{}), false
+	p.Go(func() {
+		if _ = p.Wait(context.Background(), stopped, max(delay, 0)); !closed(stopped) {
+			started = true
+			work()
+		}
+	})
+	return func() bool {
+		close(stopped)
+		return !started
+	}
+}
+
 // Wait implements host.Host. Other tasks may run first even if the wait is already over.
 // As in a select, any of the reasons to stop waiting may be the one that is reported.
 func (p *process) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {

@@ -2,9 +2,7 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -203,32 +201,29 @@ func (s *scatter) end(ctx context.Context, a *attempt, err error) {
 func (s *scatter) callHedged(ctx context.Context, first *attempt, limit time.Duration, tried []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var race struct {
-		decided atomic.Bool // whether there is to be a hedge: the first call's end and the timer both try to decide
-		second  attempt
-	}
+	var second attempt
 	pieces, ended := first.Pieces, make(chan struct{})
-	s.Host.Go(func() {
+	delay := min(first.Class.timer.HedgeAfter(peer.LeastHedge, peer.LeastHedge), limit/2) // servers are near, until shown otherwise
+	stop := s.Host.After(delay, func() {
 		defer close(ended)
-		delay := min(first.Class.timer.HedgeAfter(peer.LeastHedge, peer.LeastHedge), limit/2) // servers are near, until shown otherwise
-		if !errors.Is(s.Host.Wait(ctx, nil, delay), host.ErrTimeout) || race.decided.Swap(true) {
+		if ctx.Err() != nil {
 			return
 		}
 		if share, ok := s.hedgeFor(first, pieces, tried); ok {
-			race.second.Share = share
-			if s.call(ctx, &race.second, limit-delay); race.second.err == nil {
+			second.Share = share
+			if s.call(ctx, &second, limit-delay); second.err == nil {
 				cancel()
 			}
 		}
 	})
-	if s.call(ctx, first, limit); !race.decided.Swap(true) {
+	if s.call(ctx, first, limit); stop() {
 		return
 	}
 	if first.err == nil || !api.AsError(first.err).Code.Temporary() {
 		cancel()
 	}
 	_ = s.Host.Wait(context.Background(), ended, host.Forever) // it cannot fail
-	if first.hedgedTo = race.second.Node; first.hedgedTo != "" && race.second.err == nil {
+	if first.hedgedTo = second.Node; first.hedgedTo != "" && second.err == nil {
 		first.err = nil
 	}
 }
