@@ -41,7 +41,7 @@ type Options struct {
 	Plain bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
-	// Gather is the longest that a search waits for others to share its packet. It waits half of that at most
+	// Gather is the longest that a search waits for others to share its packet. It waits three quarters of that at most
 	// unless the replica has a queue, and not at all on a quiet connection. It defaults to 8 ms.
 	// An update or monitoring may wait four times as long.
 	Gather time.Duration

@@ -8,9 +8,9 @@ import (
 const (
 	// periodCalls is how many calls make a period. A pace remembers extremes for one period or two.
 	periodCalls = 256
-	// roundTrips is the space between packets, in the quickest round trips, up to half of the longest.
-	// Between machines, where a packet costs as much as a proof, that is milliseconds. On one machine it is a fraction of one.
-	roundTrips = 2
+	// roundTrips is the space between packets, in the quickest round trips, up to three quarters of the longest.
+	// Between machines, where a packet costs more than a proof, that is milliseconds. On one machine it is a fraction of one.
+	roundTrips = 3
 	// slowHold is how many times as long as a quick call a slow one may wait for company.
 	slowHold = 4
 )
@@ -60,7 +60,7 @@ func (p *pace) book() (leaves time.Time, hold time.Duration) {
 	case p.inProgress == max(p.this.inProgress, p.last.inProgress):
 		p.leaves = now
 	case p.leaves.Before(now):
-		space := max(min(roundTrips*min(p.this.took, p.last.took), p.longest/2), p.usual/2)
+		space := max(min(roundTrips*min(p.this.took, p.last.took), p.longest*3/4), p.usual/2)
 		p.leaves = now.Add(max(min(space, p.longest)-now.Sub(p.leaves), 0))
 	}
 	p.this.inProgress = max(p.this.inProgress, p.inProgress)
