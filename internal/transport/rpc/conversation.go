@@ -17,7 +17,7 @@ type conversation struct {
 	clerk      Clerk
 	ctx        context.Context
 
-	inline   atomic.Pointer[inlineCall] // the latest
+	inline   atomic.Pointer[inlineStep] // the latest
 	watched  atomic.Bool                // it is on the watchdog's list
 	inFlight atomic.Int64
 	refusal  atomic.Pointer[encodedRefusal] // the last
@@ -34,7 +34,7 @@ type Call struct {
 	on     *conversation
 	number uint32
 	packet *packet     // nil for a slow call
-	inline *inlineCall // nil unless the reader began the work
+	inline *inlineStep // nil unless the reader began the work
 }
 
 type job struct {

@@ -90,26 +90,31 @@ func (d *Dispatcher) Drain(ctx context.Context) {
 // Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
 // names the method, for which open returns the clerk. An answer's context ends with the connection.
 func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
-	d.prepare.Do(func() { d.work, d.watchdog.limit = make(chan job), d.Linger })
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
-	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
-
-	impatient := time.AfterFunc(dialLimit, cancel)
-	hello, err := readFrame(c.in, maxMethodName)
+	r := d.newReader(ctx, conn)
+	defer r.end()
+	impatient := time.AfterFunc(dialLimit, r.end)
+	hello, err := readFrame(r.in, maxMethodName)
 	impatient.Stop()
 	if err != nil || hello.kind != kindHello {
 		return errors.Join(errFrame, err)
 	}
-	c.clerk, err = open(string(hello.payload))
+	r.clerk, err = open(string(hello.payload))
 	if err != nil {
 		return err
 	}
-	go c.everyHeartbeat(c.reassure)
-	(&reader{conversation: c, end: cancel, busySince: time.Since(firstHeartbeat)}).Do(ctx, Call{})
-	<-c.closed
-	return c.cause
+	go r.everyHeartbeat(r.reassure)
+	r.Do(r.ctx, Call{})
+	<-r.closed // a worker may be reading by now
+	return r.cause
+}
+
+// newReader returns the reader of a conversation that has no clerk yet.
+func (d *Dispatcher) newReader(ctx context.Context, conn *tlsconn.Conn) *reader {
+	d.prepare.Do(func() { d.work, d.watchdog.limit = make(chan job), d.Linger })
+	ctx, cancel := context.WithCancel(ctx)
+	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
+	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
+	return &reader{conversation: c, end: cancel, busySince: time.Since(firstHeartbeat)}
 }
 
 func (d *Dispatcher) assign(j job) {

@@ -18,8 +18,8 @@ const leastWait = 50 * time.Microsecond
 // Waking a worker and a writer costs about as much as a search. So if the dispatcher has a Linger, the reader answers
 // quick calls inline, and writes their answers itself. Three rules keep that from holding up the connection:
 //
-//   - A call that is about to wait hands the reader to another goroutine. See inlineCall.
-//   - So does a call that stalls without warning, as on a page fault. See watchdog.
+//   - A call that is about to wait hands the reader to another goroutine. See inlineStep.
+//   - So does a step that stalls without warning, as on a page fault or a full socket. See watchdog.
 //   - Once the reader has gone for a Linger without waiting for the network, it gives calls to workers until it has caught up.
 type reader struct {
 	*conversation
@@ -50,7 +50,9 @@ var errHandedOver = errors.New("another goroutine runs the reader")
 
 func (r *reader) next() error {
 	if !hasFrame(r.in) {
-		r.endPacket()
+		if err := r.endPacket(); err != nil {
+			return err
+		}
 		asked := time.Since(firstHeartbeat)
 		if _, err := r.in.Peek(1); err != nil {
 			return errors.Join(errFrame, err)
@@ -107,15 +109,21 @@ func (r *reader) dispatch(f frame) error {
 
 // answer does a call's work on the reader's goroutine.
 func (r *reader) answer(work Work, call Call, now time.Duration) error {
-	x := &inlineCall{Context: r.ctx, reader: r, began: now}
+	x := r.beginInline(now)
 	call.inline = x
-	r.inline.Store(x)
-	r.dispatcher.watchdog.watch(r.conversation)
-	if work.Do(x, call); x.state.Load() != answeredInline {
+	if work.Do(x, call); x.state.Load() != endedInline {
 		return errHandedOver
 	}
 	r.unwritten = true
 	return nil
+}
+
+// beginInline puts a step under the watchdog. Until keepsReader has reported true, the reader may be another goroutine's.
+func (r *reader) beginInline(now time.Duration) *inlineStep {
+	c, x := r.conversation, &inlineStep{Context: r.ctx, reader: r, began: now}
+	c.inline.Store(x)
+	c.dispatcher.watchdog.watch(c)
+	return x
 }
 
 func (r *reader) joinPacket() *packet {
@@ -128,23 +136,28 @@ func (r *reader) joinPacket() *packet {
 }
 
 // endPacket sends the answers that the reader has queued. They wait for those of the packet's workers, but not for a call that is itself waiting.
-func (r *reader) endPacket() {
-	switch {
-	case r.packet == nil:
-	case r.delegated:
-		if r.unwritten {
-			r.writeWithin(r.dispatcher.Linger)
-		}
-		r.settle(r.packet)
-	case r.packet.open.Add(-1) == 0 || r.unwritten:
-		r.writeNow()
-	}
+func (r *reader) endPacket() error {
+	c, p, unwritten, delegated := r.conversation, r.packet, r.unwritten, r.delegated
 	r.packet, r.unwritten, r.delegated = nil, false, false
+	switch {
+	case p == nil:
+	case delegated:
+		if unwritten {
+			c.writeWithin(c.dispatcher.Linger)
+		}
+		c.settle(p)
+	case p.open.Add(-1) == 0 || unwritten:
+		x := r.beginInline(time.Since(firstHeartbeat))
+		if c.writeNow(); !x.keepsReader() {
+			return errHandedOver
+		}
+	}
+	return nil
 }
 
-// inlineCall is the context of a call that the reader answers. Code that is about to wait asks its context for Done.
-// That gives the reader to another goroutine, and leaves this one to the call.
-type inlineCall struct {
+// inlineStep is a call or a write that the reader does itself, and is such a call's context. Code that is about to wait
+// asks its context for Done. That gives the reader to another goroutine, and leaves this one to the call.
+type inlineStep struct {
 	context.Context
 	reader *reader
 	began  time.Duration // since firstHeartbeat
@@ -153,29 +166,29 @@ type inlineCall struct {
 
 const (
 	runningInline = iota
-	answeredInline
+	endedInline
 	handedOver
 )
 
 // Done implements context.Context.
-func (x *inlineCall) Done() <-chan struct{} {
+func (x *inlineStep) Done() <-chan struct{} {
 	x.handOver()
 	return x.Context.Done()
 }
 
-func (x *inlineCall) handOver() {
+func (x *inlineStep) handOver() {
 	if x.state.CompareAndSwap(runningInline, handedOver) {
 		x.reader.dispatcher.assign(job{Call{on: x.reader.conversation}, x.reader})
 	}
 }
 
-// keepsReader is called with the answer in hand. It reports whether the call's goroutine still runs the reader, and will go on doing so.
-func (x *inlineCall) keepsReader() bool {
-	return x != nil && x.state.CompareAndSwap(runningInline, answeredInline)
+// keepsReader ends a step. It reports whether the step's goroutine still runs the reader, and will go on doing so.
+func (x *inlineStep) keepsReader() bool {
+	return x != nil && x.state.CompareAndSwap(runningInline, endedInline)
 }
 
-// watchdog hands over the reader of each inline call that has run for a limit. It looks once in watchPeriod limits, and
-// only while there are such calls. A timer for each call would wake a thread for each packet.
+// watchdog hands over the reader of each inline step that has run for a limit. It looks once in watchPeriod limits, and
+// only while there are such steps. A timer for each step would wake a thread for each packet.
 type watchdog struct {
 	limit time.Duration
 

@@ -190,22 +190,24 @@ func TestAnswersTooLongToCopyArriveWholeAmongShortOnes(t *testing.T) {
 	}
 	fetch := Method[blob, blob]{Name: "fetch", Callers: echo.Callers}
 	fetch.Handle(r.server.Mux, func(_ context.Context, b *blob) (*blob, error) { return new(answer((*b)[0], (*b)[1])), nil })
-	c := r.client(r.enrol(peerID))
-	var callers sync.WaitGroup
-	for caller := range byte(8) {
-		callers.Go(func() {
-			for turn := range byte(5) {
-				if got, err := fetch.Call(t.Context(), c, "server", &blob{caller, turn}, patience); err != nil {
-					t.Error(err)
-				} else if !bytes.Equal(*got, answer(caller, turn)) {
-					t.Errorf("caller %d got %d wrong bytes in turn %d", caller, len(*got), turn)
-				}
-			}
-		})
+	c := r.converse(new(Dispatcher), r.server.clerk(peerID, "server", fetch.Name))
+	const callers, turns = 8, 5
+	ask := func(caller, turn byte) {
+		request := append(blob{caller, turn}, make([]byte, int(caller/7)*2*KeptBuffer)...) // the last caller's requests are long too
+		c.send(frame{kind: kindRequest, call: uint32(caller)<<8 | uint32(turn), payload: wire.Append(nil, &request)}, 0)
 	}
-	callers.Wait()
-	if err := r.echo(c, strings.Repeat("a long request", KeptBuffer/8)); err != nil {
-		t.Error(err)
+	for caller := range byte(callers) {
+		ask(caller, 0)
+	}
+	for range callers * turns {
+		f := c.answer()
+		caller, turn := byte(f.call>>8), byte(f.call)
+		if !bytes.Equal(f.payload, wire.Append(nil, new(answer(caller, turn)))) {
+			t.Errorf("caller %d got %d wrong bytes in turn %d", caller, len(f.payload), turn)
+		}
+		if turn+1 < turns {
+			ask(caller, turn+1)
+		}
 	}
 }
 
