@@ -38,7 +38,10 @@ func TestNewMonitoringWaitsOutABurstButNotAFloodThatGoesOn(t *testing.T) {
 	takenOver := func(d time.Duration) float64 {
 		var taken time.Duration
 		for range d / step {
-			if c.Open(admission.Monitor, nil).Hold(1) == nil {
+			if err := c.Open(admission.Monitor, nil).Hold(1); err != nil {
+				t.Errorf("monitoring that a peer had admitted was refused: %v", err)
+			}
+			if c.CheckRespite(admission.Monitor) == nil {
 				taken += step
 			}
 			c.sleep(step)

@@ -38,3 +38,12 @@ func (r *respite) extend(now time.Duration) {
 }
 
 func (r *respite) lasts(now time.Duration) bool { return int64(now) < r.until.Load() }
+
+// CheckRespite refuses a phone's new monitoring during a respite. Monitoring that a peer has admitted is not put to this
+// check, since a refusal would waste the work that the peer has done on it.
+func (s *Scheduler) CheckRespite(class Class) error {
+	if class == Monitor && s.respite.lasts(s.host.Uptime()) {
+		return s.refuse(Monitor, errNoSpare)
+	}
+	return nil
+}

@@ -43,12 +43,7 @@ func TicketOf(ctx context.Context) *Ticket {
 }
 
 // Hold adds to the memory of a request whose work has not begun, or refuses.
-func (t *Ticket) Hold(bytes int) error {
-	if t != nil && t.class == Monitor && t.scheduler.respite.lasts(t.scheduler.host.Uptime()) {
-		return t.scheduler.refuse(Monitor, errNoSpare)
-	}
-	return t.reserve(bytes, false)
-}
+func (t *Ticket) Hold(bytes int) error { return t.reserve(bytes, false) }
 
 // Grow is Hold for a request that is under way, which may take a little more.
 func (t *Ticket) Grow(bytes int) error { return t.reserve(bytes, true) }

@@ -154,6 +154,9 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 			return g.delayRefusal(c, err)
 		}
 	}
+	if err := g.scheduler.CheckRespite(class); err != nil {
+		return g.delayRefusal(c, err)
+	}
 	conn.busy.Add(1)
 	reply, err := mount.Backend(x.ticket.Context(ctx), &x.request, pass, x.out)
 	conn.busy.Add(-1)

@@ -222,6 +222,9 @@ func (p *piped) reserve(account *admission.Account, bytes int) error {
 			return err
 		}
 	}
+	if err := p.scheduler.CheckRespite(p.class); err != nil {
+		return err
+	}
 	if err := p.checkUnsent(p.began); err != nil {
 		return err
 	}
