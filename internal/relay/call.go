@@ -21,6 +21,7 @@ type call struct {
 	grant   query.Grant
 	traits  traits
 	hash    *epoch.LabelHash // of the label that it is routed by, or nil
+	popular bool             // it is a lookup, and the edge has just had another of that label
 	// vouched says that the edge has checked all that the phone's token limits, so that its own token may stand in.
 	vouched bool
 
@@ -75,6 +76,7 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 		return reply, nil
 	}
 	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Closing && !c.grant.Owner
+	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.repeats(c.hash)
 	reply, err := c.forward(ctx)
 	if err == nil {
 		l.kept.remember(l, &q, reply, c.outcome.Load().server)
@@ -126,7 +128,7 @@ func (c *call) peers() *rpc.Peers {
 
 // choose implements rpc.Job.Split.
 func (c *call) choose(_ []int, tried []string) []rpc.Share {
-	tiers := c.tiers(c.hash, &c.classes[c.class], new([2]rpc.Tier))
+	tiers := c.tiers(c.hash, c.popular, &c.classes[c.class], new([2]rpc.Tier))
 	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead or hung
 		const hung = 500 * time.Millisecond
 		for _, url := range tiers[len(tiers)-1].Nodes {

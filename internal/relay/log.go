@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ type log struct {
 	renewed   atomic.Pointer[instant]            // when a ready server was last asked for routes, or nil
 	latest    atomic.Uint64                      // the size of the largest head that a server has shown
 	turn      atomic.Uint32                      // spreads the requests that any server can answer
+	recent    recentLabels
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
 	readers, writers rpc.Peers
@@ -99,14 +101,30 @@ func newTable(s *Shares) *table {
 }
 
 // tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further hop, and any
-// other server passes it on. One edge keeps to one holder while that is quick, so that only one checks an owner's token.
-// The hash is nil for a request that every server can answer.
-func (l *log) tiers(hash *epoch.LabelHash, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
+// other server passes it on. The hash is nil for a request that every server can answer.
+//
+// Every edge prefers the same holder for a run of neighbouring labels, whose records share pages on disk. So each page is
+// cached by one server, and one server checks an owner's token. Only for a popular label do edges prefer different holders.
+func (l *log) tiers(hash *epoch.LabelHash, popular bool, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
 		return append(room[:0], rpc.Tier{Nodes: t.all.from(l.turn.Add(1)), Class: class})
 	}
-	order := uint32(hash[len(hash)-1]) + uint32(l.Order)
+	const runs = 64 // in a partition
+	run := uint32(t.bits.Rank(*hash) / (epoch.EndRank / runs))
+	spread := run + uint32(l.Order)
+	if popular {
+		run = spread
+	}
 	holders := t.holders[t.bits.OfLabel(*hash)]
-	return append(room[:0], rpc.Tier{Nodes: holders.from(order), Class: class}, rpc.Tier{Nodes: t.all.from(order), Class: class})
+	return append(room[:0], rpc.Tier{Nodes: holders.from(run), Class: class}, rpc.Tier{Nodes: t.all.from(spread), Class: class})
+}
+
+// recentLabels has a mark of the labels of an edge's last few hundred lookups.
+type recentLabels [256]atomic.Uint32
+
+// repeats notes a lookup, and reports whether its label was among them.
+func (r *recentLabels) repeats(hash *epoch.LabelHash) bool {
+	mark := binary.BigEndian.Uint32(hash[len(hash)-4:])
+	return r[mark%uint32(len(r))].Swap(mark) == mark
 }

@@ -317,3 +317,24 @@ func TestOneServersDamagedClosingIsNotKept(t *testing.T) {
 		})
 	}
 }
+
+func TestEdgesPreferOneHolderUnlessALabelIsPopular(t *testing.T) {
+	// servers returns those to which an edge sends some lookups, with pauses so that it does not level their loads.
+	servers := func(order uint16, labels ...string) (urls []string) {
+		t.Run("", func(t *testing.T) {
+			w := start(t)
+			w.Order = order
+			for _, label := range labels {
+				calls, _, _ := w.ask(searchFor(label), phone)
+				urls = append(urls, calls[0].url)
+				w.Sleep(time.Second)
+			}
+		})
+		return urls
+	}
+	labels := strings.Fields("a b c d e f g h h")
+	one, other, last := servers(0, labels...), servers(1, labels...), len(labels)-1
+	if !slices.Equal(one[:last], other[:last]) || one[last] == other[last] {
+		t.Errorf("one edge chose %v, and another %v", one, other)
+	}
+}
