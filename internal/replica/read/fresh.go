@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/lease"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -14,6 +15,9 @@ import (
 )
 
 // This file takes the steps that lease.Decide names. It decides nothing about promise P3 itself.
+
+// fewestInSync is the length from which a batch of searches is expected to have absent labels at several holders.
+const fewestInSync = 16
 
 // Pin prepares a question that is a batch, or that is about to be passed on. It asks for the fence if any
 // query needs that, and puts the answer in the question, so that no holder asks again. For a batch that
@@ -50,7 +54,11 @@ func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Quest
 		return v, nil
 	}
 	// At a head that was the latest after the batch arrived, no query needs a lease or a read index of its own.
-	unleased := func(q *query.Query) bool { return next(q) != lease.Answer && r.bits.Rank(q.Hash) >= v.Head.Marks.Swept }
+	// Below the sweep only absent labels need one, which only their holders can tell. But most labels of a sync are absent.
+	sync := len(queries) >= fewestInSync
+	unleased := func(q *query.Query) bool {
+		return next(q) != lease.Answer && (sync && q.Lane == cell.Bulk || r.bits.Rank(q.Hash) >= v.Head.Marks.Swept)
+	}
 	if question.Current = true; slices.ContainsFunc(queries, unleased) && !r.follower.Leases.Leaderless() {
 		if freshest, err := r.follower.Freshest(ctx); err == nil {
 			v, question.Current = freshest, false

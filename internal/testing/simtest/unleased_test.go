@@ -4,6 +4,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // The server that is cut off from the sequencers still gets heads from its peers, which pass it the labels that it holds.
@@ -31,5 +37,47 @@ func TestABatchGoesRoundAHolderWithNoLease(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAbsencesBelowTheFenceShareOneQuestionToTheLeader(t *testing.T) {
+	c, labels := restAtHalf(t, withLookups, 500)
+	server, questions := c.Layout.Log("old").Lookups[0].Name, 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Lease.Name && !m.Answer && slices.Contains(c.machines(c.Layout.Log("old").Lookups), m.From) {
+			questions++
+		}
+		return true
+	}
+	searches := make([]api.Request, len(labels))
+	for i, label := range labels {
+		searches[i] = api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode()}
+	}
+	send := func(request api.Request) error {
+		request.Nonce = api.TimeNonce(c.Now())
+		_, err := c.RoundTrip(ctx, server, &request)
+		return err
+	}
+	// A server also renews its lease now and then, so this takes the least of a few tries.
+	fewest := func(ask func() error) int {
+		least := len(labels)
+		for range 3 {
+			questions = 0
+			c.must(ask())
+			least = min(least, questions)
+		}
+		return least
+	}
+	if n := fewest(func() error { return send(api.Request{Op: api.OpBatch, Body: api.EncodeBatch(searches)}) }); n != 1 {
+		t.Errorf("a sync asked the leader %d times", n)
+	}
+	if n := fewest(func() error { return send(searches[0]) }); n != 1 {
+		t.Errorf("a lookup asked the leader %d times", n)
+	}
+	c.Net.MaxDelay = c.Net.MinDelay // so that they arrive together. At each holder the first may still leave without the rest.
+	if n := fewest(func() error {
+		return host.Each(c.Operator.Host, 50, 50, func(i int) error { return send(searches[i]) })
+	}); n > 2*withLookups.lookups {
+		t.Errorf("50 lookups asked the leader %d times", n)
 	}
 }
