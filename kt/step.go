@@ -12,7 +12,12 @@ import (
 type VRFKey struct{ key vrf.PrivateKey }
 
 // NewVRFKey derives a key of a valid suite from any seed.
-func NewVRFKey(suite Suite, seed [32]byte) *VRFKey { return &VRFKey{suites[suite].newVRF(seed)} }
+func NewVRFKey(suite Suite, seed [32]byte) *VRFKey {
+	if suite == P256 {
+		return &VRFKey{fromSeed(seed, vrf.NewP256)}
+	}
+	return &VRFKey{vrf.NewEd25519(seed)}
+}
 
 // Public returns the key as a Configuration holds it.
 func (k *VRFKey) Public() []byte { return k.key.Public() }

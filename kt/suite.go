@@ -16,18 +16,17 @@ const (
 	Ed25519 Suite = 2
 )
 
-// primitives is everything that differs between suites, but for signing.
+// primitives is everything that differs between suites, but for private keys. Phones link all that it names.
 type primitives struct {
 	name         string
 	proofSize    int
-	newVRF       func(seed [32]byte) vrf.PrivateKey
 	parseVRF     func(public []byte) (vrf.PublicKey, error)
 	parseChecker func(public []byte) (signatureChecker, error)
 }
 
 var suites = [...]*primitives{
-	P256:    {"p256", vrf.P256ProofSize, newP256VRF, vrf.ParseP256, parseP256Checker},
-	Ed25519: {"ed25519", vrf.Ed25519ProofSize, vrf.NewEd25519, vrf.ParseEd25519, parseEd25519Checker},
+	P256:    {"p256", vrf.P256ProofSize, vrf.ParseP256, parseP256Checker},
+	Ed25519: {"ed25519", vrf.Ed25519ProofSize, vrf.ParseEd25519, parseEd25519Checker},
 }
 
 // parseSuite returns the suite with the given name, "p256" or "ed25519".
@@ -61,8 +60,6 @@ func (s *Suite) UnmarshalText(text []byte) (err error) {
 	*s, err = parseSuite(string(text))
 	return err
 }
-
-func newP256VRF(seed [32]byte) vrf.PrivateKey { return fromSeed(seed, vrf.NewP256) }
 
 // fromSeed makes a key from the first of seed, its hash, the hash of that and so on that is a valid
 // scalar. One P-256 seed in 2^32 needs hashing.
