@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
+
+	"keyferry.example/keyferry/kt/vrf"
 )
 
 // Memo remembers the VRF proofs and head signatures that have passed, so that the same bytes are not
@@ -11,6 +13,7 @@ import (
 type Memo struct {
 	buckets []memoBucket
 	locks   [256]sync.Mutex
+	gather  func(*Verifier, []vrf.Claim, []Hash) // if set, it stands in for Verifier.learn
 }
 
 // memoBucket holds its entries from the most recently used to the least.

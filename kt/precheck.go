@@ -43,7 +43,7 @@ const fewestPrechecked = 3
 // those that passed, which is v itself if v has a Memo. That verifier judges every response just as v does, since a
 // Memo holds only what has been verified, under all of its bytes. A wrong claim fails later, in its own response.
 func (v *Verifier) Precheck(claims []VRFClaim) *Verifier {
-	if vrf.Instructions() == "" || len(claims) < fewestPrechecked {
+	if vrf.Instructions() == "" || !v.prechecks(len(claims)) {
 		return v
 	}
 	if v.memo == nil {
@@ -65,12 +65,26 @@ func (v *Verifier) Precheck(claims []VRFClaim) *Verifier {
 			unknown, digests = append(unknown, vrf.Claim{Input: vrfInput(c.Label, c.Version), Proof: c.Proof}), append(digests, digest)
 		}
 	}
-	for i, verdict := range vrf.VerifyAll(v.vrf.key, unknown) {
+	if v.memo.gather != nil && len(unknown) > 0 {
+		v.memo.gather(v, unknown, digests)
+	} else {
+		v.learn(unknown, digests)
+	}
+	return v
+}
+
+// prechecks reports whether so many proofs are worth a Precheck.
+func (v *Verifier) prechecks(proofs int) bool {
+	return proofs >= fewestPrechecked || v.memo != nil && v.memo.gather != nil
+}
+
+// learn puts each claim that is valid in the Memo, under its digest.
+func (v *Verifier) learn(claims []vrf.Claim, digests []Hash) {
+	for i, verdict := range vrf.VerifyAll(v.vrf.key, claims) {
 		if key := SearchKey(verdict.Output); verdict.Err == nil {
 			v.memo.touch(digests[i], &key)
 		}
 	}
-	return v
 }
 
 // AppendSearchClaims appends the VRF proofs that Search would check in a response, and none if it cannot read them.

@@ -209,7 +209,7 @@ func (x *exchange) learnSteps(label []byte, versions []Version, mayCommit func(V
 		x.fail("the ladder has the wrong number of steps")
 	}
 	verifier := x.verifier
-	if VectorBuild && x.err == nil && len(versions) >= fewestPrechecked {
+	if VectorBuild && x.err == nil && verifier.prechecks(len(versions)) {
 		verifier = verifier.Precheck(x.appendClaims(make([]VRFClaim, 0, maxLadder), label, versions))
 	}
 	for i := 0; i < len(versions) && x.err == nil; i++ {
