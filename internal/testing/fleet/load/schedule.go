@@ -7,9 +7,10 @@ import (
 	"iter"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
 )
 
 // job is one operation. It is told when it should have been sent.
@@ -38,8 +39,11 @@ func (s stream) run(stop context.Context, start time.Time, warmUp time.Duration,
 
 // send starts an operation at each arrival, and returns a function that waits for those in flight.
 func (s stream) send(arrivals iter.Seq[time.Time], random *rand.Rand) (wait func()) {
-	var running errgroup.Group
-	running.SetLimit(s.inFlight)
+	var (
+		running  sync.WaitGroup
+		workers  phone.Workers
+		inFlight atomic.Int64
+	)
 	drawing := cmp.Or(s.drawing, new(sync.Mutex))
 	for scheduled := range arrivals {
 		if s.skip != nil && s.skip() {
@@ -47,12 +51,21 @@ func (s stream) send(arrivals iter.Seq[time.Time], random *rand.Rand) (wait func
 		}
 		drawing.Lock()
 		do := s.draw(random)
-		if !running.TryGo(func() error { do(scheduled); return nil }) {
+		if inFlight.Load() < int64(s.inFlight) {
+			inFlight.Add(1)
+			running.Add(1)
+			workers.Go(func() {
+				do(scheduled)
+				inFlight.Add(-1)
+				running.Done()
+			})
+		} else {
 			s.drop(scheduled)
 		}
 		drawing.Unlock()
 	}
-	return func() { _ = running.Wait() } // a job records its own failure
+	workers.Close()
+	return running.Wait
 }
 
 // Arrivals yields random times at an average rate a second, each once it has come, until stop ends.

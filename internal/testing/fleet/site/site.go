@@ -50,6 +50,7 @@ type Site struct {
 	http       *api.HTTPTransport
 	pipes      *pipeline.Transport
 	viaEdge    api.Transport
+	workers    phone.Workers
 }
 
 // Launch makes a cluster in dir, gives its first log a past unless plan is nil, and starts it.
@@ -92,6 +93,9 @@ func Found(ctx context.Context, folder *deploy.Folder, plan past.Plan, o past.Op
 	return err
 }
 
+// proofWait is how long a new VRF proof waits to be checked with others. It counts in a lookup's wait.
+const proofWait = time.Millisecond
+
 // New returns the site of a cluster, whose folder must hold its secrets.
 func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s := &Site{
@@ -108,10 +112,10 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		s.placements = append(s.placements, keys.PlacementKey())
 	}
 	s.Moves = &phone.Moves{Unswept: func([]byte) bool { return true }}
-	s.options.Moved = s.Moves.Likely
+	s.options.Moved, s.options.Runtime = s.Moves.Likely, &s.workers
 	s.options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Replicas()) }
 	if access.MemoEntries > 0 {
-		s.options.Memo = kt.NewMemo(access.MemoEntries)
+		s.options.Memo = kt.NewGatheringMemo(access.MemoEntries, proofWait)
 	}
 	s.options.Tokens = newTokens(cluster.Minter()).token
 	return s, s.connect()
@@ -185,5 +189,6 @@ func (s *Site) Close() {
 	s.Edge.edge.Close()
 	s.pipes.Close()
 	s.http.Close()
+	s.workers.Close()
 	s.Cluster.Close()
 }
