@@ -21,6 +21,15 @@ func (s *Scheduler) Backlogged(account *Account) error {
 	return errBusy
 }
 
+// Occupied refuses a lookup that would wait at the gate for more than a few rounds. That suits a server which is loading.
+// Its rounds are far apart, and a long queue would still stand when it was ready, with lookups that have all but expired.
+func (s *Scheduler) Occupied() error {
+	if time.Duration(s.gate.backlog[Lookup].Load()) < s.fullCredit() {
+		return nil
+	}
+	return s.refuse(Lookup, errBusy)
+}
+
 // tooLong reports whether a backlog would take half of a class's patience.
 func (s *Scheduler) tooLong(class Class, backlog int64) bool {
 	return time.Duration(backlog) >= classes[class].patience/2*time.Duration(s.cores)

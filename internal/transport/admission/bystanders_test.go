@@ -79,3 +79,47 @@ func TestAnUpdateDoesNotWaitForALongTurnOfMonitoring(t *testing.T) {
 		t.Errorf("updates came to %+v, and the sleepers to %+v", updates, sleepers)
 	}
 }
+
+// Each kind of work keeps a part of the server in any flood. Those parts together would leave the edge's lookups too little.
+func TestASteadyEdgeServerKeepsItsLookupsInASurgeOfEveryKind(t *testing.T) {
+	const calm, d, lookup = 2 * time.Second, 4 * time.Second, 10 * lookupCost
+	c, edge, stranger := newCore(t), edgeToken(), edgeToken()
+	var bystanders, lookups, handshakes, updates, syncs outcome
+	flood := func(o *outcome, class admission.Class, account *admission.Account, steps int, step time.Duration) func(context.Context) error {
+		return func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(int(time.Second/step)/steps, d, o, func() error { return c.serve(class, account, steps, step) })(ctx)
+		}
+	}
+	c.run(t,
+		c.offer(int(time.Second/lookup)*7/10, calm+d, &bystanders, func() error { return c.serve(admission.Lookup, edge, 1, lookup) }),
+		flood(&lookups, admission.Lookup, stranger, 1, lookup),
+		flood(&handshakes, admission.Handshake, nil, 1, 8*lookup),
+		flood(&updates, admission.Update, nil, 1, 3*lookup),
+		flood(&syncs, admission.Sync, stranger, 100, lookup))
+	if bystanders.refused > 0 || bystanders.longest > 200*time.Millisecond {
+		t.Errorf("%s: they came to %+v", missedBystanders, bystanders)
+	}
+	if min(lookups.answered, handshakes.answered, updates.answered, syncs.answered) == 0 {
+		t.Errorf("a part of the surge was shut out: lookups %+v, handshakes %+v, updates %+v, syncs %+v", lookups, handshakes, updates, syncs)
+	}
+}
+
+// A stall has left a queue of expired lookups. If each used up a place in a round, handshakes would get hundreds of rounds first.
+func TestExpiredLookupsHoldUpNoFreshOne(t *testing.T) {
+	c, edge := newCore(t), edgeToken()
+	c.Go(func() { c.compute(time.Second) })
+	c.sleep(time.Millisecond)
+	for range 2500 {
+		place := new(admission.Place)
+		c.Queue(place, admission.Lookup, edge, waker(func() { c.Go(func() { _ = c.Leave(place) }) }))
+	}
+	c.sleep(time.Second - 2*time.Millisecond)
+	var fresh, handshakes outcome
+	c.run(t,
+		c.offer(100, time.Second/10, &fresh, c.lookups(edge)),
+		c.offer(2000, time.Second/4, &handshakes, func() error { return c.serve(admission.Handshake, nil, 1, 80*lookupCost) }))
+	if fresh.refused > 0 || fresh.longest > 100*time.Millisecond {
+		t.Errorf("the fresh lookups came to %+v", fresh)
+	}
+}

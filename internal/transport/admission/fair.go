@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,8 @@ type fairQueue struct {
 	habit     habit // of the whole lane
 	// owed is what the lane has taken beyond its allowances, since one request may cost more than a round allows it.
 	owed time.Duration
+	// arrearsUntil is the uptime until which some account's usual lookups count as in arrears.
+	arrearsUntil atomic.Int64
 }
 
 const logRateUnit = 1 << 10
@@ -48,7 +51,7 @@ func (q *fairQueue) join(w *waiter, now time.Duration) {
 	q.Lock()
 	defer q.Unlock()
 	q.serial++
-	w.serial, w.line = q.serial, &w.account.lines[w.class.lane()]
+	w.serial, w.joined, w.line = q.serial, now, &w.account.lines[w.class.lane()]
 	if *w.line = append(*w.line, w); len(*w.line) > 1 {
 		return
 	}
@@ -93,12 +96,23 @@ func (q *fairQueue) releaseUpTo(budget, now time.Duration) (spent time.Duration)
 	return spent
 }
 
+// refusalCost is about what it takes to refuse a waiter, beside the classes' costs.
+const refusalCost = 5 * time.Microsecond
+
 // releaseFirst lets one waiter go on, and returns its cost. The caller holds the lock.
 func (q *fairQueue) releaseFirst(now time.Duration) time.Duration {
 	w := q.pop()
 	cost := classes[w.class.lane()].cost
+	if now-w.joined > classes[w.class].patience { // it will only be refused, so it leaves the lane's allowance to those behind it
+		q.advance(w, w.key)
+		w.wake()
+		return refusalCost
+	}
 	q.habit.release(now)
 	if w.class == Lookup {
+		if w.account.lookups.inArrears(now) {
+			q.arrearsUntil.Store(int64(now + overdueLine))
+		}
 		w.account.lookups.release(now)
 	}
 	q.clock = max(q.clock, w.key)

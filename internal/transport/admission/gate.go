@@ -66,10 +66,7 @@ type Waker interface{ Wake() }
 
 // Place is a position in the gate's queue that needs no task. A parked task costs a stack and a timer, so a
 // server that parked one for each lookup would answer fewer just when it has most to do.
-type Place struct {
-	waiter
-	joined time.Duration // an uptime
-}
+type Place struct{ waiter }
 
 // Queue is Admit for work that has no task yet. It reports whether the work may start now. If not, the work is
 // woken when its place comes up, perhaps before Queue returns. Either way the work must begin by calling Leave.
@@ -78,7 +75,7 @@ func (s *Scheduler) Queue(p *Place, class Class, account *Account, work Waker) (
 	if s.spendCredit(class, account, now) {
 		return true
 	}
-	*p = Place{waiter{class: class, account: account, waker: work}, now}
+	*p = Place{waiter{class: class, account: account, waker: work}}
 	s.joinGate(&p.waiter, now)
 	return false
 }
@@ -183,13 +180,26 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 // release lets a round's worth of waiters go on. A class is first allowed three quarters of what those before it
 // left, so a flood of one cannot shut out the rest. On one core two floods leave nothing, so each has a little regardless.
 func (g *gate) release(round, now time.Duration) {
-	left := round
+	left, cut := round, time.Duration(g.surgeCut(now))
 	for _, class := range laneOrder {
-		left -= g.queues[class].releaseShare(max(left*3/4, leastAllowance), round, now)
+		allowance := max(left*3/4, leastAllowance)
+		if class > Lookup && class != Handshake { // a bystander's handshake looks like the surge's
+			allowance /= cut
+		}
+		left -= g.queues[class].releaseShare(allowance, round, now)
 	}
 	for _, class := range laneOrder {
 		left -= g.queues[class].releaseUpTo(left, now)
 	}
+}
+
+// surgeCut divides what other work keeps for itself while lookups wait. Each kind keeps little, but a surge of all kinds
+// at once would take half of the server. So while any account's usual lookups are in arrears, each keeps much less.
+func (g *gate) surgeCut(now time.Duration) int {
+	if int64(now) < g.queues[Lookup].arrearsUntil.Load() {
+		return usualFavour
+	}
+	return 1
 }
 
 func (g *gate) empty() bool {

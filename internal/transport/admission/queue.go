@@ -16,6 +16,7 @@ type waiter struct {
 	index     int           // in the heap, or -1 once it has left
 	ready     chan struct{} // for a task that is parked
 	waker     Waker         // for work that has no task
+	joined    time.Duration // the uptime at which it came to the gate
 	line      *[]*waiter    // its account's, at the gate
 	overdrawn bool          // its account was, when it got its turn
 }

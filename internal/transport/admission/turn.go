@@ -181,7 +181,11 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	if s.giveWay(used, slice, keptPart*max(s.cores, int(s.turns.sharing.Load()))) {
+	parts := keptPart * max(s.cores, int(s.turns.sharing.Load()))
+	if t.class != Owner { // the gate has already paced the updates
+		parts *= s.gate.surgeCut(t.since)
+	}
+	if s.giveWay(used, slice, parts) {
 		t.since = s.host.Uptime()
 	}
 }

@@ -11,6 +11,6 @@ func (s *Scheduler) GiveWay(used time.Duration, urgent bool) {
 	if urgent {
 		s.giveWay(used, longSlice, epochPart)
 	} else {
-		s.giveWay(used, shortSlice, keptPart*s.cores)
+		s.giveWay(used, shortSlice, keptPart*s.cores*s.gate.surgeCut(s.host.Uptime()))
 	}
 }
