@@ -74,7 +74,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	if i.service, err = lookupService(n.folder, env, keys); err != nil {
 		return nil, err
 	}
-	i.mount = &gateway.Mount{Backend: i.backend, Meters: gateway.NewMeters(i.ops, env.Metrics)}
+	i.mount = &gateway.Mount{Backend: i.backend, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
 	return &shared.Instance{Ready: i.ready, Sealed: sealed, Run: func(ctx context.Context) error {
 		defer held.close()

@@ -39,6 +39,8 @@ type Mount struct {
 	Backend Backend
 	// Meters counts the mount's requests. If it is nil, the gateway's own metrics do.
 	Meters *Meters
+	// Loading, if set, reports whether the backend has nothing to answer from yet.
+	Loading func() bool
 }
 
 // Config configures a Gateway. Its functions are consulted afresh for each use.

@@ -217,6 +217,11 @@ func (p *piped) verify() (err error) {
 
 // reserve counts the request against the server's backlog, and its token's rate and memory.
 func (p *piped) reserve(account *admission.Account, bytes int) error {
+	if p.class == admission.Lookup && p.mount.Loading != nil && p.mount.Loading() {
+		if err := p.scheduler.Occupied(); err != nil {
+			return err
+		}
+	}
 	if p.class == admission.Lookup {
 		if err := p.scheduler.Backlogged(account); err != nil {
 			return err
