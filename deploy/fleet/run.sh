@@ -113,13 +113,15 @@ sed "s/^past_end *=.*/past_end = $now/" "$given" >"$results/spec.toml"
 begin build
 linger=15m
 machine build >/dev/null
-if [[ ${KEYFERRY_NEW_DATA-} ]]; then # a second volume takes the new log's files
+if [[ ${KEYFERRY_NEW_DATA-} ]]; then # a second volume takes the new log's files, and the old one's log tree
 	for logs in "$data"/cluster/nodes/lookup-*/data/logs; do
 		[[ -d $logs ]] || continue
 		to=$(realpath -m "$KEYFERRY_NEW_DATA")/$(basename "${logs%/data/logs}")
 		mkdir -p "$logs/new" "$KEYFERRY_NEW_DATA"
 		mv -T "$logs/new" "$to"
 		ln -s "$to" "$logs/new"
+		mv "$logs/old/log-tree" "$to.log-tree"
+		ln -s "$to.log-tree" "$logs/old/log-tree"
 	done
 fi
 await >/dev/null
