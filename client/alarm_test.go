@@ -284,6 +284,7 @@ func TestOneDamagedClaimIsReadAgain(t *testing.T) {
 						d.sleep(20)
 					}
 					struck := false
+					d.noDescents = true // which make no claims
 					owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
 						if at := bytes.Index(result.Body, []byte(damaged)); request.Op == api.OpOwnerRecap && at >= 0 && !struck {
 							result.Body[at+offset], struck = result.Body[at+offset]^1, true
@@ -302,6 +303,7 @@ func TestClaimsThatAreAlwaysDamagedAreAnUnprovenAlarmAndLeaveNoTrace(t *testing.
 	lie(t, func(t *testing.T, d *directory, owner *phone) {
 		d.set("alice", "tablet")
 		d.sleep(20)
+		d.noDescents = true // which make no claims
 		owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
 			if at := bytes.Index(result.Body, []byte("tablet")); request.Op == api.OpOwnerRecap && at >= 0 {
 				result.Body[at] ^= 1

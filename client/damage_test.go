@@ -25,11 +25,15 @@ func TestEveryReplyThatStaysWrongIsAnAlarm(t *testing.T) {
 					return
 				}
 				question := string(request.Op) + string(request.Body)
+				kind := request.Op
+				if isDescent(request) {
+					kind = api.OpOwnerMonitor // which it stands in for
+				}
 				if replies++; replies == victim {
-					spoilt, op = question, request.Op
+					spoilt, op = question, kind
 				}
 				// A client that has refused the reply twice may ask for the same proof in other words, which then fails too.
-				if question == spoilt || asked >= 2 && request.Op == op {
+				if question == spoilt || asked >= 2 && kind == op {
 					asked++
 					result.Body[len(result.Body)-1] ^= 1
 				}

@@ -35,6 +35,8 @@ type directory struct {
 	files fstest.MapFS // the archives
 	// draftOnly has updates and lookups answered as the draft says, and as release 0.3.0 does whatever it is asked.
 	draftOnly bool
+	// noDescents has the request for a descent refused as malformed, as release 0.5.0 does.
+	noDescents bool
 
 	trips, questions, bytes int
 }
@@ -58,7 +60,7 @@ func newDirectory(t testing.TB) *directory {
 
 // fork returns a directory with the same keys and past, and a future of its own.
 func (d *directory) fork() *directory {
-	f := &directory{t: d.t, files: fstest.MapFS{}}
+	f := &directory{t: d.t, files: fstest.MapFS{}, noDescents: d.noDescents}
 	for _, l := range d.logs {
 		f.logs = append(f.logs, &testLog{l.Fork(), slices.Clone(l.labels), l.fenced, l.sealed, l.down, l.redraws})
 	}
@@ -372,6 +374,9 @@ func (d *directory) answerCrossing(log int, request *api.Request) (result api.Ba
 func (d *directory) admit(log int, request *api.Request, token string) *api.Error {
 	if request.Closing && !d.logs[log].sealed {
 		return api.Errorf(api.Invalid, "closing a live log")
+	}
+	if d.noDescents && isDescent(request) {
+		return api.Errorf(api.Invalid, "malformed owner-close request")
 	}
 	if request.Op != api.OpUpdate && !strings.HasPrefix(string(request.Op), "owner") {
 		return nil

@@ -15,6 +15,7 @@ type traceDraw struct{ *rand.Rand }
 
 // drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and perhaps a warning that is cut short. In another the
 // servers are of a release that knows nothing of that, and a further trace has an account service. The third may have one more story.
+// In one seed of four the servers at first know no descents, and every second seed has a trace about those.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	traces := r.traces(seed, honest)
@@ -34,6 +35,14 @@ func drawTraces(seed uint64, honest bool) [][]traceMove {
 		} else if r.oneIn(3) {
 			traces = append(traces, r.lived(r.shunning()))
 		}
+	}
+	if seed%4 == 0 {
+		for i := range traces {
+			traces[i] = slices.Concat(steps(0, rollMove), slices.Insert(traces[i], r.IntN(len(traces[i])+1), r.maybe(steps(0, rollMove)...)...))
+		}
+	}
+	if seed%2 == 1 {
+		traces = append(traces, r.descending(honest))
 	}
 	return traces
 }

@@ -109,6 +109,7 @@ func TestLogThatWillNotExplainAVersionIsCaught(t *testing.T) {
 	lie(t, func(_ *testing.T, d *directory, owner *phone) {
 		d.set("alice", "forged")
 		d.sleep(20)
+		d.noDescents = true
 		owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
 			if request.Op == api.OpOwnerRecap {
 				result.Err = api.Errorf(api.NotFound, "nothing new")

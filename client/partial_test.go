@@ -58,7 +58,7 @@ func TestACallGoesOnWhileEachRoundTripGains(t *testing.T) {
 				for i := range 2 * parts {
 					d.set("alice", fmt.Sprint("missed ", i))
 				}
-				p.network = answeringInPart(op, 1)
+				d.noDescents, p.network = true, answeringInPart(op, 1)
 				check(t, second(ownersCalls[call](p)))
 			})
 		})

@@ -15,6 +15,9 @@ func (p Position) span() Position { return (p + 1) &^ p }
 // covers reports whether p is q, or is on q's direct path and to its right.
 func (p Position) covers(q Position) bool { return q <= p && p-q < p.span() }
 
+// after reports whether p is to the right of q. Every entry is to the right of none.
+func (p Position) after(q Optional[Position]) bool { return !q.Set || p > q.Value }
+
 func (p Position) left() (Position, bool) { return p - p.span()/2, p.span() > 1 }
 
 // leftAncestor returns the nearest entry on p's direct path that is to its left.

@@ -11,7 +11,7 @@ type Owner struct {
 	label    []byte
 	verified Optional[Position]
 	// history holds the greatest version as of each entry that added some. Those that monitoring has
-	// passed are folded into one, at verified.
+	// passed are folded into one, at verified. A descent leaves only upper bounds: see descentPage.rises.
 	history []MapEntry
 	entries monitorMap
 	keys    keyring
@@ -122,8 +122,7 @@ func (o *Owner) insertionAt(p Position, count int) (in insertion, ok bool) {
 	}
 	greatest := countThrough(in.previous) + uint64(count) - 1
 	in.MapEntry = MapEntry{p, Version(greatest)}
-	after := func(q Optional[Position]) bool { return !q.Set || p > q.Value }
-	return in, count > 0 && uint64(in.Version) == greatest && after(in.previousAt) && after(o.verified)
+	return in, count > 0 && uint64(in.Version) == greatest && p.after(in.previousAt) && p.after(o.verified)
 }
 
 // extended returns the owner once it knows of an insertion. If that is to be watched, it replaces the

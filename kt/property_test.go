@@ -32,11 +32,13 @@ func tell(t *testing.T, seeds uint64, plot func(*story)) {
 				s.log.Put(alice, s.values()...)
 			}
 			s.log.Commit(0)
-			for range 3 {
+			for range 4 {
 				s.owners, s.contacts = append(s.owners, newOwner(t, s.log)), append(s.contacts, newUser(s.log))
 			}
 			s.owners[1].recaps = true
 			s.owners[2].recaps, s.owners[2].closes = true, true
+			s.owners[3].recaps, s.owners[3].closes = s.IntN(2) == 0, s.IntN(2) == 0
+			s.owners[3].descends = func() bool { return s.IntN(4) > 0 }
 			plot(s)
 		})
 	}
@@ -132,6 +134,7 @@ func TestForgedVersionIsAlwaysCaught(t *testing.T) {
 	t.Run("updates", func(t *testing.T) { forgeVersions(t, 0) })
 	t.Run("recaps", func(t *testing.T) { forgeVersions(t, 1) })
 	t.Run("closing", func(t *testing.T) { forgeVersions(t, 2) })
+	t.Run("descents", func(t *testing.T) { forgeVersions(t, 3) })
 }
 
 func forgeVersions(t *testing.T, device int) {
@@ -198,7 +201,7 @@ func TestForgedValueCannotBeLaunderedByALaterVersion(t *testing.T) {
 }
 
 func overlooksForgery(u *user) bool {
-	return u.monitor() == nil && !slices.ContainsFunc(u.learnt, func(v []byte) bool { return string(v) == "forged" })
+	return u.monitor() == nil && !u.wasToldOfForgery()
 }
 
 // fooled reports whether a user is content with the answers from either version of the records.

@@ -12,8 +12,11 @@ const (
 	closingValueBytes = 1 << 20
 )
 
-// OwnerClose answers with an OwnerCloseResponse. The source must be a sealed log's final head.
+// OwnerClose answers with an OwnerCloseResponse, for which the source must be a sealed log's final head, or with a DescentResponse.
 func (p *Prover) OwnerClose(out []byte, source *Source, q OwnerCloseRequest, label LabelReader) ([]byte, error) {
+	if q.Descent {
+		return p.answerDescent(out, source, q, label)
+	}
 	response := out
 	if q.Replayed {
 		if source.Replay == nil {
@@ -43,31 +46,49 @@ func (p *Prover) OwnerClose(out []byte, source *Source, q OwnerCloseRequest, lab
 	} else if err := p.planReplayed(passed, known); err != nil {
 		return out, err
 	}
+	return p.finishPage(out, appendNumber(response, end), q.Greatest, versionBounds{opened, shown})
+}
+
+// finishPage appends all that follows a page's end. The counts are of the versions that the owner then knows, and of
+// those that the page shows to exist.
+func (p *Prover) finishPage(out, response []byte, greatest Optional[Version], counts versionBounds) ([]byte, error) {
+	r, known, opened := &p.recorder, countThrough(greatest), counts.least
 	if max(opened-known, uint64(len(r.versions))) > math.MaxUint16 {
 		return out, ErrTooLarge
 	}
-	response = appendCount[uint16](appendNumber(response, end), int(opened-known))
+	response = appendCount[uint16](response, int(opened-known))
 	for v := known; v < opened; v++ {
-		response = appendOpened(response, label, Version(v))
+		response = appendOpened(response, r.label, Version(v))
 	}
-	return p.finish(out, p.appendNamedSteps(response, q.Greatest, versionBounds{opened, shown}))
+	return p.finish(out, p.appendNamedSteps(response, greatest, counts))
 }
 
 // planClosing records a page, and returns its last entry, how many versions the owner then knows, and
 // how many the page shows to exist.
 func (p *Prover) planClosing(start Optional[Position], passed, known uint64) (end Position, opened, shown uint64) {
-	r, valueBytes := &p.recorder, 0
-	room := maxVector - bits.Len64(uint64(p.size)) - 1 // for the descent to one more entry
-	opened = known
+	budget := pageBudget{opened: known}
 	shown = p.closeOwner(start, passed, func(at Position, count uint64) bool {
-		p.notePassed(at)
-		for end = at; opened < count; opened++ {
-			_, value, _ := r.label.Value(Version(opened))
-			valueBytes += len(value)
-		}
-		return max(len(r.timestamps), len(r.proofEnds)) >= room || len(r.lookups) >= closingLookups || valueBytes >= closingValueBytes
+		end = at
+		return p.fills(&budget, at, count)
 	})
-	return end, opened, shown
+	return end, budget.opened, shown
+}
+
+// pageBudget counts the versions that an owner knows once it has a page, and the bytes of those that the page opens.
+type pageBudget struct {
+	opened     uint64
+	valueBytes int
+}
+
+// fills adds to a page an entry that it has passed, with its count of versions, and reports whether the page is then full.
+func (p *Prover) fills(b *pageBudget, at Position, count uint64) bool {
+	r := &p.recorder
+	for p.notePassed(at); b.opened < count; b.opened++ {
+		_, value, _ := r.label.Value(Version(b.opened))
+		b.valueBytes += len(value)
+	}
+	room := maxVector - bits.Len64(uint64(p.size)) - 2 // for the way down to one more entry, its gap, and descentPage.earlier
+	return max(len(r.timestamps), len(r.proofEnds)) >= room || len(r.lookups) >= closingLookups || b.valueBytes >= closingValueBytes
 }
 
 // appendOpened appends a version's opening and value, or zeros and its commitment if it was erased.

@@ -107,13 +107,28 @@ type OwnerCloseRequest struct {
 	Greatest Optional[Version]
 	// Replayed asks for an auditor's word in place of the proof of the entries before the last.
 	Replayed bool
+	// Descent asks instead for a page of a descent, which a running log gives too. It excludes Replayed.
+	// Read is then an entry, no earlier than Start, in which Greatest is the greatest version.
+	Descent bool
+	Read    Optional[Position]
+	// Wanted lets that page end at this version, once it is past the distinguished entries. So an owner can catch up
+	// with a search that it has made, however fast the label is written.
+	Wanted Optional[Version]
 }
+
+// The byte that may follow an OwnerCloseRequest.
+const (
+	modeReplayed = 1
+	modeDescent  = 2
+)
 
 // Encode returns the request's bytes.
 func (q OwnerCloseRequest) Encode() []byte {
 	out := appendOptional(appendOptional(encodeSubject(q.Last, q.Label), q.Start), q.Greatest)
-	if q.Replayed {
-		out = append(out, 1)
+	if q.Descent {
+		out = appendOptional(appendOptional(append(out, modeDescent), q.Read), q.Wanted)
+	} else if q.Replayed {
+		out = append(out, modeReplayed)
 	}
 	return out
 }
@@ -121,10 +136,14 @@ func (q OwnerCloseRequest) Encode() []byte {
 // ParseOwnerCloseRequest is the inverse of Encode.
 func ParseOwnerCloseRequest(in []byte) (OwnerCloseRequest, error) {
 	r := reader{rest: in}
-	q := OwnerCloseRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Position](&r), readOptional[Version](&r), false}
+	q := OwnerCloseRequest{Last: readLast(&r), Label: readOpaque[uint8](&r), Start: readOptional[Position](&r), Greatest: readOptional[Version](&r)}
 	if len(r.rest) > 0 {
-		q.Replayed = r.flag()
-		r.require(q.Replayed)
+		mode := readNumber[uint8](&r)
+		q.Replayed, q.Descent = mode == modeReplayed, mode == modeDescent
+		r.require(q.Replayed || q.Descent)
+	}
+	if q.Descent {
+		q.Read, q.Wanted = readOptional[Position](&r), readOptional[Version](&r)
 	}
 	return q, r.end()
 }

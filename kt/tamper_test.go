@@ -96,6 +96,13 @@ func samplesFor(u user, earlier kt.SignedRoot) (all []sample) {
 	sleeper.log.Put(alice, []byte("lone"))
 	sleeper.log.Advance(40, time.Second)
 	add("owner-recap of one", sleeper, sleeper.owner.UpdateRequest(u.view, nil), (*dissector).update, recapped)
+	behind := sleeper
+	behind.owner = must(newUser(u.log).lookUp()).Owner()
+	for i, u := range []user{u, sleeper, behind} {
+		add(fmt.Sprint("owner-close descent ", i), u, u.owner.DescentRequest(u.view, kt.Optional[kt.Version]{}),
+			func(d *dissector) { d.fixed("end's flag", 1); d.ownerClose() },
+			func(u user, r []byte) (any, error) { return u.Descend(u.basis(), u.owner, r) })
+	}
 	closer.seal()
 	sleeper.seal()
 	sleeper.owner = must(newUser(u.log).lookUp()).Owner()

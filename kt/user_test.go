@@ -48,9 +48,11 @@ type user struct {
 	log     *kttest.Log
 	records kt.Size // see kttest.Log.AnswerAs
 	final   *kt.SignedRoot
-	recaps  bool                                      // monitoring learns of versions by recaps, and not by updates
-	closes  bool                                      // it closes a sealed log by owner-close, where it can
-	record  func(op string, request, response []byte) // if set, it is shown each exchange
+	recaps  bool // monitoring learns of versions by recaps, and not by updates
+	closes  bool // it closes a sealed log by owner-close, where it can
+	// descends says whether the next monitoring is by a descent. It may be nil.
+	descends func() bool
+	record   func(op string, request, response []byte) // if set, it is shown each exchange
 
 	view    *kt.View
 	contact *kt.Contact
@@ -186,6 +188,10 @@ func (u *user) monitor() error {
 	for {
 		if u.closes && u.final != nil && u.owner.CanClose(u.final.Size) {
 			_, err := u.close()
+			return err
+		}
+		if u.descends != nil && u.descends() {
+			_, err := u.descend()
 			return err
 		}
 		page, err := u.monitorPage()

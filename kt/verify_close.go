@@ -36,7 +36,7 @@ func (o *Owner) passed() uint64 {
 
 // CloseRequest returns the request for the next page of closing.
 func (o *Owner) CloseRequest(view *View) OwnerCloseRequest {
-	return OwnerCloseRequest{view.Size(), o.label, o.verified, o.Greatest(), false}
+	return OwnerCloseRequest{Last: view.Size(), Label: o.label, Start: o.verified, Greatest: o.Greatest()}
 }
 
 // OwnerClose checks the answer to owner.CloseRequest(b.View), which needs b.Final and owner.CanClose.
@@ -55,7 +55,35 @@ func (v *Verifier) checkClose(b Basis, owner *Owner, response []byte, replayed b
 	}
 	x := v.open(b, response)
 	defer x.release()
-	u := &Updated{Position: readNumber[Position](&x.in), First: successor(owner.Greatest()), Proven: true}
+	u, versions, err := x.startPage(owner, readNumber[Position](&x.in), false)
+	if err != nil {
+		return nil, err
+	}
+	x.basis.Closing = true // so that only the final head is admitted
+	known := countThrough(owner.Greatest())
+	opened := known + uint64(len(u.Values))
+	next, shown := *owner, opened
+	if replayed {
+		next = x.checkReplayed(next, opened)
+	} else {
+		next, shown = x.checkClosing(next, u.Position)
+	}
+	x.refuseCommitments(versions, shown)
+	if next.verified != Some(u.Position) || max(known, next.passed()) != opened {
+		x.fail("a page of closing does not end where it says, or lacks values")
+	}
+	u.View, err = x.finish()
+	if err != nil {
+		return nil, err
+	}
+	u.Owner = next.trimmed()
+	return u, nil
+}
+
+// startPage decodes what follows the end in a page of closing or of a descent, and fills the keyring. It returns the
+// opened versions, which are yet to be proven, and the version of each of x.steps.
+func (x *exchange) startPage(owner *Owner, end Position, closing bool) (*Updated, []Version, error) {
+	u := &Updated{Position: end, First: successor(owner.Greatest()), Proven: true}
 	var openings []Opening
 	u.Values = readVector[uint16](&x.in, nil, func(r *reader) []byte {
 		openings = append(openings, readOpening(r))
@@ -63,36 +91,23 @@ func (v *Verifier) checkClose(b Basis, owner *Owner, response []byte, replayed b
 	})
 	versions := readVector[uint16](&x.in, nil, readNumber[Version])
 	x.readSteps(len(versions))
-	if err := x.start(false); err != nil {
-		return nil, err
+	if err := x.start(closing); err != nil {
+		return nil, nil, err
 	}
-	x.basis.Closing = true // so that only the final head is admitted
-	known := countThrough(owner.Greatest())
-	opened := known + uint64(len(u.Values))
+	opened := countThrough(owner.Greatest()) + uint64(len(u.Values))
 	x.keys = append(x.keys, owner.keys...)
 	x.learnSteps(owner.label, versions, func(v Version) bool { return uint64(v) >= opened })
 	u.commit(x, openings, owner.label)
-	next, shown := *owner, opened
-	if replayed {
-		next = x.checkReplayed(next, opened)
-	} else {
-		next, shown = x.checkClosing(next, u.Position)
-	}
+	return u, versions, nil
+}
+
+// refuseCommitments fails if a step has a commitment although its version is not among those shown to exist.
+func (x *exchange) refuseCommitments(versions []Version, shown uint64) {
 	for i := range x.steps {
 		if x.steps[i].commitment.Set && uint64(versions[i]) >= shown {
 			x.fail("a ladder step has a commitment where none belongs")
 		}
 	}
-	if next.verified != Some(u.Position) || max(known, next.passed()) != opened {
-		x.fail("a page of closing does not end where it says, or lacks values")
-	}
-	var err error
-	u.View, err = x.finish()
-	if err != nil {
-		return nil, err
-	}
-	u.Owner = next.trimmed()
-	return u, nil
 }
 
 // checkClosing runs a page up to an entry, and returns the owner after it. Of the entries passed, that

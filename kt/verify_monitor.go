@@ -101,13 +101,18 @@ func (v *Verifier) OwnerMonitor(b Basis, owner *Owner, response []byte) (*Monito
 		return nil, err
 	}
 	next := *owner
+	next.entries = entries
+	stalled := progress.stopped && progress.verified == owner.verified && len(rest) == 0
+	return &Monitored{view, v.advance(b, view, next, progress.verified), !progress.stopped && len(rest) == 0, stalled}, nil
+}
+
+// advance returns an owner that has checked the distinguished entries up to verified, in an answer at a view.
+func (v *Verifier) advance(b Basis, view *View, o Owner, verified Optional[Position]) *Owner {
 	// An entry that is distinguished only by closing is not so to an update, which may then need to
 	// know what the label was to its left.
-	lasting := !b.Closing || progress.verified.Value < v.RightmostDistinguished(view).Value
-	next.verified, next.entries = progress.verified, entries
-	if lasting && next.verified != owner.verified {
-		next.fold()
+	folds := verified != o.verified && (!b.Closing || verified.Value < v.RightmostDistinguished(view).Value)
+	if o.verified = verified; folds {
+		o.fold()
 	}
-	stalled := progress.stopped && next.verified == owner.verified && len(rest) == 0
-	return &Monitored{view, next.trimmed(), !progress.stopped && len(rest) == 0, stalled}, nil
+	return o.trimmed()
 }

@@ -16,7 +16,11 @@ func (b versionBounds) hidesVersion() bool { return b.most-b.least > 1 }
 type closer struct {
 	*walk
 	start Optional[Position] // the last entry that the owner has passed
-	// pass is shown each inspected entry after start, from left to right, with its count of versions.
+	// verified is the last distinguished entry that it has checked. Only a descent can have that before start.
+	verified Optional[Position]
+	// standsAlone says that a version is omitted as included only by an ancestor to the left, and not by start alone.
+	standsAlone bool
+	// pass is shown each inspected entry, from left to right, with its count of versions.
 	// It reports whether the page ends there.
 	pass  func(p Position, count uint64) bool
 	ended bool
@@ -26,7 +30,7 @@ type closer struct {
 // closeOwner runs one page. The label has count versions at start. It returns the greatest count that the
 // page shows, which may be that of an ancestor to the right of its end.
 func (w *walk) closeOwner(start Optional[Position], count uint64, pass func(Position, uint64) bool) uint64 {
-	c := closer{walk: w, start: start, pass: pass}
+	c := closer{walk: w, start: start, verified: start, pass: pass}
 	c.descend(w.size.root(), true, versionBounds{count, anyVersions.most})
 	return c.most
 }
@@ -37,8 +41,10 @@ func (c *closer) descend(p Position, parentDistinguished bool, bounds versionBou
 	if !distinguished && !c.size.onFrontier(p) && !bounds.hidesVersion() {
 		return
 	}
-	if !c.start.Set || p > c.start.Value {
+	if p.after(c.start) {
 		bounds.least = c.inspect(p, distinguished, bounds)
+	} else if distinguished && p.after(c.verified) {
+		c.recheck(p)
 	}
 	if c.ended {
 		return
@@ -55,6 +61,8 @@ func (c *closer) inspect(p Position, distinguished bool, bounds versionBounds) u
 	assumed := bounds
 	if distinguished { // a contact's search or climb may end here, having seen no ancestor
 		assumed = anyVersions
+	} else if c.standsAlone && p.covers(c.start.Value) { // a contact's search may come here, having seen nothing of start
+		assumed.least = 0
 	}
 	count := c.countVersions(p, assumed)
 	c.most = max(c.most, count)
@@ -68,8 +76,27 @@ func (c *closer) inspect(p Position, distinguished bool, bounds versionBounds) u
 	} else {
 		c.expectAddedAt(p, versionBounds{bounds.least, count})
 	}
-	c.ended = c.ended || c.pass(p, count)
+	if !c.ended {
+		c.passEntry(p, distinguished, count)
+	}
 	return count
+}
+
+// recheck checks a distinguished entry whose versions the owner has read already, and those to its left in its subtree.
+func (c *closer) recheck(p Position) {
+	if left, ok := p.left(); ok {
+		c.descend(left, true, versionBounds{})
+	}
+	if !c.ended {
+		c.passEntry(p, true, c.countVersions(p, anyVersions))
+	}
+}
+
+func (c *closer) passEntry(p Position, distinguished bool, count uint64) {
+	if distinguished {
+		c.verified = Some(p)
+	}
+	c.ended = c.pass(p, count)
 }
 
 // countVersions climbs the binary ladder that an entry's own versions decide, with no lookup for a

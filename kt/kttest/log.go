@@ -121,6 +121,13 @@ func (l *Log) Remove(label []byte, keep int) {
 	l.changes = append(l.changes, change{string(label), versions[:keep]})
 }
 
+// LeaveOut takes one version out of the next entry and those after it. The label's record goes on listing it.
+func (l *Log) LeaveOut(label []byte, v kt.Version) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tree = l.tree.with(&l.versions(label, len(l.changes))[v].leaf.Key, nil, 0)
+}
+
 // Swap gives one version another value from the next entry on, as no honest log does. The label's
 // record then says that this entry added it, and the versions after it.
 func (l *Log) Swap(label []byte, v kt.Version, value []byte) {

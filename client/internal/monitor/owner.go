@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// A log tells an owner of one entry's versions at a time. To save round trips, a round asks what
+// Without a descent, a log tells an owner of one entry's versions at a time. To save round trips, a round asks what
 // follows the next few versions too, before it knows that they exist.
 const (
 	guessAhead = 4
@@ -39,6 +39,8 @@ type progress struct {
 	current   bool                     // the device knows of every version
 	monitored bool                     // it has checked every distinguished entry, or in a running log those up to due
 	noReplay  bool                     // the log would not close the label on an auditor's word
+	descended bool                     // it has answered a descent
+	noDescent bool                     // it has called the request for a descent malformed
 	due       kt.Optional[kt.Position] // the last distinguished entry at the first head with which it was monitored
 	stalls    int                      // rounds in a row in which the log held something back
 }
@@ -140,6 +142,10 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 	begins := searches && t.Owner == nil && !start.Set && !r.Basis.Closing
 	if searches {
 		v.askSearch(begins)
+	}
+	if v.canDescend() {
+		v.askDescent(t.Owner, monitor)
+		return
 	}
 	if t.Owner == nil && !begins {
 		r.ask(&ownerInit{about: about{v.Label}, v: v, start: start})

@@ -87,9 +87,7 @@ func (q *ownerMonitor) verify(r *Round, reply *api.Reply) (_ *kt.View, err error
 func (q *ownerMonitor) judge(r *Round) error {
 	v, t := q.v, q.v.here()
 	t.Owner, v.monitored = q.page.Owner, q.page.Complete
-	if t.Owner.Verified().Set && t.Owner.Verified().Value.Size() >= t.Unproven {
-		t.Unproven = 0
-	}
+	t.ProveThrough(t.Owner.Verified())
 	if !v.due.Set {
 		v.due = r.Log.Verifier.RightmostDistinguished(q.page.View)
 	}
@@ -112,6 +110,7 @@ type climb struct {
 
 func (q *climb) judge(*Round) (err error) {
 	t := q.v.here()
+	q.v.unclimbed--
 	t.Owner, err = t.Owner.Followed(q.contact, q.page)
 	return err
 }

@@ -22,6 +22,7 @@ type visit struct {
 	reach     reach
 	learned   bool   // some version was new
 	exhausted bool   // the log said that there are no more
+	unclimbed int    // how many pages of the owner's map have been asked about, and not answered
 	shown     uint64 // how many versions of a record a search in an earlier round has proven
 }
 
@@ -91,6 +92,7 @@ func (v *visit) askMonitor(owner *kt.Owner) {
 }
 
 func (v *visit) askClimbs(pages []*kt.Contact) {
+	v.unclimbed += len(pages)
 	for _, page := range pages {
 		v.r.ask(&climb{watching(page), v})
 	}

@@ -25,6 +25,13 @@ type Held struct {
 // Holds reports whether the track has versions that wait for a claim's proof.
 func (t *Track) Holds() bool { return len(t.Held.Versions) > 0 }
 
+// ProveThrough ends the track's claims if monitoring, which has checked the distinguished entries up to verified, has passed them.
+func (t *Track) ProveThrough(verified kt.Optional[kt.Position]) {
+	if verified.Set && verified.Value.Size() >= t.Unproven {
+		t.Unproven = 0
+	}
+}
+
 // Retract takes the ownership back to before its claims, so that those versions are read again.
 func (t *Track) Retract() {
 	if t.Holds() {

@@ -103,7 +103,7 @@ func (q *Query) parseBody() (err error) {
 	case api.OpOwnerClose:
 		q.OwnerClose, err = kt.ParseOwnerCloseRequest(q.Body)
 		q.about(q.OwnerClose.Label, q.OwnerClose.Last)
-		q.Closing = true
+		q.Closing = q.Closing || !q.OwnerClose.Descent
 	case api.OpContactMonitor:
 		q.Contact, err = kt.ParseContactMonitorRequest(q.Body)
 		q.about(q.Contact.Label, q.Contact.Last)

@@ -67,6 +67,20 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/final.go", "{ return cmp.Or(q.record.judge(r),", "{\nif q.record.found.Found == nil {\nreturn q.lookup.judge(r)\n}\nreturn cmp.Or(q.record.judge(r),"},
 	}}, Fault{"an honest log gave a wrong answer", true}},
 
+	// Descents in a running log.
+	{Bug{"descent-leaves-no-climb", []Edit{
+		{"kt/verify_descent.go", "last.Position.after(settled)", "false"},
+	}}, unnoticed},
+	{Bug{"descent-skips-the-climb", []Edit{
+		{"client/internal/monitor/descent.go", "v.askClimbs(pages)", ""},
+	}}, unnoticed},
+	{Bug{"descent-skips-versions", []Edit{
+		{"kt/walk_close.go", "&& !bounds.hidesVersion()", "&& (c.standsAlone || !bounds.hidesVersion())"},
+	}}, unnoticed},
+	{Bug{"descent-skips-distinguished", []Edit{
+		{"kt/walk_close.go", "parentDistinguished && c.spansWindow(p)", "parentDistinguished && (!c.standsAlone || c.size.onFrontier(p)) && c.spansWindow(p)"},
+	}}, unnoticed},
+
 	// Expecting the account service's writes.
 	{Bug{"expectation-outlives-its-version", []Edit{
 		{"client/internal/expect/expect.go", "\treturn excused\n", "\treturn excused || slices.ContainsFunc(s.all[:s.ended], meets) && !awaited\n"},
