@@ -54,3 +54,29 @@ expected value still go by updates, since their positions matter. So do the logs
 
 `TestDescentsCatchEveryLaunderedValueAtAnyHeads` plays closing's placings of a forgery, with an owner for every choice of heads and of pages' ends. In 440 cases a contact and an owner
 are both content until the window ends, and the owner then objects in all.
+
+The search for dishonest logs has a new story for every second seed. Versions come in bursts, the owner monitors in between, and the servers roll between the two releases. The log forges a new version or one
+that the owner has read, covers it, and swaps it away. In one seed of four, all other traces begin with servers that know no descents.
+
+| Planted bug | First seed that shows it |
+| --- | ---: |
+| A page adds nothing to the map, which is the third option above | 395 |
+| The map is not climbed beside a page | 395 |
+| A page goes no deeper than the distinguished entries and the frontier | 69 |
+| A page skips distinguished entries | 25 |
+
+The search cannot leave out an old version and keep a later one, so only `TestAPageShowsTheEarlierStepsAgainInEachAncestorOfItsStart` covers the first repair of step 2.
+
+## What it saved
+
+Real processes on three cores, with 80,000 accounts, 4.7 million heads, one replica and two lookup servers for each log. The figures are the processor time of replicas and lookup servers above idle, in three groups
+of devices one after the other. Each column is one run, on a machine with a load average of about 50.
+
+| One `Monitor` | 0.5.0, ms | With descents, ms | kB sent, before and after |
+| --- | ---: | ---: | ---: |
+| Missed 962 versions in half a year | 7,234; 6,799; 6,785 | 1,872; 94; 219 | 12,800; 2,150 |
+| Missed 3 to 8 versions in 2 to 8 weeks | 7.2; 7.1; 8.0 | 2.6; 2.4; 2.3 | 84; 60 |
+| A daily device | 1.35; 0.97; 1.17 | 1.01; 0.87; 0.86 | 15; 15 |
+
+The columns also differ in the lookup servers' store. The first four veterans paid for joining the tops of half a year's entries, which a server does once, and the twelve shared four accounts. So a veteran
+costs 0.26 of what it did on a cold server, and 0.01 to 0.03 on a warm one. Its proofs shrank from 70 MB to 3 MB before compression.
