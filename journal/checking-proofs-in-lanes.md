@@ -50,7 +50,7 @@ We weighed putting off every VRF check to the end of a round. But an Ed25519 out
 So `Verifier.Precheck` runs first and judges nothing. It leaves valid proofs in a `Memo`, under a hash of the log's configuration, the label, the version and the proof. That is the entry which the ordinary check would have made.
 Each response is then verified whole, as before. If the claims were misread, or an entry is evicted, the proof is just checked alone. A client with no `Memo` gets one for the round.
 
-The code that gathers proofs stands behind the constant `kt.VectorBuild`, so the compiler leaves it out of phones' programs.
+The code that gathers proofs stands behind the constant `kt.VectorBuild`, so the compiler leaves it out of phones' programs. The WebAssembly still grew by 3.3 kB, from types and three functions that are not inlined. It had also linked the constructors of private keys, and without those it is 8.6 kB smaller than before.
 
 ## Tests
 
@@ -59,3 +59,6 @@ They cover all eight points of small order in Gamma and in the key, coordinates 
 Package `vrf` then requires the lanes alone, with nothing to fall back on, to accept the RFC's examples and just those proofs with torsion that the portable code accepts.
 
 Our first test of `Precheck` compared two verifiers that shared a memo, so it could not have failed. We noticed only because the benchmark beside it showed no gain.
+
+We took seven checks out of the code, one at a time, and the tests caught six. The seventh ignored that a batch had been left out, which would accept a challenge made from blank points. A test now has that forgery.
+The fuzzers ran 22,845 and 11,058 inputs, which is little: each input costs milliseconds.

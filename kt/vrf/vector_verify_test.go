@@ -100,6 +100,9 @@ func TestAProofThatLanesDeclineIsCheckedPortably(t *testing.T) {
 	_, h := p256HashToCurve(k.public, claims[5].Input)
 	zero, _ := p256Scalar(make([]byte, scalarSize))
 	claims[5].Proof = k.respond(zero, h, claims[5].Proof[:p256PointSize], []byte{0}, []byte{0}).Proof
+	// The points of a declined batch are left zero, and a forger could hash those.
+	blank, _ := public.(laneChecker).conclude(new(lanes.Points))
+	copy(claims[6].Proof[p256PointSize:], blank[:])
 	inLanes := slices.Repeat([]Verdict{{Err: ErrProof}}, len(claims))
 	acceptInLanes(public, claims, inLanes)
 	if got := VerifyAll(public, claims); inLanes[5].Err == nil || got[5].Err != nil || !slices.Equal(got, verifyEach(public, claims)) {
