@@ -15,16 +15,17 @@ import (
 )
 
 // A phone must see the records that link two logs before it can use some answers. They are the same for
-// every phone, so their paths come from the cache, and they are sent without being asked for.
+// every phone, so each is proved once for a head, and they are sent without being asked for.
 
 // links has the labels of a log's seal, and of the record of its predecessor's final head if it has one.
 type links struct {
 	seal, final []byte
 	unrecorded  *atomic.Uint64 // the latest size at which that record was found absent
+	proved      *sharedAnswers // by label, and by the tops that the caller holds
 }
 
 func linksOf(place *cell.Place) links {
-	l := links{seal: chain.TopicSealed.Label(place.Log.ID()), unrecorded: new(atomic.Uint64)}
+	l := links{seal: chain.TopicSealed.Label(place.Log.ID()), unrecorded: new(atomic.Uint64), proved: new(sharedAnswers)}
 	if before := place.Cluster.Log(place.Log.Predecessor); before != nil {
 		l.final = chain.TopicFinal.Label(before.ID())
 	}
@@ -82,12 +83,19 @@ func (r *Router) proveFinal(ctx context.Context, v *follow.View, q *query.Query)
 }
 
 // proveLink answers a search by a phone that holds v's head. If it fails the reply is empty, and the phone then asks.
+// The caller must not change the reply's body.
 func (r *Router) proveLink(ctx context.Context, v *follow.View, label []byte, tops kt.HeldTops) api.Reply {
+	if kept, known := r.links.proved.get(v.Size(), sharedQuestion{body: string(label), tops: string(tops)}); known {
+		return kept.Reply
+	}
 	var q query.Query
 	request := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: v.Size(), Label: label}.Encode(), Short: true, Tops: tops}
 	if q.Parse(&request, nil, &r.Placement) != nil {
 		return api.Reply{}
 	}
-	reply, _ := r.Read.Prove(ctx, &q, v, v.Head.Signed().TreeHead, false, nil)
+	reply, err := r.Read.Prove(ctx, &q, v, v.Head.Signed().TreeHead, false, nil)
+	if err == nil {
+		r.links.proved.add(v.Size(), sharedQuestion{body: string(label), tops: string(tops)}, api.BatchResult{Reply: reply})
+	}
 	return reply
 }

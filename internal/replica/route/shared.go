@@ -25,7 +25,7 @@ type sharedAnswers struct {
 // sharedQuestion is all that an answer depends on, at one head.
 type sharedQuestion struct {
 	op             api.Op
-	body           string
+	body, tops     string
 	closing, short bool
 }
 
@@ -33,7 +33,7 @@ func sharedQuestionOf(q *query.Query) (_ sharedQuestion, shared bool) {
 	if !q.Labelled || q.NeedsHolder() || len(q.Tops) > 0 {
 		return sharedQuestion{}, false
 	}
-	return sharedQuestion{q.Op, string(q.Body), q.Closing, q.Short}, true
+	return sharedQuestion{q.Op, string(q.Body), "", q.Closing, q.Short}, true
 }
 
 // recall answers one of the batch's queries from memory, and reports whether it could.
@@ -42,10 +42,7 @@ func (x *request) recall(i int) bool {
 	if !shared {
 		return false
 	}
-	x.shared.mu.RLock()
-	result, known := x.shared.results[question]
-	known = known && x.shared.size == x.question.At.Size
-	x.shared.mu.RUnlock()
+	result, known := x.shared.get(x.question.At.Size, question)
 	switch {
 	case known && result.Err != nil:
 		x.items[i].err = result.Err
@@ -65,6 +62,13 @@ func (x *request) remember(members []int) {
 	}
 }
 
+func (s *sharedAnswers) get(size kt.Size, question sharedQuestion) (_ api.BatchResult, known bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	result, known := s.results[question]
+	return result, known && s.size == size
+}
+
 func (s *sharedAnswers) add(size kt.Size, question sharedQuestion, result api.BatchResult) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -74,6 +78,6 @@ func (s *sharedAnswers) add(size kt.Size, question sharedQuestion, result api.Ba
 	if _, known := s.results[question]; size == s.size && !known {
 		result.Body = bytes.Clone(result.Body) // or it would keep its whole batch alive
 		s.results[question] = result
-		s.bytes += queryCost + len(question.body) + len(result.Body)
+		s.bytes += queryCost + len(question.body) + len(question.tops) + len(result.Body)
 	}
 }
