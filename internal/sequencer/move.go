@@ -78,6 +78,9 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 		Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced, TokenKeys: l.env.TokenKeys.Get(),
 		Announced: now.Last().Marks.Announced, Duration: min(l.env.Log().IdleLease, now.Leases.Idle),
 	}
+	if now.Head != nil {
+		promise.Chain = now.Head.Chain()
+	}
 	// A sequencer of release 0.3.0 would not wait out the long lease of a move at rest. It cannot read a log that reserves.
 	if now.Panel.Reserving && l.machine.pacer.settled(&now.Snapshot) {
 		promise.Announced = now.Last().Marks.Fenced

@@ -56,6 +56,9 @@ func (f *Follower) RequestLease() (*protocol.Promise, error) {
 	return promise, err
 }
 
+// Incoming implements lease.Server.
+func (f *Follower) Incoming() *epoch.Epoch { return f.incoming.Load() }
+
 // CatchUpWith implements lease.Server. The pending epoch may have a head that has not come this far.
 func (f *Follower) CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (size kt.Size, pending *epoch.Epoch) {
 	var v *View

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 const (
@@ -52,12 +53,26 @@ func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 		promise, err = renewal.await(ctx, k.timeUntil(deadline))
 	}
 	if err == nil {
-		return slices.Repeat([]Index{{Known: true, Size: promise.Size, Fenced: promise.Fenced}}, len(labels)), nil
+		return k.indexesFrom(&promise, labels), nil
 	}
 	if lost := k.state.Load().lostAt; !api.Is(err, api.Halted) && (lost == 0 || k.env.Host.Uptime()-lost < api.ElectionLimit) {
 		return indexes, api.ErrLeaderless
 	}
 	return indexes, errCannotTell(err)
+}
+
+// indexesFrom returns each label's Index by the leader's word. A label that the latest head's epoch does not touch is
+// in the same log as at the head before. So a server that is still applying that epoch need not wait for it.
+func (k *Keeper) indexesFrom(promise *protocol.Promise, labels []Label) []Index {
+	indexes, e := make([]Index, len(labels)), k.server.Incoming()
+	applying := e != nil && k.server.State().Cursor.Heads < promise.Size && e.Chain() == promise.Chain
+	for i, label := range labels {
+		indexes[i] = Index{Known: true, Size: promise.Size, Fenced: promise.Fenced}
+		if applying && !k.touches(e, label.Hash) {
+			indexes[i].Size--
+		}
+	}
+	return indexes
 }
 
 func (k *Keeper) timeUntil(uptime time.Duration) time.Duration {

@@ -34,6 +34,8 @@ type Server interface {
 	State() protocol.ReplicaState
 	// RequestLease asks the leader, perhaps through other cells. It has time limits of its own.
 	RequestLease() (*protocol.Promise, error)
+	// Incoming returns the last epoch to have arrived, or nil. It has the writes of all the labels that the server holds.
+	Incoming() *epoch.Epoch
 	// CatchUpWith returns the size of a head, and perhaps the epoch after it, that together have every
 	// epoch that some voters hold. The size is zero if the time runs out.
 	CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (kt.Size, *epoch.Epoch)

@@ -128,37 +128,48 @@ func (w withoutTheNewLog) RoundTrip(ctx context.Context, url string, request *ap
 	return w.cluster.RoundTrip(ctx, url, request)
 }
 
+// missTombstone cuts a server off the feed, before or after it has the epoch with the tombstone of an absent label. It returns
+// once the cells have that epoch's head. The other label is absent too, and below the fence.
+func missTombstone(t *testing.T, server string, withEpoch bool) (c *cluster, moved, other string) {
+	c, labels := restAtHalf(t, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2}, 2)
+	cursor := func(name string) epoch.Cursor { return status(c, protocol.ReplicaStatus, name).Cursor }
+	await := func(done func() bool) {
+		for began := c.Elapsed(); !done() && c.Elapsed() < began+5*time.Second; {
+			c.Sleep(5 * time.Millisecond)
+		}
+	}
+	last := cursor("old-a-1").Heads + 2 // has the tombstone
+	await(func() bool { return cursor(server).Heads == last-1 })
+	votes, feed := false, withEpoch
+	c.Net.Intercept = func(m sim.Message) bool {
+		return (votes || m.Method != protocol.Vote.Name || m.From.Log != "old") && (feed || m.Method != protocol.Pull.Name || m.To.Name != server)
+	}
+	c.Operator.Host.Go(func() { c.save(c.newPhoneOn(withoutTheNewLog{c}, "old-a-1"), labels[0]) })
+	await(func() bool { return cursor("old-a-1").Epochs == last && (!withEpoch || cursor(server).Epochs == last) })
+	votes, feed = true, false
+	await(func() bool { return cursor("old-a-1").Heads == last })
+	if cursor("old-a-1") != (epoch.Cursor{Epochs: last, Heads: last}) || (cursor(server) == epoch.Cursor{Epochs: last, Heads: last - 1}) != withEpoch {
+		t.Fatalf("the cells are at %v, and the server at %v", cursor("old-a-1"), cursor(server))
+	}
+	return c, labels[0], labels[1]
+}
+
 // The next log has no version of the label, so only the cells know that it has left.
 func TestWithNoLeaderAServerThatLacksATombstoneCallsNoLabelAbsent(t *testing.T) {
 	for _, server := range []string{"old-c-1", "old-lookup-1"} {
 		for name, withEpoch := range map[string]bool{"it lacks the epoch": false, "it lacks only the head": true} {
 			t.Run(server+", "+name, func(t *testing.T) {
-				c, labels := restAtHalf(t, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2}, 1)
-				cursor := func(name string) epoch.Cursor { return status(c, protocol.ReplicaStatus, name).Cursor }
-				await := func(done func() bool) {
-					for began := c.Elapsed(); !done() && c.Elapsed() < began+5*time.Second; {
-						c.Sleep(5 * time.Millisecond)
-					}
-				}
-				last := cursor("old-a-1").Heads + 2 // has the tombstone
-				await(func() bool { return cursor(server).Heads == last-1 })
-				votes, feed := false, withEpoch
-				c.Net.Intercept = func(m sim.Message) bool {
-					return (votes || m.Method != protocol.Vote.Name || m.From.Log != "old") && (feed || m.Method != protocol.Pull.Name || m.To.Name != server)
-				}
-				c.Operator.Host.Go(func() { c.save(c.newPhoneOn(withoutTheNewLog{c}, "old-a-1"), labels[0]) })
-				await(func() bool { return cursor("old-a-1").Epochs == last && (!withEpoch || cursor(server).Epochs == last) })
-				votes, feed = true, false
-				await(func() bool { return cursor("old-a-1").Heads == last })
+				c, moved, _ := missTombstone(t, server, withEpoch)
+				last := status(c, protocol.ReplicaStatus, "old-a-1").Cursor
 				c.eachSequencer((*sim.Machine).Kill)
-				if a, err := c.lookUp(c.newPhone("old-a-1"), labels[0]); err != nil || a.Log.Index != 1 || a.Found ||
-					cursor("old-a-1").Epochs != last || (cursor(server) == epoch.Cursor{Epochs: last, Heads: last - 1}) != withEpoch {
-					t.Fatalf("the label is in log %d (%v), the cells are at %v, and the server at %v", a.Log.Index, err, cursor("old-a-1"), cursor(server))
+				a, err := c.lookUp(c.newPhone("old-a-1"), moved)
+				if cells := status(c, protocol.ReplicaStatus, "old-a-1").Cursor; err != nil || a.Log.Index != 1 || a.Found || cells.Epochs != last.Heads {
+					t.Fatalf("the label is in log %d (%v), and the cells are at %v", a.Log.Index, err, cells)
 				}
-				if a, err := c.lookUp(c.newPhone(server), labels[0]); err == nil {
+				if a, err := c.lookUp(c.newPhone(server), moved); err == nil {
 					t.Errorf("log %d answered", a.Log.Index)
 				}
-				c.sync(c.newPhone(server), labels)
+				c.sync(c.newPhone(server), []string{moved})
 			})
 		}
 	}

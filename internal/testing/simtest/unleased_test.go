@@ -81,3 +81,28 @@ func TestAbsencesBelowTheFenceShareOneQuestionToTheLeader(t *testing.T) {
 		t.Errorf("50 lookups asked the leader %d times", n)
 	}
 }
+
+func TestAServerThatLacksTheLatestHeadWaitsOnlyForTheLabelsThatItMayHaveMoved(t *testing.T) {
+	for _, server := range []string{"old-c-1", "old-lookup-1"} {
+		for name, withEpoch := range map[string]bool{"it lacks the epoch": false, "it lacks only the head": true} {
+			t.Run(server+", "+name, func(t *testing.T) {
+				c, moved, other := missTombstone(t, server, withEpoch)
+				search := func(label string) (*api.Reply, error) {
+					return c.RoundTrip(ctx, server, &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode(), Nonce: api.TimeNonce(c.Now())})
+				}
+				if withEpoch {
+					if reply, err := search(other); err != nil || !reply.Absent {
+						t.Errorf("a label that the epoch does not touch gave %v", err)
+					}
+				}
+				if reply, err := search(moved); err == nil && reply.Absent {
+					t.Error("a label that had moved was called absent")
+				}
+				c.Sleep(2 * time.Second)
+				if _, err := search(other); err == nil && server == "old-c-1" { // a lookup server passes the search on
+					t.Error("a server that lacked several epochs called a label absent")
+				}
+			})
+		}
+	}
+}

@@ -169,6 +169,8 @@ type Promise struct {
 	Duration  time.Duration
 	// TokenKeys are the latest that the leader knows of. One of 0.5.0 sends none.
 	TokenKeys tokenkey.Set
+	// Chain identifies the epoch of the head of that Size. It is zero from a leader or a relay of 0.5.0.
+	Chain kt.Hash
 }
 
 // Code implements wire.Message.
@@ -179,6 +181,9 @@ func (p *Promise) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Duration)
 	if !c.Reading() || c.Unread() > 0 {
 		p.TokenKeys.Code(c)
+	}
+	if !c.Reading() || c.Unread() > 0 {
+		c.Fixed(p.Chain[:])
 	}
 }
 
