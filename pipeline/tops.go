@@ -257,6 +257,8 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	switch {
 	case errors.Is(err, kt.ErrNotFound):
 		f.deeper, f.deepest, f.held = nil, f.Depth-1, nodeBytes<<f.top.Shape().Depth
+	case reply == nil: // a busy server refuses tops, and its answers stay dearer until they have come
+		f.due = min(f.due, firstFetch+f.uses*3/2)
 	case top == nil || top.Name() != f.name:
 	case f.top != nil && top.Shape().Depth <= f.top.Shape().Depth && top.Shape().Span <= f.top.Shape().Span:
 		f.deepest = f.top.Shape().Depth // the server gives no more

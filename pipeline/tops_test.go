@@ -186,3 +186,19 @@ func TestLandmarksCountTowardsMemory(t *testing.T) {
 		t.Errorf("it fetched %d bytes of landmarks, and counts %d", most, edge.tops.held())
 	}
 }
+
+func TestARefusedTopIsAskedForAgainSoonButLessAndLess(t *testing.T) {
+	kept := newTops(1 << 30)
+	var asked []int
+	for use := 1; use <= 100_000; use++ {
+		for _, q := range kept.use("replica", []kt.TopName{{1}}) {
+			kept.keep(q, nil)
+			asked = append(asked, use)
+		}
+	}
+	for i := 1; i < len(asked); i++ {
+		if asked[i] > 2*asked[i-1]+firstFetch || len(asked) > 25 {
+			t.Fatalf("it was asked for after %v answers", asked)
+		}
+	}
+}
