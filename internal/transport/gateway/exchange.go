@@ -180,7 +180,9 @@ func (g *Gateway) admit(ctx context.Context, c *fasthttp.RequestCtx, conn *conne
 	}
 	conn.busy.Add(1)
 	defer conn.busy.Add(-1)
-	conn.used.Store(true)
+	if first := !conn.used.Swap(true); first && class == admission.Lookup {
+		class = admission.Urgent // its handshake has been admitted, and a refusal would only bring another
+	}
 	err := g.scheduler.Admit(ctx, class, pass.Account())
 	switch {
 	case err != nil, pass != nil, op.Public():
