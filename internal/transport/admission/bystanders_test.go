@@ -123,3 +123,31 @@ func TestExpiredLookupsHoldUpNoFreshOne(t *testing.T) {
 		t.Errorf("the fresh lookups came to %+v", fresh)
 	}
 }
+
+// Each update in a backlog searches a few times, seconds apart, under a token of its own. That is no usual rate.
+func TestASteadyEdgeServerKeepsItsLookupsBesideACrowdThatRepeatsItself(t *testing.T) {
+	const calm, d, lookup = 2 * time.Second, 8 * time.Second, slowness * lookupCost
+	c, edge, capacity := newCore(t), edgeToken(), int(time.Second/lookup)
+	owners, next := make([]*admission.Account, 2*capacity), 0
+	for i := range owners {
+		owners[i] = admission.NewAccount(1000, 0)
+	}
+	for range 2 {
+		for _, owner := range owners {
+			_ = c.serve(admission.Lookup, owner, 1, lookup) // an idle server refuses nothing
+		}
+	}
+	var bystanders, crowd outcome
+	c.run(t,
+		c.offer(capacity*8/10, calm+d, &bystanders, func() error { return c.serve(admission.Lookup, edge, 1, lookup) }),
+		func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(capacity*3/10, d, &crowd, func() error {
+				next++
+				return c.serve(admission.Lookup, owners[next%len(owners)], 1, lookup)
+			})(ctx)
+		})
+	if bystanders.refused > 0 || bystanders.longest > 200*time.Millisecond || crowd.answered == 0 {
+		t.Errorf("%s: they came to %+v, and the crowd to %+v", missedBystanders, bystanders, crowd)
+	}
+}

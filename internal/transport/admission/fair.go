@@ -41,7 +41,7 @@ func (q *fairQueue) step(w *waiter, now time.Duration) time.Duration {
 	lines := float64(len(q.waiters) + 1)
 	typical := math.Exp2(float64(q.logRates) / logRateUnit / lines)
 	weight := min(max(w.account.rate/typical, 0.5), max(lines, 4))
-	if w.class == Lookup && w.account.lookups.behind(now) {
+	if w.class == Lookup && w.account.lookups.favoured(now) {
 		weight *= usualFavour
 	}
 	return time.Duration(rotation / weight)
@@ -110,8 +110,8 @@ func (q *fairQueue) releaseFirst(now time.Duration) time.Duration {
 	}
 	q.habit.release(now)
 	if w.class == Lookup {
-		if w.account.lookups.inArrears(now) {
-			q.arrearsUntil.Store(int64(now + overdueLine))
+		if h := &w.account.lookups; h.favoured(now) && now-h.waiting >= overdueLine {
+			q.arrearsUntil.Store(int64(now + arrearsMemory))
 		}
 		w.account.lookups.release(now)
 	}

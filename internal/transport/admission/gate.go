@@ -16,6 +16,8 @@ const (
 	// roundPerCore is how much may start while some does wait. It is about as long as an update, or another
 	// token's lookup, is held up by a flood.
 	roundPerCore = 500 * time.Microsecond
+	// A round is longRound times as long while lookups are in arrears, so that more of them share each poll and each write.
+	longRound = 4
 	// leastAllowance is a lane's part of each round, whatever those before it have taken.
 	leastAllowance = 100 * time.Microsecond
 	// promptHandshakes are about as many as a core does in a third of the time after which a client tries again.
@@ -180,9 +182,13 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 // release lets a round's worth of waiters go on. A class is first allowed three quarters of what those before it
 // left, so a flood of one cannot shut out the rest. On one core two floods leave nothing, so each has a little regardless.
 func (g *gate) release(round, now time.Duration) {
-	left, cut := round, time.Duration(g.surgeCut(now))
+	least, cut := leastAllowance, time.Duration(g.surgeCut(now))
+	if cut > 1 {
+		round, least = longRound*round, longRound*least
+	}
+	left := round
 	for _, class := range laneOrder {
-		allowance := max(left*3/4, leastAllowance)
+		allowance := max(left*3/4, least)
 		if class > Lookup && class != Handshake { // a bystander's handshake looks like the surge's
 			allowance /= cut
 		}

@@ -13,8 +13,10 @@ const (
 	habitHalfLife = 5 * time.Minute
 	// habitSlack lets a flow that has fallen behind catch up.
 	habitSlack = 1.1
-	// A flow of at least steadyRate is in arrears once it is behind that rate, and its line has stood for overdueLine.
-	overdueLine, steadyRate = 40 * time.Millisecond, 16
+	// steadyRate is the least usual rate that favours an account. One update's few searches must not, since a surge has thousands of those.
+	steadyRate = 16
+	// A favoured account is in arrears once its line has stood for overdueLine, and for arrearsMemory after that.
+	overdueLine, arrearsMemory = 10 * time.Millisecond, 40 * time.Millisecond
 	// rateUnit keeps a low rate from being rounded away as it decays.
 	rateUnit = 1 << 10
 )
@@ -59,7 +61,7 @@ func (h *habit) release(now time.Duration) {
 // behind reports whether the flow has lately had less than its usual rate.
 func (h *habit) behind(now time.Duration) bool { return h.due < now && h.usual.Load() >= rateUnit }
 
-// inArrears reports whether a steady flow is kept waiting, though it asks for no more than usual.
-func (h *habit) inArrears(now time.Duration) bool {
-	return h.due < now && now-h.waiting >= overdueLine && h.usual.Load() >= steadyRate*rateUnit
+// favoured is behind for an account's lookups.
+func (h *habit) favoured(now time.Duration) bool {
+	return h.due < now && h.usual.Load() >= steadyRate*rateUnit
 }
