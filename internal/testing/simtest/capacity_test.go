@@ -60,6 +60,7 @@ func TestAFullLogDoesNotDisownAnUpdateThatAStallHasHeldUp(t *testing.T) {
 	pending := func() bool { s := state(); return s.Cursor.Epochs > s.Cursor.Heads }
 
 	c.Net.Intercept = stall
+	c.Sleep(100 * time.Millisecond) // an epoch that already has its votes gets its head
 	c.eventually(5*time.Second, "an epoch awaits its head", pending)
 	c.Operator.Host.Go(func() { _ = send("last") })
 	c.Sleep(2 * time.Second)
