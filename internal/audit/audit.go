@@ -28,7 +28,7 @@ type Auditor struct {
 
 	// Only the task that calls Await uses these.
 	proven string // the last replica to give it a head, unless that has since failed
-	detour bool   // whether its last call went to the replica whose turn it was
+	owed   int    // the calls that go to that replica before the next goes to the one whose turn it is
 }
 
 // New returns an auditor of the node's own log.
@@ -43,14 +43,17 @@ func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.Witn
 	return a.follow(ctx, a.next(), held, 0, callLimit)
 }
 
-// Await is Follow, except that the replica first waits a moment for a head later than held. Every
+// Await is Follow, except that the replica first waits a moment for a head later than held. At least every
 // other call goes to one that has been giving heads, so that no number of silent ones leaves it behind.
 func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
-	replica := a.proven
-	if a.detour = !a.detour || replica == ""; a.detour {
-		replica = a.next()
+	replica, detour := a.proven, a.owed == 0 || a.proven == ""
+	if a.owed--; detour {
+		replica, a.owed = a.next(), 1
 	}
 	next, err := a.follow(ctx, replica, held, held.Size+1, awaitLimit)
+	if detour && next.Head.Size <= held.Size { // one call catches up and one waits for a head, so the next silence spans only one more
+		a.owed = 2
+	}
 	if api.Is(err, api.Behind) { // a log that stands still may have another root at this size
 		next, err = a.follow(ctx, replica, held, 0, awaitLimit)
 	}
