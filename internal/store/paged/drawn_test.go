@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -30,6 +31,8 @@ type drawnLog struct {
 	placement epoch.PlacementKey
 	proofSize int
 	pastSize  kt.Size // one entry, and no label, if the log has no past
+	// filler is the leaves of no label in each shard. A log that has some is built with no history.
+	filler int
 }
 
 func (d *drawnLog) hash(a population.Account) epoch.LabelHash {
@@ -127,6 +130,12 @@ func (d *drawnDonor) shards(context.Context, epoch.Partition) func(*shardsReques
 			a, v := population.Account(drawn.account), kt.Version(drawn.version)
 			leaves[i] = &stamped.Leaf{Leaf: d.leaf(a, v, d.value(a, v)), Added: uint32(d.people.Schedule(a).Second(v) * uint64(d.pastSize) / population.PastSeconds)}
 		}
+		for random := rand.New(rand.NewPCG(uint64(q.first), 0)); len(leaves) < len(d.leaves[q.first])+d.filler; {
+			l, bits := &stamped.Leaf{Added: random.Uint32N(uint32(d.pastSize))}, shardBits(d.config.Bits)
+			binary.BigEndian.PutUint64(l.Key[:], uint64(q.first)<<(64-bits)|random.Uint64()>>bits)
+			le.PutUint64(l.Key[8:], random.Uint64())
+			leaves = append(leaves, l)
+		}
 		slices.SortFunc(leaves, func(a, b *stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 		for _, l := range leaves {
 			copied.addLeaf(l)
@@ -171,7 +180,11 @@ func (d *drawnDonor) load() {
 	head := &epoch.Head{Header: epoch.Header{Position: d.pastSize.Last(), Timestamp: d.timestamp(d.pastSize.Last())}}
 	l := &loader{host: host.OS{}, config: d.config, from: d, at: head, entries: kt.SearchEntries(d, d.pastSize, d.config.Window)}
 	must(0, l.planHistory(d))
-	must(0, host.Each(l.host, 1<<d.config.Bits, l.tasks(), func(p int) error { return l.loadPartition(context.Background(), epoch.Partition(p)) }))
+	build := func(p epoch.Partition, content tree.Content) error {
+		content.History = content.History && d.filler == 0
+		return l.build(p, content)
+	}
+	must(0, host.Each(l.host, 1<<d.config.Bits, l.tasks(), func(p int) error { return l.copyPartition(context.Background(), epoch.Partition(p), build) }))
 	built := must(tree.Open(l.host, d.config.diskOf, tree.Config{Bits: d.config.Bits, Range: d.config.Bits.All(), Workers: d.config.Loaders}))
 	defer built.Close()
 	for _, entry := range l.entries {

@@ -66,8 +66,8 @@ func (m *machine) part(full int) int { return max(full*int(m.old.people.Accounts
 func newMachine(b *testing.B) *machine {
 	people := population.New(1, benchsize.Of(float64(int(1)<<*machineBits)/256, 0.0001))
 	m := &machine{bits: epoch.Bits(*machineBits), popular: population.NewZipf(people.Accounts, skew)}
-	m.old = &machineLog{name: "old", drawnLog: drawnLog{people, epoch.PlacementKey{0}, vrf.P256ProofSize, benchsize.Of(fullLogs[0].size, 5000)}}
-	m.new = &machineLog{name: "new", drawnLog: drawnLog{people, epoch.PlacementKey{1}, 80, 1}}
+	m.old = &machineLog{name: "old", drawnLog: drawnLog{people, epoch.PlacementKey{0}, vrf.P256ProofSize, benchsize.Of(fullLogs[0].size, 5000), 0}}
+	m.new = &machineLog{name: "new", drawnLog: drawnLog{people, epoch.PlacementKey{1}, 80, 1, 0}}
 	data, mirror := cmp.Or(*machineData, b.TempDir()), cmp.Or(*machineMirror, b.TempDir())
 	for _, l := range m.logs() {
 		folder := func(parent string) host.Disk {

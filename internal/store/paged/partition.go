@@ -41,6 +41,11 @@ type item struct {
 }
 
 func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
+	return l.copyPartition(ctx, p, l.build)
+}
+
+// copyPartition gives build a partition's content, whose sources call the donors.
+func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build func(epoch.Partition, tree.Content) error) error {
 	extra := shardBits(l.config.Bits) - l.config.Bits
 	c := &partitionCopy{
 		fetch: l.from.shards(ctx, p), request: shardsRequest{l.at.Size(), p << extra, l.config.Share}, end: (p + 1) << extra,
@@ -68,6 +73,10 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 			content.FrontBytes += int64(whole(len(it.record)))
 		}
 	}
+	return build(p, content)
+}
+
+func (l *loader) build(p epoch.Partition, content tree.Content) error {
 	step := l.config.steps(l.host, never)
 	if err := tree.Build(l.config.diskOf(p), tree.Config{Bits: l.config.Bits, Pace: func(int) error { step(); return nil }}, p, content); err != nil {
 		return fmt.Errorf("partition %d: %w", p, err)
