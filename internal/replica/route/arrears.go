@@ -51,6 +51,9 @@ func (r *Router) enterInArrears(ctx context.Context) error {
 
 // isInArrears reports whether some items are the monitoring of a phone in arrears.
 func (x *request) isInArrears(ctx context.Context, open []int) bool {
+	if x.question.At.Size > 0 { // no phone can name a head, and the horizon is that of the latest
+		return false
+	}
 	var checked kt.Optional[kt.Position] // the latest entry at which the phone has checked any of its labels
 	for _, i := range open {
 		if start := cmp.Or(x.items[i].OwnerMonitor.Start, x.items[i].OwnerClose.Start); start.Set {

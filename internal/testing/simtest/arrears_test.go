@@ -11,7 +11,19 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Computing takes no time here, so the test takes a server's turns itself, while a crowd arrives ahead of one daily monitor.
+// takeEveryTurn keeps a server busy for longer than a phone in arrears may wait. Computing takes no time here.
+func (c *cluster) takeEveryTurn(server string) {
+	env := c.Machine(server).Env()
+	for range env.Scheduler.Cores() {
+		env.Host.Go(func() {
+			turn := env.Scheduler.Turn(ctx, admission.Owner)
+			defer turn.End()
+			c.must(turn.Begin())
+			c.must(host.Sleep(ctx, env.Host, 1300*time.Millisecond))
+		})
+	}
+}
+
 func TestADailyMonitorGoesBeforeACrowdInArrears(t *testing.T) {
 	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1, 1, 1}, window: 8 * time.Second})
 	c.accounts(1)
@@ -21,15 +33,7 @@ func TestADailyMonitorGoesBeforeACrowdInArrears(t *testing.T) {
 	lately := size().Last()
 	c.Sleep(time.Second)
 	for _, server := range []string{"old-lookup-1", "old-a-1"} {
-		env := c.Machine(server).Env()
-		for range env.Scheduler.Cores() {
-			env.Host.Go(func() {
-				turn := env.Scheduler.Turn(ctx, admission.Owner)
-				defer turn.End()
-				c.must(turn.Begin())
-				c.must(host.Sleep(ctx, env.Host, 1300*time.Millisecond))
-			})
-		}
+		c.takeEveryTurn(server)
 		const crowd = 1000
 		postponed := map[kt.Position]int{}
 		monitor := func(checked kt.Position) {
@@ -53,4 +57,19 @@ func TestADailyMonitorGoesBeforeACrowdInArrears(t *testing.T) {
 			t.Errorf("%s postponed a phone in arrears with nothing else to do", server)
 		}
 	}
+}
+
+func TestAQuestionAtAPastHeadIsNotInArrears(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1}, window: 8 * time.Second})
+	c.accounts(1)
+	then := status(c, protocol.SequencerStatus, c.leader("old").Name).Head
+	c.Sleep(30 * time.Second)
+	c.takeEveryTurn("old-a-1")
+	c.Sleep(10 * time.Millisecond)
+	body := kt.OwnerMonitorRequest{Last: then.Size, Label: []byte("user-0"), Start: kt.Some(then.Size.Last()), Greatest: kt.Some[kt.Version](0)}.Encode()
+	question := &protocol.Question{Request: api.Request{Op: api.OpOwnerMonitor, Body: body}, At: then.TreeHead}
+	c.must(host.Each(c.Operator.Host, 40, 40, func(int) error {
+		_, err := protocol.Ask.Call(ctx, c.Operator.Net, "old-a-1", question, 10*time.Second)
+		return err
+	}))
 }
