@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,7 +21,7 @@ func (OS) Now() time.Time { return time.Now().Round(0) }
 // Uptime implements Host.
 func (OS) Uptime() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClock, &now); err != nil {
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, suspendAwareClock, uintptr(unsafe.Pointer(&now)), 0); err != 0 {
 		panic(err) // only an unknown clock fails
 	}
 	return time.Duration(now.Nano())
