@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +20,7 @@ func (OS) Now() time.Time { return time.Now().Round(0) }
 // Uptime implements Host.
 func (OS) Uptime() time.Duration {
 	var now unix.Timespec
-	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, suspendAwareClock, uintptr(unsafe.Pointer(&now)), 0); err != 0 {
+	if err := unix.ClockGettime(suspendAwareClock, &now); err != nil {
 		panic(err) // only an unknown clock fails
 	}
 	return time.Duration(now.Nano())

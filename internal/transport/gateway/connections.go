@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
 )
@@ -46,7 +45,7 @@ func (l limitListener) Accept() (net.Conn, error) {
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		c := &connection{gateway: l.gateway, socket: socket{Conn: host.Direct(raw), opened: all.opened}}
+		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
 		if l.config == nil {
 			c.channel = &cleartext{Conn: &c.socket}
 		} else {
