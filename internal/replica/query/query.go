@@ -29,7 +29,7 @@ type Query struct {
 	Freshness Freshness
 	// TokenKey is the key of the token that authorised it, at whichever server the phone called.
 	TokenKey tokenkey.Use
-	// Remote is set by whatever calls another server on the query's behalf. Only a metric reads it.
+	// Remote is set by whatever calls another server on the query's behalf. The router then counts the search as such, and does not reuse its memory.
 	Remote bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
 	Unlisted bool

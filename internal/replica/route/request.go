@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,10 +33,14 @@ type request struct {
 	// refusal is the first for lack of processors or memory. The queries that are left share it.
 	refusal atomic.Pointer[api.Error]
 
-	// A lone query lives in these, so that a search takes one allocation.
+	// A lone query lives in these, so that a search allocates nothing more.
 	lone      [1]item
 	loneIndex [1]int
 }
+
+// spareRequests has zeroed requests. Only a lone search that succeeded with no call to another server gives its request
+// back, since a call that was given up might still read it.
+var spareRequests = sync.Pool{New: func() any { return new(request) }}
 
 // item is one query, and what has come of it.
 type item struct {

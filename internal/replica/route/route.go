@@ -114,7 +114,8 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	if question.Request.Op == api.OpReport {
 		return r.answerReport(ctx, question.Request.Body, out)
 	}
-	x := &request{Router: r, question: *question}
+	x := spareRequests.Get().(*request)
+	x.Router, x.question = r, *question
 	open, err := x.parse(ctx, grant)
 	if err == nil && !question.Here && x.isInArrears(ctx, open) { // a part of a peer's request has waited there
 		err = r.enterInArrears(ctx)
@@ -135,6 +136,8 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 		r.remote.Inc()
 	default:
 		r.local.Inc()
+		*x = request{}
+		spareRequests.Put(x)
 	}
 	return reply, err
 }
