@@ -35,9 +35,14 @@ type proofBatch struct {
 
 // learn is Verifier.learn in batches that several callers share.
 func (g *gatherer) learn(v *Verifier, claims []vrf.Claim, digests []Hash) {
-	full, last, opened := g.join(v.id, claims, digests)
-	for _, b := range full {
-		b.check(v)
+	own := len(claims) - len(claims)%gatheredProofs // these fill their batches, so nobody need wait for them
+	v.learn(claims[:own], digests[:own])
+	if own == len(claims) {
+		return
+	}
+	full, last, opened := g.join(v.id, claims[own:], digests[own:])
+	if full != nil {
+		full.check(v)
 	}
 	if last == nil {
 		return
@@ -56,8 +61,8 @@ func (g *gatherer) learn(v *Verifier, claims []vrf.Claim, digests []Hash) {
 	<-last.checked
 }
 
-// join adds claims to a log's batches. It returns those that it has filled, and any that has its last claims and is still open.
-func (g *gatherer) join(log Hash, claims []vrf.Claim, digests []Hash) (full []*proofBatch, last *proofBatch, opened bool) {
+// join adds less than a batch of claims to a log's open batch. It returns any batch that it has filled, and any that has its last claims and is still open.
+func (g *gatherer) join(log Hash, claims []vrf.Claim, digests []Hash) (full, last *proofBatch, opened bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	last = g.open[log]
@@ -67,7 +72,7 @@ func (g *gatherer) join(log Hash, claims []vrf.Claim, digests []Hash) (full []*p
 		}
 		last.claims, last.digests = append(last.claims, claims[i]), append(last.digests, digests[i])
 		if len(last.claims) == gatheredProofs {
-			full, last = append(full, last), nil
+			full, last = last, nil
 		}
 	}
 	g.open[log] = last

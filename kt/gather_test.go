@@ -78,3 +78,21 @@ func TestOnlyNewProofsInAnUnfilledBatchWait(t *testing.T) {
 		}
 	})
 }
+
+// Timers and fillers race for one log's open batch. A batch that both checked would panic, and one that neither did would hang.
+func TestEachGatheredBatchIsCheckedOnce(t *testing.T) {
+	u, _ := answeredSearches(t, kt.Ed25519, 1)
+	v := must(kt.NewVerifier(u.Config(), kt.NewGatheringMemo(16, 10*time.Microsecond)))
+	wrong := slices.Repeat([]kt.VRFClaim{{Label: []byte("a")}}, 3)
+	var running sync.WaitGroup
+	for i := range 6 {
+		running.Go(func() {
+			for range 100 {
+				v.Precheck(wrong[i%3:])
+			}
+		})
+	}
+	if running.Wait(); v.Remembers(wrong[0]) {
+		t.Error("a wrong proof is remembered")
+	}
+}

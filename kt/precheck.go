@@ -65,7 +65,7 @@ func (v *Verifier) Precheck(claims []VRFClaim) *Verifier {
 			unknown, digests = append(unknown, vrf.Claim{Input: vrfInput(c.Label, c.Version), Proof: c.Proof}), append(digests, digest)
 		}
 	}
-	if v.memo.gather != nil && len(unknown) > 0 {
+	if v.memo.gather != nil {
 		v.memo.gather(v, unknown, digests)
 	} else {
 		v.learn(unknown, digests)
