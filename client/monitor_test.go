@@ -137,7 +137,7 @@ func TestASleeperAsksTheNewLogOnlyWhatItNeeds(t *testing.T) {
 					return deliver()
 				}
 				expectClosed(t, d, p.monitor(later...))
-				if len(asked) > 3 || later == nil && fmt.Sprint(asked) != "[[search update] [owner-close]]" {
+				if len(asked) > 3 || later == nil && fmt.Sprint(asked) != "[[search update owner-monitor]]" {
 					t.Errorf("it asked %v", asked)
 				}
 			})

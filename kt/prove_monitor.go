@@ -63,6 +63,7 @@ func (p *Prover) OwnerMonitor(out []byte, source *Source, q OwnerMonitorRequest,
 		return out, err
 	}
 	r, known := &p.recorder, countThrough(q.Greatest)
+	q.Entries = p.placedEntries(&q)
 	switch r.known = q.Greatest; {
 	case known > uint64(r.count):
 		r.fail("the owner knows a version that does not exist")

@@ -61,12 +61,18 @@ func (p *Prover) nextInsertion(previous Optional[Version]) (in insertion, err er
 // standIn returns the next distinguished entry if a version is still the greatest there, and
 // otherwise the entry that added it. Finding out must add no timestamp to the response.
 func (p *Prover) standIn(added MapEntry) Position {
-	unrecorded := p.timeline
-	unrecorded.clock = (*logClock)(p.recorder.source)
+	unrecorded := p.unrecorded()
 	if next, ok := unrecorded.nextDistinguished(added.Position); ok && p.recorder.greatestAt(next).Value == added.Version {
 		return next
 	}
 	return added.Position
+}
+
+// unrecorded returns the response's timeline, on a clock that adds no timestamp to the response.
+func (p *Prover) unrecorded() timeline {
+	t := p.timeline
+	t.clock = (*logClock)(p.recorder.source)
+	return t
 }
 
 type logClock Source

@@ -155,6 +155,9 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 	// A new owner of a user's label does not know what to ask for until it has been initialised.
 	if learn && (t.Owner != nil || !start.Set || a.Reserved()) {
 		v.askVersions(t.Versions(), o.ahead(r, a, t))
+		if t.Owner == nil && monitor {
+			v.askFirstMonitor(start)
+		}
 	}
 }
 
