@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -110,4 +111,34 @@ func BenchmarkWeek(b *testing.B) {
 	}
 	b.ReportMetric(float64(d.trips), "trips")
 	b.ReportMetric(float64(d.bytes)/1000, "kB")
+}
+
+// BenchmarkMovedContacts has a phone monitor each day for three weeks, after 500 of its contacts have moved out of a log that is not
+// sealed. As at an entry a second, the distinguished entries are just over six days apart.
+func BenchmarkMovedContacts(b *testing.B) {
+	const days, entriesADay = 21, 168
+	d := crowded(b)
+	d.declare()
+	d.pass(days*day, days*entriesADay)
+	var labels [][]byte
+	for i := range benchsize.Of(500, 5) {
+		labels = append(labels, fmt.Append(nil, "other ", i))
+		d.move(string(labels[i]))
+	}
+	moved := d.phone(func(o *client.Options) { o.Storage = client.NoStorage })
+	check(b, second(moved.Sync(ctx, labels)))
+	moved.monitor()
+	for b.Loop() {
+		moved.d = d.fork()
+		p := moved.Clone()
+		moved.d.cost(func() {
+			for range days {
+				moved.d.pass(day, entriesADay)
+				check(b, second(p.Monitor(ctx)))
+			}
+		})
+	}
+	b.ReportMetric(float64(moved.d.trips)/days, "trips/day")
+	b.ReportMetric(float64(moved.d.questions)/days, "questions/day")
+	b.ReportMetric(float64(moved.d.bytes)/days/1000, "kB/day")
 }

@@ -54,6 +54,7 @@ func (f *noted) apply(s *state.State, l *state.Log) {
 type contacts struct {
 	pass      uint64
 	inParts   bool
+	surveyed  bool // the log's view is from this call
 	advanced  bool // see Pass.Advanced
 	rechecked bool // see Pass.Rechecked
 
@@ -106,13 +107,13 @@ func (c *contacts) plan(r *Round) {
 func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 	known, users := r.Log.Contacts[label], !chain.IsReserved([]byte(label))
 	switch search, watch := c.due(r.State, r.Log, label, known); {
-	case search: // first, since it may add to what there is to watch
+	case search && r.outdates(known.Checked.SearchedAt): // first, since it may add to what there is to watch
 		if r.Basis.Final != nil {
 			r.MinSize = max(r.MinSize, r.Basis.Final.Size)
 		}
 		seen := cmp.Or(known.Seen, known.Watch.Seen(r.Basis.View)) // an earlier format has it only while it watches the tombstone
 		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known, c.rightTo(label, seen)})
-	case !watch:
+	case !watch, c.surveyed && !r.Basis.Closing && r.Log.Verifier.Waits(r.Basis.View, known.Watch):
 		return false
 	case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
 		known.Watch = nil
@@ -122,6 +123,18 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 		r.ask(&contactWatch{watching(known.Watch), c, c.rightTo(label, known.Watch.Seen(r.Basis.View))})
 	}
 	return true
+}
+
+// outdates reports whether a search for a tombstone at some size, or at none, has to be repeated. An owner that a later
+// version keeps at home requires that version in the next distinguished entry and in all after it, so a search once that
+// entry has come is sure to meet it. If the view is old, such an entry may have come unseen.
+func (r *Round) outdates(searched kt.Size) bool {
+	last := r.Log.Verifier.RightmostDistinguished(r.Basis.View)
+	if r.Basis.Closing || !last.Set || last.Value.Size() > searched {
+		return true
+	}
+	_, next := r.Log.Verifier.NextDistinguished(r.Basis.View)
+	return r.Basis.Now.UnixMilli() >= int64(next)
 }
 
 // checked stores a contact that the pass has checked, and with the first of them the pass itself.

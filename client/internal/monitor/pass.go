@@ -97,7 +97,7 @@ func (p *Pass) Plan(r *Round) error {
 		return nil
 	}
 	p.answered, p.last = p.answered || p.last.committed(), r
-	if !p.survey.committed() {
+	if p.contacts.surveyed = p.survey.committed(); !p.contacts.surveyed {
 		p.survey = r
 		r.askSeal()
 	}
