@@ -122,6 +122,7 @@ func TestASealOutdatesTheTombstonesBeforeABookmark(t *testing.T) {
 		}
 		p.syncContacts()
 		p.monitor()
+		d.sleep(8) // so that the tombstones are due again
 		asked := p.countAsked(0, api.OpSearch)
 		for len(asked) < 200 {
 			if _, err := p.MonitorWithin(ctx, client.Budget{Bytes: 1}); !errors.Is(err, client.ErrPaused) {
@@ -155,6 +156,7 @@ func TestAFailingLogLeavesNoOtherBookmarked(t *testing.T) {
 		for pass := 1; pass <= 2; pass++ {
 			expectRefusal(t, second(p.MonitorWithin(ctx, client.Budget{})))
 			expectEachAsked(t, asked, pass)
+			d.sleep(8) // so that the tombstones are due again
 		}
 	})
 }
@@ -199,6 +201,9 @@ func TestALogThatTricklesKeepsNoOtherFromBeingChecked(t *testing.T) {
 						p.expect(fmt.Sprint("new ", call), "key", 1)
 						synctest.Wait()
 						p.network = slowed
+					}
+					if slow == 1 {
+						d.sleep(8) // so that the tombstones are due again
 					}
 					p.restart()
 					report, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})

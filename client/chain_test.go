@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -202,6 +203,52 @@ func TestTombstoneThatAContactFollowsIsSearchedForAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A device that first owns the label after the later version stays in the old log, and only the contact can notice.
+func TestADailyMonitorSearchesForATombstoneOnceForEachDistinguishedEntry(t *testing.T) {
+	for quiet := 14; quiet < 22; quiet++ {
+		t.Run(fmt.Sprint(quiet), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.sleep(40)
+				d.declare()
+				d.moveAs(contactLabel(0), user("forged"))
+				contact := d.phone()
+				contact.expect(contactLabel(0), "forged", 1)
+				asked := contact.countAsked(0, api.OpSearch)
+				for range quiet {
+					d.sleep(1)
+					contact.restart()
+					contact.monitor()
+				}
+				if got, want := asked[contactLabel(0)], 1+3*quiet/16; got < want || got > want+1 { // every sixteenth entry is distinguished
+					t.Errorf("%d days took %d searches", quiet, got)
+				}
+				d.logs[0].put(contactLabel(0), user("true"))
+				var err error
+				for days := 0; days < 7 && err == nil; days++ {
+					d.sleep(1)
+					_, err = contact.Monitor(ctx)
+				}
+				expectLie(t, err, client.LieAfterTombstone)
+			})
+		})
+	}
+}
+
+// A call that is short of time asks about contacts in its first round, before it has seen the new distinguished entry.
+func TestAHurriedCallSearchesForATombstoneWhenItsViewIsAWindowOld(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.declare()
+		d.moveAs("carol", user("forged"))
+		d.sleep(20)
+		contact := d.phone()
+		contact.expect("carol", "forged", 1)
+		contact.monitor()
+		d.logs[0].put("carol", user("true"))
+		d.sleep(7)
+		expectLie(t, second(contact.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})), client.LieAfterTombstone)
+	})
 }
 
 func TestCopyAfterTheRecordOfTheFinalHeadIsAnAlarm(t *testing.T) {

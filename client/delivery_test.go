@@ -144,7 +144,7 @@ func TestWaitsAtAMobileRoundTrip(t *testing.T) {
 		measure("an absent label, and that there is no seal", 2, contact, func(p *phone) { p.expect("nobody", "", 0) })
 		d.finish()
 		measure("a new device's first lookup after the seal", 3, d.phone(), lookUp)
-		measure("nine months and a move", 4, sleeper, func(p *phone) { p.monitor("tablet") })
+		measure("nine months and a move", 3, sleeper, func(p *phone) { p.monitor("tablet") })
 		d.sleep(7)
 		measure("a week", 1, sleeper, func(p *phone) { p.monitor() })
 	})

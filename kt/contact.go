@@ -72,13 +72,6 @@ func (c *Contact) Request(view *View) ContactMonitorRequest {
 	return ContactMonitorRequest{Last: view.Size(), Label: c.label, Entries: page}
 }
 
-// Waits reports whether monitoring a contact at a view would prove nothing and change nothing. That is so while each
-// of its entries is on the frontier, and after the last distinguished entry.
-func (v *Verifier) Waits(view *View, c *Contact) bool {
-	settled := v.RightmostDistinguished(view)
-	return !slices.ContainsFunc(c.entries, func(e MapEntry) bool { return !view.Size().onFrontier(e.Position) || !e.Position.after(settled) })
-}
-
 // Seen returns what that request's Seen would be.
 func (c *Contact) Seen(view *View) Hash {
 	if c == nil {

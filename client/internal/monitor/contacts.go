@@ -54,7 +54,6 @@ func (f *noted) apply(s *state.State, l *state.Log) {
 type contacts struct {
 	pass      uint64
 	inParts   bool
-	surveyed  bool // the log's view is from this call
 	advanced  bool // see Pass.Advanced
 	rechecked bool // see Pass.Rechecked
 
@@ -113,7 +112,7 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 		}
 		seen := cmp.Or(known.Seen, known.Watch.Seen(r.Basis.View)) // an earlier format has it only while it watches the tombstone
 		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known, c.rightTo(label, seen)})
-	case !watch, c.surveyed && !r.Basis.Closing && r.Log.Verifier.Waits(r.Basis.View, known.Watch):
+	case !watch:
 		return false
 	case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
 		known.Watch = nil

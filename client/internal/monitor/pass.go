@@ -97,7 +97,7 @@ func (p *Pass) Plan(r *Round) error {
 		return nil
 	}
 	p.answered, p.last = p.answered || p.last.committed(), r
-	if p.contacts.surveyed = p.survey.committed(); !p.contacts.surveyed {
+	if !p.survey.committed() {
 		p.survey = r
 		r.askSeal()
 	}

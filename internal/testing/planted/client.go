@@ -31,6 +31,9 @@ var ClientBugs = []ClientBug{
 	{Bug{"remembered-tombstone", []Edit{
 		{"client/internal/monitor/contacts.go", "search = a == nil || !a.ByTombstone(l.Index+1)", "_ = a"},
 	}}, unnoticed},
+	{Bug{"tombstone-searched-once", []Edit{
+		{"client/internal/monitor/contacts.go", "r.outdates(known.Checked.SearchedAt)", "(r.Basis.Closing || known.Checked.SearchedAt == 0)"},
+	}}, unnoticed},
 	{Bug{"waived-freshness", []Edit{
 		{"client/internal/state/trust.go", "Within(first.MaxAhead, first.MaxBehind)", "Within(first.MaxAhead, config.MaxBehind)"},
 	}}, unnoticed},
