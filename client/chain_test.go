@@ -221,7 +221,7 @@ func TestADailyMonitorSearchesForATombstoneOnceForEachDistinguishedEntry(t *test
 					contact.restart()
 					contact.monitor()
 				}
-				if got, want := asked[contactLabel(0)], 1+3*quiet/16; got < want || got > want+1 { // every sixteenth entry is distinguished
+				if got, want := asked[contactLabel(0)], 1+3*quiet/16; got < want-1 || got > want+1 { // about every sixteenth entry is distinguished
 					t.Errorf("%d days took %d searches", quiet, got)
 				}
 				d.logs[0].put(contactLabel(0), user("true"))

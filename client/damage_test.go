@@ -6,7 +6,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/kt"
 )
 
 // One bad reply may be a proxy's, so the client asks again. If it stays bad, none may go unnoticed.
@@ -32,9 +31,6 @@ func TestEveryReplyThatStaysWrongIsAnAlarm(t *testing.T) {
 				}
 				if replies++; replies == victim {
 					spoilt, op = question, kind
-					if q, _ := kt.ParseOwnerMonitorRequest(request.Body); request.Op == api.OpOwnerMonitor && q.Last == 0 {
-						asked++ // a new owner asks this only once
-					}
 				}
 				// A client that has refused the reply twice may ask for the same proof in other words, which then fails too.
 				if question == spoilt || asked >= 2 && kind == op {

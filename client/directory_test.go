@@ -35,7 +35,7 @@ type directory struct {
 	files fstest.MapFS // the archives
 	// draftOnly has updates and lookups answered as the draft says, and as release 0.3.0 does whatever it is asked.
 	draftOnly bool
-	// noDescents has the request for a descent refused as malformed, as release 0.5.0 does.
+	// noDescents has the request for a descent refused, and a map that leaves a position to the log, as release 0.5.0 does.
 	noDescents bool
 
 	trips, questions, bytes int
@@ -377,6 +377,9 @@ func (d *directory) admit(log int, request *api.Request, token string) *api.Erro
 	}
 	if d.noDescents && isDescent(request) {
 		return api.Errorf(api.Invalid, "malformed owner-close request")
+	}
+	if d.noDescents && request.Op == api.OpOwnerMonitor && bytes.Contains(request.Body, bytes.Repeat([]byte{0xff}, 8)) {
+		return api.Errorf(api.Invalid, "the monitoring map has a version at an entry where no search would find it")
 	}
 	if request.Op != api.OpUpdate && !strings.HasPrefix(string(request.Op), "owner") {
 		return nil

@@ -319,6 +319,13 @@ func TestForgedCopySwappedForTheTrueOneIsCaught(t *testing.T) {
 		d.logs[1].put("alice", user("true"))
 		d.sleep(20)
 		d.phone().expect("alice", "true", 1)
+		expectLie(d.t, second(owner.Clone().Monitor(ctx)), caught...)
+		// If the log refuses the monitoring that travels with the copy, the owner first judges the copy alone.
+		owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
+			if q, _ := kt.ParseOwnerMonitorRequest(request.Body); request.Op == api.OpOwnerMonitor && q.Last == 0 {
+				result.Err = api.Errorf(api.Invalid, "no search would find it there")
+			}
+		})
 		check(d.t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy))) // later than the tombstone promised
 		owner.alarmed(caught...)
 	})

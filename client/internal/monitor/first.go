@@ -34,11 +34,7 @@ func (q *firstMonitor) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	if q.owner = q.v.here().Owner; !q.owner.Foreseen(q.guess) {
 		return nil, nil
 	}
-	view, err := q.ownerMonitor.verify(r, reply)
-	if unreadable(err) { // the next round asks in the usual way, and this one keeps any alarm that its other answers prove
-		return nil, nil
-	}
-	return view, err
+	return q.ownerMonitor.verify(r, reply)
 }
 
 // refused accepts any refusal, since the question was a guess. A server of 0.5.0 refuses each that names a version.
