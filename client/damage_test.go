@@ -15,6 +15,7 @@ func TestEveryReplyThatStaysWrongIsAnAlarm(t *testing.T) {
 		sleeper.expect("alice", "tablet", 0)
 		d.sleep(10)
 		d.migrate()
+		d.logs[1].padTo(7) // so that its proofs end in a hash, and not in the count of an empty list
 		for victim := 1; ; victim++ {
 			p := d.phone()
 			p.disk.records = maps.Clone(sleeper.disk.records)
