@@ -1,6 +1,8 @@
 package logfile
 
 import (
+	"bytes"
+	"sync"
 	"testing"
 
 	"keyferry.example/keyferry/kt"
@@ -9,13 +11,13 @@ import (
 // counter is a kt.LogReader that counts the heads which its cache fails to keep.
 type counter struct {
 	kt.LogReader
-	heads        cache[kt.Hash]
+	heads        cache
 	reads, loads int
 }
 
 func (c *counter) Subtree(level int, index uint64) kt.Hash {
 	c.reads++
-	return c.heads.get(item{level, index}, nil, func() (kt.Hash, error) { c.loads++; return kt.Hash{}, nil })
+	return c.heads.get(item{level, index}, nil, func() (kt.LogEntry, error) { c.loads++; return kt.LogEntry{}, nil }).PrefixRoot
 }
 
 func TestTheHeadsOfAFirstViewStayCached(t *testing.T) {
@@ -36,4 +38,27 @@ func TestTheHeadsOfAFirstViewStayCached(t *testing.T) {
 	if loads > reads/20 {
 		t.Errorf("repeated proofs loaded %d of their %d heads again", loads, reads)
 	}
+}
+
+func TestItemsThatFightOverOneSlotAreNeverMixed(t *testing.T) {
+	c, rivals := new(cache), []item{{entryLevel, 0}}
+	for index := uint64(1); len(rivals) < 3; index++ {
+		if next := (item{entryLevel, index}); next.slot() == rivals[0].slot() {
+			rivals = append(rivals, next)
+		}
+	}
+	var readers sync.WaitGroup
+	for i := range 2 * len(rivals) {
+		n := i % len(rivals)
+		want := kt.LogEntry{Timestamp: kt.Timestamp(n), PrefixRoot: kt.Hash(bytes.Repeat([]byte{byte(n)}, len(kt.Hash{})))}
+		readers.Go(func() {
+			for range 200_000 {
+				if got := c.get(rivals[n], nil, func() (kt.LogEntry, error) { return want, nil }); got != want {
+					t.Errorf("item %d was read as %v", n, got)
+					return
+				}
+			}
+		})
+	}
+	readers.Wait()
 }
