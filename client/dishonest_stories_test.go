@@ -80,6 +80,13 @@ func (r traceDraw) shunning() []traceMove {
 	})
 }
 
+// keptAtHome has the contact follow a tombstone and check it. The log then writes after it, before the owner first comes.
+func (r traceDraw) keptAtHome() []traceMove {
+	checks := slices.Concat(r.maybe(r.pad(0)), r.maybe(r.move(waitMove, 0)), []traceMove{r.move(monitorMove, contactPhone)})
+	return slices.Concat([]traceMove{r.pad(0)}, firstMove[:2], []traceMove{glance}, checks, []traceMove{{kind: forgeMove}}, r.maybe(checks...),
+		r.maybe(r.widePad(0), longWait), []traceMove{play(updateMove, ownerPhone), shortWait}, r.maybe(firstMove[2:]...))
+}
+
 // missedLog forges a key in a log that takes over and retires while the owner sleeps.
 func (r traceDraw) missedLog() []traceMove {
 	return slices.Concat([]traceMove{{kind: recoverMove}, {kind: forgeMove}, glance, longWait, {kind: writeMove, variant: 1}}, firstMove, retirement)
