@@ -34,6 +34,7 @@ type bundleFile struct {
 	Registrar, Archive, Authorities string
 	AddressKey                      []byte `json:"address_key"`
 	Revision                        uint64
+	Regions                         map[string][]string
 	Recovery                        struct {
 		chain.RecoveryKeys
 		Notice []byte
@@ -111,6 +112,6 @@ func (f *bundleFile) options() Options {
 	return Options{
 		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice, Pins: pins,
 		Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar,
-		WithdrawnURLs: withdrawn, AddressKey: f.AddressKey, AddressRevision: f.Revision,
+		WithdrawnURLs: withdrawn, AddressKey: f.AddressKey, AddressRevision: f.Revision, Regions: f.Regions,
 	}
 }

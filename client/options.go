@@ -49,6 +49,11 @@ type Options struct {
 	// Without it, or without Archive, the URLs never change. A list older than AddressRevision is ignored.
 	AddressKey      []byte
 	AddressRevision uint64
+	// Region names the directory's region that is nearest to the device, such as the one that the messenger's own
+	// connection goes to. Requests start there, and go elsewhere when it fails. With no name, or an unknown one, the
+	// client starts anywhere and moves to the quickest address that it meets. Regions has each region's URLs.
+	Region  string
+	Regions map[string][]string
 	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.
 	Locate func(Log) []string
 	// Route names the replicas that hold a label, for callers that know the placement. If it
@@ -156,6 +161,7 @@ func (o *Options) network() *fetch.Network {
 		Transport: o.Transport, Runtime: o.Runtime, Archive: o.Archive,
 		LaterURLs: o.LaterURLs, WithdrawnURLs: o.WithdrawnURLs, Registrar: o.Registrar,
 		AddressKey: o.AddressKey, AddressRevision: o.AddressRevision, Adopted: o.adopted,
+		Region: o.Region, Regions: o.Regions,
 		ReadPatience: o.ReadPatience, WritePatience: o.WritePatience, MonitorPatience: o.MonitorPatience,
 	})
 }

@@ -36,6 +36,8 @@ type Options struct {
 	// Token returns a token with the scope "edge", and a rate that covers all of the edge's phones.
 	// It is called about once a second for each log, and should give the same token until that is near its end.
 	Token func(context.Context) (string, error)
+	// Region is the edge's, if the cluster has regions. It asks another region's servers only when those of its own fail.
+	Region string
 	// Memory is about the most bytes that the edge holds. Half is for the hashes that servers' answers then leave out.
 	Memory int64
 	// Data, if set, is a folder in which the edge keeps the servers and authorities that it has learned, and an identity
@@ -83,7 +85,7 @@ func New(o Options) (*Edge, error) {
 	_ = e.tokens.Follow(e.ctx, token.Policy{}) // a policy with no keys is valid, and accepts no token
 	e.relay = relay.New(relay.Options{
 		Host: host.OS{}, Send: e.upstream.send, Seeds: known.Servers, Token: o.Token, Adopt: e.adopt,
-		Order: uint16(rand.Uint32()), Logger: o.Logger, Metrics: o.Metrics,
+		Region: o.Region, Order: uint16(rand.Uint32()), Logger: o.Logger, Metrics: o.Metrics,
 	})
 	go e.relay.Run(e.ctx)
 	return e, nil

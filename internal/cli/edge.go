@@ -66,6 +66,7 @@ The token can look up any label, so keep the file as private as a node's bundle.
 	}
 	life := cmd.Flags().Duration("life", deploy.EdgeLife, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", deploy.EdgeRate, "the lookups a second that the edges with this token may make of each server")
+	region := cmd.Flags().String("region", "", "the `name` of the region whose servers the edge prefers, if the cluster has regions")
 	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate > 0) || math.IsInf(*rate, 0) {
 			return usagef("--life and --rate must be positive")
@@ -73,7 +74,12 @@ The token can look up any label, so keep the file as private as a node's bundle.
 		if deploy.Exists(args[0]) {
 			return usagef("%s is an operator's folder or a node's bundle: give the edge a folder of its own", args[0])
 		}
-		if err := f.NewEdge(*life, *rate).Save(args[0]); err != nil {
+		if err := f.CheckEdgeRegion(*region); err != nil {
+			return usagef("%v", err)
+		}
+		file := f.NewEdge(*life, *rate)
+		file.Region = *region
+		if err := file.Save(args[0]); err != nil {
 			return err
 		}
 		expires := time.Now().Add(*life)

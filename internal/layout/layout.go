@@ -45,6 +45,8 @@ type Node struct {
 	Address string `json:"address"`           // host:port for other nodes and operators
 	Public  string `json:"public,omitempty"`  // host:port for phones: replicas, lookup servers and the registrar
 	Metrics string `json:"metrics,omitempty"` // host:port for metrics and health checks
+	// Region is where the node runs. It is empty if the cluster file names no regions.
+	Region string `json:"region,omitempty"`
 	// Partitions is what a replica holds. A lookup server has the leaves of them all.
 	Partitions epoch.Range `json:"partitions,omitzero"`
 	// Server is set for an instance. It names the shared lookup server whose process and addresses the instance uses.

@@ -24,19 +24,39 @@ func (l *Log) Entrances() []*Node {
 	return l.Replicas()
 }
 
+// CellFollowedBy spreads the lookup servers of a region over its cells, or over all if it has none. The log must have a cell.
+func (l *Log) CellFollowedBy(server *Node) *Cell {
+	cells := slices.DeleteFunc(slices.Clone(l.Cells), func(c *Cell) bool { return c.Region() != server.Region })
+	if len(cells) == 0 {
+		cells = l.Cells
+	}
+	return cells[slices.Index(In(server.Region, l.Lookups), server)%len(cells)]
+}
+
 // LookupHolders returns, for each partition, the lookup servers that hold its records. Keep the
 // result, which takes a hash for each partition and server.
 //
-// This is rendezvous hashing with bounded loads. The shares are even, a new server moves few
+// Each region's servers hold every partition between them, and a change in one region moves nothing in another.
+func (l *Log) LookupHolders() [][]*Node {
+	holders := make([][]*Node, l.PartitionBits.All().Len())
+	for _, region := range Regions(l.Lookups) {
+		for p, some := range shareOut(len(holders), In(region, l.Lookups)) {
+			holders[p] = append(holders[p], some...)
+		}
+	}
+	return holders
+}
+
+// shareOut is rendezvous hashing with bounded loads. The shares are even, a new server moves few
 // partitions from one old server to another, and each server shares its own with all the others,
 // so that they divide its load when it dies.
-func (l *Log) LookupHolders() [][]*Node {
-	partitions, servers := l.PartitionBits.All().Len(), len(l.Lookups)
+func shareOut(partitions int, nodes []*Node) [][]*Node {
+	servers := len(nodes)
 	copies := min(max(leastCopies, servers/mostShares), servers)
 	holders := make([][]*Node, partitions)
 	loads := map[*Node]int{}
 	for p := range holders {
-		ranked := rendezvous(l.Lookups, p)
+		ranked := rendezvous(nodes, p)
 		full := func(n *Node) int { return loads[n] * servers / (copies * partitions) }
 		slices.SortStableFunc(ranked, func(a, b *Node) int { return full(a) - full(b) })
 		holders[p] = slices.Clone(ranked[:copies])

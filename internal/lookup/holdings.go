@@ -121,10 +121,24 @@ func (h *holdings) serving() *paged.Store {
 	return nil
 }
 
-// versionDonors implements paged.Backfill.Donors. Lookup servers come first, which spares the voters.
+// versionDonors implements paged.Backfill.Donors. Lookup servers come first, which spares the voters,
+// but not before a replica of this server's own region if they are in another.
 func (h *holdings) versionDonors(p epoch.Partition) []string {
 	now := h.current()
-	return slices.Concat(now.others[p], now.place.HolderNames(p))
+	others := make([]*layout.Node, len(now.others[p]))
+	for i, name := range now.others[p] {
+		others[i] = now.place.Cluster.Node(name)
+	}
+	return layout.Names(layout.HomeFirst(append(others, now.place.Holders(p)...), now.place.Self.Near))
+}
+
+// nearPeers implements paged.Donors.Peers. Where the server's region has a cell, nothing need be copied from another region.
+func (h *holdings) nearPeers(p epoch.Partition) []*layout.Node {
+	place := h.locator.Place()
+	if place.AtHome(place.Own()) {
+		return layout.In(place.Self.Region, h.peers(p))
+	}
+	return layout.HomeFirst(h.peers(p), place.Self.Near)
 }
 
 // holders implements route.Options.Holders.

@@ -114,7 +114,7 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
 	s.config.Share = s.holdings.share()
 	began := s.env.Host.Uptime()
 	err := s.attempts.Load(ctx, s.env.Host, s.config, &paged.Donors{
-		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.peers, Spares: s.holdings.locator.Place().Holders,
+		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.nearPeers, Spares: s.holdings.locator.Place().Holders,
 	})
 	if s.full.Store(errors.Is(err, paged.ErrFull)); err == nil {
 		s.env.Logger.Info("loaded", "cell", from.Name, "took", s.env.Host.Uptime()-began)

@@ -75,7 +75,7 @@ func RunEdge(ctx context.Context, dir string, o EdgeOptions) error {
 	metrics := prometheus.NewRegistry()
 	p.edge, err = edge.New(edge.Options{
 		Servers: file.Servers, Authorities: []byte(file.Authorities), Token: func(context.Context) (string, error) { return p.file.Load().Token, nil },
-		Memory: p.Memory, Data: p.Data, Logger: p.Logger, Metrics: metrics,
+		Region: file.Region, Memory: p.Memory, Data: p.Data, Logger: p.Logger, Metrics: metrics,
 	})
 	if err != nil {
 		return err

@@ -103,7 +103,8 @@ func (c *call) include(q *query.Query) {
 // forward has a server answer the call, and another if the first is late or fails.
 func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
-	err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: c.class == lookupClass})
+	hedge := c.class == lookupClass
+	err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, HedgeAbroad: hedge && c.Region != ""})
 	return c.result(ctx, c.outcome.Load(), err)
 }
 

@@ -41,10 +41,15 @@ type instant struct {
 func newLog(r *Relay, name string, config *kt.Configuration) *log {
 	l := &log{Relay: r, name: name, config: config, id: config.Hash()}
 	l.readers.Host, l.writers.Host = r.Host, r.Host
+	if r.Region != "" {
+		l.readers.Distant, l.writers.Distant = l.distant, l.distant
+	}
 	l.placement.Store(new(epoch.PlacementKey))
 	l.kept.init(chain.TopicSealed.Label(l.id), chain.TopicSuccessor.Label(l.id))
 	return l
 }
+
+func (l *log) distant(url string) bool { return l.table.Load().regions[url] != l.Region }
 
 // age returns the time since a ready server was last asked for routes, by whichever clock says more.
 func (l *log) age() time.Duration {
@@ -70,6 +75,7 @@ func (l *log) sawHead(size kt.Size) {
 type table struct {
 	bits    epoch.Bits
 	servers []string
+	regions map[string]string // by server
 	all     ring
 	holders []ring // by partition
 }
@@ -85,9 +91,9 @@ func (r ring) from(n uint32) []string {
 }
 
 func newTable(s *Shares) *table {
-	t := &table{bits: s.PartitionBits}
+	t := &table{bits: s.PartitionBits, regions: map[string]string{}}
 	for _, server := range s.Servers {
-		t.servers = append(t.servers, server.URL)
+		t.servers, t.regions[server.URL] = append(t.servers, server.URL), server.Region
 	}
 	for _, indexes := range s.Holders {
 		urls := make([]string, len(indexes))

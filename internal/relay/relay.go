@@ -32,6 +32,8 @@ type Options struct {
 	Token func(context.Context) (string, error)
 	// Adopt is given each later revision before that is put in force, and may refuse it.
 	Adopt func(*Cluster) error
+	// Region, if it is set, has the servers that are asked while they are well.
+	Region string
 	// Order should differ between edges, so that a popular label's lookups reach all its holders.
 	Order   uint16
 	Logger  *slog.Logger

@@ -60,7 +60,8 @@ type Shares struct {
 
 // Server is one server that takes phones' requests for a log.
 type Server struct {
-	URL string `json:"url"`
+	URL    string `json:"url"`
+	Region string `json:"region,omitempty"`
 }
 
 // Describe returns the logs and the registrar of a layout. It leaves out the logs that have no servers.
@@ -78,9 +79,9 @@ func Describe(c *layout.Cluster) *Cluster {
 }
 
 func sharesOf(l *layout.Log) Shares {
-	s, servers := Shares{Name: l.Name, Configuration: l.Configuration, PartitionBits: l.PartitionBits}, l.Entrances()
+	s, servers := Shares{Name: l.Name, Configuration: l.Configuration, PartitionBits: l.PartitionBits}, layout.AcrossRegions(l.Entrances())
 	for _, n := range servers {
-		s.Servers = append(s.Servers, Server{URL: n.URL()})
+		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
 	}
 	for p, holders := range l.LookupHolders() {
 		if len(l.Lookups) == 0 {

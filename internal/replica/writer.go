@@ -33,7 +33,7 @@ type writer struct {
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
-	w = &writer{node: n, reads: reads, mostVersions: cmp.Or(o.MostVersions, protocol.MostVersions), sealers: rpc.Peers{Host: n.env.Host}}
+	w = &writer{node: n, reads: reads, mostVersions: cmp.Or(o.MostVersions, protocol.MostVersions), sealers: n.env.Peers()}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
 	period := n.cell.Place().Log.Period
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)

@@ -29,5 +29,10 @@ type Env struct {
 	TokenKeys *tokenkey.Latest      // may be nil
 }
 
+// Peers returns a new record of other nodes' speeds, which prefers those of the node's own region.
+func (e *Env) Peers() rpc.Peers {
+	return rpc.Peers{Host: e.Host, Distant: e.Layout.DistantFrom(e.Self.Name)}
+}
+
 // Log returns the present layout of the node's own log.
 func (e *Env) Log() *layout.Log { return e.Layout().Log(e.Self.Log) }

@@ -25,6 +25,7 @@ type Options struct {
 	statePath string
 	tokens    Tokens
 	pins      []client.Pin
+	region    string
 }
 
 // NewOptions takes the directory's public.json, and the path of a file for the device's state.
@@ -41,6 +42,9 @@ func (o *Options) AddPin(log string, size int64, root string) error {
 	}
 	return err
 }
+
+// SetRegion names the directory's region that is nearest to the device. Requests start there, and go elsewhere when it fails.
+func (o *Options) SetRegion(region string) { o.region = region }
 
 // token does not outwait its call, since the app cannot be told to stop.
 func (o *Options) token(ctx context.Context, label []byte) (string, error) {
@@ -88,6 +92,7 @@ func Open(o *Options) (*Client, error) {
 		return nil, err
 	}
 	bundle.Options.Storage, bundle.Options.Tokens, bundle.Options.Pins = state, o.token, append(bundle.Options.Pins, o.pins...)
+	bundle.Options.Region = o.region
 	c, err := client.New(bundle.Options)
 	if err != nil {
 		return nil, errors.Join(err, state.Close())

@@ -25,6 +25,8 @@ type Options struct {
 	Registrar                string
 	AddressKey               []byte
 	AddressRevision          uint64
+	Region                   string
+	Regions                  addresses.Regions
 	// Adopted, if set, is told of each list of addresses that is taken up, or nil when one is given up, with the
 	// number of the latest notice of a theft.
 	Adopted func(list *addresses.List, theft uint64)
@@ -58,12 +60,13 @@ type Log struct {
 	Health *Health
 }
 
-// Stranger returns the delivery of a new device. It does not prefer this device's usual replica, and
+// Stranger returns the delivery of a new device. It does not prefer this device's usual replica or its region, and
 // what goes wrong on its way is not held against any replica. Each of its tries is a whole handshake,
 // so it spreads three or four of them over its [BatchPatience].
 func (n *Network) Stranger(ctx context.Context, log Log) *Delivery {
 	log.Health = new(Health)
 	stranger := &Network{options: n.options, book: n.book}
+	stranger.options.Region = "" // or a log could show each region a fork of its own
 	d := stranger.Begin(During(ctx, Batch), &log, Batch, nil, NewOrder())
 	d.call, d.rest = CatchUp, MostBackoff
 	d.retrying, d.hopeless = d.waiting, d.deadline

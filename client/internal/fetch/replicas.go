@@ -57,13 +57,36 @@ func (n *Network) pick(log *Log, e Effort, candidates iter.Seq[string], excluded
 	if e.bulk() {
 		choose = n.peers.ChooseForBulk
 	}
-	return choose(n.options.Runtime.Uptime(), log.Health.trips[Lookup].Usual(), func(yield func(string) bool) {
+	now, open := n.options.Runtime.Uptime(), iter.Seq[string](func(yield func(string) bool) {
 		for url := range candidates {
 			if !slices.Contains(excluded, url) && !yield(url) {
 				return
 			}
 		}
 	})
+	if n.options.Region != "" {
+		open = slices.Values(n.peers.Nearest(now, slices.Collect(open), n.shunned(excluded)))
+	}
+	return choose(now, log.Health.trips[Lookup].Usual(), open)
+}
+
+// homeTries is how many addresses of its own region one request tries before it prefers the others.
+// A region's servers fail together, and a device that has just woken has no time to try them all.
+const homeTries = 2
+
+// shunned returns the test for the addresses that a request asks only as a last resort, after it has tried some.
+func (n *Network) shunned(tried []string) func(url string) bool {
+	regions := n.options.Regions
+	if list, _ := n.book.latest(); list != nil { // any list is at least as new as the app
+		regions = list.Regions
+	}
+	tries := 0
+	for _, url := range tried {
+		if regions.Has(n.options.Region, url) {
+			tries++
+		}
+	}
+	return func(url string) bool { return regions.Has(n.options.Region, url) == (tries >= homeTries) }
 }
 
 // Order is where one device starts in a list of replicas. It is fixed, so that a phone keeps one connection

@@ -86,6 +86,7 @@ func (r *review) check() {
 		r.node(m)
 	}
 	r.checkURLs()
+	r.checkRegions()
 }
 
 func (r *review) log(at place, l *LogSpec) {

@@ -29,6 +29,8 @@ type Edge struct {
 	Servers     []string `json:"servers"`
 	Authorities string   `json:"authorities"` // their certificates, as PEM
 	Token       string   `json:"token"`
+	// Region is the one whose servers it prefers.
+	Region string `json:"region,omitempty"`
 	// Listen and Metrics are the edge's addresses, unless its flags give others.
 	Listen  string `json:"listen,omitempty"`
 	Metrics string `json:"metrics,omitempty"`
@@ -61,7 +63,7 @@ func (e *Edge) Save(dir string) error {
 func (f *Folder) NewEdge(life time.Duration, rate float64) *Edge {
 	e := &Edge{Authorities: f.Authorities(), Token: f.Minter().Edge(life, rate)}
 	for _, l := range f.Layout().Logs {
-		servers := l.Entrances()
+		servers := layout.AcrossRegions(l.Entrances())
 		e.Servers = append(e.Servers, layout.URLs(servers[:min(len(servers), layout.MaxURLs)])...)
 	}
 	return e
@@ -73,6 +75,8 @@ func (f *Folder) Authorities() string { return string(f.config.Load().authoritie
 // EdgeSpec is one address at which phones reach edges.
 type EdgeSpec struct {
 	URL string `toml:"url,omitempty" json:"url,omitempty"`
+	// Region is the one whose phones start here.
+	Region string `toml:"region,omitempty" json:"region,omitempty"`
 	// Public and Metrics are the addresses of an edge that `keyferry up` runs. The URL then defaults to the first.
 	Public  string `toml:"public,omitempty" json:"public,omitempty"`
 	Metrics string `toml:"metrics,omitempty" json:"metrics,omitempty"`

@@ -76,10 +76,10 @@ func (f *Folder) OpenInstance(log string) (LogKeys, *rpc.Client, error) {
 	return c.keys.Instances[log].LogKeys, net, nil
 }
 
-// refuseEarlySharing fails if the revision brings the first shared lookup servers, and a running node could not read it.
+// refuseEarlySharing fails if the revision brings the first shared lookup servers or regions, and a running node could not read it.
 // Silence does not refuse, since such a node comes to no harm: it keeps its revision, and status says why.
 func (d *deployment) refuseEarlySharing(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() || len(before.Lookups) > 0 || len(d.manifest.Layout.Lookups) == 0 {
+	if before == nil || !d.options.asksLogs() || needsSecondFormat(before) || !needsSecondFormat(d.manifest.Layout) {
 		return nil
 	}
 	f, err := d.asOperator(before)
@@ -89,7 +89,7 @@ func (d *deployment) refuseEarlySharing(before *layout.Cluster) error {
 	defer f.Close()
 	return eachNode(before.Nodes(), func(n *layout.Node) error {
 		if usage, err := Vitals.Call(context.Background(), f.Net(), n.Name, &rpc.None{}, askLimit); err == nil && !usage.KnowsSharing {
-			return fmt.Errorf("%s runs a release that has no shared lookup servers, so nothing was changed: upgrade every node first", n.Name)
+			return fmt.Errorf("%s runs a release that has no shared lookup servers or regions, so nothing was changed: upgrade every node first", n.Name)
 		}
 		return nil
 	})

@@ -35,15 +35,18 @@ type manifest struct {
 	Earlier map[uint64]string `json:"earlier,omitempty"`
 }
 
-// The second format has shared lookup servers. Release 0.5.0 would misread their instances, and so must refuse the file.
+// The second format has shared lookup servers or regions. Release 0.5.0 would misread the instances of the one, and misplace
+// records among the other, and so must refuse the file.
 const manifestFormat, sharingManifestFormat = "keyferry cluster 1", "keyferry cluster 2"
 
 func (m *manifest) format() string {
-	if m.Layout != nil && len(m.Layout.Lookups) > 0 {
+	if m.Layout != nil && needsSecondFormat(m.Layout) {
 		return sharingManifestFormat
 	}
 	return manifestFormat
 }
+
+func needsSecondFormat(c *layout.Cluster) bool { return len(c.Lookups) > 0 || len(c.Regions()) > 0 }
 
 func (*manifest) formats() []string { return []string{manifestFormat, sharingManifestFormat} }
 
@@ -154,5 +157,5 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 }
 
 func (n *NodeSpec) layout(role layout.Role, log string) *layout.Node {
-	return &layout.Node{Identity: layout.Identity{Name: n.Name, Role: role, Log: log}, Address: n.Address, Public: n.Public, Metrics: n.Metrics}
+	return &layout.Node{Identity: layout.Identity{Name: n.Name, Role: role, Log: log}, Address: n.Address, Public: n.Public, Metrics: n.Metrics, Region: n.Region}
 }

@@ -109,7 +109,7 @@ func (m *manifest) nodeSubject(n *layout.Node) subject {
 	r := m.Resources[n.Name]
 	memory, _ := Bytes(r.Memory).MarshalText() // never fails
 	s := subject{"node " + n.Name, fmt.Sprintf("%s at %s", n.Role, n.Address), map[string]string{
-		"address": n.Address, "public": n.Public, "metrics": n.Metrics,
+		"address": n.Address, "public": n.Public, "metrics": n.Metrics, "region": n.Region,
 		"memory": string(memory), "cores": unlessZero(r.Cores), "reserves": unlessZero(r.Reserves), "mirror_data": r.MirrorData,
 	}}
 	if n.Role == layout.Replica {

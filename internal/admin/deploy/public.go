@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 )
 
 // ArchiveDir is where `retire` puts a log's archive unless told otherwise.
@@ -21,6 +22,8 @@ type Public struct {
 	Registrar string      `json:"registrar,omitempty"` // its URL
 	Archive   string      `json:"archive,omitempty"`   // the URL of retired logs' files
 	Edges     []string    `json:"edges,omitempty"`     // their URLs, under which each log has its name as a path
+	// Regions says which of the URLs are in each region.
+	Regions addresses.Regions `json:"regions,omitempty"`
 	// AddressKey checks AddressesFile, which is of use if its revision is at least this one.
 	AddressKey  []byte    `json:"address_key,omitempty"`
 	Revision    uint64    `json:"revision,omitempty"`
@@ -60,7 +63,7 @@ func (d *deployment) public() *Public {
 
 func (m *manifest) public(authorities, addressKey []byte) *Public {
 	p := &Public{Archive: m.Archive, Authorities: string(authorities), Registrar: m.Layout.RegistrarURL(), Revision: m.Revision, AddressKey: addressKey}
-	p.Edges = edgeURLs(m.Edges, "")
+	p.Edges, p.Regions = edgeURLs(m.Edges, ""), m.regions()
 	for _, l := range m.Layout.Logs {
 		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), m.Withdrawn[l.Name], l.ClosingAuditor})
 	}

@@ -88,6 +88,7 @@ type CellSpec struct {
 // NodeSpec describes one process.
 type NodeSpec struct {
 	Name    string `toml:"name"`
+	Region  string `toml:"region,omitempty"`
 	Address string `toml:"address"`
 	Public  string `toml:"public,omitempty"`
 	URL     string `toml:"url,omitempty"` // the registrar's; see LogSpec.URLs

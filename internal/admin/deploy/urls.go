@@ -124,7 +124,7 @@ func (d *deployment) addressKey() ed25519.PrivateKey {
 
 // urls returns a list with no revision and no authorities.
 func (m *manifest) urls() *addresses.List {
-	list := &addresses.List{Registrar: m.Layout.RegistrarURL()}
+	list := &addresses.List{Registrar: m.Layout.RegistrarURL(), Regions: m.regions()}
 	for _, l := range m.Layout.Logs {
 		id := l.ID()
 		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: m.Withdrawn[l.Name]})

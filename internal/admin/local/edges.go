@@ -61,7 +61,7 @@ func (c *Cluster) StartEdges(ctx context.Context) error {
 	defer cancel()
 	for name, spec := range c.LocalEdges() {
 		file := c.NewEdge(deploy.EdgeLife, deploy.EdgeRate)
-		file.Listen, file.Metrics = spec.Public, spec.Metrics
+		file.Listen, file.Metrics, file.Region = spec.Public, spec.Metrics, spec.Region
 		if err := file.Save(c.bundle(name)); err != nil {
 			return err
 		}

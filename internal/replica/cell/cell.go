@@ -38,7 +38,7 @@ type Cell struct {
 // New returns a server's Cell, and starts answering its peers. It caches about budget bytes of tops.
 // Only a lookup server has a sharing.
 func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, sharing: sharing, peers: &rpc.Peers{Host: env.Host}}
+	c := &Cell{Locator: locator, env: env, local: local, sharing: sharing, peers: new(env.Peers())}
 	c.tops = newTopCache(budget, locator.Place().Log.PartitionBits.All().Len())
 	for lane := range lanes {
 		c.classes[lane].Calls, c.classes[lane].RetryAfter = lane.mostWaiting(env.Scheduler), lane.RetryAfter()

@@ -19,6 +19,7 @@ type Place struct {
 	Self    *layout.Node
 	// Cells has the replica's own cell first, and then the others in the order in which it
 	// borrows from them. Each cell starts with its neighbour, which spreads the borrowing.
+	// Those of its own region come before the rest.
 	Cells []*layout.Cell
 }
 
@@ -27,6 +28,9 @@ func (p *Place) Own() *layout.Cell { return p.Cells[0] }
 
 // Holds reports whether a partition is the replica's.
 func (p *Place) Holds(partition epoch.Partition) bool { return p.Self.Partitions.Contains(partition) }
+
+// AtHome reports whether a cell is in the server's own region.
+func (p *Place) AtHome(c *layout.Cell) bool { return c.Region() == p.Self.Region }
 
 // Holders returns a partition's holder in each cell, in the order of Cells.
 func (p *Place) Holders(partition epoch.Partition) []*layout.Node {
@@ -55,7 +59,11 @@ func (p *Place) Counterparts(other *layout.Log) (names []string) {
 		return nil
 	}
 	place := max(slices.Index(p.Own().Replicas, p.Self), slices.Index(p.Log.Lookups, p.Self))
-	for _, c := range other.Sample(slices.Index(p.Log.Cells, p.Own()), counterpartCells) {
+	cells := other.Sample(slices.Index(p.Log.Cells, p.Own()), counterpartCells)
+	if i := slices.IndexFunc(other.Cells, p.AtHome); i >= 0 && !slices.ContainsFunc(cells, p.AtHome) {
+		cells[0] = other.Cells[i]
+	}
+	for _, c := range layout.HomeFirst(cells, p.AtHome) {
 		names = append(names, c.Replicas[place%len(c.Replicas)].Name)
 	}
 	return names
@@ -86,14 +94,15 @@ func (l *Locator) Place() *Place {
 	if log == nil {
 		return last
 	}
-	own := slices.Index(log.Cells, log.CellOf(l.env.Self.Name))
-	if i := slices.Index(layout.Names(log.Lookups), l.env.Self.Name); i >= 0 && len(log.Cells) > 0 {
-		own = i % len(log.Cells)
+	self, own := cluster.Node(l.env.Self.Name), slices.Index(log.Cells, log.CellOf(l.env.Self.Name))
+	if slices.Contains(log.Lookups, self) && len(log.Cells) > 0 {
+		own = slices.Index(log.Cells, log.CellFollowedBy(self))
 	}
 	if own < 0 {
 		return last
 	}
-	place := &Place{cluster, log, cluster.Node(l.env.Self.Name), slices.Concat(log.Cells[own:], log.Cells[:own])}
+	place := &Place{cluster, log, self, nil}
+	place.Cells = layout.HomeFirst(slices.Concat(log.Cells[own:], log.Cells[:own]), place.AtHome)
 	l.last.Store(place)
 	return place
 }

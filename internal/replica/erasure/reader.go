@@ -62,7 +62,7 @@ type Reader struct {
 
 // NewReader returns a Reader that has read nothing.
 func NewReader(env *role.Env, locator *cell.Locator) *Reader {
-	return &Reader{env: env, locator: locator, peers: rpc.Peers{Host: env.Host}, turn: host.NewSlots(env.Host, 1, mostQueued)}
+	return &Reader{env: env, locator: locator, peers: env.Peers(), turn: host.NewSlots(env.Host, 1, mostQueued)}
 }
 
 // Await returns once the target has been synced, at any time. Until then it must serve no value

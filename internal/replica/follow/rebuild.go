@@ -142,7 +142,7 @@ func (f *Follower) bestHolders(ctx context.Context, held epoch.Range, turn int) 
 	var cells []string
 	from := new(layout.Cell)
 	for rest := held; rest.Len() > 0; {
-		cell, holder := bestHolder(surveys, &had, rest.First, turn)
+		cell, holder := bestHolder(surveys, &had, rest.First, f.Place().Self.Region, turn)
 		if holder == nil {
 			return nil, fmt.Errorf("no replica that answers has partition %d at size %d or later", rest.First, max(had.Cursor.Heads, 1))
 		}
@@ -157,8 +157,8 @@ func (f *Follower) bestHolders(ctx context.Context, held epoch.Range, turn int) 
 	return from, nil
 }
 
-// bestHolder chooses among the holders of a partition that have come furthest, by turn.
-func bestHolder(surveys []survey, had *protocol.ReplicaState, p epoch.Partition, turn int) (*layout.Cell, *layout.Node) {
+// bestHolder chooses among the holders of a partition that have come furthest, by turn. It keeps to a region if that has one.
+func bestHolder(surveys []survey, had *protocol.ReplicaState, p epoch.Partition, home string, turn int) (*layout.Cell, *layout.Node) {
 	type holder struct {
 		cell  *layout.Cell
 		node  *layout.Node
@@ -175,6 +175,9 @@ func bestHolder(surveys []survey, had *protocol.ReplicaState, p epoch.Partition,
 	}
 	if fit = slices.DeleteFunc(fit, func(h holder) bool { return h.state.Cursor.Heads+store.InStep < latest }); len(fit) == 0 {
 		return nil, nil
+	}
+	if slices.ContainsFunc(fit, func(h holder) bool { return h.node.Region == home }) {
+		fit = slices.DeleteFunc(fit, func(h holder) bool { return h.node.Region != home })
 	}
 	return fit[turn%len(fit)].cell, fit[turn%len(fit)].node
 }

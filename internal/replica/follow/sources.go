@@ -21,16 +21,19 @@ func (s source) is(other source) bool {
 		s.sequencer != nil && other.sequencer != nil && s.sequencer.Name == other.sequencer.Name
 }
 
-// directLookups is how many lookup servers a log may have, for them to pull from the sequencers.
+// directLookups is how many lookup servers a log may have in one region, for them to pull from the sequencers.
 // Through a cell, each head would wait for the slowest of its replicas, and lookups near the fence with it.
 const directLookups = 16
 
 // sources lists a follower's upstreams. For a voting replica, or one of a few lookup servers, it lists
 // the sequencers and then the voting cells, which keep a longer feed and outlive them once the log is sealed.
 // A voting replica needs no patchwork, since it repairs itself from any holders if the sequencers cannot help.
+//
+// Raft has already brought each write to a region's sequencer, so the sources of the server's own region come first.
+// A voter still asks every sequencer before any cell, since its vote must not wait for another's.
 func (l *life) sources() (sources []source) {
 	place := l.Place()
-	if place.Votes() || place.Self.Role == layout.Lookup && len(place.Log.Lookups) <= directLookups {
+	if place.Votes() || place.Self.Role == layout.Lookup && len(layout.In(place.Self.Region, place.Log.Lookups)) <= directLookups {
 		for _, sequencer := range l.sequencers() {
 			sources = append(sources, source{sequencer: sequencer})
 		}
@@ -39,6 +42,12 @@ func (l *life) sources() (sources []source) {
 	for _, other := range cells {
 		sources = append(sources, source{cell: other})
 	}
+	sources = layout.HomeFirst(sources, func(s source) bool {
+		if s.sequencer != nil {
+			return s.sequencer.Region == place.Self.Region
+		}
+		return !place.Votes() && place.AtHome(s.cell)
+	})
 	if !place.Votes() && len(cells) > 1 && slices.ContainsFunc(cells, func(c *layout.Cell) bool { return len(c.Holders(l.held)) > 1 }) {
 		sources = append(sources, patchwork)
 	}
@@ -56,7 +65,7 @@ func (l *life) sequencers() []*layout.Node {
 	}
 	all = rotate(all, l.leader.Place(len(all))+1)
 	followers, leader := all[:len(all)-1], all[len(all)-1]
-	turn := slices.Index(place.Log.Lookups, place.Self)
+	turn := slices.Index(layout.In(place.Self.Region, place.Log.Lookups), place.Self)
 	if place.Votes() {
 		turn = slices.Index(place.Log.VotingCells(), place.Own()) % len(all)
 	}

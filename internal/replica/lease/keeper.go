@@ -79,7 +79,7 @@ type state struct {
 
 // NewKeeper returns a Keeper that holds no lease.
 func NewKeeper(env *role.Env, server Server) *Keeper {
-	k := &Keeper{env: env, server: server, successors: rpc.Peers{Host: env.Host}}
+	k := &Keeper{env: env, server: server, successors: env.Peers()}
 	k.state.Store(new(state))
 	k.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, k.renew)
 	k.fences = newQuestions(env.Host, pacing{rest: fenceGap}, k.askFence)

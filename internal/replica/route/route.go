@@ -72,7 +72,7 @@ func New(env *role.Env, o Options) *Router {
 	return &Router{
 		classes: newClasses(env, len(o.Follower.Place().Log.Replicas())),
 		arrears: newArrears(env),
-		writers: rpc.Peers{Host: env.Host},
+		writers: env.Peers(),
 		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),

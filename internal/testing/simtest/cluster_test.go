@@ -40,6 +40,7 @@ type shape struct {
 	window                                                  time.Duration
 	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
 	closingAuditor                                          bool          // the first log has one
+	regions                                                 []string      // each role's nodes are dealt to these in turn
 }
 
 var usual = shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 2, 1}, bits: 2}
@@ -56,7 +57,8 @@ type cluster struct {
 
 	audited map[headID]kt.Hash // all that auditors have signed
 
-	edge *edge // nil unless phones go through one
+	home string // the region of the phones, their edge and the operator
+	edge *edge  // nil unless phones go through one
 
 	unattended bool // no operator vouches for a log
 	truthful   bool // the operator vouches only for a log that has lost no head
@@ -85,6 +87,7 @@ func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
 	for i := range s.logs {
 		w.Layout.Logs = append(w.Layout.Logs, c.layOut(i, s))
 	}
+	dealRegions(w.Layout, s.regions)
 	for _, node := range w.Layout.Nodes() {
 		c.boot(node)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -43,6 +44,7 @@ func (c *cluster) newPhoneOn(network api.Transport, only ...string) *client.Clie
 	phone, err := client.New(client.Options{
 		Configuration: *c.config("old"), Transport: network, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage, Tokens: tokens,
 		Auditors: [][]byte{auditorKey.Public()}, ClosingAuditors: map[kt.Hash][]byte{c.Layout.Logs[0].ID(): c.Layout.Logs[0].ClosingAuditor},
+		Region: c.home, Regions: map[string][]string{c.home: layout.URLs(layout.In(c.home, c.Layout.Nodes()))},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
 				if node := c.Layout.Node(name); node.Log == logNames[log.Index] {

@@ -12,9 +12,11 @@ import (
 
 // Peers is package peer on a node's clock: it chooses among nodes that can all answer a call.
 type Peers struct {
-	Host  host.Host
-	table peer.Table
-	timer peer.Timer
+	Host host.Host
+	// Distant, if it is set, reports whether a node is in another region. Within a tier, such a node is asked only when no nearer one is well.
+	Distant func(node string) bool
+	table   peer.Table
+	timer   peer.Timer
 }
 
 // Tier is nodes that can all answer a call, the preferred first, and the class of the calls to them, if any.
@@ -50,6 +52,9 @@ func (p *Peers) chooseIn(now time.Duration, t Tier, tried []string, onlyUp bool)
 			}
 		}
 		return ""
+	}
+	if p.Distant != nil && slices.ContainsFunc(t.Nodes, p.Distant) {
+		t.Nodes = p.table.Nearest(now, slices.DeleteFunc(slices.Clone(t.Nodes), func(node string) bool { return !untried(node) }), p.Distant)
 	}
 	room := slices.ContainsFunc(t.Nodes, func(node string) bool { return untried(node) && p.hasRoom(t.Class, node) && !p.table.Failed(node) })
 	candidates := func(yield func(string) bool) {

@@ -40,6 +40,9 @@ type Job struct {
 	// Hedge also sends a share to a second node of the same Class, if the first is late.
 	// Call may then run twice at once for the same pieces.
 	Hedge bool
+	// HedgeAbroad hedges a hedge in turn while that is in the caller's own region, whose nodes may have fallen silent together.
+	// It needs Peers.Distant.
+	HedgeAbroad bool
 }
 
 // Scatter is the one way to ask one of several nodes. It makes one call for each share, all at once, and shares the
@@ -98,7 +101,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	case a.wait != nil:
 		s.end(ctx, a, a.wait(max(a.began+limit-s.Host.Uptime(), 0)))
 	case s.Hedge:
-		s.callHedged(ctx, a, limit, tried)
+		s.callHedged(ctx, a, peer.LeastHedge, limit, tried)
 	default:
 		s.call(ctx, a, limit)
 	}
@@ -197,21 +200,28 @@ func (s *scatter) end(ctx context.Context, a *attempt, err error) {
 	a.window.leave()
 }
 
+// abroadAfter is the least wait for a hedge before that is hedged too. A distant node could hardly answer sooner.
+const abroadAfter = 100 * time.Millisecond
+
 // callHedged is call, but asks a second node too if the first is late. The first answer ends the other call.
-func (s *scatter) callHedged(ctx context.Context, first *attempt, limit time.Duration, tried []string) {
+func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit time.Duration, tried []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var second attempt
 	pieces, ended := first.Pieces, make(chan struct{})
-	delay := min(first.Class.timer.HedgeAfter(peer.LeastHedge, peer.LeastHedge), limit/2) // servers are near, until shown otherwise
+	delay := min(first.Class.timer.HedgeAfter(least, least), limit/2) // servers are near, until shown otherwise
 	stop := s.Host.After(delay, func() {
 		defer close(ended)
 		if ctx.Err() != nil {
 			return
 		}
 		if share, ok := s.hedgeFor(first, pieces, tried); ok {
-			second.Share = share
-			if s.call(ctx, &second, limit-delay); second.err == nil {
+			if second.Share = share; s.HedgeAbroad && !s.Distant(share.Node) {
+				s.callHedged(ctx, &second, abroadAfter, limit-delay, append(slices.Clip(tried), first.Node))
+			} else {
+				s.call(ctx, &second, limit-delay)
+			}
+			if second.err == nil {
 				cancel()
 			}
 		}

@@ -56,6 +56,7 @@ export class Client {
           size: count("size", p.size),
           root: String(p.root),
         })),
+        region: String(options.region ?? ""),
         host: hostOf(options, closed.signal),
       };
       const client = new Client(await loadBridge(options.wasm), storage, closed);

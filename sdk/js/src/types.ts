@@ -102,6 +102,8 @@ export interface Options {
   /** Returns the owner's token for a label, or a lookup token for null. It is asked on every request, so cache. */
   tokens(label: Uint8Array | null): string | Promise<string>;
   pins?: Pin[];
+  /** The directory's region that is nearest to the device. Requests start there, and go elsewhere when it fails. */
+  region?: string;
   /** Replaces the global fetch. */
   fetch?: (url: string, init: RequestInit) => Promise<Response>;
   /** Where keyferry.wasm is, or its bytes, if it is not beside this module. Only the first `open` loads it. */

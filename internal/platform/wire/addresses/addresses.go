@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 	"keyferry.example/keyferry/kt"
@@ -27,6 +28,18 @@ type List struct {
 	Registrar string `json:"registrar,omitempty"`
 	// Authorities are the public keys, in DER, of those that may still certify the nodes. Releases up to 0.4.0 listed none.
 	Authorities [][]byte `json:"authorities,omitempty"`
+	Regions     Regions  `json:"regions,omitempty"`
+}
+
+// Regions has the URLs of each region, by its name. Each stands for itself and for every path under it.
+type Regions map[string][]string
+
+// Has reports whether a URL is in a region.
+func (r Regions) Has(region, url string) bool {
+	return slices.ContainsFunc(r[region], func(base string) bool {
+		path, under := strings.CutPrefix(url, base)
+		return under && (path == "" || path[0] == '/')
+	})
 }
 
 // Log says where one log answers, and where it no longer does.
