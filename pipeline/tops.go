@@ -20,6 +20,8 @@ const (
 	// A top grows by branches once it is too long for one reply. One branch of one top is fetched for every branchUses
 	// answers, which adds a tenth to their bytes meanwhile. At once, all edges would ask for 128 MiB in the same second.
 	branchUses = 512
+	// longestRetry is the most answers between a failed fetch of a top and the next.
+	longestRetry = 8192
 	// deepening is the most levels that a top grows by at once, since none is of use until all have come.
 	deepening = 4
 	// deepTops is about how many of two logs' tops last long enough to be as deep as any.
@@ -258,7 +260,7 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	case errors.Is(err, kt.ErrNotFound):
 		f.deeper, f.deepest, f.held = nil, f.Depth-1, nodeBytes<<f.top.Shape().Depth
 	case reply == nil: // a busy server refuses tops, and its answers stay dearer until they have come
-		f.due = min(f.due, firstFetch+f.uses*3/2)
+		f.due = min(f.due, f.uses+min(firstFetch+f.uses/2, longestRetry))
 	case top == nil || top.Name() != f.name:
 	case f.top != nil && top.Shape().Depth <= f.top.Shape().Depth && top.Shape().Span <= f.top.Shape().Span:
 		f.deepest = f.top.Shape().Depth // the server gives no more

@@ -187,7 +187,7 @@ func TestLandmarksCountTowardsMemory(t *testing.T) {
 	}
 }
 
-func TestARefusedTopIsAskedForAgainSoonButLessAndLess(t *testing.T) {
+func TestARefusedTopIsAskedForAgainSoon(t *testing.T) {
 	kept := newTops(1 << 30)
 	var asked []int
 	for use := 1; use <= 100_000; use++ {
@@ -196,8 +196,9 @@ func TestARefusedTopIsAskedForAgainSoonButLessAndLess(t *testing.T) {
 			asked = append(asked, use)
 		}
 	}
+	asked = append(asked, 100_000)
 	for i := 1; i < len(asked); i++ {
-		if asked[i] > 2*asked[i-1]+firstFetch || len(asked) > 25 {
+		if gap := asked[i] - asked[i-1]; gap > min(asked[i-1]+firstFetch, 10_000) || len(asked) > 25 {
 			t.Fatalf("it was asked for after %v answers", asked)
 		}
 	}
