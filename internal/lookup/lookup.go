@@ -80,6 +80,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	})
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	protocol.ConfirmErasures.Handle(env.Mux, held.serveConfirmErasures)
+	protocol.ReadEffort.Handle(env.Mux, storage.serveEffort)
 	paged.ServePeers(env.Mux, env.Scheduler, held.serving)
 	return s, nil
 }

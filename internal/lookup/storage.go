@@ -59,13 +59,22 @@ func (s *storage) noteBackfill(err error) {
 	}
 }
 
+var errLoading = api.Errorf(api.Unavailable, "this lookup server is loading")
+
+func (s *storage) serveEffort(context.Context, *rpc.None) (*protocol.Effort, error) {
+	if open := s.open.Load(); open != nil {
+		return open.Effort(), nil
+	}
+	return nil, errLoading
+}
+
 func (s *storage) room() (*protocol.Room, error) {
 	open := s.open.Load()
 	switch {
 	case s.full.Load():
 		return paged.FullRoom(s.config.Bits, s.env.Disk, s.env.Mirror), nil
 	case open == nil || open.Err() != nil:
-		return nil, api.Errorf(api.Unavailable, "this lookup server is loading")
+		return nil, errLoading
 	}
 	room, err := open.Room()
 	if err != nil {

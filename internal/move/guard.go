@@ -19,6 +19,7 @@ const crawlRoom = 1024
 type guard struct {
 	move     atomic.Pointer[protocol.Move] // as the leader last gave it
 	outlook  atomic.Pointer[outlook]
+	ceiling  atomic.Pointer[ceiling]
 	obstacle string // the last that was logged
 	health   health // of the next log
 	strained bool   // a log was, at the last look
@@ -30,7 +31,12 @@ type outlook struct {
 	trouble string     // see protocol.Swept
 }
 
-func (g *guard) last() outlook { return *cmp.Or(g.outlook.Load(), new(outlook)) }
+// last returns the latest outlook, with its limit under the ceiling.
+func (g *guard) last(h host.Host) outlook {
+	seen := *cmp.Or(g.outlook.Load(), new(outlook))
+	seen.limit = min(seen.limit, g.ceiling.Load().limit(h.Uptime()))
+	return seen
+}
 
 // keepGuard looks at both logs once a period, while the fence has somewhere to go or labels are frozen.
 func (m *mover) keepGuard(ctx context.Context) error {
@@ -54,6 +60,8 @@ func (m *mover) keepGuard(ctx context.Context) error {
 func (m *mover) look(ctx context.Context, logs pair, state *protocol.Move) outlook {
 	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
 	m.scheduler.seen.Store(&survey)
+	pace := m.askBearable(ctx, logs, survey)
+	m.guard.ceiling.Store(m.guard.ceiling.Load().next(m.Host.Uptime(), pace, m.guard.move.Load(), logs.from.Period))
 	room, obstacle := survey.Room(logs.from, logs.to)
 	first := m.guard.health.size == 0
 	var trouble string

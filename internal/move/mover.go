@@ -97,7 +97,7 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 			continue
 		}
 		var err error
-		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(m.guard.last()), pollLimit)
+		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(m.guard.last(m.Host)), pollLimit)
 		if err != nil {
 			return err
 		}

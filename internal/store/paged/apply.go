@@ -1,6 +1,7 @@
 package paged
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -18,7 +20,7 @@ const mostUnrecorded = 32
 // Apply applies the next epoch, which must have every partition's leaves and the writes of the store's
 // share. Readers see none of it until Confirm. The caller must not change the epoch afterwards.
 func (s *Store) Apply(e *epoch.Epoch) error {
-	head := s.Head()
+	head, began := s.Head(), s.host.Uptime()
 	switch {
 	case s.Err() != nil:
 		return s.Err()
@@ -34,8 +36,16 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		return s.fail(err)
 	}
 	s.pending.Store(e)
+	leaves := 0
+	for i := range e.Slices {
+		leaves += len(e.Slices[i].Leaves)
+	}
+	s.effort.Store(new(s.Effort().With(leaves, s.host.Uptime()-began)))
 	return nil
 }
+
+// Effort returns how long Apply has lately taken.
+func (s *Store) Effort() *protocol.Effort { return cmp.Or(s.effort.Load(), new(protocol.Effort)) }
 
 func (s *Store) applyToTree(e *epoch.Epoch) error {
 	return s.write(func() error {

@@ -25,6 +25,7 @@ import (
 	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -93,6 +94,7 @@ type Store struct {
 
 	confirmed  atomic.Pointer[confirmed]
 	pending    atomic.Pointer[epoch.Epoch] // nil unless an epoch awaits its head
+	effort     atomic.Pointer[protocol.Effort]
 	rungs      rungCache
 	mirrors    atomic.Bool // every partition has its history
 	backfilled atomic.Bool // an attempt at a backfill has ended
