@@ -39,3 +39,21 @@ epoch has been timed. The time also leaves out decoding an epoch, and three quar
 With the whole cluster on three cores, two pairs of runs showed no gain: head ages of 2.0 and 3.0 s with one lookup missed, against 1.9 and 2.0 with none.
 
 At full size and 17,000 labels a second, an epoch took 0.19 s of processor time on four workers. So the ceiling should not bind there. We have not run it there.
+
+## What did limit the pace at full size
+
+On 127 cores the move took 150 s to climb from 10,000 labels a second to 26,000, and heads were 2.3 to 2.6 s old at p99. We suspected the
+lookup servers' rests while they apply. These figures, from one sample at about 17,000 a second, point to the voters instead.
+
+| Since the start, with about 110 epochs of the move | Old log | New log |
+| --- | ---: | ---: |
+| Heads that took over half a second | 46 | 34 |
+| Over a second | 3 | 17 |
+| Writes that the leader shed | 48,000 | 51,000 |
+
+About 85,000 labels were frozen, which is just the pacer's bound of five seconds' worth. By the two logs' counts a label took 4.3 epochs, where two would
+do: its copy was 1.5 late, and its tombstone 0.75. We calculate that the pace can then gain only about 1% a second, as it did. A head that takes
+over a period also cuts the room for bulk writes, which probably caused the shedding.
+
+The slowest voters' machines were fully busy. Each has one core and a voter of each log, and neither process gives way to the other's epoch. We did not isolate that.
+Two things are untried: separate machines for each log's voters, and a bound of six seconds, which should double the climb and add a second to an update that meets its label.
