@@ -87,7 +87,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures,
-		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs, Workers: (o.Workers + 1) / 2},
+		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs, Workers: (o.Workers + 1) / 2, Window: config.Window},
 	})
 	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
-	"keyferry.example/keyferry/internal/store/labels"
+	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -17,7 +17,7 @@ import (
 // reaches the erasure. Its folder cannot tell that from a value that was lost, but the replicas that are ahead can.
 
 // Blank names a version that has no value, though nothing in the folder has erased it.
-type Blank = labels.Blank
+type Blank = record.Blank
 
 // ErrBlanks is the damage of a store that has such versions. It is no source for a copy until it has caught up.
 var ErrBlanks = checked.Damaged("a value is missing, and its erasure too")
@@ -39,7 +39,7 @@ func (s *Store) erased(asked *[]Blank) (*[]Blank, error) {
 		if err := s.Label(b.Hash, head.Size(), &r); err != nil {
 			return nil, err
 		}
-		gone := r.record.Erased(b.Version)
+		gone := b.Version < r.record.Erased
 		if head.Final && r.Tombstoned() && int(b.Version) < r.Count() { // an erasure after the seal is in no epoch
 			_, _, kept := r.Value(b.Version)
 			gone = !kept

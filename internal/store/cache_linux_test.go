@@ -32,7 +32,7 @@ func BenchmarkCache(b *testing.B) {
 	c.lookUp("started", 5000)
 	for i := range c.store.partitions {
 		chosen := c.store.partitions[i : i+1]
-		c.timed("merging", func() error {
+		c.timed("saving", func() error {
 			return c.store.merge(planned(chosen), drafts(planned(chosen), benchSize), func(install func() error) error { return install() })
 		})
 		c.lookUp("merged", 2000)

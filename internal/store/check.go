@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/record"
 )
 
 // Report describes a store that passed its check.
@@ -35,20 +36,21 @@ func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	blanks := make([][]Blank, len(s.partitions))
+	found := make([]record.Findings, len(s.partitions))
 	r, err := s.report(), s.verifyEach(func(i int, c *content) (err error) {
-		blanks[i], err = c.verifyButForBlanks()
+		found[i], err = c.verifyButForBlanks()
 		return err
 	})
-	for c := range s.contents {
-		if err == nil && r.Head != nil && r.Head.Final {
-			err = s.guard(c, func() { r.Withheld = c.labels.Withheld(r.Withheld) })
+	if err = errors.Join(err, s.Close()); err != nil {
+		return r, err
+	}
+	for i := range found {
+		if r.Blanks = append(r.Blanks, found[i].Blanks...); r.Head != nil && r.Head.Final {
+			r.Withheld = append(r.Withheld, found[i].Withheld...)
 		}
 	}
-	if err = errors.Join(err, s.Close()); err == nil {
-		if r.Blanks = slices.Concat(blanks...); len(r.Blanks) > 0 {
-			err = ErrBlanks
-		}
+	if len(r.Blanks) > 0 {
+		err = ErrBlanks
 	}
 	return r, err
 }
@@ -85,7 +87,7 @@ func (s *Store) verifyEach(verify func(int, *content) error) error {
 		if i == 0 {
 			return s.verifyLog(checked.Unpaced)
 		}
-		return verify(i-1, s.partitions[i-1].content.Load())
+		return verify(i-1, s.partitions[i-1])
 	})
 }
 

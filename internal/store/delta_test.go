@@ -22,10 +22,10 @@ import (
 
 // mergeAt merges every partition at a depth, or as near to it as its layers and changes allow.
 func mergeAt(s *Store, depth int) error {
-	_, err := s.mergeSome(context.Background(), func() (plans []plan) {
+	_, err := s.saveSome(context.Background(), func() (plans []plan) {
 		for _, p := range s.partitions {
 			c := p.content.Load()
-			if c.erases || c.unmerged == allMerged {
+			if c.erases || c.unsaved.first == allSaved {
 				plans = append(plans, plan{p, 0})
 			} else {
 				plans = append(plans, plan{p, min(depth, len(c.layers), mostLayers-1)})
@@ -202,7 +202,7 @@ func TestAReplayMayRewriteAPartitionThatIsAheadOfIt(t *testing.T) {
 	m, disk := newModel(52, 1).growWithoutErasing(40, 10), sim.NewDisk(1)
 	s := open(t, disk, m.config(0))
 	must(t, errors.Join(m.feed(s, 10), mergeAt(s, 0), m.feed(s, 40)))
-	must(t, second(s.mergeSome(t.Context(), func() []plan { return []plan{{s.partitions[0], 1}} })))
+	must(t, second(s.saveSome(t.Context(), func() []plan { return []plan{{s.partitions[0], 1}} })))
 	for range 2 {
 		must(t, m.compare(t, open(t, disk, m.config(4<<10)), 3))
 	}

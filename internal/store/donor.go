@@ -2,13 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -19,14 +19,12 @@ var (
 	replicas    = []layout.Role{layout.Replica}
 	stockCall   = rpc.Method[rpc.None, stock]{Name: "clone-stock", Callers: replicas}
 	offerCall   = rpc.Method[rpc.None, offer]{Name: "clone-offer", Callers: replicas}
-	layerCall   = rpc.Method[layerRequest, layerPart]{Name: "clone-layer", Callers: replicas}
 	entriesCall = rpc.Method[entriesRequest, entries]{Name: "clone-entries", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 	feedCall    = rpc.Method[feedRequest, epoch.Feed]{Name: "clone-feed", Callers: replicas}
 )
 
 const (
 	keepForClone   = 2 * time.Minute
-	partBytes      = 2 << 20
 	entriesPerCall = 1 << 15
 )
 
@@ -42,32 +40,6 @@ func (o *offer) Code(c *wire.Codec) {
 	o.held.Code(c)
 	o.head.Code(c)
 	wire.Uint(c, &o.from)
-}
-
-type layerRequest struct {
-	partition epoch.Partition
-	depth     uint8
-	offset    int64
-}
-
-func (q *layerRequest) Code(c *wire.Codec) {
-	wire.Uint(c, &q.partition)
-	wire.Uint(c, &q.depth)
-	wire.Uint(c, &q.offset)
-}
-
-// layerPart is a stretch of a layer's file. It is zero if the partition has no layer at that depth.
-type layerPart struct {
-	id, below layerID
-	above     uint8 // how many layers lie on this one
-	data      []byte
-}
-
-func (p *layerPart) Code(c *wire.Codec) {
-	p.id.Code(c)
-	p.below.Code(c)
-	wire.Uint(c, &p.above)
-	c.Bytes(&p.data)
 }
 
 type entriesRequest struct {
@@ -104,7 +76,8 @@ func (q *feedRequest) Code(c *wire.Codec) {
 // donor is an open store or a salvage.
 type donor interface {
 	stock() *stock
-	layerPart(*layerRequest) (*layerPart, error)
+	page(*pageRequest) (*page, error)
+	length(*epoch.Partition) (*int64, error)
 	// reopen opens some partitions from the folder, by name. doubt is told if they were damaged.
 	reopen(epoch.Range) (*Store, error)
 	doubt(error)
@@ -137,7 +110,9 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	give(mux, either, RoomCall, donor.room)
 	give(mux, current, erasedCall, (*Store).erased)
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
-	give(mux, either, layerCall, donor.layerPart)
+	give(mux, either, pageCall, donor.page)
+	give(mux, either, lengthCall, donor.length)
+	refuseOldCopies(mux)
 	give(mux, either, vouchCall, vouch)
 	give(mux, either, entriesCall, donor.entries)
 	give(mux, either, feedCall, donor.feed)
@@ -187,34 +162,40 @@ func (s *Store) feed(q *feedRequest) (*epoch.Feed, error) {
 func (s *Store) offer(*rpc.None) (o *offer, err error) {
 	err = s.exclusively(func() error {
 		head := s.Head()
-		o = &offer{s.config.Range, *head, min(kt.Size(s.firstUnmerged()), head.Size())}
+		o = &offer{s.config.Range, *head, min(kt.Size(s.firstUnsaved()), head.Size())}
 		return s.fail(s.journal.Sync())
 	})
 	return o, err
 }
 
-func (s *Store) layerPart(q *layerRequest) (*layerPart, error) {
-	c, err := s.acquire(q.partition, 0)
+func (s *Store) length(p *epoch.Partition) (*int64, error) {
+	c, err := s.partition(*p, 0)
 	if err != nil {
 		return nil, err
 	}
-	defer c.release()
-	lent, ok := s.loans.borrow(c, q, s.host.Uptime())
-	if !ok {
-		return new(layerPart), nil
-	}
-	defer lent.release()
-	part, err := lent.part(q)
-	return part, s.fail(err)
+	return new(c.tree.Extent().DiskBytes), nil
 }
 
-func (l loan) part(q *layerRequest) (*layerPart, error) {
-	part := &layerPart{id: l.id, below: l.below, above: l.above}
-	if q.offset >= l.id.length {
-		return part, nil
+func (s *Store) page(q *pageRequest) (*page, error) {
+	live, err := s.partition(q.partition, 0)
+	if err != nil {
+		return nil, err
 	}
-	part.data = make([]byte, min(l.id.length-q.offset, partBytes))
-	return part, checked.Read(l.file, l.name, part.data, q.offset)
+	p, err := s.loans.page(s.host, q, func(p epoch.Partition) (c *content, err error) {
+		err = s.withNames(func() (err error) {
+			var names []string
+			if size, _ := live.tree.Saved(); size > 0 {
+				names = append(names, PartitionFile(p))
+			}
+			c, err = s.openContent(p, names)
+			return err
+		})
+		return c, err
+	})
+	if errors.Is(err, ErrDamaged) || isDiskError(err) {
+		return nil, s.fail(err)
+	}
+	return p, err
 }
 
 func (s *Store) entries(q *entriesRequest) (*entries, error) {

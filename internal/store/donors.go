@@ -31,7 +31,8 @@ const (
 func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
 	ctx = rpc.WhileHeard(ctx, longestClone)
 	whileBusy := retry.Policy{Pause: clonePause, If: isBusy}
-	answer, err := retry.Do(ctx, d.Host, retry.Policy{Pause: clonePause, Attempts: cloneAttempts}, func(attempt int) (*A, error) {
+	aFewTimes := retry.Policy{Pause: clonePause, Attempts: cloneAttempts, If: func(err error) bool { return !m.Unknown(err) }}
+	answer, err := retry.Do(ctx, d.Host, aFewTimes, func(attempt int) (*A, error) {
 		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) { return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt) })
 	})
 	if err != nil {

@@ -18,11 +18,11 @@ func (s *Store) Withhold(ctx context.Context, hashes []epoch.LabelHash) error {
 	if head := s.Head(); head == nil || !head.Final {
 		return errors.New("a running log is erased through its epochs")
 	}
-	// A merge that is under way would install a layer without these changes.
-	if err := s.merging.Take(ctx, host.Forever); err != nil {
+	// A save that is under way would count these changes as done.
+	if err := s.saving.Take(ctx, host.Forever); err != nil {
 		return err
 	}
-	defer s.merging.Release()
+	defer s.saving.Release()
 	return s.exclusively(func() error {
 		for _, hash := range hashes {
 			if err := s.withhold(hash); err != nil {
@@ -38,12 +38,18 @@ func (s *Store) withhold(hash epoch.LabelHash) error {
 	if !s.config.Range.Contains(p) {
 		return nil
 	}
-	return s.read(p, final, func(c *content) {
-		tombstone, dropped := c.labels.Withhold(hash)
-		if dropped {
-			c.unmerged, c.erases = min(c.unmerged, kt.Position(final)), true
+	var r Record
+	defer r.Release()
+	if err := s.Label(hash, final, &r); err != nil || !r.Tombstoned() {
+		return err
+	}
+	// A crash may have come between the partition's purge and the journal's, so this is not conditional.
+	s.erasing[hash] = max(s.erasing[hash], r.record.Count-1)
+	return s.read(p, final, func(c *content) error {
+		due, err := c.tree.Withhold(hash)
+		if due {
+			c.note(kt.Position(final), 0)
 		}
-		// A crash may have come between the base's purge and the journal's, so this is not conditional.
-		s.erasing[hash] = max(s.erasing[hash], tombstone)
+		return err
 	})
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/internal/store/tree"
 )
 
 // The manifest makes a folder a store. Without it the other files are an unfinished copy.
@@ -23,22 +23,18 @@ const (
 // LogFile is the name of the log tree's file.
 const LogFile = logfile.Name
 
-// PartitionFile returns the name of a partition's base.
-func PartitionFile(p epoch.Partition) string { return fmt.Sprintf("%s%04d", basePrefix, p) }
+// PartitionFile returns the name of a partition's manifest, which lists its other files.
+func PartitionFile(p epoch.Partition) string { return tree.ManifestName(p) }
 
-// layerFile returns the name of a partition's layer.
-func layerFile(p epoch.Partition, depth int) string {
-	if depth == 0 {
-		return PartitionFile(p)
-	}
-	return fmt.Sprintf("%s.%d", PartitionFile(p), depth)
-}
-
-// filesOf picks a partition's files from a list that is in order.
-func filesOf(p epoch.Partition, names []string) (files []string) {
-	for depth := range mostLayers {
-		if _, found := slices.BinarySearch(names, layerFile(p, depth)); found {
-			files = append(files, layerFile(p, depth))
+// PartitionFiles picks a partition's finished files from a list that is in order.
+func PartitionFiles(p epoch.Partition, names []string) (files []string) {
+	manifest := PartitionFile(p)
+	first, _ := slices.BinarySearch(names, manifest)
+	for _, name := range names[first:] {
+		if !strings.HasPrefix(name, manifest) {
+			break
+		} else if _, ok := tree.PartitionOf(name); ok && !isUnfinished(name) {
+			files = append(files, name)
 		}
 	}
 	return files
@@ -48,8 +44,9 @@ func filesOf(p epoch.Partition, names []string) (files []string) {
 func ownFiles(disk host.Disk) ([]string, error) {
 	names, err := disk.List()
 	return slices.DeleteFunc(names, func(name string) bool {
-		name = strings.TrimSuffix(name, checked.Unfinished)
-		return name != manifestFile && name != LogFile && !strings.HasPrefix(name, basePrefix) && !journal.IsSegment(name)
+		name = strings.TrimSuffix(strings.TrimSuffix(name, stagedSuffix), checked.Unfinished)
+		_, ofTree := tree.PartitionOf(name)
+		return !ofTree && name != manifestFile && name != LogFile && !strings.HasPrefix(name, basePrefix) && !journal.IsSegment(name)
 	}), err
 }
 

@@ -56,7 +56,7 @@ func FuzzEpoch(f *testing.F) {
 		must(t, err)
 		defer c.release()
 		if c.state() != state || (c.verify() == nil) != (b.content.verify() == nil) {
-			t.Fatal("merging changed the partition")
+			t.Fatal("saving changed the partition")
 		}
 	})
 }

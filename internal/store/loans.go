@@ -1,70 +1,101 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/kt"
 )
 
-// loanIdle is how long a donor waits for the next call for a file, before it lets the file go.
+// loanIdle is how long a donor waits for a copy's next call, before it lets the files go.
 const loanIdle = 15 * time.Second
 
-// loans keeps open the files that peers are part way through. Erasures can have a base rewritten
-// every few seconds, and a slower copy would otherwise start again for ever.
+// loans keeps open the partitions that peers are part way through, as they were when those peers began. A partition may be
+// saved every few seconds, and a slower copy would otherwise start again for ever.
 type loans struct {
-	mu     sync.Mutex
-	layers map[layerRequest]*loan // by the request for the first part
+	mu   sync.Mutex
+	open []*loan
 }
 
 type loan struct {
-	*layer
-	above uint8
-	used  time.Duration // an uptime
+	*content
+	copies  int           // that have begun, and have not had their last page
+	readers int           // calls under way
+	used    time.Duration // an uptime
 }
 
-// borrow returns the layer that is on loan, or else the content's own. The caller must release it.
-// A loan begins with a file's first part and ends with its last.
-func (ls *loans) borrow(c *content, q *layerRequest, now time.Duration) (lent loan, ok bool) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	key := layerRequest{partition: q.partition, depth: q.depth}
-	held := ls.layers[key]
-	if held != nil {
-		lent = *held
-	} else if lent, ok = c.lend(q); !ok {
-		return lent, false
-	}
-	lent.users.Add(1)
-	switch rest := lent.id.length - q.offset; {
-	case held == nil && q.offset == 0 && rest > partBytes:
-		lent.users.Add(1)
-		if ls.layers == nil {
-			ls.layers = map[layerRequest]*loan{}
+// page answers a request. A copy begins with the partition's files as they are now, which open returns.
+// A later page is of another size than was asked for only if the loan has lapsed.
+func (ls *loans) page(h host.Host, q *pageRequest, open func(epoch.Partition) (*content, error)) (*page, error) {
+	ls.recall(h.Uptime() - loanIdle)
+	l := ls.join(q.partition, q.size, nil)
+	begins := l == nil
+	if begins {
+		c, err := open(q.partition)
+		if err != nil {
+			return nil, err
+		} else if c.size == 0 || q.size != 0 && c.size != q.size {
+			c.close()
+			return &page{outline: outline{size: c.size}}, nil
 		}
-		ls.layers[key] = &loan{lent.layer, lent.above, now}
-	case held != nil && 0 < rest && rest <= partBytes:
-		delete(ls.layers, key)
-		held.release()
-	case held != nil && q.offset > 0 && rest > 0: // a peer that only ever starts on the file must not keep it
-		held.used = now
+		l = ls.join(q.partition, c.size, &loan{content: c, used: h.Uptime()})
 	}
-	return lent, true
+	p, err := l.page(q.from)
+	ls.change(func() {
+		if l.readers--; err != nil || !p.more {
+			l.copies--
+		} else if !begins { // a peer that only ever starts on the files must not keep them
+			l.used = h.Uptime()
+		}
+	})
+	return p, err
+}
+
+// join adds a reader to the loan of a partition at a size, if there is one. Given a loan that has just been
+// opened, it also adds a copy, and either takes that loan in or closes it.
+func (ls *loans) join(p epoch.Partition, size kt.Size, opened *loan) (l *loan) {
+	ls.change(func() {
+		if opened != nil {
+			ls.open = append(ls.open, opened)
+		}
+		if i := slices.IndexFunc(ls.open, func(l *loan) bool { return l.partition == p && l.size == size }); i >= 0 {
+			l = ls.open[i]
+			if l.readers++; opened != nil {
+				l.copies++
+			}
+		}
+	})
+	return l
 }
 
 // recall ends the loans that have not been used since an uptime.
 func (ls *loans) recall(unusedSince time.Duration) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	for key, held := range ls.layers {
-		if held.used <= unusedSince {
-			delete(ls.layers, key)
-			held.release()
+	ls.change(func() {
+		for _, l := range ls.open {
+			if l.used <= unusedSince {
+				l.copies = 0
+			}
 		}
-	}
+	})
 }
 
-func (c *content) lend(q *layerRequest) (loan, bool) {
-	if int(q.depth) >= len(c.layers) {
-		return loan{}, false
+// change runs do under the lock, and then closes the loans that nobody needs.
+func (ls *loans) change(do func()) {
+	ls.mu.Lock()
+	do()
+	var ended []*loan
+	ls.open = slices.DeleteFunc(ls.open, func(l *loan) bool {
+		if l.copies > 0 || l.readers > 0 {
+			return false
+		}
+		ended = append(ended, l)
+		return true
+	})
+	ls.mu.Unlock()
+	for _, l := range ended {
+		l.close()
 	}
-	return loan{layer: c.layers[q.depth], above: uint8(len(c.layers)) - 1 - q.depth}, true
 }

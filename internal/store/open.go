@@ -32,6 +32,9 @@ func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if names, err = convertAll(h, disk, config, names); err != nil {
+		return nil, err
+	}
 	refusal, held := m.refuses(config, names), config
 	held.Bits, held.Range = m.bits, m.held
 	s, err := load(h, disk, held, names, refusal == nil)
@@ -56,7 +59,7 @@ func (m manifest) refuses(config Config, names []string) error {
 			m.held.Len(), m.bits.All().Len(), m.held.First)
 	}
 	for p := range config.Bits.All().End {
-		if !config.Range.Contains(p) && len(filesOf(p, names)) > 0 {
+		if !config.Range.Contains(p) && len(PartitionFiles(p, names)) > 0 {
 			return diverged("the folder also has files of partition %d, from a re-cut", p)
 		}
 	}
@@ -97,8 +100,8 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 		return nil, err
 	}
 	s := &Store{
-		shelf: shelf{host: h, disk: disk, config: config.withDefaults()}, journal: j, erasing: journal.Erasures{},
-		merging: host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
+		shelf: shelf{host: h, disk: disk, config: config.withDefaults(), readOnly: !writable}, journal: j, erasing: journal.Erasures{},
+		saving: host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
 	}
 	s.tip.Store(&tip{})
 	if err := s.recover(names, writable); err != nil {
@@ -110,11 +113,6 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 func (s *Store) recover(names []string, writable bool) (err error) {
 	if err := s.openPartitions(names); err != nil {
 		return err
-	}
-	if writable {
-		if err := s.removeLitter(); err != nil {
-			return err
-		}
 	}
 	s.log, err = logfile.Open(s.disk, s.journal.Rotated())
 	if err != nil {
@@ -128,7 +126,7 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 		if err := s.acceptHead(head); err != nil || !writable {
 			return err
 		}
-		return s.shrink(head.Size(), s.config.Budget)
+		return s.shrink(head.Size())
 	}})
 	// What the journal holds was once accepted, so if it no longer fits, some file is not what it was.
 	if errors.Is(err, ErrForked) || errors.Is(err, ErrDiverged) {
@@ -136,10 +134,12 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if size := s.Cursor().Heads; s.newestLayer() > size || size == 0 && slices.Contains(names, LogFile) {
+	if size := s.Cursor().Heads; s.newestSave() > size || size == 0 && slices.Contains(names, LogFile) {
 		return checked.Damaged("the journal ends before the other files")
+	} else if !writable {
+		return nil
 	}
-	return nil
+	return s.removeLitter(s.partitions...)
 }
 
 func (s *Store) replayEpoch(e *epoch.Epoch) error {

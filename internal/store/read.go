@@ -5,16 +5,14 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/checked"
-	"keyferry.example/keyferry/internal/store/labels"
 	"keyferry.example/keyferry/kt"
 )
 
 // Log returns the log tree. Check Err after using it.
 func (s *Store) Log() kt.LogReader { return &s.reader }
 
-// acquire returns a partition for reading at a size. The caller must release it.
-func (s *Store) acquire(p epoch.Partition, size kt.Size) (*content, error) {
+// partition returns a partition for reading at a size.
+func (s *Store) partition(p epoch.Partition, size kt.Size) (*content, error) {
 	switch {
 	case s.Err() != nil:
 		return nil, s.Err()
@@ -23,44 +21,31 @@ func (s *Store) acquire(p epoch.Partition, size kt.Size) (*content, error) {
 	case size > s.Cursor().Heads:
 		return nil, fmt.Errorf("this store has not confirmed size %d", size)
 	}
-	if c := s.partitions[p-s.config.Range.First].acquire(); c != nil {
-		return c, nil
-	}
-	return nil, ErrClosed
+	return s.partitions[p-s.config.Range.First], nil
 }
 
-// read shows a partition to a reader.
-func (s *Store) read(p epoch.Partition, size kt.Size, reader func(*content)) error {
-	c, err := s.acquire(p, size)
+// read shows a partition to a reader, whose failure ends the store's use.
+func (s *Store) read(p epoch.Partition, size kt.Size, reader func(*content) error) error {
+	c, err := s.partition(p, size)
 	if err != nil {
 		return err
 	}
-	defer c.release()
-	return s.guard(c, func() { reader(c) })
-}
-
-// guard runs something that reads a base, and ends the store's use if that meets damage.
-func (s *Store) guard(c *content, reader func()) (err error) {
-	defer func() { err = s.fail(err) }()
-	defer c.blame(&err)
-	defer checked.Catch(checked.Watch(), &err)
-	reader()
-	return nil
+	return s.fail(classify(reader(c)))
 }
 
 // Paths appends to paths[i] the part of the search for key, in entries[i], that lies below the
 // root of the key's partition. The entries must ascend.
 func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
-	return s.readEntries(s.config.Bits.OfKey(key), entries, func(c *content) { c.tree.Paths(key, entries, paths) })
+	return s.readEntries(s.config.Bits.OfKey(key), entries, func(c *content) error { return c.tree.Paths(key, entries, paths) })
 }
 
 // Roots shows visit a partition's root at the first of some entries, which must ascend, and at
 // each of the others by which it has changed.
 func (s *Store) Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error {
-	return s.readEntries(p, entries, func(c *content) { c.tree.Roots(entries, visit) })
+	return s.readEntries(p, entries, func(c *content) error { return c.tree.Roots(entries, visit) })
 }
 
-func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader func(*content)) error {
+func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader func(*content) error) error {
 	var last kt.Position
 	for _, entry := range entries {
 		if entry < last || entry.Size() == 0 {
@@ -72,13 +57,6 @@ func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader fun
 		return nil
 	}
 	return s.read(p, last.Size(), reader)
-}
-
-// ScanLive shows visit, in order of rank until it returns false, a partition's users' labels with
-// ranks in [from, to) that had a version but no tombstone at the given size. The slices are valid
-// only during the visit. lastValue is nil if an erasure after that size has destroyed it.
-func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit labels.LiveVisitor) error {
-	return s.read(p, size, func(c *content) { c.labels.ScanLive(from, to, size, visit) })
 }
 
 // ReadFeed returns the start of the durable feed after a cursor, for part of the store's range.

@@ -2,7 +2,8 @@ package store
 
 import (
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/labels"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -11,19 +12,21 @@ import (
 type Record struct {
 	store   *Store
 	content *content
-	record  labels.Record
+	record  record.Record
 }
 
 // Label sets r to the record that a label had at a size, releasing whatever r held.
 // An erasure shows at every size. Unless Label fails, the caller must release r.
 func (s *Store) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
 	r.Release()
-	c, err := s.acquire(s.config.Bits.OfLabel(hash), size)
+	err := s.read(s.config.Bits.OfLabel(hash), size, func(c *content) error {
+		r.store, r.content = s, c
+		if err := c.tree.Label(hash, &r.record.Stored); err != nil {
+			return err
+		}
+		return r.guard(func() { r.record.Load(size) })
+	})
 	if err != nil {
-		return err
-	}
-	r.store, r.content = s, c
-	if err = s.guard(c, func() { c.labels.Find(&r.record, &hash, size) }); err != nil {
 		r.Release()
 	}
 	return err
@@ -32,21 +35,29 @@ func (s *Store) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
 // Release empties r. It may be called again.
 func (r *Record) Release() {
 	if r.content != nil {
-		r.content.release()
-		*r = Record{}
+		r.record.Close()
+		r.store, r.content = nil, nil
 	}
 }
 
 // Count returns how many versions exist.
-func (r *Record) Count() int { return r.record.Count() }
+func (r *Record) Count() int { return int(r.record.Count) }
 
 // Tombstoned reports whether the last version is a tombstone.
-func (r *Record) Tombstoned() bool { return r.record.Tombstoned() }
+func (r *Record) Tombstoned() bool { return r.record.Tombstoned }
 
 func (r *Record) read(reader func()) {
 	if r.store != nil {
-		_ = r.store.guard(r.content, reader) // for Err to report
+		_ = r.store.fail(r.guard(reader)) // for Err to report
 	}
+}
+
+// guard runs something that reads mapped files, and returns any damage as an error.
+func (r *Record) guard(reader func()) (err error) {
+	defer r.content.blame(&err)
+	defer checked.Catch(checked.Watch(), &err)
+	reader()
+	return nil
 }
 
 // Position returns the entry that added an existing version.
@@ -75,4 +86,6 @@ func (r *Record) StoredStep(v kt.Version) (step kt.Step, ok bool) {
 }
 
 // Published returns the label's latest publication, and the first size that shows it. That may be beyond the record's own size.
-func (r *Record) Published() (epoch.Publication, kt.Size) { return r.record.Published() }
+func (r *Record) Published() (epoch.Publication, kt.Size) {
+	return r.record.Published, r.record.PublishedAt
+}

@@ -201,7 +201,7 @@ func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) {
 	m.isWholeAt(t, disk, m.config(0), 35)
 }
 
-// What it has dropped is then less than the room that merging the rest takes.
+// What it has dropped is then less than the room that saving the rest takes.
 func TestAReplicaSaysWhatRoomItNeedsToTakeBackASmallShare(t *testing.T) {
 	for name, first := range map[string]epoch.Partition{"in service": 0, "while it waits to drop more": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -444,7 +444,7 @@ func TestAGiverWithNoRoomForOneEpochWaits(t *testing.T) {
 
 func partitionBytes(files sim.Snapshot, of Config) (total int) {
 	for p := of.Range.First; p < of.Range.End; p++ {
-		for _, name := range filesOf(p, slices.Sorted(maps.Keys(files))) {
+		for _, name := range PartitionFiles(p, slices.Sorted(maps.Keys(files))) {
 			total += len(files[name])
 		}
 	}

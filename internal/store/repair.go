@@ -63,6 +63,7 @@ type repair struct {
 func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	s.loans.recall(s.host.Uptime() - loanIdle)
 	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: s.config}
 	err := errors.Join(r.step(ctx), r.dropLog())
 	// A donor whose disk hangs still says what it holds, and would be chosen every time.

@@ -49,15 +49,14 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 		if err != nil {
 			break
 		}
-		w := &walk{repair: r, shelf: shelf{host: r.host, disk: r.disk, config: r.config}}
+		w := &walk{repair: r, shelf: r.shelf()}
 		w.config.Range = piece
 		if err = w.run(ctx, names); err == nil && len(missing)+len(w.missing) == 0 { // or the store stays as it was, for now
-			err = w.shrink(r.head.Size(), 0)
+			err = w.saveAll(r.head.Size())
 		}
-		if errors.Is(err, syscall.ENOSPC) {
-			err = r.needMoreRoom(w.memory())
+		if w.closePartitions(); errors.Is(err, syscall.ENOSPC) {
+			err = r.needMoreRoom(w.changeBytes())
 		}
-		w.closePartitions()
 		missing = append(missing, w.missing...)
 	}
 	if errors.Is(err, ErrDamaged) { // since it was checked
@@ -71,7 +70,7 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 
 // walk takes some partitions through the feed.
 type walk struct {
-	shelf
+	*shelf
 	repair  *repair
 	missing []epoch.Partition // those that it has dropped
 }
@@ -81,14 +80,11 @@ func (w *walk) run(ctx context.Context, names []string) error {
 	if err := w.openPartitions(names); err != nil {
 		return err
 	}
-	if err := w.removeLitter(); err != nil {
-		return err
-	}
 	head := w.repair.head
 	next := head.Size()
-	for c := range w.contents {
+	for _, c := range w.partitions {
 		if c.differs(head) {
-			next = min(next, c.size())
+			next = min(next, c.size)
 		}
 	}
 	for next < head.Size() && len(w.partitions) > 0 {
@@ -116,9 +112,9 @@ func (w *walk) run(ctx context.Context, names []string) error {
 func (w *walk) step(e *epoch.Epoch, heads []epoch.Head) error {
 	var err error
 	if w.applySlices(e) != nil { // each partition has its own failure
-		w.drop(func(p *partition) bool { return errors.Is(p.failure, ErrDiverged) })
-		for _, p := range w.partitions {
-			err = cmp.Or(err, p.failure)
+		w.drop(func(c *content) bool { return errors.Is(c.failure, ErrDiverged) })
+		for _, c := range w.partitions {
+			err = cmp.Or(err, c.failure)
 		}
 	}
 	if err != nil || len(heads) == 0 || heads[0].Header != e.Header {
@@ -127,23 +123,26 @@ func (w *walk) step(e *epoch.Epoch, heads []epoch.Head) error {
 	if err := w.dropDiffering(&heads[0]); err != nil {
 		return err
 	}
-	return w.shrink(e.Position.Size(), w.config.Budget)
+	if err := w.settle(e.Position.Size()); err != nil {
+		return err
+	}
+	return w.shrink(e.Position.Size())
 }
 
 func (w *walk) dropDiffering(head *epoch.Head) error {
 	if len(head.States) != w.config.Bits.All().Len() {
 		return fmt.Errorf("head %d has %d partitions", head.Size(), len(head.States))
 	}
-	w.drop(func(p *partition) bool { return p.content.Load().differs(head) })
+	w.drop(func(c *content) bool { return c.differs(head) })
 	return nil
 }
 
-func (w *walk) drop(test func(*partition) bool) {
-	w.partitions = slices.DeleteFunc(w.partitions, func(p *partition) bool {
-		dropped := test(p)
-		if c := p.content.Load(); dropped {
+func (w *walk) drop(test func(*content) bool) {
+	w.partitions = slices.DeleteFunc(w.partitions, func(c *content) bool {
+		dropped := test(c)
+		if dropped {
 			w.missing = append(w.missing, c.partition)
-			c.release()
+			c.close()
 		}
 		return dropped
 	})

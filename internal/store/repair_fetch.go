@@ -4,45 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/transport/rpc"
-	"keyferry.example/keyferry/kt"
 )
-
-// stage is where a partition is copied to. It is the same folder, under names that count as unfinished.
-type stage struct{ host.Disk }
-
-func staged(name string) string { return name + ".copy" + checked.Unfinished }
-
-func (s stage) Open(name string) (host.File, error)   { return s.Disk.Open(staged(name)) }
-func (s stage) Create(name string) (host.File, error) { return s.Disk.Create(staged(name)) }
-func (s stage) Rename(from, to string) error          { return s.Disk.Rename(staged(from), staged(to)) }
-func (s stage) Remove(name string) error              { return s.Disk.Remove(staged(name)) }
-
-// filesOf lists a partition's files on the stage.
-func (s stage) filesOf(p epoch.Partition) (files []string, err error) {
-	names, err := s.List()
-	for depth := range mostLayers {
-		if _, found := slices.BinarySearch(names, staged(layerFile(p, depth))); found {
-			files = append(files, layerFile(p, depth))
-		}
-	}
-	return files, err
-}
-
-func (s stage) clear(p epoch.Partition) error {
-	files, err := s.filesOf(p)
-	if err != nil || len(files) == 0 {
-		return err
-	}
-	return remove(s, files...)
-}
 
 // donorOf returns the best source of a partition that has not been tried, or nil.
 func (r *repair) donorOf(p epoch.Partition) *source {
@@ -123,7 +91,7 @@ func (r *repair) fetchAll(ctx context.Context, missing []epoch.Partition) error 
 }
 
 // planRoom returns how many partitions may be copied at once. Each needs room for the donor's files and,
-// if it replaces some, for one base made of them.
+// if it replaces some, for the sweeps that bring it to the head.
 func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors []string) (workers int, err error) {
 	names, err := ownFiles(r.disk)
 	if err != nil {
@@ -131,7 +99,7 @@ func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors
 	}
 	theirs, own := make([]int64, len(missing)), make([]int64, len(missing))
 	err = host.Each(r.host, len(missing), r.config.Workers+1, func(i int) (err error) {
-		if own[i], err = lengthOf(r.disk, filesOf(missing[i], names)); err == nil {
+		if own[i], err = lengthOf(r.disk, PartitionFiles(missing[i], names)); err == nil {
 			theirs[i], err = r.lengthAt(ctx, donors[i], missing[i])
 		}
 		return err
@@ -169,19 +137,17 @@ func lengthOf(disk host.Disk, names []string) (total int64, err error) {
 }
 
 // lengthAt returns the length of a partition's files at a donor.
-func (r *repair) lengthAt(ctx context.Context, donor string, p epoch.Partition) (total int64, err error) {
-	for depth := range uint8(mostLayers) {
-		part, err := CallDonor(ctx, r.donors, layerCall, donor, &layerRequest{p, depth, math.MaxInt64})
-		if rpc.Answered(err) && err != nil { // its files are damaged, as the copy will find
-			break
-		} else if err != nil {
-			return 0, err
-		}
-		if total += part.id.length; part.above == 0 {
-			break
-		}
+func (r *repair) lengthAt(ctx context.Context, donor string, p epoch.Partition) (int64, error) {
+	switch length, err := CallDonor(ctx, r.donors, lengthCall, donor, &p); {
+	case err == nil:
+		return *length, nil
+	case lengthCall.Unknown(err):
+		return r.oldLengthAt(ctx, donor, p)
+	case rpc.Answered(err): // its files are damaged, as the copy will find
+		return 0, nil
+	default:
+		return 0, err
 	}
-	return total, nil
 }
 
 // pin has a donor keep its journal until the attempt ends. A salvage refuses, and trims nothing anyway.
@@ -201,18 +167,22 @@ func (r *repair) pin(ctx context.Context, donor string) {
 // fetch copies a partition to the stage, verifies it, and puts it in place if it is no step back.
 func (r *repair) fetch(ctx context.Context, donor string, p epoch.Partition, workers int) error {
 	stage := stage{r.disk}
-	names, err := r.downloadLayers(ctx, donor, p)
+	staged, err := stage.shelf(r.host, r.config, p)
+	if err != nil {
+		return err
+	}
+	staged.config.Budget /= int64(workers)
+	err = r.download(ctx, donor, staged)
 	for attempt := 1; attempt < cloneAttempts && errors.Is(err, errReplaced); attempt++ {
 		if err := stage.clear(p); err != nil {
 			return err
 		}
-		names, err = r.downloadLayers(ctx, donor, p)
+		err = r.download(ctx, donor, staged)
 	}
 	if err == nil {
-		w := &walk{repair: r, shelf: shelf{host: r.host, disk: stage, config: r.config}}
-		w.config.Range, w.config.Budget = p.Range(), r.config.Budget/int64(workers)
+		w := &walk{repair: r, shelf: staged}
 		defer w.closePartitions()
-		err = r.adopt(ctx, w, names)
+		err = r.adopt(ctx, w)
 	}
 	if !isDiskError(err) && (errors.Is(err, ErrDamaged) || rpc.Answered(err)) { // another donor may do better
 		return nil
@@ -222,15 +192,19 @@ func (r *repair) fetch(ctx context.Context, donor string, p epoch.Partition, wor
 
 // adopt replaces sound files only with later ones. Damaged ones may have been of any size that the
 // store had reached. A copy that is older than that must first be brought to the head.
-func (r *repair) adopt(ctx context.Context, w *walk, names []string) error {
+func (r *repair) adopt(ctx context.Context, w *walk) error {
 	p := w.config.Range.First
-	c, err := openContent(w.disk, r.bits, p, names)
+	names, err := w.disk.List()
 	if err != nil {
 		return err
 	}
-	size, least := c.size(), r.sizes[r.index(p)]
+	c, err := w.openContent(p, names)
+	if err != nil {
+		return err
+	}
+	size, least := c.size, r.sizes[r.index(p)]
 	err = c.verify()
-	if c.release(); err != nil {
+	if c.close(); err != nil {
 		return err
 	}
 	r.change(func() {
@@ -246,77 +220,10 @@ func (r *repair) adopt(ctx context.Context, w *walk, names []string) error {
 	if err != nil || len(w.missing) > 0 {
 		return err
 	}
-	return r.install(w.partitions[0].content.Load(), size)
-}
-
-// install moves a partition, which is as of the given size, off the stage. If it replaces files, it does
-// so as a single base. That takes one rename, after which the deltas above it are litter.
-func (r *repair) install(c *content, size kt.Size) error {
-	stage, p := stage{r.disk}, c.partition
-	names, err := ownFiles(r.disk)
-	if err != nil {
+	if err := w.saveNow(size, func() []plan { return w.some(func(c *content) bool { return c.size < size }) }); err != nil {
 		return err
 	}
-	old := filesOf(p, names)
-	if size > c.size() || len(old) > 0 && len(c.layers) > 1 {
-		if err := c.draft(size, 0).write(stage); err != nil {
-			return err
-		}
-	}
-	files, err := stage.filesOf(p)
-	for _, name := range files {
-		if old = slices.DeleteFunc(old, func(other string) bool { return other == name }); err == nil {
-			err = r.disk.Rename(staged(name), name)
-		}
-		if err == nil {
-			err = r.disk.Sync()
-		}
-	}
-	if err == nil {
-		err = remove(r.disk, old...)
-	}
+	err = stage{r.disk}.install(w.partitions[0])
 	r.change(func() { r.sound[p] = err == nil })
 	return err
-}
-
-// downloadLayers copies layers from the base up, until it has one that was the donor's top one.
-func (r *repair) downloadLayers(ctx context.Context, donor string, p epoch.Partition) (names []string, err error) {
-	var below layerID
-	for depth := range uint8(mostLayers) {
-		q := layerRequest{partition: p, depth: depth}
-		first, err := CallDonor(ctx, r.donors, layerCall, donor, &q)
-		switch {
-		case err != nil:
-			return nil, err
-		case first.below != below:
-			return nil, errReplaced
-		case first.id.length == 0:
-			return nil, nil // the partition has no files yet
-		}
-		name := layerFile(p, int(depth))
-		if err := r.download(ctx, donor, name, q, first); err != nil {
-			return nil, err
-		}
-		names, below = append(names, name), first.id
-		if first.above == 0 {
-			return names, nil
-		}
-	}
-	return nil, fmt.Errorf("%s has more than %d files for partition %d", donor, mostLayers, p)
-}
-
-func (r *repair) download(ctx context.Context, donor, name string, q layerRequest, first *layerPart) error {
-	return checked.Replace(stage{r.disk}, name, func(w *checked.Writer) error {
-		for w.Add(first.data); w.Offset() < first.id.length && w.Err() == nil; {
-			q.offset = w.Offset()
-			part, err := CallDonor(ctx, r.donors, layerCall, donor, &q)
-			if err != nil {
-				return err
-			} else if part.id != first.id || len(part.data) == 0 {
-				return errReplaced
-			}
-			w.Add(part.data)
-		}
-		return nil
-	})
 }

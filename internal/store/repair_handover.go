@@ -61,14 +61,14 @@ func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string,
 // sizeOf returns the number of epochs that the folder may have of a partition.
 func (r *repair) sizeOf(p epoch.Partition, names []string) (kt.Size, error) {
 	size := max(1, r.Cursor().Epochs)
-	c, err := openContent(r.disk, r.bits, p, names)
+	c, err := r.shelf().openContent(p, names)
 	if errors.Is(err, ErrDamaged) {
 		return size, nil
 	} else if err != nil {
 		return 0, err
 	}
-	defer c.release()
-	return max(size, c.size()), nil
+	defer c.close()
+	return max(size, c.size), nil
 }
 
 // holderIn returns the replica that a cell gives a partition to. One that was silent has nothing.
@@ -122,7 +122,7 @@ func (r *repair) dropOutside(kept epoch.Range, names []string) error {
 	var files []string
 	for p := range r.bits.All().End {
 		if !kept.Contains(p) {
-			files = append(files, filesOf(p, names)...)
+			files = append(files, PartitionFiles(p, names)...)
 		}
 	}
 	return remove(r.disk, files...)

@@ -37,7 +37,7 @@ func (s *Salvage) present(names []string) (r epoch.Range) {
 		r = s.held
 	}
 	for p := range s.bits.All().End {
-		if len(filesOf(p, names)) > 0 {
+		if len(PartitionFiles(p, names)) > 0 {
 			r = span(r, p.Range())
 		}
 	}
@@ -117,7 +117,7 @@ func (r *repair) abandonGains(ctx context.Context) error {
 	var files []string
 	for _, p := range r.gained {
 		if slices.ContainsFunc(donors, func(s source) bool { return s.lends(p) }) {
-			files = append(files, filesOf(p, names)...)
+			files = append(files, PartitionFiles(p, names)...)
 		}
 	}
 	length, err := lengthOf(r.disk, files)

@@ -28,11 +28,12 @@ type Room struct {
 	Needed int64 `json:"needed"`
 }
 
-// changeBytes estimates, for the writer, the disk that merging all changes would take. A delta takes about as much as
-// their memory. In a small store that is too much, since new bases take about as much as the files and the journal.
-func (s *Store) changeBytes() int64 {
-	bases := s.fileBytes() + s.journal.DiskBytes()
-	return min(s.memory(), bases+bases/deadShare)
+// changeBytes estimates, for the writer, the disk that saving all changes would take.
+func (s *shelf) changeBytes() (total int64) {
+	for _, c := range s.partitions {
+		total += c.unsaved.bytes
+	}
+	return total
 }
 
 // usage is what a store takes of its disk.

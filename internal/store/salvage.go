@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type Salvage struct {
 	logFile host.File   // or nil
 	held    epoch.Range // by the store that was here
 	keeps   epoch.Range // as in a stock
+	loans   loans
 
 	doubted atomic.Bool           // whether it has failed to vouch for its files
 	checked atomic.Pointer[usage] // of the store that is here, once that has passed its check
@@ -49,6 +51,9 @@ type Salvage struct {
 func OpenSalvage(h host.Host, disk host.Disk, config Config) (*Salvage, error) {
 	names, err := tidy(disk)
 	if err != nil {
+		return nil, err
+	}
+	if names, err = convertAll(h, disk, config, names); err != nil {
 		return nil, err
 	}
 	s := &Salvage{host: h, disk: disk, config: config.withDefaults(), bits: config.Bits, held: config.Range, sound: map[epoch.Partition]bool{}}
@@ -85,6 +90,7 @@ func (s *Salvage) identify(names []string) error {
 
 // Close releases the files, once Repair has returned.
 func (s *Salvage) Close() error {
+	s.loans.recall(math.MaxInt64)
 	err := s.journal.Close()
 	if s.logFile != nil {
 		err = errors.Join(err, s.logFile.Close())
@@ -121,10 +127,10 @@ func (s *Salvage) check(p epoch.Partition, names []string) (size kt.Size, sound 
 	if s.change(func() { sound, known = s.sound[p] }); known && !sound {
 		return 0, false, nil
 	}
-	c, err := openContent(s.disk, s.bits, p, names)
+	c, err := s.shelf().openContent(p, names)
 	if err == nil {
-		defer c.release()
-		if size = c.size(); !known {
+		defer c.close()
+		if size = c.size; !known {
 			err = c.verify()
 		}
 	}
@@ -155,19 +161,21 @@ func (s *Salvage) open(p epoch.Partition) (*content, error) {
 	if err != nil || !s.held.Contains(p) {
 		return nil, cmp.Or(err, fmt.Errorf("this folder does not hold partition %d", p))
 	}
-	return openContent(s.disk, s.bits, p, names)
+	return s.shelf().openContent(p, names)
 }
 
-func (s *Salvage) layerPart(q *layerRequest) (*layerPart, error) {
-	c, err := s.open(q.partition)
+// shelf returns one with no partition open yet.
+func (s *Salvage) shelf() *shelf { return &shelf{host: s.host, disk: s.disk, config: s.config} }
+
+func (s *Salvage) page(q *pageRequest) (*page, error) { return s.loans.page(s.host, q, s.open) }
+
+func (s *Salvage) length(p *epoch.Partition) (*int64, error) {
+	names, err := ownFiles(s.disk)
 	if err != nil {
 		return nil, err
 	}
-	defer c.release()
-	if lent, ok := c.lend(q); ok {
-		return lent.part(q)
-	}
-	return new(layerPart), nil
+	length, err := lengthOf(s.disk, PartitionFiles(*p, names))
+	return &length, err
 }
 
 // headsPerCall bounds the work of making entries from heads.

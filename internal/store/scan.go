@@ -1,8 +1,13 @@
 package store
 
 import (
+	"encoding/binary"
+	"math"
+
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // A lookup server copies a store in shards: partitions of more bits than the store's.
@@ -10,23 +15,48 @@ import (
 // Bits returns how many leading bits choose a partition.
 func (s *Store) Bits() epoch.Bits { return s.config.Bits }
 
-// within returns the partition that a shard lies in, and its place among that partition's shards.
-func (s *Store) within(bits epoch.Bits, shard epoch.Partition) (p epoch.Partition, levels, place int) {
-	levels = int(bits - s.config.Bits)
-	return shard >> levels, levels, int(shard) % (1 << levels)
+// firstKey returns the least key of a partition.
+func firstKey(bits epoch.Bits, p epoch.Partition) *kt.SearchKey {
+	var key kt.SearchKey
+	binary.BigEndian.PutUint64(key[:], uint64(p)<<(64-bits))
+	return &key
+}
+
+// hashesOf returns the least and the greatest hash of a partition's labels with ranks in [from, to), which must not be empty.
+func hashesOf(bits epoch.Bits, p epoch.Partition, from, to epoch.Rank) (first, last epoch.LabelHash) {
+	start := func(rank epoch.Rank) uint64 { return uint64(p)<<(64-bits) + uint64(rank)<<(32-bits) }
+	binary.BigEndian.PutUint64(first[:], start(from))
+	for i := range last {
+		last[i] = math.MaxUint8
+	}
+	binary.BigEndian.PutUint64(last[:], start(to)-1)
+	return first, last
 }
 
 // ScanLeaves shows visit, in order of key, the leaves that a shard had at a size.
 func (s *Store) ScanLeaves(bits epoch.Bits, shard epoch.Partition, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) error {
-	p, levels, place := s.within(bits, shard)
-	return s.read(p, size, func(c *content) { c.tree.Leaves(levels, place, size, visit) })
+	return s.read(shard>>(bits-s.config.Bits), size, func(c *content) error {
+		return c.tree.EachLeaf(firstKey(bits, shard), size, func(l *stamped.Leaf) bool {
+			if bits.OfKey(&l.Key) != shard {
+				return false
+			}
+			visit(l.Leaf, kt.Position(l.Added))
+			return true
+		})
+	})
+}
+
+// ScanAdded shows visit, in order of key, the leaves that a partition gained from one entry up to a size.
+func (s *Store) ScanAdded(p epoch.Partition, first kt.Position, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) error {
+	return s.read(p, size, func(c *content) error {
+		return c.tree.EachAdded(first, size, func(l *stamped.Leaf) { visit(l.Leaf, kt.Position(l.Added)) })
+	})
 }
 
 // ScanLabels shows visit the record of each label that a shard had at a size. It is valid only during the visit.
 func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size, visit func(epoch.LabelHash, *Record)) error {
-	p, levels, place := s.within(bits, shard)
-	width := epoch.EndRank >> levels
-	return s.scanRanks(p, epoch.Rank(place)*width, epoch.Rank(place+1)*width, size, func(hash epoch.LabelHash, r *Record) bool {
+	first, last := hashesOf(bits, shard, 0, epoch.EndRank)
+	return s.scan(shard>>(bits-s.config.Bits), first, last, size, func(hash epoch.LabelHash, r *Record) bool {
 		visit(hash, r)
 		return true
 	})
@@ -34,19 +64,36 @@ func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size,
 
 // ScanLabelsFrom is ScanLabels for the rest of a partition, in order of hash from one on, until visit returns false.
 func (s *Store) ScanLabelsFrom(first epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
-	return s.scanRanks(s.config.Bits.OfLabel(first), s.config.Bits.Rank(first), epoch.EndRank, size, func(hash epoch.LabelHash, r *Record) bool {
-		return hash.Compare(first) < 0 || visit(hash, r)
+	p := s.config.Bits.OfLabel(first)
+	_, last := hashesOf(s.config.Bits, p, 0, epoch.EndRank)
+	return s.scan(p, first, last, size, visit)
+}
+
+// LiveVisitor is shown all that a copy of a label needs. It returns false to end the scan.
+type LiveVisitor = func(label, lastValue []byte, opening kt.Opening, published epoch.Publication) bool
+
+// ScanLive shows visit, in order of rank until it returns false, a partition's users' labels with
+// ranks in [from, to) that had a version but no tombstone at the given size. The slices are valid
+// only during the visit. lastValue is nil if an erasure after that size has destroyed it.
+func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit LiveVisitor) error {
+	if to = min(to, epoch.EndRank); from >= to {
+		_, err := s.partition(p, size)
+		return err
+	}
+	first, last := hashesOf(s.config.Bits, p, from, to)
+	return s.scan(p, first, last, size, func(_ epoch.LabelHash, found *Record) bool {
+		r := &found.record
+		if r.Tombstoned || chain.IsReserved(r.Label()) {
+			return true
+		}
+		opening, value, _ := r.Value(r.Count - 1)
+		return visit(r.Label(), value, opening, r.Published.OfCopy(r.Count-1))
 	})
 }
 
-func (s *Store) scanRanks(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
-	return s.read(p, size, func(c *content) {
+func (s *Store) scan(p epoch.Partition, first, last epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
+	return s.read(p, size, func(c *content) error {
 		r := &Record{store: s, content: c}
-		c.labels.Scan(&r.record, from, to, size, func(hash *epoch.LabelHash) bool { return visit(*hash, r) })
+		return c.scan(first, last, size, &r.record, func(hash epoch.LabelHash) bool { return visit(hash, r) })
 	})
-}
-
-// ScanAdded shows visit, in order of key, the leaves that a partition gained from one entry up to a size.
-func (s *Store) ScanAdded(p epoch.Partition, first kt.Position, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) error {
-	return s.read(p, size, func(c *content) { c.tree.Added(first, size, visit) })
 }

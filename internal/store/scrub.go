@@ -11,9 +11,9 @@ import (
 )
 
 // Scrubbing finds damage where nobody reads, before the other copies have had time to rot too.
-// It is slow because it passes through the system's cache.
+// It is slow because it passes through the system's cache, and hashes the leaves again at about a fortieth of a core.
 const (
-	scrubRate = 2 << 20 // bytes a second
+	scrubRate = 1 << 20 // bytes a second, not counting the history, which is checked with the leaves
 	scrubRest = 30 * time.Second
 	// On a slow or busy machine, a scrub rests scrubLeisure times as long as it has worked. It keeps one part in scrubSlowest of its rate.
 	scrubLeisure, scrubSlowest = 50, 8
@@ -51,37 +51,22 @@ func restAfter(bytes int, took time.Duration) time.Duration {
 	return min(max(usual, scrubLeisure*took), scrubSlowest*usual)
 }
 
-// scrub verifies the checksums of every file.
+// scrub verifies the checksums of every file, and every hash in them.
 func (s *Store) scrub(pace checked.Pace) error {
 	if _, err := readManifest(s.disk); errors.Is(err, fs.ErrNotExist) {
 		return errUnfinished
 	} else if err != nil {
 		return err
 	}
-	if err := s.eachLayer(func(l *layer) error { return s.scrubLayer(l, pace) }); err != nil {
-		return err
+	for _, c := range s.partitions {
+		if err := c.tree.Check(pace); err != nil {
+			return classify(err)
+		}
 	}
 	if err := s.journal.Scrub(pace); err != nil {
 		return err
 	}
 	return s.verifyLog(pace)
-}
-
-var errReplaced = errors.New("the file was replaced")
-
-// scrubLayer lets go of a layer as soon as a merge replaces it, since it may hold erased values.
-func (s *shelf) scrubLayer(l *layer, pace checked.Pace) error {
-	defer s.shed(l)
-	err := l.scrub(func(bytes int) error {
-		if l.replaced.Load() {
-			return errReplaced
-		}
-		return pace(bytes)
-	})
-	if errors.Is(err, errReplaced) {
-		return nil
-	}
-	return err
 }
 
 func (s *Store) verifyLog(pace checked.Pace) error {

@@ -1,11 +1,10 @@
 package store
 
 import (
-	"sync/atomic"
+	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -14,139 +13,73 @@ type shelf struct {
 	host       host.Host
 	disk       host.Disk
 	config     Config
-	partitions []*partition
+	partitions []*content
+	firstFile  uint64 // the least number for the files of a partition that has none
+	readOnly   bool   // nothing may be written to the disk
 }
 
-// partition is the place of a content, which each merge replaces.
-type partition struct {
-	content atomic.Pointer[content] // nil once closed
-
-	// While a merge is writing the next layer, backlog collects what that layer will lack.
-	drafted bool
-	backlog []change
-
-	failure error // of the last epoch to change it
-}
-
-type change struct {
-	entry kt.Position
-	slice []byte
-}
-
-// openPartitions opens the layers among the given files. A partition with none starts empty.
+// openPartitions opens the range, given the folder's files in order. A partition with none starts empty.
 func (s *shelf) openPartitions(names []string) error {
-	for p := s.config.Range.First; p < s.config.Range.End; p++ {
-		c, err := openContent(s.disk, s.config.Bits, p, names)
-		if err != nil {
-			return err
-		}
-		c.tree.Lean = s.config.Lean
-		held := new(partition)
-		held.content.Store(c)
-		s.partitions = append(s.partitions, held)
+	opened := make([]*content, s.config.Range.Len())
+	err := host.Each(s.host, len(opened), s.config.Workers, func(i int) (err error) {
+		opened[i], err = s.openContent(s.config.Range.First+epoch.Partition(i), names)
+		return err
+	})
+	s.partitions = slices.DeleteFunc(opened, func(c *content) bool { return c == nil })
+	if err != nil || s.readOnly {
+		return err
 	}
-	return nil
+	// Files with no manifest are from a first save that did not finish, or else the manifest is lost. Only a head can tell.
+	return s.removeLitter(slices.DeleteFunc(slices.Clone(s.partitions), func(c *content) bool { return c.size == 0 })...)
 }
 
-// removeLitter removes the deltas that a merge took in just before a crash. They may hold erased values.
-func (s *shelf) removeLitter() error {
+// removeLitter removes the files that a crash has left beside some partitions'. They may hold erased values.
+func (s *shelf) removeLitter(partitions ...*content) error {
 	var litter []string
-	for c := range s.contents {
-		litter = append(litter, c.litter...)
+	for _, c := range partitions {
+		litter, c.litter = append(litter, c.litter...), nil
 	}
 	if len(litter) == 0 {
 		return nil
+	}
+	if err := s.disk.Sync(); err != nil { // or a power cut could bring back a manifest that lists them
+		return err
 	}
 	return remove(s.disk, litter...)
 }
 
 func (s *shelf) closePartitions() {
-	for _, p := range s.partitions {
-		p.content.Swap(nil).release()
-	}
-}
-
-// acquire returns the content for a reader, who must release it, or nil once closed.
-func (p *partition) acquire() *content {
-	for {
-		if c := p.content.Load(); c == nil || c.users.join() {
-			return c
-		}
-	}
-}
-
-// eachLayer shows visit every layer. It holds one at a time, so a slow visit keeps no other file,
-// and no changes in memory, from being freed.
-func (s *shelf) eachLayer(visit func(*layer) error) error {
-	for _, p := range s.partitions {
-		for depth := range mostLayers {
-			if err := p.withLayer(depth, visit); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// withLayer shows visit the layer at a depth, if there is one.
-func (p *partition) withLayer(depth int, visit func(*layer) error) error {
-	c := p.acquire()
-	if c == nil {
-		return ErrClosed
-	}
-	if depth >= len(c.layers) {
-		c.release()
-		return nil
-	}
-	l := c.layers[depth]
-	l.users.Add(1)
-	defer l.release()
-	c.release()
-	return visit(l)
-}
-
-// contents returns every content, for the writer.
-func (s *shelf) contents(yield func(*content) bool) {
-	for _, p := range s.partitions {
-		if c := p.content.Load(); c != nil && !yield(c) {
-			return
-		}
+	for _, c := range s.partitions {
+		c.close()
 	}
 }
 
 func (s *shelf) memory() (total int64) {
-	for c := range s.contents {
-		total += c.memory()
+	for _, c := range s.partitions {
+		total += c.tree.Memory()
 	}
 	return total
 }
 
 func (s *shelf) fileBytes() (total int64) {
-	for c := range s.contents {
-		total += totalBytes(c.layers)
+	for _, c := range s.partitions {
+		total += c.tree.Extent().DiskBytes
 	}
 	return total
 }
 
-func (s *shelf) deadBytes() (total int64) {
-	for c := range s.contents {
-		total += c.deadBytes()
-	}
-	return total
-}
-
-func (s *shelf) newestLayer() (size kt.Size) {
-	for c := range s.contents {
-		size = max(size, c.size())
+func (s *shelf) newestSave() (size kt.Size) {
+	for _, c := range s.partitions {
+		size = max(size, c.size)
 	}
 	return size
 }
 
-// firstUnmerged returns the first entry that some partition's files lack, or allMerged.
-func (s *shelf) firstUnmerged() kt.Position {
-	first := allMerged
-	for c := range s.contents {
-		first = min(first, c.unmerged)
+// firstUnsaved returns the first entry that some partition's files lack, or allSaved.
+func (s *shelf) firstUnsaved() kt.Position {
+	first := allSaved
+	for _, c := range s.partitions {
+		first = min(first, c.unsaved.first)
 	}
 	return first
 }
@@ -164,21 +97,13 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 		return nil
 	}
 	return host.Each(s.host, len(s.partitions), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
-		p := s.partitions[i]
-		c := p.content.Load()
+		c := s.partitions[i]
 		slice := &e.Slices[c.partition-e.Range.First]
-		if isEmpty(slice) || e.Position.Size() <= c.size() {
+		if isEmpty(slice) || e.Position.Size() <= c.size {
 			return nil
 		}
-		if p.drafted {
-			p.backlog = append(p.backlog, change{e.Position, wire.Append(nil, slice)})
-		}
-		err := c.prefetch(slice)
-		if err == nil {
-			err = c.apply(e.Position, slice)
-		}
-		p.failure = err
-		return err
+		c.failure = c.apply(e.Position, slice)
+		return c.failure
 	})
 }
 
@@ -187,7 +112,7 @@ func (s *shelf) agree(head *epoch.Head) error {
 	if len(head.States) != s.config.Bits.All().Len() {
 		return diverged("head %d has %d partitions", head.Size(), len(head.States))
 	}
-	for c := range s.contents {
+	for _, c := range s.partitions {
 		if c.differs(head) {
 			return diverged("partition %d differs from head %d", c.partition, head.Size())
 		}
@@ -196,5 +121,5 @@ func (s *shelf) agree(head *epoch.Head) error {
 }
 
 func (c *content) differs(head *epoch.Head) bool {
-	return c.size() <= head.Size() && c.state() != head.States[c.partition]
+	return c.size <= head.Size() && c.state() != head.States[c.partition]
 }

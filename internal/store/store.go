@@ -1,8 +1,8 @@
 // Package store is a replica's storage: a range of partitions, the log tree, and a journal of the
 // feed. internal/store/README.md describes the files.
 //
-// A partition is a stack of immutable mapped files plus its later changes, which are in memory and
-// in the journal. Run merges them into a new file when memory or the journal calls for it.
+// A partition is a tree.Single, whose labels package record encodes. Its changes since its last save are in memory and
+// in the journal. Run saves it when memory or the journal calls for that.
 //
 // One task at a time may call Apply, Confirm, Sync and States. Any may read, at any
 // size that is confirmed.
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -44,14 +45,15 @@ func diverged(format string, args ...any) error {
 type Config struct {
 	Bits  epoch.Bits
 	Range epoch.Range
-	// Budget is the memory, in bytes, for changes that are not yet merged. One epoch may exceed it,
-	// and a merge needs a few percent of its file besides. Zero means 256 MiB.
+	// Budget is the memory, in bytes, for changes that no sweep has reached. One epoch may exceed it,
+	// and each sweep holds one shard's nodes besides. Zero means 256 MiB.
 	Budget int64
 	// Cache is how many bytes of partitions the system's cache is thought to have room for. Beyond that,
-	// the store keeps only their busy parts in it. Zero means half of host.UsableMemory.
+	// a read asks the disk for its pages before it touches any. Zero means half of host.UsableMemory.
 	Cache int64
-	// Lean is for a log whose lookups other servers answer. The store then keeps fewer hashes for them.
-	Lean bool
+	// Window is the log's monitoring window, or zero if other servers answer its owners. With it the store keeps
+	// tables of the distinguished entries, which take 27 bytes a leaf and make an owner's paths five times cheaper.
+	Window time.Duration
 	// Workers is how many cores one epoch may keep busy.
 	Workers int
 }
@@ -83,7 +85,7 @@ type Store struct {
 	readers   readers
 	loans     loans
 
-	merging *host.Slots // taken before writing, never after
+	saving  *host.Slots // taken before writing, never after
 	naming  *host.Slots // held to replace or remove a file, and to open the folder again; between those two
 	writing *host.Slots // guards the writer's side of all the above, and what follows
 	waiting []*request  // for the next head

@@ -317,7 +317,7 @@ func TestReadersWriterAndMergesTogether(t *testing.T) {
 	var merger, readers sync.WaitGroup
 	merger.Go(func() {
 		for ctx.Err() == nil {
-			s.mergeSome(ctx, func() []plan { return planned(s.partitions) })
+			s.saveSome(ctx, func() []plan { return planned(s.partitions) })
 		}
 	})
 	var compared atomic.Int64

@@ -89,7 +89,7 @@ func (v *Survivor) Verify(p epoch.Partition) error {
 	if !v.Range().Contains(p) {
 		return fmt.Errorf("this store does not hold partition %d", p)
 	}
-	return v.store.partitions[p-v.Range().First].content.Load().verify()
+	return v.store.partitions[p-v.Range().First].verify()
 }
 
 // Scan shows visit each label that a partition had at a size. The record is valid only during the visit.

@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -21,10 +22,10 @@ const (
 	mostStale = 512 << 20
 )
 
-// Run warms the cache, merges, upgrades, trims the journal, purges erased values and scrubs. It
+// Run sweeps, trims the journal, purges erased values and scrubs. It
 // returns when ctx ends, or with the store's failure, which is ErrDamaged once anything has met damage.
 func (s *Store) Run(ctx context.Context) error {
-	return host.All(ctx, s.host, s.watch, s.warm, s.keepUp, s.keepScrubbing)
+	return host.All(ctx, s.host, s.watch, s.keepUp, s.keepScrubbing)
 }
 
 func (s *Store) watch(ctx context.Context) error {
@@ -37,13 +38,9 @@ func (s *Store) watch(ctx context.Context) error {
 func (s *Store) keepUp(ctx context.Context) error {
 	for purged := s.host.Uptime(); ; {
 		s.loans.recall(s.host.Uptime() - loanIdle)
-		// The rest of the budget is for the epochs that arrive during a merge.
-		more, err := s.mergeSome(ctx, func() []plan { return s.fullest(s.config.Budget * 3 / 4) })
+		more, err := s.saveSome(ctx, s.due)
 		if err == nil && !more {
-			more, err = s.mergeSome(ctx, s.deadest)
-		}
-		if err == nil && !more {
-			more, err = s.upgradeOne(ctx)
+			err = s.tabulate(ctx)
 		}
 		if err == nil {
 			err = s.trim(ctx)
@@ -60,8 +57,24 @@ func (s *Store) keepUp(ctx context.Context) error {
 	}
 }
 
+// tabulate renews a few of the tables from which owners' questions are answered, if any are due.
+func (s *Store) tabulate(ctx context.Context) error {
+	size := s.Cursor().Heads
+	if s.config.Window == 0 || size == 0 {
+		return nil
+	}
+	entries := tree.TabledEntries(s.Log(), size, s.config.Window)
+	for _, c := range s.partitions {
+		if err := cmp.Or(s.Err(), c.tree.Tabulate(entries)); err != nil {
+			return err
+		}
+	}
+	_, err := s.saveSome(ctx, func() []plan { return s.some(func(c *content) bool { return c.tree.TableIsDue(size) }) })
+	return err
+}
+
 // trim drops the segments that neither a restart nor a peer needs. To bound the disk and the time
-// that a restart takes, it merges the partitions that keep more than the budget's worth.
+// that a restart takes, it saves the partitions that keep more than the budget's worth.
 func (s *Store) trim(ctx context.Context) error {
 	for {
 		end, stale := s.journal.Stale(feedKept)
@@ -71,7 +84,7 @@ func (s *Store) trim(ctx context.Context) error {
 		if kept, err := s.keepsForPeers(end, stale); kept || err != nil {
 			return err
 		}
-		needsIt := func(c *content) bool { return c.unmerged < kt.Position(end) }
+		needsIt := func(c *content) bool { return c.unsaved.first < kt.Position(end) }
 		needed := false
 		if err := s.exclusively(func() error { needed = len(s.some(needsIt)) > 0; return nil }); err != nil {
 			return err
@@ -80,7 +93,7 @@ func (s *Store) trim(ctx context.Context) error {
 			if stale <= min(s.config.Budget, mostStale) {
 				return nil
 			}
-			_, err := s.mergeSome(ctx, func() []plan { return s.some(needsIt) })
+			_, err := s.saveSome(ctx, func() []plan { return s.some(needsIt) })
 			return err
 		}
 		if err := s.withNames(s.journal.DropFirst); err != nil {
@@ -121,8 +134,8 @@ func (s *Store) purge(ctx context.Context) error {
 		touched[s.config.Bits.OfLabel(hash)] = true
 	}
 	// The partitions come first, so that no restart replays an epoch that has been blanked.
-	err = s.mergeAll(ctx, func() []plan {
-		return s.some(func(c *content) bool { return touched[c.partition] && c.unmerged <= kt.Position(size) })
+	err = s.saveEach(ctx, func() []plan {
+		return s.some(func(c *content) bool { return touched[c.partition] && c.unsaved.first <= kt.Position(size) })
 	})
 	if err != nil {
 		return err

@@ -6,17 +6,17 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/prefix"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
 // Apply applies the next epoch, which must be for the store's range. It keeps nothing of e.
-// If merging has fallen behind, it first does enough of that to come within the budget.
+// If sweeping has fallen behind, it first does enough of that to come within the budget.
 func (s *Store) Apply(e *epoch.Epoch) error {
 	if err := s.admit(e); err != nil {
 		return err
 	}
-	if err := s.relieve(context.Background(), s.config.Budget); err != nil {
+	if err := s.saveEach(context.Background(), s.overdue); err != nil {
 		return err
 	}
 	return s.exclusively(func() error {
@@ -43,7 +43,7 @@ func (s *Store) admit(e *epoch.Epoch) error {
 		return fmt.Errorf("epoch %d came before the head of the one before", e.Position)
 	case kt.Size(e.Position) != t.cursor().Epochs, t.last != nil && (t.last.Final || e.Previous != t.last.Chain()):
 		return ErrForked
-	case e.Position.Size() > prefix.MaxSize:
+	case e.Position.Size() > tree.MaxSize:
 		return errors.New("the log has as many entries as a store can hold: move to a new log")
 	}
 	return nil
@@ -114,7 +114,7 @@ func (s *Store) acceptHead(head *epoch.Head) error {
 		return diverged("the log tree differs from head %d", head.Size())
 	}
 	s.tip.Store(&tip{last: &head.Header, head: head})
-	return nil
+	return s.settle(head.Size())
 }
 
 func entryOf(head *epoch.Head) kt.LogEntry {
@@ -129,7 +129,7 @@ func (s *Store) Sync() error {
 // States returns the state of each partition after the last epoch.
 func (s *Store) States() []epoch.State {
 	states := make([]epoch.State, 0, len(s.partitions))
-	for c := range s.contents {
+	for _, c := range s.partitions {
 		states = append(states, c.state())
 	}
 	return states

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"errors"
+	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -53,15 +54,17 @@ type Files struct {
 	Locator *cell.Locator
 	Budget  int64
 	Workers int
+	Window  time.Duration // the log's, for monitoring
 }
 
 func (f Files) config() store.Config { return f.configAt(f.Locator.Place()) }
 
 func (f Files) configAt(place *cell.Place) store.Config {
-	return store.Config{
-		Bits: place.Log.PartitionBits, Range: place.Self.Partitions,
-		Budget: f.Budget, Workers: f.Workers, Lean: len(place.Log.Lookups) > 0,
+	config := store.Config{Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers}
+	if len(place.Log.Lookups) == 0 {
+		config.Window = f.Window
 	}
+	return config
 }
 
 // Open implements Storage.

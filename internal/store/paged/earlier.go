@@ -47,18 +47,6 @@ func (s *Store) HasHistory(p epoch.Partition) bool { return s.tree.HasHistory(p)
 // MirrorsHistory reports whether HasHistory holds for every partition.
 func (s *Store) MirrorsHistory() bool { return s.mirrors.Load() }
 
-// tabledWindows is nine and a half months, at a window of a week.
-const tabledWindows = 48
-
-// tabledEntries returns the last distinguished entries at a size, and the ancestors that an owner who starts at one of them checks.
-func tabledEntries(log kt.LogReader, size kt.Size, window time.Duration) []kt.Position {
-	entries := kt.LastDistinguished(log, size, window, tabledWindows)
-	if len(entries) == 0 {
-		return nil
-	}
-	return append(kt.Frontier(entries[0].Size()), entries[1:]...)
-}
-
 // mirroredLeafBytes is about the disk that a leaf takes with its history.
 const mirroredLeafBytes = 240
 
@@ -78,7 +66,7 @@ func (c *Config) mirrorDisk() host.Disk { return cmp.Or(c.Mirror, c.Disk) }
 // planHistory decides what the partitions that are built at l.at keep of earlier entries.
 func (l *loader) planHistory(log kt.LogReader) error {
 	free, err := l.config.mirrorDisk().Free()
-	l.tabled, l.mirrors = tabledEntries(log, l.at.Size(), l.config.Window), !l.config.Gathers && startsMirror(l.at.Census().Versions, free)
+	l.tabled, l.mirrors = tree.TabledEntries(log, l.at.Size(), l.config.Window), !l.config.Gathers && startsMirror(l.at.Census().Versions, free)
 	return err
 }
 
@@ -92,7 +80,7 @@ func (s *Store) keepHistory() error {
 	}
 	s.mirrors.Store(mirrors)
 	for {
-		if err := s.tree.Tabulate(tabledEntries(s.Log(), s.Head().Size(), s.config.Window)); err != nil {
+		if err := s.tree.Tabulate(tree.TabledEntries(s.Log(), s.Head().Size(), s.config.Window)); err != nil {
 			return err
 		}
 		if err := errors.Join(s.shrinkMirror(), s.rest(historyPause)); err != nil {

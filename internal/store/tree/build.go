@@ -76,6 +76,11 @@ type Content struct {
 // Build durably writes a partition that has no manifest yet. If it fails, the partition is absent or whole.
 // It uses the configuration's Bits and Pace.
 func Build(disk host.Disk, config Config, p epoch.Partition, content Content) error {
+	return build(disk, config, p, content, 0, nil)
+}
+
+// build is Build with files that are numbered from firstFile on, and with earlier versions unless those are nil.
+func build(disk host.Disk, config Config, p epoch.Partition, content Content, firstFile uint64, versions *versionSweep) error {
 	h, err := horizonOf(content.Entries)
 	if err != nil {
 		return err
@@ -86,13 +91,13 @@ func Build(disk host.Disk, config Config, p epoch.Partition, content Content) er
 	if content.Source == nil {
 		content.Source = func(to stamped.Leaves, _ int) (stamped.Leaves, error) { return to, nil }
 	}
-	b := builder{disk, config.withDefaults(), manifest{bits: config.Bits, partition: p, entries: h}}
+	b := builder{disk, config.withDefaults(), manifest{bits: config.Bits, partition: p, entries: h, nextFile: firstFile}}
 	node := 1<<config.Bits | int(p)
 	if err := b.hashShards(node, b.config.shape.levelsFor(node, content.Leaves, content.History), content.History, content.Source); err != nil {
 		return err
 	}
 	if content.Fronts != nil {
-		if err := b.addFronts(node, content.Labels, content.FrontBytes, content.Fronts, nil); err != nil {
+		if err := b.addFronts(node, content.Labels, content.FrontBytes, content.Fronts, versions); err != nil {
 			return err
 		}
 	}

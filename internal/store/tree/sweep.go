@@ -153,6 +153,7 @@ type rewriting struct {
 	part         part
 	source       VersionSource // backfills a shard of fronts
 	dropsHistory bool          // of a shard of leaves
+	anew         bool          // hashes a shard of leaves again, so that it goes on with none of its files
 }
 
 // saveWith is save. It rewrites nothing if another task has replaced the shard meanwhile.
@@ -205,28 +206,9 @@ func (p *partition) unpin() {
 }
 
 func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept rewriting) error {
-	b := &builder{p.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, root: root.valuesAt(h), nextFile: p.nextFile, note: p.note}}
-	for s := range root.shards {
-		var err error
-		if s == swept.part {
-			err = t.rewrite(p, b, root.find(s.node), s.history && !swept.dropsHistory)
-		} else if err = s.extendTail(h.size()); err == nil {
-			b.shards = append(b.shards, s.listing())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, s := range *p.fronts.Load() {
-		var err error
-		if s == swept.part {
-			err = guard(func() error { return t.rewriteFronts(p, b, s, swept.source) })
-		} else if err = s.extendTail(h.size()); err == nil {
-			b.fronts = append(b.fronts, s.frontListing)
-		}
-		if err != nil {
-			return err
-		}
+	b := &builder{p.disk, t.config, manifest{bits: t.config.Bits, partition: p.index, entries: h, nextFile: p.nextFile, note: p.note}}
+	if err := t.saveShards(p, b, root, func(s part) (rewriting, bool) { return swept, s == swept.part }); err != nil {
+		return err
 	}
 	if err := b.write(p.disk); err != nil {
 		return err
@@ -240,11 +222,40 @@ func (t *Tree) savePinned(p *partition, h horizon, root *branch, swept rewriting
 	return errors.Join(b.removeUnlisted(p.disk, swept.part.files(p.index)), p.disk.Sync()) // they may have an erased value
 }
 
+// saveShards makes each shard durable up to the builder's entries, and lists it. It rewrites those that sweeps chooses.
+func (t *Tree) saveShards(p *partition, b *builder, root *branch, sweeps func(part) (rewriting, bool)) error {
+	h := b.entries
+	b.root = root.valuesAt(h)
+	for s := range root.shards {
+		var err error
+		if how, swept := sweeps(s); swept {
+			err = t.rewrite(p, b, root.find(s.node), how)
+		} else if err = s.extendTail(h.size()); err == nil {
+			b.shards = append(b.shards, s.listing())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, s := range *p.fronts.Load() {
+		var err error
+		if how, swept := sweeps(s); swept {
+			err = guard(func() error { return t.rewriteFronts(p, b, s, how.source) })
+		} else if err = s.extendTail(h.size()); err == nil {
+			b.fronts = append(b.fronts, s.frontListing)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // rewrite writes the files that replace a branch's shard, and puts them to use. The old files stay on the disk.
-func (t *Tree) rewrite(p *partition, b *builder, old *branch, history bool) (err error) {
+func (t *Tree) rewrite(p *partition, b *builder, old *branch, how rewriting) (err error) {
 	s, h, first := old.shard, b.entries, len(b.shards)
-	fresh := s.freshSoFar()
-	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size()), history); levels > s.levels {
+	fresh, history := s.freshSoFar(), s.history && !how.dropsHistory
+	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size()), history); levels > s.levels || how.anew {
 		err = b.hashShards(s.node, levels, history, s.source(h.size()))
 	} else {
 		id := s.identity

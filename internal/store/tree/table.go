@@ -11,6 +11,7 @@ package tree
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -260,4 +261,16 @@ func (w *tabledWay) appendSiblings(to []kt.Hash, entry stamp) []kt.Hash {
 		to = append(to, advance(&w.siblings[i], entry).Hash)
 	}
 	return to
+}
+
+// tabledWindows is nine and a half months, at a window of a week.
+const tabledWindows = 48
+
+// TabledEntries returns the last distinguished entries at a size, and the ancestors that an owner who starts at one of them checks.
+func TabledEntries(log kt.LogReader, size kt.Size, window time.Duration) []kt.Position {
+	entries := kt.LastDistinguished(log, size, window, tabledWindows)
+	if len(entries) == 0 {
+		return nil
+	}
+	return append(kt.Frontier(entries[0].Size()), entries[1:]...)
 }

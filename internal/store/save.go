@@ -48,43 +48,39 @@ func (s *Store) serveWaiting() {
 	s.waiting = nil
 }
 
-// mergeSome merges the partitions that choose returns, and reports whether there were any.
+// saveSome saves the partitions that choose returns, and reports whether there were any.
 // It calls choose as the writer, perhaps more than once.
-func (s *Store) mergeSome(ctx context.Context, choose func() []plan) (merged bool, err error) {
+func (s *Store) saveSome(ctx context.Context, choose func() []plan) (saved bool, err error) {
 	var chosen []plan
 	if err := s.exclusively(func() error { chosen = choose(); return nil }); err != nil || len(chosen) == 0 {
 		return false, err
 	}
-	if err := s.merging.Take(ctx, host.Forever); err != nil {
+	if err := s.saving.Take(ctx, host.Forever); err != nil {
 		return false, err
 	}
-	defer s.merging.Release()
-	var started []*draft
-	// A layer holds only what is confirmed and in the journal for good. So a restart can check it
-	// against a head, and never finds it ahead of the journal.
-	err = s.whenSettled(ctx, func() error {
-		chosen = choose()
-		started = drafts(chosen, s.Cursor().Heads)
+	defer s.saving.Release()
+	var started []draft
+	// A partition's files hold only what is confirmed and in the journal for good. So a restart can check them
+	// against a head, and never finds them ahead of the journal.
+	err = s.whenSettled(ctx, func() (err error) {
+		if started, err = drafts(choose(), s.Cursor().Heads); err != nil {
+			return err
+		}
 		return s.journal.Sync()
 	})
 	if err != nil {
 		return false, err
 	}
-	return true, s.fail(s.withNames(func() error { return s.merge(chosen, started, s.exclusively) }))
+	return true, s.fail(s.withNames(func() error { return s.save(started, s.exclusively) }))
 }
 
-// mergeAll merges until choose returns nothing.
-func (s *Store) mergeAll(ctx context.Context, choose func() []plan) (err error) {
+// saveEach saves until choose returns nothing.
+func (s *Store) saveEach(ctx context.Context, choose func() []plan) (err error) {
 	for more := true; more && err == nil; {
-		more, err = s.mergeSome(ctx, choose)
+		more, err = s.saveSome(ctx, choose)
 		if err == nil {
 			err = ctx.Err()
 		}
 	}
 	return err
-}
-
-// relieve merges until memory is within a limit.
-func (s *Store) relieve(ctx context.Context, limit int64) error {
-	return s.mergeAll(ctx, func() []plan { return s.fullest(limit) })
 }
