@@ -48,7 +48,8 @@ func (a arriving) step(b *testing.B) {
 		return s.Paths(&w.Leaves[0].Key, entries, paths)
 	})
 	a.size, a.labels = a.size+1, a.labels+a.each*len(a.loads)
-	must(b, a.shrink(a.size, a.config.Budget*3/4))
+	must(b, a.settle(a.size))
+	must(b, a.saveNow(a.size, a.due))
 }
 
 // BenchmarkArrival shows what a label costs a replica of the new log in each third of a move. It leaves out the journal.
@@ -72,7 +73,7 @@ func BenchmarkArrival(b *testing.B) {
 
 // lookups shows what one key's paths through the frontier then cost.
 func lookups(b *testing.B, a arriving) {
-	s, entries, start := serving(a.partitions[0].content.Load(), a.size), frontier(a.size-1), processorTime(b)
+	s, entries, start := serving(a.partitions[0], a.size), quickEntries(a.size-1), processorTime(b)
 	keys, paths := a.loads[0].keys, make([]kt.Path, len(entries))
 	for i := range keys {
 		for k := range paths {

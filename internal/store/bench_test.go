@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"runtime"
@@ -9,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -23,13 +23,14 @@ func report(b *testing.B, name string, figures map[string]float64) {
 	})
 }
 
-// reportParts shows the bytes a version, values included, of each part of the top layer.
-func reportParts(b *testing.B, c *content, versions float64) {
-	figures := map[string]float64{}
-	for i, name := range []string{"nodes", "index", "deep", "fronts", "shallow", "pasts"} {
-		figures[name+"-B/version"] = float64(c.top().parts[i].to-c.top().parts[i].from) / versions
-	}
-	report(b, "parts", figures)
+// reportParts shows the bytes a version, beyond its value, of each kind of file.
+func reportParts(b *testing.B, c *content) {
+	e := c.tree.Extent()
+	each := func(bytes int64) float64 { return float64(bytes) / float64(e.Leaves) }
+	report(b, "disk", map[string]float64{
+		"all-B/version": each(e.DiskBytes) - benchValue, "labels-B/version": each(e.FrontBytes) - benchValue,
+		"history-B/version": each(e.HistoryBytes), "leaves-B/version": each(e.DiskBytes - e.FrontBytes - e.HistoryBytes),
+	})
 }
 
 func heap() float64 {
@@ -45,8 +46,10 @@ func timeApply(b *testing.B, c *content, epochs iter.Seq2[kt.Position, *epoch.Sl
 	writes := 0
 	for entry, slice := range epochs {
 		start := time.Now()
-		must(b, c.apply(entry, slice))
-		spent, writes = spent+time.Since(start), writes+len(slice.Writes)
+		must(b, errors.Join(c.apply(entry, slice), c.tree.Settle(quickEntries(kt.Size(entry)))))
+		if spent, writes = spent+time.Since(start), writes+len(slice.Writes); c.tree.Crowding() > 1 {
+			sweep(b, c, entry.Size())
+		}
 	}
 	return float64(spent) / float64(writes)
 }
@@ -54,22 +57,20 @@ func timeApply(b *testing.B, c *content, epochs iter.Seq2[kt.Position, *epoch.Sl
 // BenchmarkOldLog builds one partition of an 18-month log, reads it, and then moves every label.
 // Keys and labels are drawn uniformly, so little of what a read needs is in the processor's cache.
 func BenchmarkOldLog(b *testing.B) {
-	w, c, versions := newWorkload(), newContent(benchBits, 0), float64(benchVersions())
-	apply := timeApply(b, c, w.past(benchVersions()))
-	building := float64(c.memory())
-	c = merged(b, c, benchSize)
-	report(b, "build", map[string]float64{
-		"ns/write": apply, "heap-B/version": building / versions, "steps/version": float64(w.steps) / versions,
-		"disk-B/version": float64(len(c.top().mapped))/versions - benchValue,
-	})
-	reportParts(b, c, versions)
+	w, disk := newWorkload(), host.Dir(b.TempDir())
+	source := sourceOf(benchSize, w.past(benchVersions()))
+	start := processorTime(b)
+	must(b, second(WritePartition(disk, benchBits, 0, source)))
+	report(b, "build", map[string]float64{"cpu-ns/version": float64(processorTime(b)-start) / float64(benchVersions())})
+	c := openIn(b, disk, 0)
+	reportParts(b, c)
 	s := serving(c, benchSize)
-	w.benchPaths(b, "lookup", s, func() []kt.Position { return frontier(benchSize) })
+	w.benchPaths(b, "lookup", s, func() []kt.Position { return quickEntries(benchSize) })
 	w.benchPaths(b, "monitor", s, nineMonths)
 	w.benchPaths(b, "any-entry", s, func() []kt.Position { return []kt.Position{kt.Position(w.pick.Uint64N(uint64(benchSize)))} })
 	b.Run("root", func(b *testing.B) {
 		for b.Loop() {
-			c.tree.Root(kt.Position(w.pick.Uint64N(uint64(benchSize))))
+			must(b, c.tree.Roots([]kt.Position{kt.Position(w.pick.Uint64N(uint64(benchSize)))}, func(int, epoch.Root) {}))
 		}
 	})
 	w.benchLabel(b, "label", s, func() int { return w.pick.IntN(len(w.labels)) })
@@ -77,41 +78,11 @@ func BenchmarkOldLog(b *testing.B) {
 	w.benchMove(b, c, benchSize, len(w.labels))
 }
 
-// BenchmarkDelta shows what a sixth of a move leaves in memory, and the delta that it makes.
-func BenchmarkDelta(b *testing.B) {
-	w, c := newWorkload(), newContent(benchBits, 0)
-	timeApply(b, c, w.past(benchVersions()))
-	c = merged(b, c, benchSize)
-	const size = benchSize + moveEpochs/6
-	apply := timeApply(b, c, func(yield func(kt.Position, *epoch.Slice) bool) {
-		for entry := kt.Position(benchSize); entry < kt.Position(size); entry++ {
-			if !yield(entry, w.moveEpoch(benchSize, entry)) {
-				return
-			}
-		}
-	})
-	writes, disk, start := float64(len(w.labels)/6), host.Dir(b.TempDir()), time.Now()
-	d := c.draft(size, 1)
-	must(b, d.write(disk))
-	report(b, "write", map[string]float64{
-		"apply-ns": apply, "merge-ns": float64(time.Since(start)) / writes,
-		"tree-heap-B": float64(c.tree.Memory()) / writes, "labels-heap-B": float64(c.labels.Memory()) / writes,
-	})
-	c, err := d.open(disk, d.name())
-	must(b, err)
-	defer c.release()
-	reportParts(b, c, writes)
-	s := serving(c, size)
-	w.benchPaths(b, "lookup", s, func() []kt.Position { return frontier(size) })
-	w.benchPaths(b, "update-proof", s, func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs/6))) })
-	w.benchLabel(b, "label", s, func() int { return w.pick.IntN(len(w.labels)) })
-}
-
 // BenchmarkNewLog moves the labels of that partition into an empty log of the other suite.
 func BenchmarkNewLog(b *testing.B) {
 	w := newWorkload()
 	w.suite = kt.Ed25519
-	w.benchMove(b, newContent(benchBits, 0), 3000, benchVersions()/5)
+	w.benchMove(b, openIn(b, host.Dir(b.TempDir()), 0), 3000, benchVersions()/5)
 }
 
 func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int) {
@@ -120,29 +91,21 @@ func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int)
 	before, size := heap(), from+moveEpochs
 	apply := timeApply(b, c, w.move(from, labels))
 	report(b, "move", map[string]float64{
-		"ns/write": apply, "heap-B/write": (heap() - before) / float64(labels), "counted-B/write": float64(c.memory()) / float64(labels),
+		"ns/write": apply, "heap-B/write": (heap() - before) / float64(labels), "counted-B/write": float64(c.tree.Memory()) / float64(labels),
 	})
-	w.benchPaths(b, "lookup-in-move", serving(c, size), func() []kt.Position { return frontier(size - 1) })
+	w.benchPaths(b, "lookup-in-move", serving(c, size), func() []kt.Position { return quickEntries(size - 1) })
 	w.benchLabel(b, "label-in-move", serving(c, size), func() int { return w.pick.IntN(len(w.labels)) })
 	w.benchScan(b, serving(c, size))
 
 	start := time.Now()
-	d := c.draft(size, 0)
-	paused := time.Since(start)
-	must(b, d.write(host.Dir(b.TempDir())))
-	took := time.Since(start)
-	c = merged(b, c, size)
-	report(b, "merge", map[string]float64{
-		"writer-waits-ms": paused.Seconds() * 1000, "MB/s": float64(len(c.top().mapped)) / 1e6 / took.Seconds(),
-		"disk-B/version": float64(len(c.top().mapped))/float64(len(w.keys)) - benchValue,
-	})
-	reportParts(b, c, float64(len(w.keys)))
+	sweep(b, c, size)
+	report(b, "sweep", map[string]float64{"s": time.Since(start).Seconds()})
+	reportParts(b, c)
 	// What proving a tombstone or a copy reads, long after.
-	w.benchPaths(b, "update-proof", serving(c, size), func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs))) })
-	b.Run("verify-tree", func(b *testing.B) {
+	w.benchPaths(b, "update-proof", serving(c, size), func() []kt.Position { return quickEntries(size - kt.Size(w.pick.IntN(moveEpochs))) })
+	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
-			must(b, scrubLayers(c.layers, checked.Unpaced))
-			c.tree.Verify(func(*kt.SearchKey, kt.Position) {})
+			must(b, c.verify())
 		}
 	})
 }

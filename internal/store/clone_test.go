@@ -11,8 +11,11 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -75,11 +78,11 @@ func TestCloneFromARunningCellThatIsCutDifferently(t *testing.T) {
 	}
 }
 
-// slowNetwork takes a long time to get round to each call for a base.
+// slowNetwork takes a long time to get round to each call for a page.
 type slowNetwork struct{ *role.Env }
 
 func (n slowNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	if method == layerCall.Name {
+	if method == pageCall.Name {
 		host.Sleep(ctx, n.Host, 2*feedKept)
 	}
 	return n.Net.Call(ctx, node, method, request, limit)
@@ -156,7 +159,22 @@ func TestCloneNeedsEveryPartition(t *testing.T) {
 	}
 }
 
-// A donor with a bug could write a wrong base with right checksums, and the head's state in its footer.
+// claimingNetwork has every page claim some state.
+type claimingNetwork struct {
+	rpc.Network
+	state epoch.State
+}
+
+func (n claimingNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	answer, err := n.Network.Call(ctx, node, method, request, limit)
+	if p := new(page); err == nil && method == pageCall.Name && wire.Parse(answer, p) == nil {
+		p.state = n.state
+		answer = wire.Append(nil, p)
+	}
+	return answer, err
+}
+
+// A donor with a bug could write wrong files with right checksums, and claim the head's state.
 func TestAWrongCopyWithRightChecksumsIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(s *epoch.Slice, at *kt.Position){
 		"a record missing":     func(s *epoch.Slice, _ *kt.Position) { s.Writes = nil },
@@ -178,26 +196,28 @@ func TestAWrongCopyWithRightChecksumsIsRefused(t *testing.T) {
 			node := &layout.Node{Identity: layout.Identity{Name: "donor", Role: layout.Replica}}
 			donor, head := w.Add(node.Identity), m.heads[9]
 			m.build(t, donor.Disk, config, m.size())
-			b := NewPartitionBuilder(0, 0)
-			for _, e := range m.epochs[:9] {
-				at := e.Position
-				if at == 8 {
-					spoil(&e.Slices[0], &at)
+			wrong := &encoder{PartitionSource: new(sourceOf(m.size(), func(yield func(kt.Position, *epoch.Slice) bool) {
+				for _, e := range m.epochs[:9] {
+					at := e.Position
+					if at == 8 {
+						spoil(&e.Slices[0], &at)
+					}
+					yield(at, &e.Slices[0])
 				}
-				must(t, second(b.Add(at, &e.Slices[0])))
-			}
-			b.content.root, b.content.tally = m.builders[0].content.root, m.builders[0].content.tally
-			must(t, errors.Join(second(b.Finish(donor.Disk, m.size())), FinishBuild(donor.Disk, config, head)))
+			}))}
+			files := &shelf{host: host.OS{}, disk: donor.Disk, config: config}
+			must(t, errors.Join(FinishBuild(donor.Disk, config, head), tree.Remove(donor.Disk, 0)))
+			must(t, files.write(outline{size: m.size()}, wrong, func() record.Tally { return m.builders[0].tally }))
 
 			want(t, second(Check(host.OS{}, donor.Disk, 1)), ErrDamaged)
 			donor.Start(func(ctx context.Context, env *role.Env) error {
-				s, err := Open(env.Host, env.Disk, config)
+				s, err := OpenSalvage(env.Host, env.Disk, config) // since Open would notice a wrong root
 				must(t, err)
-				ServeClones(env.Mux, func() *Store { return s })
+				ServeDonor(env.Mux, func() *Store { return nil }, func() *Salvage { return s })
 				return env.Host.Wait(ctx, nil, host.Forever)
 			})
 			disk := sim.NewDisk(1)
-			wantWait(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{node}), "sound copy of partition 0")
+			wantWait(t, clone(t, w, claimingNetwork{w.Operator.Net, head.States[0]}, disk, config, []*layout.Node{node}), "sound copy of partition 0")
 			if left := disk.Snapshot(); len(left) > 0 {
 				t.Fatalf("it kept %d files", len(left))
 			}

@@ -168,8 +168,17 @@ func (r *repair) download(ctx context.Context, donor string, to *shelf) error {
 	err = to.write(first.outline, d, func() record.Tally { return claimed })
 	if errors.Is(err, tree.ErrBadLeaf) || errors.Is(err, tree.ErrBadFront) {
 		return checked.Damaged("the copy from %s: %v", donor, err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	c, err := to.openContent(q.partition, []string{PartitionFile(q.partition)})
+	if err != nil {
+		return err
+	}
+	if c.close(); c.state() != first.state {
+		return checked.Damaged("the leaves from %s do not add up to its root", donor)
+	}
+	return nil
 }
 
 // turn goes on to the next page, if all of this one has been read.

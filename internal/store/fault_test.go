@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -170,17 +171,23 @@ func TestWhatOpenShowsIsDurable(t *testing.T) {
 	}
 }
 
-func TestAMergeDoesNotHideDamage(t *testing.T) {
+func TestASweepDoesNotHideDamage(t *testing.T) {
 	_, config, files, _ := mature(t)
-	for depth := range 3 {
-		eachBit(sim.Snapshot{layerFile(0, depth): files[layerFile(0, depth)]}, 499, func(name string, bit int) {
-			disk := sim.NewDisk(1)
-			disk.Restore(files)
-			s := open(t, disk, config)
-			disk.FlipBit(name, bit)
-			want(t, mergeAt(s, bit%(depth+1)), ErrDamaged)
-		})
-	}
+	eachBit(files, 499, func(name string, bit int) {
+		if _, ok := tree.PartitionOf(name); !ok {
+			return
+		}
+		disk := diskOf(files)
+		s := open(t, disk, config)
+		disk.FlipBit(name, bit)
+		err := cmp.Or(saveWith(s, tree.SweepAll), second(Check(host.OS{}, disk, 1)))
+		// The manifest and the tails are written again from memory. The other files are read, or else stay.
+		if name == PartitionFile(0) || strings.HasSuffix(name, ".tail") {
+			must(t, err)
+		} else if !errors.Is(err, ErrDamaged) && (err != nil || bit >= 8*12 && !strings.HasSuffix(name, ".hot")) {
+			t.Fatalf("bit %d of %s: %v", bit, name, err)
+		}
+	})
 }
 
 func TestFullDisk(t *testing.T) {
@@ -202,10 +209,10 @@ func mature(t testing.TB) (*model, Config, sim.Snapshot, kt.Size) {
 	for range 6 { // so that no segment of the journal is spare
 		m.commit(m.write(m.labels[0], epoch.Value, 1), m.write(m.newLabel(), epoch.Value, 1))
 	}
-	config, size := m.config(12<<10), m.size()-2
+	config, size := m.config(24<<10), m.size()-2
 	s := open(t, disk, config)
-	for depth := range 3 {
-		must(t, errors.Join(m.feed(s, size-4+kt.Size(depth)), mergeAt(s, depth)))
+	for i, sweep := range []tree.Sweep{tree.SweepAll, tree.SweepAll, tree.SweepDue} {
+		must(t, errors.Join(m.feed(s, size-4+kt.Size(i)), saveWith(s, sweep)))
 	}
 	must(t, errors.Join(s.rotate(), tend(s), m.feed(s, size-1), s.rotate(), m.feed(s, size)))
 	return m, config, disk.Snapshot(), size
@@ -262,8 +269,8 @@ func TestAFlippedBitIsNeverServedOrVoted(t *testing.T) {
 				t.Fatalf("bit %d of %s: opened at %+v", bit, name, s.Cursor())
 			}
 			// A wrong answer fails compare, and a wrong state makes Confirm say ErrDiverged.
-			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), mergeAt(s, bit/2%4), m.compare(t, s, 0),
-				mergeAt(s, 0), m.compare(t, s, 0))
+			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), saveInTurn(s, bit/2%4), m.compare(t, s, 0),
+				saveWith(s, tree.SweepAll), m.compare(t, s, 0))
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			t.Fatalf("bit %d of %s: %v", bit, name, err)
@@ -321,6 +328,8 @@ func TestAPageThatCannotBeReadIsDamage(t *testing.T) {
 	m, dir := newModel(22, 0).grow(10, 10), t.TempDir()
 	s := open(t, host.Dir(dir), m.config(1))
 	must(t, m.feed(s, 10))
-	must(t, os.Truncate(filepath.Join(dir, PartitionFile(0)), 0))
+	for _, name := range s.partitions[0].tree.Files() {
+		must(t, os.Truncate(filepath.Join(dir, name), 0))
+	}
 	want(t, m.compare(t, s, 1), ErrDamaged)
 }

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
 )
 
 // Each folder in testdata was written by TestWriteFixture, run in that release's tree (for 0.1.0, with this
@@ -34,7 +35,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	m := fixtureModel()
 	s := open(t, host.Dir(*fixtureFolder), m.config(0))
-	must(t, errors.Join(m.feed(s, 30), s.relieve(t.Context(), 0), tend(s), tend(s)))
+	must(t, errors.Join(m.feed(s, 30), saveWith(s, tree.SweepAll), tend(s), tend(s)))
 	must(t, errors.Join(m.feed(s, fixtureSize), m.next(s), s.Sync()))
 }
 

@@ -36,7 +36,7 @@ func FuzzFiles(f *testing.F) {
 	})
 }
 
-// FuzzEpoch applies whatever parses as a slice. What the store accepts, it must be able to merge,
+// FuzzEpoch applies whatever parses as a slice. What the store accepts, it must be able to sweep,
 // and to give back with the same state.
 func FuzzEpoch(f *testing.F) {
 	m := newModel(40, 0).grow(4, 6)
@@ -44,19 +44,20 @@ func FuzzEpoch(f *testing.F) {
 		f.Add(wire.Append(nil, &e.Slices[0]))
 	}
 	f.Fuzz(func(t *testing.T, in []byte) {
-		b, disk := NewPartitionBuilder(0, 0), sim.NewDisk(1)
-		must(t, second(b.Add(0, &m.epochs[0].Slices[0])))
+		disk := sim.NewDisk(1)
+		before := open(t, disk, m.config(0)).partitions[0]
+		must(t, before.apply(0, &m.epochs[0].Slices[0]))
 		var slice epoch.Slice
-		if wire.Parse(in, &slice) != nil || second(b.Add(1, &slice)) != nil {
+		if wire.Parse(in, &slice) != nil || before.apply(1, &slice) != nil {
 			return
 		}
-		state, err := b.Finish(disk, 2)
+		sound := before.verify() == nil
+		sweep(t, before, 2)
+		c, err := (&shelf{host: host.OS{}, disk: disk}).openContent(0, []string{PartitionFile(0)})
 		must(t, err)
-		c, err := openContent(disk, 0, 0, []string{PartitionFile(0)})
-		must(t, err)
-		defer c.release()
-		if c.state() != state || (c.verify() == nil) != (b.content.verify() == nil) {
-			t.Fatal("saving changed the partition")
+		defer c.close()
+		if c.state() != before.state() || (c.verify() == nil) != sound {
+			t.Fatal("the sweep changed the partition")
 		}
 	})
 }
@@ -64,12 +65,12 @@ func FuzzEpoch(f *testing.F) {
 func FuzzMessages(f *testing.F) {
 	m := newModel(41, 1).grow(1, 6)
 	f.Add(wire.Append(nil, &offer{head: *m.heads[0]}))
-	f.Add(wire.Append(nil, &footer{state: m.heads[0].States[0]}))
+	f.Add(wire.Append(nil, &page{outline: outline{state: m.heads[0].States[0]}, items: []item{{isFront: true}}}))
 	f.Add(wire.Append(nil, (*entries)(&m.entries)))
 	f.Add([]byte{1, 1, 0, 1})
 	f.Fuzz(func(t *testing.T, in []byte) {
 		for _, message := range []wire.Message{
-			new(manifest), new(footer), new(offer), new(layerRequest), new(layerPart), new(entriesRequest), new(entries), new(feedRequest),
+			new(manifest), new(offer), new(pageRequest), new(page), new(entriesRequest), new(entries), new(feedRequest),
 		} {
 			if wire.Parse(in, message) == nil {
 				must(t, wire.Parse(wire.Append(nil, message), message))

@@ -23,7 +23,7 @@ type importing struct {
 func newImporting(t testing.TB, disk host.Disk, partitions int, budget int64) *importing {
 	im := &importing{written: new(atomic.Int64)}
 	im.host, im.disk = host.OS{}, meter{disk, im.written}
-	im.config = Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(partitions)}, Budget: budget, Lean: *benchLean}.withDefaults()
+	im.config = Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(partitions)}, Budget: budget}.withDefaults()
 	must(t, im.openPartitions(nil))
 	t.Cleanup(im.closePartitions)
 	for p := range partitions {
@@ -34,7 +34,7 @@ func newImporting(t testing.TB, disk host.Disk, partitions int, budget int64) *i
 	return im
 }
 
-// step applies an epoch that gives each partition so many labels, and merges what is due.
+// step applies an epoch that gives each partition so many labels, and sweeps what is due.
 func (im *importing) step(labels int) error {
 	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(im.size)}, Slices: make([]epoch.Slice, len(im.loads))}
 	for p, w := range im.loads {
@@ -43,7 +43,7 @@ func (im *importing) step(labels int) error {
 		}
 	}
 	im.size, im.labels = im.size+1, im.labels+labels*len(im.loads)
-	return errors.Join(im.applySlices(e), im.shrink(im.size, im.config.Budget))
+	return errors.Join(im.applySlices(e), im.settle(im.size), im.saveNow(im.size, im.due))
 }
 
 // BenchmarkImport shows how the cost of each label grows with their number. It leaves out the journal.

@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -36,10 +37,10 @@ func readForLookup(s *Store, hash epoch.LabelHash, r *Record) (rungs int, err er
 func TestALookupReadsNoPastEvenAfterNewVersions(t *testing.T) {
 	m, disk := newModel(15, 0).grow(60, 10), sim.NewDisk(1)
 	s := open(t, disk, m.config(0))
-	must(t, errors.Join(m.feed(s, 40), s.relieve(t.Context(), 0), m.feed(s, 60)))
-	pasts := s.partitions[0].content.Load().top().parts[labelPasts]
-	for at := pasts.from; at < pasts.to; at += 7 {
-		disk.FlipBit(PartitionFile(0), 8*int(at))
+	must(t, errors.Join(m.feed(s, 40), saveWith(s, tree.SweepAll), m.feed(s, 60)))
+	files := disk.Snapshot()
+	for name, at := fileOf(files, 0, "KFFRVER"), 0; at < len(files[name]); at += 7 {
+		disk.FlipBit(name, 8*at)
 	}
 	for _, l := range m.labels {
 		must(t, second(readForLookup(s, l.hash, new(Record))))
@@ -50,13 +51,10 @@ func TestALookupReadsNoPastEvenAfterNewVersions(t *testing.T) {
 func TestBytesOfALabelWithOneVersion(t *testing.T) {
 	const labels = 2 * moveEpochs
 	for suite, most := range map[kt.Suite]int64{kt.P256: 242, kt.Ed25519: 304} {
-		w, c := newWorkload(), newContent(benchBits, 0)
+		w, disk := newWorkload(), sim.NewDisk(1)
 		w.suite = suite
-		for entry, slice := range w.move(0, labels) {
-			must(t, c.apply(entry, slice))
-		}
-		parts := merged(t, c, moveEpochs).top().parts
-		if each := (parts[labelIndex].to-parts[labelPasts].from)/labels - benchValue; each > most {
+		must(t, second(WritePartition(disk, benchBits, 0, sourceOf(moveEpochs, w.move(0, labels)))))
+		if each := openIn(t, disk, 0).tree.Extent().FrontBytes/labels - benchValue; each > most {
 			t.Errorf("suite %v: a record takes %d bytes beyond its value", suite, each)
 		}
 	}
@@ -69,17 +67,5 @@ func TestAStepWithNoPlaceIsDropped(t *testing.T) {
 	w.Steps = append(w.Steps, m.step(l, 2))
 	m.commit(w)
 	s := open(t, disk, m.config(0))
-	must(t, errors.Join(m.feed(s, 1), m.compare(t, s, 0), s.relieve(t.Context(), 0), m.compare(t, s, 0), s.verify()))
-}
-
-func TestTheDeepHistoriesAreTheLesserPart(t *testing.T) {
-	w, c := newWorkload(), newContent(benchBits, 0)
-	for entry, slice := range w.move(0, 60_000) {
-		must(t, c.apply(entry, slice))
-	}
-	parts := merged(t, c, moveEpochs).top().parts
-	deep, shallow := parts[deepHistories], parts[shallowHistories]
-	if shallow.to != deep.from || deep.to-deep.from < (deep.to-shallow.from)/8 || deep.to-deep.from > (deep.to-shallow.from)/2 {
-		t.Fatalf("the shallow histories are at %v, and the deep at %v", shallow, deep)
-	}
+	must(t, errors.Join(m.feed(s, 1), m.compare(t, s, 0), saveWith(s, tree.SweepAll), m.compare(t, s, 0), s.verify()))
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -28,7 +29,7 @@ type model struct {
 	entries  []kt.LogEntry
 	frontier kt.LogFrontier
 	// builders supply the heads' states. The rest of the model checks all but their digests.
-	builders []*PartitionBuilder
+	builders []*content
 }
 
 type stampedLeaf struct {
@@ -51,10 +52,19 @@ type modelVersion struct {
 	epoch.OpenedValue
 }
 
+// emptyContent returns a partition that is never saved.
+func emptyContent(bits epoch.Bits, p epoch.Partition) *content {
+	c, err := (&shelf{host: host.OS{}, config: Config{Bits: bits, Cache: 1 << 40}}).openContent(p, nil)
+	if err != nil {
+		panic(err)
+	}
+	return c
+}
+
 func newModel(seed uint64, bits epoch.Bits) *model {
 	m := &model{bits: bits, rand: rand.New(rand.NewPCG(seed, 0))}
 	for p := range bits.All().End {
-		m.builders = append(m.builders, NewPartitionBuilder(bits, p))
+		m.builders = append(m.builders, emptyContent(bits, p))
 	}
 	return m
 }
@@ -175,10 +185,10 @@ func (m *model) commit(writes ...epoch.Write) {
 	}
 	head := &epoch.Head{Header: e.Header, Signature: []byte("signed")}
 	for p, b := range m.builders {
-		if _, err := b.Add(e.Position, &e.Slices[p]); err != nil {
+		if err := b.apply(e.Position, &e.Slices[p]); err != nil {
 			panic(err)
 		}
-		head.States = append(head.States, b.State())
+		head.States = append(head.States, b.state())
 	}
 	m.entries = append(m.entries, kt.LogEntry{Timestamp: e.Timestamp, PrefixRoot: head.Top().Root()})
 	m.frontier.Append(m.entries[e.Position])

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -75,7 +76,7 @@ func TestARepairTakesNoOtherEpochThanItVotedOn(t *testing.T) {
 		lower, upper := halves(whole)
 		disk, none := diskOf(m.awaiting(t, lower, voted)), lower
 		none.Range.End = 0 // it has handed all its partitions over
-		must(t, errors.Join(writeManifest(disk, none), remove(disk, "partition-0000", "partition-0000.1", "partition-0001", "partition-0001.1")))
+		must(t, errors.Join(writeManifest(disk, none), tree.Remove(disk, 0), tree.Remove(disk, 1)))
 		keepsItsVote(t, disk.Snapshot(), m.filesAt(t, upper, 30), upper, upper, voted, voted, true)
 		keepsItsVote(t, disk.Snapshot(), m.filesAt(t, upper, 30), upper, upper, other, voted, false)
 	})
@@ -87,7 +88,7 @@ func TestARepairTakesAnEpochThatNoJournalHasFromTheSequencers(t *testing.T) {
 	lower, upper := halves(m.config(0))
 	disk := diskOf(m.filesAt(t, upper, 30))
 	s := open(t, disk, upper)
-	must(t, errors.Join(mergeAt(s, 0), m.feed(s, 31), s.rotate(), tend(s), m.next(s), s.Sync()))
+	must(t, errors.Join(saveWith(s, tree.SweepAll), m.feed(s, 31), s.rotate(), tend(s), m.next(s), s.Sync()))
 	if start, _ := s.journal.Span(); start != 31 {
 		t.Fatalf("the journal starts at %d", start)
 	}
@@ -104,7 +105,7 @@ func TestARepairChoosesALaterHeadIfNobodyHasTheEpochThatItVotedOn(t *testing.T) 
 		lower, upper := halves(m.config(0))
 		theirs := diskOf(m.filesAt(t, upper, 30))
 		s := open(t, theirs, upper)
-		must(t, errors.Join(mergeAt(s, 0), m.feed(s, later), s.rotate(), tend(s), m.next(s), s.Sync()))
+		must(t, errors.Join(saveWith(s, tree.SweepAll), m.feed(s, later), s.rotate(), tend(s), m.next(s), s.Sync()))
 		w, disk := sim.New(t, 1), diskOf(m.awaiting(t, lower, voted))
 		must(t, settle(t, w, disk, m.config(0), sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "peer", theirs.Snapshot(), upper, false)})))
 		m.recovers(t, disk, m.config(0), epoch.Cursor{Epochs: later, Heads: later})

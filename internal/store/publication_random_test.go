@@ -10,8 +10,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// A write that adds no version may be all that a delta has of a label, above or below any other write.
-func TestPublicationsOutlastMergesInAnyOrder(t *testing.T) {
+// A write that adds no version may be all that a tail has of a label, above or below any other write.
+func TestPublicationsOutlastSavesInAnyOrder(t *testing.T) {
 	for seed := range uint64(10) {
 		m, disk, draw := newModel(1, 0), sim.NewDisk(1), rand.New(rand.NewPCG(seed, 0))
 		l := m.newLabel()
@@ -31,7 +31,7 @@ func TestPublicationsOutlastMergesInAnyOrder(t *testing.T) {
 			s := open(t, disk, m.config(0))
 			must(t, m.feed(s, m.size()))
 			if draw.IntN(3) > 0 {
-				must(t, mergeAt(s, draw.IntN(min(len(layerNames(disk)), 7)+1)))
+				must(t, saveInTurn(s, draw.IntN(4)))
 			}
 			must(t, s.Close())
 			must(t, second(Check(host.OS{}, disk, 1)))

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"testing"
 
 	"keyferry.example/keyferry/internal/host"
@@ -10,7 +9,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-func TestAPublicationOutlastsEveryOtherWriteAndEveryMerge(t *testing.T) {
+func TestAPublicationOutlastsEveryOtherWriteAndEverySave(t *testing.T) {
 	m, disk := newModel(1, 0), sim.NewDisk(1)
 	l := m.newLabel()
 	var (
@@ -33,7 +32,7 @@ func TestAPublicationOutlastsEveryOtherWriteAndEveryMerge(t *testing.T) {
 		m.commit(w)
 		s := open(t, disk, m.config(0))
 		must(t, m.feed(s, m.size()))
-		must(t, mergeAt(s, i%3))
+		must(t, saveInTurn(s, i%3))
 		must(t, s.Close())
 		must(t, second(Check(host.OS{}, disk, 1)))
 
@@ -46,11 +45,5 @@ func TestAPublicationOutlastsEveryOtherWriteAndEveryMerge(t *testing.T) {
 		r.Release()
 		must(t, l.compare(t, s, m.size()))
 		must(t, s.Close())
-
-		names := layerNames(disk)
-		top := disk.Snapshot()[names[len(names)-1]]
-		if earlier := bytes.HasPrefix(top, []byte(baseFormat)) || bytes.HasPrefix(top, []byte(deltaFormat)); earlier != published.IsZero() {
-			t.Errorf("after write %d the top layer has format %q", i, top[:len(baseFormat)])
-		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -21,7 +22,7 @@ func TestAJournalIsKeptWhileASlowPeerReadsIt(t *testing.T) {
 		disk, h := sim.NewDisk(1), new(clock)
 		s, err := Open(h, disk, config)
 		must(t, err)
-		must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0), s.rotate(), m.feed(s, 32)))
+		must(t, errors.Join(m.feed(s, 30), saveWith(s, tree.SweepAll), s.rotate(), m.feed(s, 32)))
 		read := func(size kt.Size) { // one epoch a minute
 			_, err := s.ReadFeed(epoch.Cursor{Epochs: size, Heads: size}, config.Range)
 			h.uptime += time.Minute

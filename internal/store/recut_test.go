@@ -117,6 +117,9 @@ func TestAPartitionIsNotGivenUpToAHolderThatCouldNotRestart(t *testing.T) {
 	}
 	for name := range copied {
 		for how, harm := range harms {
+			if how == "replaced" && bytes.Equal(older[name], copied[name]) { // a short history has only its header
+				continue
+			}
 			for _, waiting := range []bool{false, true} {
 				t.Run(fmt.Sprint(name, " ", how, " ", waiting), func(t *testing.T) {
 					w, disk := sim.New(t, 1), diskOf(files)

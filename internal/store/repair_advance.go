@@ -52,7 +52,7 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 		w := &walk{repair: r, shelf: r.shelf()}
 		w.config.Range = piece
 		if err = w.run(ctx, names); err == nil && len(missing)+len(w.missing) == 0 { // or the store stays as it was, for now
-			err = w.saveAll(r.head.Size())
+			err = w.sweepAll(r.head.Size())
 		}
 		if w.closePartitions(); errors.Is(err, syscall.ENOSPC) {
 			err = r.needMoreRoom(w.changeBytes())

@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -27,12 +28,12 @@ func wantWait(t *testing.T, err error, reason string) {
 	}
 }
 
-// filesAt returns a store's files at a size, with a base and a delta for each partition, and a journal
+// filesAt returns a store's files at a size, with hot files and tails for each partition, and a journal
 // that starts six epochs before the end.
 func (m *model) filesAt(t *testing.T, config Config, size kt.Size) sim.Snapshot {
 	disk := sim.NewDisk(1)
 	s := open(t, disk, config)
-	must(t, errors.Join(m.feed(s, size-9), mergeAt(s, 0), m.feed(s, size-6), mergeAt(s, 1), s.rotate(), tend(s), m.feed(s, size), s.Close()))
+	must(t, errors.Join(m.feed(s, size-9), saveWith(s, tree.SweepAll), m.feed(s, size-6), saveWith(s, tree.SweepDue), s.rotate(), tend(s), m.feed(s, size), s.Close()))
 	return disk.Snapshot()
 }
 
@@ -49,6 +50,10 @@ func flipped(files sim.Snapshot, prefix string, share float64) sim.Snapshot {
 	disk := diskOf(files)
 	disk.FlipBit(name, int(share*8*float64(len(files[name]))))
 	return disk.Snapshot()
+}
+
+func withFlippedFront(files sim.Snapshot, p epoch.Partition) sim.Snapshot {
+	return flipped(files, fileOf(files, p, "KFFRHOT"), 0.5)
 }
 
 // lend starts a replica that offers some files, as a store if it can open them and as a salvage if not.
@@ -97,10 +102,10 @@ func repairModel() (*model, Config) {
 func TestTwoDamagedReplicasMendEachOther(t *testing.T) {
 	m, config := repairModel()
 	files := m.filesAt(t, config, 30)
-	kinds := []string{"partition-0001", "partition-0002.1", "journal", LogFile, manifestFile}
+	kinds := []string{fileOf(files, 1, "KFTRHOT"), fileOf(files, 2, "KFFRTAI"), PartitionFile(3), "journal", LogFile, manifestFile}
 	for i, own := range kinds {
 		for k, theirs := range kinds {
-			if i == k && i < 2 { // the same partition
+			if i == k && i < 3 { // the same partition
 				continue
 			}
 			t.Run(own+" and "+theirs, func(t *testing.T) {
@@ -141,7 +146,7 @@ type countingNetwork struct {
 }
 
 func (n countingNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	if n.calls[method]++; method == layerCall.Name {
+	if n.calls[method]++; method == pageCall.Name {
 		n.calls[fmt.Sprint("partition ", request[0])]++
 	}
 	return n.Network.Call(ctx, node, method, request, limit)
@@ -152,10 +157,10 @@ func TestARepairCopiesOnlyWhatIsDamagedAndKeepsAVote(t *testing.T) {
 	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, config, 30))
 	s := open(t, disk, config)
 	must(t, errors.Join(m.next(s), s.Sync(), s.Close()))
-	disk.FlipBit(PartitionFile(2), 800)
+	disk.FlipBit(fileOf(disk.Snapshot(), 2, "KFTRHOT"), 800)
 	net := countingNetwork{w.Operator.Net, map[string]int{}}
 	must(t, clone(t, w, net, disk, config, []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 28), config, false)}))
-	if net.calls["partition 2"] != net.calls[layerCall.Name] {
+	if net.calls["partition 2"] != net.calls[pageCall.Name] {
 		t.Errorf("it made the calls %v", net.calls)
 	}
 	if m.isWholeAt(t, disk, config, 30); open(t, disk, config).Cursor().Epochs != 31 {
@@ -165,7 +170,7 @@ func TestARepairCopiesOnlyWhatIsDamagedAndKeepsAVote(t *testing.T) {
 
 func TestARepairKeepsAllWhileItsOnlyDonorIsStale(t *testing.T) {
 	m, config := repairModel()
-	files := flipped(m.filesAt(t, config, 40), "partition-0001", 0.5)
+	files := withFlippedFront(m.filesAt(t, config, 40), 1)
 	w, disk := sim.New(t, 1), diskOf(files)
 	stale := lend(t, w, "stale", m.filesAt(t, config, 20), config, false)
 	wantWait(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{stale}), "sound copy of partition 1")
@@ -184,11 +189,11 @@ func TestARepairLeavesTheEvidenceOfAFork(t *testing.T) {
 
 func TestARepairWithNoRoomWaitsAndHoldsNoJournal(t *testing.T) {
 	m, config := repairModel()
-	files := flipped(m.filesAt(t, config, 30), "partition-0001", 0.5)
+	files := withFlippedFront(m.filesAt(t, config, 30), 1)
 	w, disk := sim.New(t, 1), diskOf(files)
 	peers := []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 30), config, false)}
 	net := countingNetwork{w.Operator.Net, map[string]int{}}
-	disk.Fill(len(files[PartitionFile(1)]))
+	disk.Fill(partitionBytes(files, Config{Range: epoch.Partition(1).Range()}))
 	wantWait(t, clone(t, w, net, disk, config, peers), "the copy needs")
 	if untouched(t, disk, files); net.calls[offerCall.Name] > 0 {
 		t.Error("it had the donor keep its journal")
@@ -207,7 +212,7 @@ func TestARepairLosesNothingToAPowerCutAnywhere(t *testing.T) {
 	narrow := []*layout.Node{lend(t, w, "narrow", m.filesAt(t, part, 28), part, false)}
 	ahead := []*layout.Node{lend(t, w, "ahead", m.filesAt(t, config, 40), config, false)}
 	for size, donors := range map[kt.Size][]*layout.Node{30: narrow, 40: ahead} {
-		atEachOperation(uint64(size), flipped(m.filesAt(t, config, 30), "partition-0001", 0.5), func(disk *sim.Disk) func() {
+		atEachOperation(uint64(size), withFlippedFront(m.filesAt(t, config, 30), 1), func(disk *sim.Disk) func() {
 			_ = clone(t, w, w.Operator.Net, disk, config, donors)
 			return func() {
 				must(t, clone(t, w, w.Operator.Net, disk, config, donors))
@@ -222,7 +227,7 @@ func TestADonorKeepsOnlySoMuchJournalForCopies(t *testing.T) {
 	disk, h := sim.NewDisk(1), new(clock)
 	s, err := Open(h, disk, config)
 	must(t, err)
-	must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0), s.rotate(), m.feed(s, 32)))
+	must(t, errors.Join(m.feed(s, 30), saveWith(s, tree.SweepAll), s.rotate(), m.feed(s, 32)))
 	s.keepUntil.Store(int64(1000 * feedKept))
 	start := func() kt.Size { must(t, tend(s)); from, _ := s.journal.Span(); return from }
 	if start() != 0 {
@@ -248,7 +253,7 @@ func TestCopyingTheLogHoldsBackNoJournal(t *testing.T) {
 	}
 }
 
-func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {
+func TestACopyFinishesThoughEveryCallFindsTheFilesRewritten(t *testing.T) {
 	m := newModel(62, 0)
 	for range 30 {
 		var writes []epoch.Write
@@ -262,21 +267,21 @@ func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {
 	}
 	w, disk := sim.New(t, 1), sim.NewDisk(1)
 	s := open(t, sim.NewDisk(2), m.config(0))
-	must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0), s.rotate(), tend(s)))
-	if s.fileBytes() <= partBytes {
-		t.Fatalf("the base has only %d bytes", s.fileBytes())
+	must(t, errors.Join(m.feed(s, 30), saveWith(s, tree.SweepAll), s.rotate(), tend(s)))
+	if s.fileBytes() <= 2*pageBytes {
+		t.Fatalf("the files have only %d bytes", s.fileBytes())
 	}
 	donor := &layout.Node{Identity: layout.Identity{Name: "donor", Role: layout.Replica}}
 	w.Add(donor.Identity).Start(func(ctx context.Context, env *role.Env) error {
 		ServeClones(env.Mux, func() *Store { return s })
 		return env.Host.Wait(ctx, nil, host.Forever)
 	})
-	net := meddlingNetwork{w.Operator, func() { must(t, errors.Join(m.feed(s, min(s.Cursor().Heads+1, m.size())), mergeAt(s, 0))) }}
+	net := meddlingNetwork{w.Operator, func() { must(t, errors.Join(m.feed(s, min(s.Cursor().Heads+1, m.size())), saveWith(s, tree.SweepAll))) }}
 	if must(t, clone(t, w, net, disk, m.config(0), []*layout.Node{donor})); s.Cursor().Heads == m.size() {
 		t.Fatal("the copy finished only once the erasures had stopped")
 	}
 	must(t, second(Check(host.OS{}, disk, 1)))
-	if len(s.loans.layers) > 0 {
+	if len(s.loans.open) > 0 {
 		t.Error("the donor still holds a replaced file")
 	}
 }

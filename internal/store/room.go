@@ -28,12 +28,14 @@ type Room struct {
 	Needed int64 `json:"needed"`
 }
 
-// changeBytes estimates, for the writer, the disk that saving all changes would take.
-func (s *shelf) changeBytes() (total int64) {
+// changeBytes estimates, for the writer, the disk that sweeping all changes would take. They take the most while
+// they are in tails, and a shard that is being swept has two hot files.
+func (s *shelf) changeBytes() int64 {
+	var tails, hot int64
 	for _, c := range s.partitions {
-		total += c.unsaved.bytes
+		tails, hot = tails+c.unsaved.bytes, max(hot, c.tree.LongestSweep())
 	}
-	return total
+	return tails + hot*int64(s.savers())
 }
 
 // usage is what a store takes of its disk.

@@ -40,9 +40,9 @@ func (s *shelf) settle(size kt.Size) error {
 // shrink saves, there and then, until memory is within the budget. The partitions must have agreed with the head of the given size.
 func (s *shelf) shrink(size kt.Size) error { return s.saveNow(size, s.overdue) }
 
-// saveAll is shrink for all changes, whatever their memory.
-func (s *shelf) saveAll(size kt.Size) error {
-	return s.saveNow(size, func() []plan { return s.some(func(c *content) bool { return c.unsaved.first != allSaved }) })
+// sweepAll is shrink for all changes. It goes a shard at a time and leaves no tails, which takes the least disk.
+func (s *shelf) sweepAll(size kt.Size) error {
+	return s.saveNow(size, func() []plan { return s.sweeps(0, mostCrowding) })
 }
 
 func (s *shelf) saveNow(size kt.Size, choose func() []plan) error {

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -85,8 +86,8 @@ func TestAgainstModel(t *testing.T) {
 		crowd, epochs, writes int
 		budget                int64
 	}{
-		"never merged":    {2, 0, 60, 20, 1 << 30},
-		"always merged":   {1, 0, 40, 8, 1},
+		"never swept":     {2, 0, 60, 20, 1 << 30},
+		"always swept":    {1, 0, 40, 8, 1},
 		"nearly empty":    {4, 0, 24, 2, 8 << 10},
 		"long and large":  {0, 0, 300, 14, 256 << 10},
 		"large epochs":    {1, 0, 6, 400, 256 << 10},
@@ -294,30 +295,31 @@ func TestErasureReachesEveryFile(t *testing.T) {
 	must(t, second(Check(h, follower.disk, 1)))
 }
 
-func TestEpochsThatArriveDuringAMergeAreKept(t *testing.T) {
+func TestEpochsThatArriveDuringASweepAreKept(t *testing.T) {
 	m := newModel(9, 0).grow(30, 10)
 	s := open(t, sim.NewDisk(1), m.config(0))
 	must(t, m.feed(s, 20))
-	plans := planned(s.partitions)
-	started := drafts(plans, 20)
-	must(t, errors.Join(m.feed(s, 25), m.next(s)))
-	must(t, s.merge(plans, started, s.exclusively))
+	started, err := drafts([]plan{{s.partitions[0], tree.SweepAll}}, 20)
+	must(t, errors.Join(err, m.feed(s, 25), m.next(s)))
+	must(t, s.save(started, s.exclusively))
 	must(t, m.feed(s, 30))
 	must(t, m.compare(t, s, 5))
 	must(t, m.compare(t, open(t, s.disk, s.config), 5))
 }
 
-func TestReadersWriterAndMergesTogether(t *testing.T) {
+func TestReadersWriterAndSweepsTogether(t *testing.T) {
 	m := newModel(10, 1).grow(80, 12)
 	config := m.config(48 << 10)
 	config.Workers = 4
 	s, err := Open(host.OS{}, host.Dir(t.TempDir()), config)
 	must(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
-	var merger, readers sync.WaitGroup
-	merger.Go(func() {
-		for ctx.Err() == nil {
-			s.saveSome(ctx, func() []plan { return planned(s.partitions) })
+	var sweeper, readers sync.WaitGroup
+	sweeper.Go(func() {
+		for turn := 0; ctx.Err() == nil; turn++ {
+			s.saveSome(ctx, func() []plan {
+				return []plan{{s.partitions[0], tree.Sweep(turn % 3)}, {s.partitions[1], tree.SweepAll}}
+			})
 		}
 	})
 	var compared atomic.Int64
@@ -342,7 +344,7 @@ func TestReadersWriterAndMergesTogether(t *testing.T) {
 		}
 	}
 	cancel()
-	merger.Wait()
+	sweeper.Wait()
 	must(t, s.Err())
 	must(t, s.Close()) // which is what stops the readers
 	readers.Wait()
@@ -366,19 +368,18 @@ func TestARecordOutlivesItsStore(t *testing.T) {
 	want(t, s.Label(m.labels[0].hash, 2, &r), ErrClosed)
 }
 
+func (m *model) source(p epoch.Partition, size kt.Size) PartitionSource {
+	return sourceOf(size, func(yield func(kt.Position, *epoch.Slice) bool) {
+		for _, e := range m.epochs[:size] {
+			yield(e.Position, &e.Slices[p])
+		}
+	})
+}
+
 // build makes a store from the model by the bulk route, and returns its partitions' states.
 func (m *model) build(t testing.TB, disk host.Disk, config Config, size kt.Size) (states []epoch.State) {
 	for p := config.Range.First; p < config.Range.End; p++ {
-		b := NewPartitionBuilder(m.bits, p)
-		for _, e := range m.epochs[:size] {
-			if slice := &e.Slices[p]; !isEmpty(slice) {
-				root, err := b.Add(e.Position, slice)
-				if must(t, err); root != m.heads[e.Position].States[p].Root {
-					t.Fatalf("partition %d has a wrong root at entry %d", p, e.Position)
-				}
-			}
-		}
-		state, err := b.Finish(disk, size)
+		state, err := WritePartition(disk, m.bits, p, m.source(p, size))
 		must(t, err)
 		states = append(states, state)
 	}
@@ -435,26 +436,30 @@ func TestEveryLogSubtree(t *testing.T) {
 
 // Long histories are searched in another way, which the model's logs are too short to reach.
 func TestRootsOfALongUnevenHistory(t *testing.T) {
-	w, b := newWorkload(), NewPartitionBuilder(benchBits, 0)
+	w, c := newWorkload(), openIn(t, sim.NewDisk(1), 0)
 	roots := map[kt.Position]epoch.Root{}
 	var entry kt.Position
 	for i := range 17_000 {
 		leaf := kt.Leaf{}
 		w.fill(leaf.Key[:])
-		root, err := b.Add(entry, &epoch.Slice{Leaves: []kt.Leaf{leaf}})
-		must(t, err)
+		must(t, errors.Join(c.apply(entry, &epoch.Slice{Leaves: []kt.Leaf{leaf}}), c.tree.Settle(quickEntries(entry.Size()))))
+		if c.tree.Crowding() > 1 {
+			sweep(t, c, entry.Size())
+		}
 		gap := kt.Position(1 + w.pick.IntN(1+i%5000))
 		if i%50 == 0 {
-			roots[entry], roots[entry+gap-1] = root, root
+			roots[entry], roots[entry+gap-1] = c.root, c.root
 		}
 		entry += gap
 	}
-	for _, c := range []*content{b.content, merged(t, b.content, entry.Size())} {
+	for range 2 {
 		for entry, root := range roots {
-			if c.tree.Root(entry) != root {
+			var got epoch.Root
+			if must(t, c.tree.Roots([]kt.Position{entry}, func(_ int, root epoch.Root) { got = root })); got != root {
 				t.Fatalf("the root at entry %d is wrong", entry)
 			}
 		}
+		sweep(t, c, entry.Size())
 	}
 }
 
@@ -463,7 +468,7 @@ func TestLookupsAllocateNothing(t *testing.T) {
 	s := open(t, sim.NewDisk(1), m.config(1))
 	must(t, m.feed(s, m.size()))
 	var r Record
-	entries := frontier(m.size())
+	entries := quickEntries(m.size())
 	paths := make([]kt.Path, len(entries))
 	allocations := testing.AllocsPerRun(100, func() {
 		for i := range paths {

@@ -18,9 +18,8 @@ import (
 )
 
 var (
-	benchPartitions = flag.Int("partitions", 4, "partitions that BenchmarkReplica and BenchmarkCache hold")
+	benchPartitions = flag.Int("partitions", 4, "partitions that BenchmarkReplica, BenchmarkImport and BenchmarkArrival hold")
 	benchBudget     = flag.Int64("budget", 25, "MiB of budget for each of them")
-	benchLean       = flag.Bool("lean", false, "whether the store is that of a log with lookup servers")
 	benchPeriod     = flag.Duration("period", 50*time.Millisecond, "its time between epochs")
 )
 
@@ -61,19 +60,13 @@ type sustainedLoad struct {
 // buildPast writes a partition of an 18-month log.
 func buildPast(disk host.Disk, p epoch.Partition, w *workload) (epoch.State, error) {
 	w.partition = byte(p)
-	builder := NewPartitionBuilder(benchBits, p)
-	for entry, slice := range w.past(benchVersions()) {
-		if _, err := builder.Add(entry, slice); err != nil {
-			return epoch.State{}, err
-		}
-	}
-	return builder.Finish(disk, w.size)
+	return WritePartition(disk, benchBits, p, sourceOf(w.size, w.past(benchVersions())))
 }
 
 func newSustainedLoad(b *testing.B, disk host.Disk) *sustainedLoad {
 	n, size := *benchPartitions, benchsize.Of(benchSize, 1<<16)
 	r := &sustainedLoad{
-		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2, Lean: *benchLean},
+		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2},
 		loads:  make([]*workload, n),
 		head:   &epoch.Head{Header: epoch.Header{Position: size.Last()}, States: make([]epoch.State, benchBits.All().Len())},
 	}
@@ -123,7 +116,7 @@ func milliseconds(times []time.Duration, quantile float64) float64 {
 	return times[int(quantile*float64(len(times)-1))].Seconds() * 1000
 }
 
-// BenchmarkReplica takes an open store through a whole move, sped up, while it merges and is read.
+// BenchmarkReplica takes an open store through a whole move, sped up, while it sweeps and is read.
 func BenchmarkReplica(b *testing.B) {
 	disk := meter{host.Dir(b.TempDir()), new(atomic.Int64)}
 	r := newSustainedLoad(b, disk)
@@ -169,7 +162,7 @@ func BenchmarkReplica(b *testing.B) {
 
 func keepReading(ctx context.Context, s *Store, keys []kt.SearchKey) (times []time.Duration) {
 	for i := 0; host.Sleep(ctx, host.OS{}, time.Millisecond) == nil; i++ {
-		entries := frontier(s.Cursor().Heads)
+		entries := quickEntries(s.Cursor().Heads)
 		paths, start := make([]kt.Path, len(entries)), time.Now()
 		if s.Paths(&keys[i*7919%len(keys)], entries, paths) != nil {
 			break

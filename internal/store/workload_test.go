@@ -1,10 +1,12 @@
 package store
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +14,9 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/vrf"
@@ -28,7 +33,7 @@ const (
 	moveEpochs            = 1200
 )
 
-// workload makes up writes to one partition, with realistic sizes but no cryptography.
+// workload makes up writes to one partition, with realistic sizes but no VRF.
 type workload struct {
 	suite     kt.Suite
 	size      kt.Size // of the log, at the end of its past
@@ -76,11 +81,12 @@ func (w *workload) add(s *epoch.Slice, i int, entry kt.Position) {
 	}
 	var leaf kt.Leaf
 	w.fill(leaf.Key[:])
-	binary.BigEndian.PutUint64(leaf.Commitment[:], w.pick.Uint64())
 	w.rand.Read(w.filler[:])
+	label, value := fmt.Appendf(nil, "account-%012d", i), slices.Clone(w.filler[:])
+	leaf.Commitment = kt.Commit(kt.Opening{}, label, l.count, value)
 	write := epoch.Write{
-		Hash: l.hash, First: l.count, Label: fmt.Appendf(nil, "account-%012d", i),
-		Leaves: []kt.Leaf{leaf}, Values: []epoch.OpenedValue{{Value: w.filler[:]}},
+		Hash: l.hash, First: l.count, Label: label,
+		Leaves: []kt.Leaf{leaf}, Values: []epoch.OpenedValue{{Value: value}},
 	}
 	for _, v := range kt.AppendNewSteps(nil, int(l.count), 1) {
 		step := kt.Step{Version: v, Proof: slices.Clone(w.filler[:w.suite.ProofSize()])}
@@ -126,32 +132,80 @@ func (w *workload) moveEpoch(from kt.Size, entry kt.Position) *epoch.Slice {
 	return s
 }
 
-// merged merges a partition into a file of its own, and opens that.
-func merged(b testing.TB, c *content, size kt.Size) *content {
-	disk := host.Dir(b.TempDir())
-	must(b, c.draft(size, 0).write(disk))
-	next, err := openContent(disk, benchBits, 0, []string{PartitionFile(0)})
-	must(b, err)
-	b.Cleanup(next.release)
-	return next
+// sweep takes all of a partition's changes out of memory.
+func sweep(t testing.TB, c *content, size kt.Size) {
+	started, err := drafts([]plan{{c, tree.SweepAll}}, size)
+	must(t, err)
+	must(t, (&shelf{host: host.OS{}}).save(started, func(do func() error) error { return do() }))
+}
+
+// sourceOf returns the partition that some epochs make. It goes through no code of the store's.
+func sourceOf(size kt.Size, epochs iter.Seq2[kt.Position, *epoch.Slice]) PartitionSource {
+	var leaves []*stamped.Leaf
+	from, byHash := PartitionSource{Size: size}, map[epoch.LabelHash]*record.Whole{}
+	for entry, slice := range epochs {
+		for _, l := range slice.Leaves {
+			leaves = append(leaves, &stamped.Leaf{Leaf: l, Added: stamped.Stamp(entry)})
+		}
+		for _, w := range slice.Writes {
+			byHash[w.Hash] = followWhole(cmp.Or(byHash[w.Hash], &record.Whole{Hash: w.Hash, Label: w.Label}), entry, &w)
+			for _, v := range w.Values {
+				from.Versions, from.ValueBytes = from.Versions+1, from.ValueBytes+int64(len(v.Value))
+			}
+		}
+	}
+	slices.SortFunc(leaves, func(a, b *stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	labels := slices.SortedFunc(maps.Values(byHash), func(a, b *record.Whole) int { return a.Hash.Compare(b.Hash) })
+	from.Leaves, from.Labels, from.NextLeaf, from.NextLabel = len(leaves), len(labels), oneByOne(leaves), oneByOne(labels)
+	return from
+}
+
+// followWhole states plainly what a write does to a label.
+func followWhole(l *record.Whole, entry kt.Position, w *epoch.Write) *record.Whole {
+	before := l.Summary
+	for i, v := range w.Values {
+		l.Versions = append(l.Versions, record.Version{Position: entry, Commitment: w.Leaves[i].Commitment, Opening: v.Opening, Value: bytes.Clone(v.Value)})
+		l.Count, l.Tombstoned = l.Count+1, w.Kind == epoch.Tombstone
+	}
+	if w.Kind == epoch.Erase {
+		l.Erased = max(l.Erased, w.First)
+	}
+	if !w.Published.IsZero() {
+		l.Published, l.PublishedAt = w.Published, entry.Size()
+	}
+	for _, step := range w.Steps {
+		at, held := slices.BinarySearchFunc(l.Steps, step.Version, func(s kt.Step, v kt.Version) int { return cmp.Compare(s.Version, v) })
+		if !held && l.Summary != before && (step.Version < l.Count || slices.Contains(kt.AppendLadder(nil, l.Count-1), step.Version)) {
+			l.Steps = slices.Insert(l.Steps, at, step)
+		}
+	}
+	return l
+}
+
+func oneByOne[T any](list []*T) func() (*T, error) {
+	return func() (next *T, _ error) {
+		if len(list) > 0 {
+			next, list = list[0], list[1:]
+		}
+		return next, nil
+	}
+}
+
+// openIn opens partition 0 of the benchmarks' log.
+func openIn(t testing.TB, disk host.Disk, cache int64) *content {
+	names, err := disk.List()
+	must(t, err)
+	c, err := (&shelf{host: host.OS{}, disk: disk, config: Config{Bits: benchBits, Cache: cache}.withDefaults()}).openContent(0, names)
+	must(t, err)
+	t.Cleanup(c.close)
+	return c
 }
 
 // serving returns a store that reads one partition as of a size.
 func serving(c *content, size kt.Size) *Store {
-	s := &Store{shelf: shelf{config: Config{Bits: benchBits, Range: c.partition.Range()}, partitions: []*partition{{}}}}
-	s.partitions[0].content.Store(c)
+	s := &Store{shelf: shelf{config: Config{Bits: benchBits, Range: c.partition.Range()}, partitions: []*content{c}}}
 	s.tip.Store(&tip{head: &epoch.Head{Header: epoch.Header{Position: size.Last()}}})
 	return s
-}
-
-// frontier returns the entries that a lookup reads at a size, with a monitoring window of a week.
-func frontier(size kt.Size) (entries []kt.Position) {
-	for level := 19; level >= 0; level-- {
-		if end := size >> level << level; end > 0 && (len(entries) == 0 || entries[len(entries)-1] != end.Last()) {
-			entries = append(entries, end.Last())
-		}
-	}
-	return entries
 }
 
 // nineMonths returns the distinguished entries that a sleeper missed.

@@ -42,6 +42,16 @@ func (s *Single) fullest() (best part, most float64) {
 	return best, most
 }
 
+// LongestSweep returns the length of the longest hot file that SweepAll would replace. Only the writer may call it.
+func (s *Single) LongestSweep() (length int64) {
+	for shard := range s.partition.parts {
+		if shard.freshBytes() > 0 {
+			length = max(length, int64(len(shard.hotView())))
+		}
+	}
+	return length
+}
+
 // Crowding exceeds 1 if SweepDue would rewrite a shard for its fresh leaves. A read or an insertion goes through all
 // the fresh leaves of its page, so it slows in proportion.
 func (s *Single) Crowding() (most float64) {

@@ -46,7 +46,11 @@ func newTrails(bytes int64) trails {
 	return t
 }
 
+// slotOf returns nil if there is no cache. A nil slot has no trail, and wants none.
 func (t trails) slotOf(key *kt.SearchKey) *trailSlot {
+	if t == nil {
+		return nil
+	}
 	return &t[uint64(binary.BigEndian.Uint32(key[8:]))*uint64(len(t))>>32] // a key is random
 }
 
@@ -63,6 +67,9 @@ func (l *lines) wantTrail(s *trailSlot, key *kt.SearchKey, page pageState) bool 
 
 // has reports whether a key is in demand, so that the system's cache is likely to have its page.
 func (s *trailSlot) has(key *kt.SearchKey) bool {
+	if s == nil {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.key == keyStart(key)
@@ -81,6 +88,9 @@ func (s *trailSlot) find(key *kt.SearchKey, l *stamped.Leaf) bool {
 
 // recall sets t to a key's trail through its page, if it has that. If not, it may say that it wants it.
 func (s *trailSlot) recall(t *stamped.Trail, key *kt.SearchKey, page pageState) (recalled, wanted bool) {
+	if s == nil {
+		return false, false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.key != keyStart(key) {
