@@ -55,7 +55,7 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 			err = w.sweepAll(r.head.Size())
 		}
 		if w.closePartitions(); errors.Is(err, syscall.ENOSPC) {
-			err = r.needMoreRoom(w.changeBytes())
+			err = r.needMoreRoom(w.sweepBytes())
 		}
 		missing = append(missing, w.missing...)
 	}

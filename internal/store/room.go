@@ -28,14 +28,21 @@ type Room struct {
 	Needed int64 `json:"needed"`
 }
 
-// changeBytes estimates, for the writer, the disk that sweeping all changes would take. They take the most while
+// sweepBytes estimates, for the writer, the disk that sweeping all changes would take. They take the most while
 // they are in tails, and a shard that is being swept has two hot files.
-func (s *shelf) changeBytes() int64 {
+func (s *shelf) sweepBytes() int64 {
 	var tails, hot int64
 	for _, c := range s.partitions {
 		tails, hot = tails+c.unsaved.bytes, max(hot, c.tree.LongestSweep())
 	}
 	return tails + hot*int64(s.savers())
+}
+
+// changeBytes is sweepBytes, unless that is too much. The shards of a small store get no tails in a sweep, and their new
+// files take about as much as the old ones and the journal.
+func (s *Store) changeBytes() int64 {
+	anew := s.fileBytes() + s.journal.DiskBytes()
+	return min(s.sweepBytes(), anew+anew/8)
 }
 
 // usage is what a store takes of its disk.

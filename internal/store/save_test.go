@@ -175,11 +175,14 @@ func TestSavesSurviveAFailureOfEachOperation(t *testing.T) {
 func TestAFileOfAnotherCopyIsDamage(t *testing.T) {
 	m, config, files, size := mature(t)
 	other := sim.NewDisk(1)
-	m.build(t, other, config, size-3)
+	m.build(t, other, config, size)
 	theirs := other.Snapshot()
 	for _, format := range []string{"KFTRMAN", "KFTRHOT", "KFTRTAI", "KFFRHOT", "KFFRTAI", "KFFRVER"} {
 		mixed := maps.Clone(files)
 		mixed[fileOf(files, 0, format)] = theirs[fileOf(theirs, 0, format)]
+		if name := fileOf(files, 0, format); bytes.HasPrefix(mixed[name], files[name]) { // the same records, and then more
+			continue
+		}
 		s, err := Open(host.OS{}, diskOf(mixed), config)
 		if err == nil {
 			err = errors.Join(m.compare(t, s, 1), s.Close())

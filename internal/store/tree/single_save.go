@@ -18,7 +18,7 @@ type Sweep int
 const (
 	// SweepDue rewrites the shards that are crowded, that have erased or withheld values, or whose table is due.
 	SweepDue Sweep = iota
-	// SweepFullest also rewrites the shard that frees the most heap for each byte written.
+	// SweepFullest also rewrites the shard that frees the most heap for each byte written, and any whose heap has outgrown its hot file.
 	SweepFullest
 	// SweepAll also rewrites every shard with anything in the heap.
 	SweepAll
@@ -97,7 +97,8 @@ func (s *Single) Draft(entries []kt.Position, note []byte, sweep Sweep) (*Draft,
 	}
 	fullest, _ := s.fullest()
 	for shard := range s.partition.parts {
-		if s.isUnsaved() || s.isDue(shard, d.horizon.size()) || sweep == SweepFullest && shard == fullest || sweep == SweepAll && shard.freshBytes() > 0 {
+		full := shard == fullest || shard.freshBytes() > int64(len(shard.hotView()))
+		if s.isUnsaved() || s.isDue(shard, d.horizon.size()) || sweep == SweepFullest && full || sweep == SweepAll && shard.freshBytes() > 0 {
 			d.swept = append(d.swept, shard)
 		}
 	}
