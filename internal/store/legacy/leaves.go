@@ -1,0 +1,139 @@
+package legacy
+
+// A subtree of up to bucketSize leaves is stored as a bucket, and a larger one as a fork. A delta has the
+// nodes that changed, and refers to the others in the layers below.
+//
+//	bucket   leaves in order of key, checksum
+//	patch    the ref of a bucket in a lower layer, further leaves in order of key, checksum
+//	fork     left edge, right edge, left spans, right spans, checksum
+//	leaf     key, commitment, the entry that added it
+//	edge     ref, count, two entries, number of spans (3 bytes), leaves in the patch or zero (1)
+//	span     two entries, hash
+//
+// Other numbers take four bytes, little-endian. A record's ref seeds its checksum.
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	bucketSize = 8
+	leafSize   = 68
+	edgeSize   = 20
+	spanSize   = 40
+	refSize    = 4
+	keyBits    = 8 * len(kt.SearchKey{})
+)
+
+// edge leads to a subtree.
+type edge []byte
+
+func (e edge) ref() uint32    { return le.Uint32(e) }
+func (e edge) count() int     { return int(le.Uint32(e[4:])) }
+func (e edge) spanBytes() int { return int(le.Uint32(e[16:])%(1<<24)) * spanSize }
+func (e edge) patched() int   { return int(e[edgeSize-1]) }
+
+// root must run under checked.Catch.
+func (p *Partition) root() edge {
+	if len(p.layers) == 0 {
+		return make(edge, edgeSize)
+	}
+	return checked.Cut(p.layers[len(p.layers)-1].root, 0, edgeSize)
+}
+
+// Leaves returns how many the partition has.
+func (p *Partition) Leaves() (count int, err error) {
+	err = guard(func() error { count = p.root().count(); return nil })
+	return count, err
+}
+
+// LeafSource returns a function that appends, in order of key, the leaves under the partition's root or a node below it.
+// Nodes are numbered as an epoch.Top's are. The leaves hold until the next call.
+func (p *Partition) LeafSource() func(to stamped.Leaves, node int) (stamped.Leaves, error) {
+	var leaves []stamped.Leaf
+	return func(to stamped.Leaves, node int) (stamped.Leaves, error) {
+		err := guard(func() error { leaves = p.under(leaves[:0], node); return nil })
+		for i := range leaves {
+			to = append(to, &leaves[i])
+		}
+		return to, err
+	}
+}
+
+// under fills an empty list with the leaves under a node.
+func (p *Partition) under(leaves []stamped.Leaf, node int) []stamped.Leaf {
+	e, depth, wanted := p.root(), int(p.bits), bits.Len(uint(node))-1
+	side := func() int { return node >> (wanted - depth - 1) & 1 }
+	for ; depth < wanted && e.count() > bucketSize; depth++ {
+		e = p.children(e)[side()]
+	}
+	for leaves = p.appendLeaves(leaves, e, depth); depth < wanted; depth++ { // the node is part of a bucket
+		leaves = slices.DeleteFunc(leaves, func(l stamped.Leaf) bool { return l.Key.Bit(depth) != side() })
+	}
+	return leaves
+}
+
+func (p *Partition) appendLeaves(to []stamped.Leaf, e edge, depth int) []stamped.Leaf {
+	checked.Require(depth <= keyBits, "two leaves have one key")
+	switch {
+	case e.count() > bucketSize:
+		children := p.children(e)
+		return p.appendLeaves(p.appendLeaves(to, children[0], depth+1), children[1], depth+1)
+	case e.count() == 0:
+		return to
+	case e.patched() == 0:
+		return appendBucket(to, p.record(e.ref(), e.count()*leafSize))
+	}
+	patch, first := p.record(e.ref(), refSize+e.patched()*leafSize), len(to)
+	to = appendBucket(appendBucket(to, patch[refSize:]), p.record(le.Uint32(patch), (e.count()-e.patched())*leafSize))
+	slices.SortFunc(to[first:], func(a, b stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	return to
+}
+
+func appendBucket(to []stamped.Leaf, bucket []byte) []stamped.Leaf {
+	for l := range slices.Chunk(bucket, leafSize) {
+		to = append(to, stamped.Leaf{Leaf: kt.Leaf{Key: kt.SearchKey(l), Commitment: kt.Hash(l[32:])}, Added: le.Uint32(l[64:])})
+	}
+	return to
+}
+
+func (p *Partition) children(fork edge) [2]edge {
+	unverified := checked.Cut(p.from(fork.ref()), 0, 2*edgeSize)
+	record := p.record(fork.ref(), 2*edgeSize+edge(unverified).spanBytes()+edge(unverified[edgeSize:]).spanBytes())
+	return [2]edge{record[:edgeSize], record[edgeSize : 2*edgeSize]}
+}
+
+// record returns the verified record, of some length, that a ref leads to.
+func (p *Partition) record(ref uint32, length int) []byte {
+	return checked.Open(checked.Cut(p.from(ref), 0, length+checked.Overhead), checked.Tag(ref))
+}
+
+// from returns the bytes from a record's start on, or nothing if there is no such place.
+//
+// Each layer has a lower and an upper section of nodes. A ref starts with the bit 0 for the base, or the bits 11 for
+// the deltas, whose sections count as if they lay end to end. The next bit is 1 for an upper section, and the rest is
+// the offset in units of four bytes.
+func (p *Partition) from(ref uint32) []byte {
+	layers, offsetBits := p.layers[:1], 30
+	if ref>>31 == 1 {
+		layers, offsetBits = p.layers[1:], 29
+	}
+	at := 4 * int(ref%(1<<offsetBits))
+	for _, l := range layers {
+		section := checked.Cut(l.mapped, l.tree.lower, l.tree.upper)
+		if ref>>offsetBits&1 == 1 {
+			section = checked.Cut(l.mapped, l.tree.upper, l.tree.end)
+		}
+		if at < len(section) {
+			return section[at:]
+		}
+		at -= len(section)
+	}
+	return nil
+}
