@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
@@ -21,6 +22,7 @@ type content struct {
 	bits      epoch.Bits
 	partition epoch.Partition
 	tree      *tree.Single
+	scratch   *host.Scratch // has the files, if they were converted only to be read
 
 	// The rest is the writer's.
 	root    epoch.Root
@@ -99,8 +101,12 @@ func (c *content) loadState() (err error) {
 	return err
 }
 
-// close leaves the files open for reads that are under way.
-func (c *content) close() { c.tree.Close() }
+// close leaves the files open for reads that are under way, unless they are scratch files.
+func (c *content) close() {
+	if c.tree.Close(); c.scratch != nil {
+		c.scratch.Close()
+	}
+}
 
 // blame names the partition in a report of damage, unless the tree has done so.
 func (c *content) blame(err *error) {

@@ -69,3 +69,13 @@ func (d Donors) CopyLog(ctx context.Context, donor string, from, size kt.Size, a
 	}
 	return nil
 }
+
+// pin has a donor keep its journal until ctx ends, and for a while after.
+func (d Donors) pin(ctx context.Context, donor string) {
+	d.Host.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = offerCall.Call(ctx, d.Net, donor, &rpc.None{}, cloneLimit) // the next round tries again
+			_ = host.Sleep(ctx, d.Host, keepForClone/4)                       // the loop sees ctx end
+		}
+	})
+}

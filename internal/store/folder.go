@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/legacy"
 	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/store/tree"
 )
@@ -16,8 +18,9 @@ import (
 // The manifest makes a folder a store. Without it the other files are an unfinished copy.
 const (
 	manifestFile                  = "store"
-	manifestFormat checked.Format = "KFSTORE\x01"
-	basePrefix                    = "partition-"
+	manifestFormat checked.Format = "KFSTORE\x02"
+	// earlierManifestFormat is that of releases up to 0.5.0. It has the same fields, and says that no partition has been converted.
+	earlierManifestFormat checked.Format = "KFSTORE\x01"
 )
 
 // LogFile is the name of the log tree's file.
@@ -26,9 +29,9 @@ const LogFile = logfile.Name
 // PartitionFile returns the name of a partition's manifest, which lists its other files.
 func PartitionFile(p epoch.Partition) string { return tree.ManifestName(p) }
 
-// PartitionFiles picks a partition's finished files from a list that is in order.
-func PartitionFiles(p epoch.Partition, names []string) (files []string) {
-	manifest := PartitionFile(p)
+// PartitionFiles picks a partition's finished files, of this release or an earlier one, from a list that is in order.
+func PartitionFiles(p epoch.Partition, names []string) []string {
+	files, manifest := legacy.Files(p, names), PartitionFile(p)
 	first, _ := slices.BinarySearch(names, manifest)
 	for _, name := range names[first:] {
 		if !strings.HasPrefix(name, manifest) {
@@ -46,7 +49,7 @@ func ownFiles(disk host.Disk) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool {
 		name = strings.TrimSuffix(strings.TrimSuffix(name, stagedSuffix), checked.Unfinished)
 		_, ofTree := tree.PartitionOf(name)
-		return !ofTree && name != manifestFile && name != LogFile && !strings.HasPrefix(name, basePrefix) && !journal.IsSegment(name)
+		return !ofTree && name != manifestFile && name != LogFile && !isLegacy(name) && !journal.IsSegment(name)
 	}), err
 }
 
@@ -70,17 +73,28 @@ func writeManifest(disk host.Disk, c Config) error {
 	})
 }
 
-func readManifest(disk host.Disk) (m manifest, err error) {
+func readManifest(disk host.Disk) (manifest, error) {
+	m, _, err := readAnyManifest(disk)
+	return m, err
+}
+
+// readAnyManifest also reports whether the manifest is sound and an earlier release's.
+func readAnyManifest(disk host.Disk) (m manifest, earlier bool, err error) {
 	file, err := disk.Open(manifestFile)
 	if err != nil {
-		return m, err
+		return m, false, err
 	}
 	defer file.Close()
 	data, err := checked.ReadAll(file, manifestFile)
 	if err != nil {
-		return m, err
+		return m, false, err
 	}
-	return m, parsePiece(manifestFile, manifestFormat, data, &m)
+	format := manifestFormat
+	if bytes.HasPrefix(data, []byte(earlierManifestFormat)) {
+		format = earlierManifestFormat
+	}
+	err = parsePiece(manifestFile, format, data, &m)
+	return m, err == nil && format == earlierManifestFormat, err
 }
 
 // parsePiece reads a checksummed message that starts with its file's format.

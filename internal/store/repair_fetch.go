@@ -91,16 +91,16 @@ func (r *repair) fetchAll(ctx context.Context, missing []epoch.Partition) error 
 }
 
 // planRoom returns how many partitions may be copied at once. Each needs room for the donor's files and,
-// if it replaces some, for the sweeps that bring it to the head.
+// if it replaces some, for the sweeps that bring it to the head. One that must be converted is there in both forms for a time.
 func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors []string) (workers int, err error) {
 	names, err := ownFiles(r.disk)
 	if err != nil {
 		return 0, err
 	}
-	theirs, own := make([]int64, len(missing)), make([]int64, len(missing))
+	theirs, own, converts := make([]int64, len(missing)), make([]int64, len(missing)), make([]bool, len(missing))
 	err = host.Each(r.host, len(missing), r.config.Workers+1, func(i int) (err error) {
 		if own[i], err = lengthOf(r.disk, PartitionFiles(missing[i], names)); err == nil {
-			theirs[i], err = r.lengthAt(ctx, donors[i], missing[i])
+			theirs[i], converts[i], err = r.lengthAt(ctx, donors[i], missing[i])
 		}
 		return err
 	})
@@ -111,6 +111,9 @@ func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors
 	for i := range missing {
 		if growth += max(theirs[i]-own[i], 0); own[i] > 0 {
 			passing = max(passing, theirs[i]+own[i])
+		}
+		if converts[i] {
+			growth, passing = growth+partitionOverhead, max(passing, roomToConvert(theirs[i])+own[i])
 		}
 	}
 	if err := r.needRoom(growth + passing); err != nil {
@@ -136,17 +139,18 @@ func lengthOf(disk host.Disk, names []string) (total int64, err error) {
 	return total, nil
 }
 
-// lengthAt returns the length of a partition's files at a donor.
-func (r *repair) lengthAt(ctx context.Context, donor string, p epoch.Partition) (int64, error) {
+// lengthAt returns the length of a partition's files at a donor, and whether they must be converted.
+func (r *repair) lengthAt(ctx context.Context, donor string, p epoch.Partition) (_ int64, converts bool, _ error) {
 	switch length, err := CallDonor(ctx, r.donors, lengthCall, donor, &p); {
 	case err == nil:
-		return *length, nil
+		return *length, false, nil
 	case lengthCall.Unknown(err):
-		return r.oldLengthAt(ctx, donor, p)
+		total, err := r.oldLengthAt(ctx, donor, p)
+		return total, true, err
 	case rpc.Answered(err): // its files are damaged, as the copy will find
-		return 0, nil
+		return 0, false, nil
 	default:
-		return 0, err
+		return 0, false, err
 	}
 }
 
@@ -156,12 +160,7 @@ func (r *repair) pin(ctx context.Context, donor string) {
 		return
 	}
 	r.pinned = append(r.pinned, donor)
-	r.host.Go(func() {
-		for ctx.Err() == nil {
-			_, _ = offerCall.Call(ctx, r.Net, donor, &rpc.None{}, cloneLimit) // the next round tries again
-			_ = host.Sleep(ctx, r.host, keepForClone/4)                       // the loop sees ctx end
-		}
-	})
+	r.donors.pin(ctx, donor)
 }
 
 // fetch copies a partition to the stage, verifies it, and puts it in place if it is no step back.

@@ -160,6 +160,9 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 // live opens the store and works with it until it can go no further.
 func (f *Follower) live(ctx context.Context) (err error) {
 	f.update(func(s *protocol.ReplicaState) { s.Phase = protocol.Opening })
+	if err := f.convert(ctx); err != nil {
+		return err
+	}
 	held := f.Place().Self.Partitions
 	st, err := f.options.Storage.Open()
 	if err != nil {

@@ -3,7 +3,6 @@ package legacy
 import (
 	"encoding/binary"
 
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/vrf"
@@ -31,9 +30,9 @@ func (c *cursor) number() int {
 }
 
 // value reads an opening, and takes the rest as its value.
-func (c *cursor) value() epoch.OpenedValue {
+func (c *cursor) value() (kt.Opening, []byte) {
 	opening := kt.Opening(c.take(len(kt.Opening{})))
-	return epoch.OpenedValue{Opening: opening, Value: c.take(len(*c))}
+	return opening, c.take(len(*c))
 }
 
 // step reads a search key if the piece has one, and then a proof.

@@ -48,7 +48,7 @@ func (r *Labels) addFirstFormat(l *layer, i int) {
 			r.found[number] |= commitmentPart
 		}
 		if len(piece) > 0 {
-			v.OpenedValue = piece.value()
+			v.Opening, v.Value = piece.value()
 			r.found[number] |= valuePart
 		}
 	}

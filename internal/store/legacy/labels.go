@@ -20,6 +20,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -38,32 +39,11 @@ const (
 	valuePart                  // the opening and the value, to the end; left out once erased
 )
 
-// Label is all that a partition has of one label.
-type Label struct {
-	Hash       epoch.LabelHash
-	Label      []byte
-	Erased     kt.Version // an epoch has erased the versions below it
-	Tombstoned bool
-	Published  epoch.Publication
-	// PublishedAt is the first size that shows the publication.
-	PublishedAt kt.Size
-	Versions    []Version
-	// Steps has the VRF evaluations that writes have brought, in order of version. The last few are for the ladder alone.
-	Steps []kt.Step
-}
-
-// Version is one version of a label. It has no value if that was erased, by an epoch or after the seal.
-type Version struct {
-	Position   kt.Position
-	Commitment kt.Hash
-	epoch.OpenedValue
-}
-
 // Labels reads a partition's labels in order of hash.
 type Labels struct {
 	partition *Partition
 	next      [MostLayers]int // in each layer's index
-	label     Label
+	label     record.Whole
 	found     []byte // the parts that each of the label's versions has so far
 }
 
@@ -71,12 +51,12 @@ type Labels struct {
 func (p *Partition) Labels() *Labels { return &Labels{partition: p} }
 
 // Next returns the next label, or nil after the last. The label holds until the next call.
-func (r *Labels) Next() (label *Label, err error) {
+func (r *Labels) Next() (label *record.Whole, err error) {
 	err = guard(func() error { label = r.read(); return nil })
 	return label, err
 }
 
-func (r *Labels) read() *Label {
+func (r *Labels) read() *record.Whole {
 	var holders []*layer
 	var least epoch.LabelHash
 	for _, l := range r.partition.layers {
@@ -92,7 +72,7 @@ func (r *Labels) read() *Label {
 	if len(holders) == 0 {
 		return nil
 	}
-	r.label, r.found = Label{Hash: least, Versions: r.label.Versions[:0], Steps: r.label.Steps[:0]}, r.found[:0]
+	r.label, r.found = record.Whole{Hash: least, Versions: r.label.Versions[:0], Steps: r.label.Steps[:0]}, r.found[:0]
 	for _, l := range holders {
 		if l.format == firstBaseFormat {
 			r.addFirstFormat(l, r.next[l.depth])
@@ -168,9 +148,10 @@ func (r *Labels) readSummary(front *cursor) {
 
 // grow gives the label so many versions.
 func (r *Labels) grow(count int) {
+	r.label.Count = kt.Version(count)
 	more := count - len(r.found)
 	checked.Require(count > 0 && more >= 0, "a label has lost versions")
-	r.label.Versions, r.found = append(r.label.Versions, make([]Version, more)...), append(r.found, make([]byte, more)...)
+	r.label.Versions, r.found = append(r.label.Versions, make([]record.Version, more)...), append(r.found, make([]byte, more)...)
 }
 
 // addPast adds the pieces of the versions from first up to the one before last.
@@ -202,7 +183,7 @@ func (r *Labels) addPiece(v kt.Version, piece cursor) {
 		r.label.Steps = append(r.label.Steps, piece.step(v, parts&keyPart != 0))
 	}
 	if parts&valuePart != 0 {
-		r.label.Versions[v].OpenedValue = piece.value()
+		r.label.Versions[v].Opening, r.label.Versions[v].Value = piece.value()
 	}
 }
 
@@ -216,7 +197,7 @@ func (r *Labels) finish() {
 			v.Commitment = kt.Commit(v.Opening, l.Label, kt.Version(i), v.Value)
 		}
 		if kt.Version(i) < l.Erased {
-			v.OpenedValue = epoch.OpenedValue{}
+			v.Opening, v.Value = kt.Opening{}, nil
 		}
 	}
 	slices.SortFunc(l.Steps, func(a, b kt.Step) int { return int(a.Version) - int(b.Version) })

@@ -14,7 +14,6 @@ package legacy
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 
 	"keyferry.example/keyferry/internal/store/checked"
@@ -39,7 +38,7 @@ func (e edge) count() int     { return int(le.Uint32(e[4:])) }
 func (e edge) spanBytes() int { return int(le.Uint32(e[16:])%(1<<24)) * spanSize }
 func (e edge) patched() int   { return int(e[edgeSize-1]) }
 
-// root must run under checked.Catch.
+// root returns the edge in the top layer's footer, whose length Open has checked.
 func (p *Partition) root() edge {
 	if len(p.layers) == 0 {
 		return make(edge, edgeSize)
@@ -47,53 +46,49 @@ func (p *Partition) root() edge {
 	return checked.Cut(p.layers[len(p.layers)-1].root, 0, edgeSize)
 }
 
-// Leaves returns how many the partition has.
-func (p *Partition) Leaves() (count int, err error) {
-	err = guard(func() error { count = p.root().count(); return nil })
-	return count, err
+// Leaves reads a partition's leaves in order of key.
+type Leaves struct {
+	partition *Partition
+	subtrees  []edge         // that are yet to be read, with the next one last
+	bucket    []stamped.Leaf // what is left of the last one
+	room      [bucketSize]stamped.Leaf
 }
 
-// LeafSource returns a function that appends, in order of key, the leaves under the partition's root or a node below it.
-// Nodes are numbered as an epoch.Top's are. The leaves hold until the next call.
-func (p *Partition) LeafSource() func(to stamped.Leaves, node int) (stamped.Leaves, error) {
-	var leaves []stamped.Leaf
-	return func(to stamped.Leaves, node int) (stamped.Leaves, error) {
-		err := guard(func() error { leaves = p.under(leaves[:0], node); return nil })
-		for i := range leaves {
-			to = append(to, &leaves[i])
+// Leaves returns a reader that starts at the first leaf.
+func (p *Partition) Leaves() *Leaves { return &Leaves{partition: p, subtrees: []edge{p.root()}} }
+
+// Next returns the next leaf, or nil after the last. The leaf holds until the next call.
+func (r *Leaves) Next() (*stamped.Leaf, error) {
+	for len(r.bucket) == 0 {
+		if len(r.subtrees) == 0 {
+			return nil, nil
 		}
-		return to, err
+		if err := guard(r.descend); err != nil {
+			return nil, err
+		}
 	}
+	leaf := &r.bucket[0]
+	r.bucket = r.bucket[1:]
+	return leaf, nil
 }
 
-// under fills an empty list with the leaves under a node.
-func (p *Partition) under(leaves []stamped.Leaf, node int) []stamped.Leaf {
-	e, depth, wanted := p.root(), int(p.bits), bits.Len(uint(node))-1
-	side := func() int { return node >> (wanted - depth - 1) & 1 }
-	for ; depth < wanted && e.count() > bucketSize; depth++ {
-		e = p.children(e)[side()]
-	}
-	for leaves = p.appendLeaves(leaves, e, depth); depth < wanted; depth++ { // the node is part of a bucket
-		leaves = slices.DeleteFunc(leaves, func(l stamped.Leaf) bool { return l.Key.Bit(depth) != side() })
-	}
-	return leaves
-}
-
-func (p *Partition) appendLeaves(to []stamped.Leaf, e edge, depth int) []stamped.Leaf {
-	checked.Require(depth <= keyBits, "two leaves have one key")
+// descend replaces the next subtree by its children, or by its leaves if it is a bucket.
+func (r *Leaves) descend() error {
+	p, e := r.partition, r.subtrees[len(r.subtrees)-1]
+	r.subtrees = r.subtrees[:len(r.subtrees)-1]
 	switch {
 	case e.count() > bucketSize:
+		checked.Require(len(r.subtrees) < keyBits, "two leaves have one key")
 		children := p.children(e)
-		return p.appendLeaves(p.appendLeaves(to, children[0], depth+1), children[1], depth+1)
-	case e.count() == 0:
-		return to
-	case e.patched() == 0:
-		return appendBucket(to, p.record(e.ref(), e.count()*leafSize))
+		r.subtrees = append(r.subtrees, children[1], children[0])
+	case e.patched() > 0:
+		patch := p.record(e.ref(), refSize+e.patched()*leafSize)
+		r.bucket = appendBucket(appendBucket(r.room[:0], patch[refSize:]), p.record(le.Uint32(patch), (e.count()-e.patched())*leafSize))
+		slices.SortFunc(r.bucket, func(a, b stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	case e.count() > 0:
+		r.bucket = appendBucket(r.room[:0], p.record(e.ref(), e.count()*leafSize))
 	}
-	patch, first := p.record(e.ref(), refSize+e.patched()*leafSize), len(to)
-	to = appendBucket(appendBucket(to, patch[refSize:]), p.record(le.Uint32(patch), (e.count()-e.patched())*leafSize))
-	slices.SortFunc(to[first:], func(a, b stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-	return to
+	return nil
 }
 
 func appendBucket(to []stamped.Leaf, bucket []byte) []stamped.Leaf {

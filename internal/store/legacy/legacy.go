@@ -10,13 +10,16 @@ package legacy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
@@ -34,6 +37,7 @@ var (
 const (
 	// MostLayers is the most files that a partition has.
 	MostLayers  = 8
+	namePrefix  = "partition-"
 	trailerSize = 4 + checked.Overhead
 )
 
@@ -42,23 +46,29 @@ var le = binary.LittleEndian
 // File returns the name of a partition's layer that has so many below it.
 func File(p epoch.Partition, depth int) string {
 	if depth == 0 {
-		return fmt.Sprintf("partition-%04d", p)
+		return fmt.Sprintf("%s%04d", namePrefix, p)
 	}
 	return fmt.Sprintf("%s.%d", File(p, 0), depth)
 }
 
-// PartitionOf returns the partition whose layer, finished or not, has a name, if any has.
+// PartitionOf returns the partition whose layer has a name, if any has.
 func PartitionOf(name string) (p epoch.Partition, ok bool) {
-	stem, _, _ := strings.Cut(name, ".")
-	_, err := fmt.Sscanf(stem, "partition-%04d", &p)
-	return p, err == nil && stem == File(p, 0)
+	if !strings.HasPrefix(name, namePrefix) {
+		return 0, false
+	}
+	_, err := fmt.Sscanf(name, namePrefix+"%04d", &p)
+	for depth := range MostLayers {
+		ok = ok || name == File(p, depth)
+	}
+	return p, ok && err == nil
 }
 
-// Files picks a partition's layers, from the base up, out of some names.
+// Files picks a partition's layers, from the base up, from a list that is in order.
 func Files(p epoch.Partition, names []string) (files []string) {
-	for depth := range MostLayers {
-		if slices.Contains(names, File(p, depth)) {
-			files = append(files, File(p, depth))
+	base := File(p, 0)
+	for i, _ := slices.BinarySearch(names, base); i < len(names) && strings.HasPrefix(names[i], base); i++ {
+		if of, ok := PartitionOf(names[i]); ok && of == p {
+			files = append(files, names[i])
 		}
 	}
 	return files
@@ -68,6 +78,9 @@ func Files(p epoch.Partition, names []string) (files []string) {
 type Partition struct {
 	Size  kt.Size     // that the files are as of
 	State epoch.State // that the replica had then, and voted for
+
+	LeafCount  int
+	LabelBytes int64 // of the labels' records
 
 	bits   epoch.Bits
 	index  epoch.Partition
@@ -103,23 +116,29 @@ func (p *Partition) stack(disk host.Disk, l *layer) error {
 	}
 	checked.Require(l.bits == p.bits && l.partition == p.index, "it holds another partition")
 	checked.Require(l.depth == len(below) && (l.depth == 0 || l.below == below[len(below)-1].id), "it does not fit the file below it")
-	p.Size, p.State = l.id.size, l.state
+	checked.Require(l.id.size > 0, "it is as of no entry")
+	p.Size, p.State, p.LeafCount = l.id.size, l.state, p.root().count()
+	p.LabelBytes += int64(l.labels.index - cmp.Or(l.labels.pasts, l.labels.fronts))
 	return nil
 }
 
-// Bytes returns the length of the files together.
-func (p *Partition) Bytes() (total int64) {
+// Layers identifies the files that count, from the base up.
+func (p *Partition) Layers() (ids []LayerID) {
 	for _, l := range p.layers {
-		total += l.id.length
+		ids = append(ids, l.id)
 	}
-	return total
+	return ids
 }
 
-// Scrub verifies every byte of the files. It reads them in order, which also spares later reads their page faults.
-func (p *Partition) Scrub(pace checked.Pace) error {
+// Scrub verifies every byte of the files. Reading the leaves and the labels verifies only theirs.
+func (p *Partition) Scrub() error {
 	for _, l := range p.layers {
-		if err := checked.Scrub(l.file, l.name, l.id.length, pace); err != nil {
-			return err
+		err := guard(func() error {
+			checked.Require(crc32.Checksum(l.mapped[:len(l.mapped)-checked.Overhead], durable.Castagnoli) == l.id.sum, "wrong checksum")
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", l.name, err)
 		}
 	}
 	return nil
@@ -141,11 +160,18 @@ func guard(run func() error) (err error) {
 	return run()
 }
 
-// layerID tells one of a partition's layers from all others.
-type layerID struct {
+// LayerID tells one of a partition's layers from all others.
+type LayerID struct {
 	size   kt.Size
-	length int64
+	Length int64
 	sum    uint32 // of the whole file
+}
+
+// Code implements wire.Message.
+func (id *LayerID) Code(c *wire.Codec) {
+	wire.Uint(c, &id.size)
+	wire.Uint(c, &id.Length)
+	wire.Uint(c, &id.sum)
 }
 
 // layer is one open file.
@@ -155,7 +181,7 @@ type layer struct {
 	file   host.File
 	mapped []byte
 	format checked.Format
-	id     layerID
+	id     LayerID
 
 	// The rest is the footer. Each section of the file ends where the next starts.
 	bits      epoch.Bits
@@ -164,7 +190,7 @@ type layer struct {
 	tree      struct{ histories, directory, lower, upper, end int }
 	root      []byte // an edge, and hashes
 	labels    struct{ pasts, fronts, index, end int }
-	below     layerID
+	below     LayerID
 }
 
 // Code implements wire.Message, for the footer.
@@ -184,9 +210,7 @@ func (l *layer) Code(c *wire.Codec) {
 		wire.Uint(c, offset)
 	}
 	if l.depth > 0 {
-		wire.Uint(c, &l.below.size)
-		wire.Uint(c, &l.below.length)
-		wire.Uint(c, &l.below.sum)
+		l.below.Code(c)
 	}
 }
 
@@ -197,11 +221,11 @@ func (l *layer) open(disk host.Disk) error {
 		return err
 	}
 	l.file = file
-	if l.id.length, err = file.Size(); err != nil {
+	if l.id.Length, err = file.Size(); err != nil {
 		return err
 	}
-	checked.Require(l.id.length > trailerSize, "it is cut short")
-	if l.mapped, err = file.Map(int(l.id.length)); err != nil {
+	checked.Require(l.id.Length > trailerSize, "it is cut short")
+	if l.mapped, err = file.Map(int(l.id.Length)); err != nil {
 		return err
 	}
 	end := len(l.mapped) - trailerSize
