@@ -2,10 +2,10 @@
 //
 // A build has five steps, the same on one machine as on many:
 //
-//  1. Any machine proves a share of the labels, and sends each write and each leaf to the builder of
+//  1. Any machine proves a share of the labels, and sends each label and each leaf to the builder of
 //     its partition, which is one of the replicas that hold it.
-//  2. Each builder applies its partitions' epochs in order, notes every change of their roots, and
-//     starts sending the finished files to the other cells. So no work is done once for each cell.
+//  2. Each builder sorts those on its disk, writes its partitions' files from them, notes every change of their
+//     roots, and starts sending the files to the other cells. So no work is done once for each cell.
 //  3. Any machine joins those changes into the prefix roots of a run of entries, and sends the run
 //     to every replica, which appends it to its log tree.
 //  4. The last head is signed. Each replica checks its files against it, and each sequencer starts
@@ -49,7 +49,7 @@ type Options struct {
 	// Mirror, if set, is a second deployment with the same keys and other nodes' names, whose first log gets the
 	// same past. Its replicas build every tree, so that the others need only take the files.
 	Mirror *deploy.Folder
-	// Workers defaults to the number of cores. Each holds one partition in memory at a time.
+	// Workers defaults to the number of cores. Each holds one shard of a partition in memory at a time.
 	Workers int
 	// Progress may be nil. Only the machine of the first replica reports any.
 	Progress io.Writer
@@ -72,9 +72,6 @@ type build struct {
 // operator's folder, and returns its last head, or nil on a machine that has none of them. It fails
 // if a folder is in use or not empty. After any other failure it leaves this machine's folders
 // empty again.
-//
-// Replicas of one machine that hold the same partition share its file through a hard link, until
-// each replaces it at its first merge.
 func Build(ctx context.Context, folder *deploy.Folder, plan Plan, o Options) (head *epoch.Head, err error) {
 	b, err := newBuild(folder, plan, o)
 	if err != nil {

@@ -72,6 +72,7 @@ func TestABuildGivesTheRootsOfLiveEpochs(t *testing.T) {
 	for name, plan := range map[string]Plan{
 		"generated": smallPlan(),
 		"crowded":   Generated(population.Population{Seed: 4, Accounts: 60}, 5, someEnd),
+		"grown":     Generated(population.Population{Seed: 5, Accounts: 40, Grown: true}, 1200, someEnd),
 		"empty":     Recorded(nil, []time.Time{at(-2), at(-1)}),
 		"one leaf":  Recorded([]Update{{at(-2), []byte("a"), nil}}, []time.Time{at(-3), at(-1)}),
 	} {

@@ -80,30 +80,31 @@ type parcel struct {
 }
 
 type piece struct {
-	Partition epoch.Partition
-	Fragments []byte
+	Partition      epoch.Partition
+	Leaves, Labels []byte // frames
 }
 
 func (p *parcel) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Job)
 	wire.Slice(c, &p.Pieces, func(piece *piece, c *wire.Codec) {
 		wire.Uint(c, &piece.Partition)
-		c.Bytes(&piece.Fragments)
+		c.Bytes(&piece.Leaves)
+		c.Bytes(&piece.Labels)
 	})
 }
 
-// filePart is a stretch of a finished partition's file, for a replica that did not build it.
+// filePart is a stretch of one of a finished partition's files, for a replica that did not build it.
 type filePart struct {
-	Replica   string
-	Partition epoch.Partition
-	Offset    int64
-	Bytes     []byte
-	Last      bool
+	Replica string
+	Name    string
+	Offset  int64
+	Bytes   []byte
+	Last    bool
 }
 
 func (p *filePart) Code(c *wire.Codec) {
 	wire.String(c, &p.Replica)
-	wire.Uint(c, &p.Partition)
+	wire.String(c, &p.Name)
 	wire.Uint(c, &p.Offset)
 	c.Bytes(&p.Bytes)
 	c.Bool(&p.Last)

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -33,16 +34,20 @@ func (h *holder) copyFiles(ctx context.Context, built <-chan *partition) error {
 	})
 }
 
-// distribute gives a partition's file to each of its holders: by a link if it is on this machine.
+// distribute gives a partition's files to each of its other holders.
 func (h *holder) distribute(ctx context.Context, p *partition) error {
-	name := store.PartitionFile(p.number)
-	path := filepath.Join(string(p.folder), name)
-	return host.Each(host.OS{}, len(h.log.Cells), fanOut, func(i int) error {
-		switch n := h.log.Cells[i].Holder(p.number); {
+	names, err := p.folder.List()
+	if err != nil {
+		return err
+	}
+	files, cells := store.PartitionFiles(p.number, names), h.log.Cells
+	return host.Each(host.OS{}, len(files)*len(cells), fanOut, func(i int) error {
+		name, n := files[i/len(cells)], cells[i%len(cells)].Holder(p.number)
+		switch path := filepath.Join(string(p.folder), name); {
 		case !slices.Contains(h.replicas, n):
-			return h.sendFile(ctx, path, n, filePart{Replica: n.Name, Partition: p.number})
+			return h.sendFile(ctx, path, n, filePart{Replica: n.Name, Name: name})
 		case h.data(n) != string(p.folder):
-			return os.Link(path, filepath.Join(h.data(n), name))
+			return copyFile(path, filepath.Join(h.data(n), name))
 		}
 		return nil
 	})
@@ -74,10 +79,10 @@ func (h *holder) receiveFile(_ context.Context, part *filePart) (*rpc.None, erro
 // writePart needs no temporary name, because no node opens the folder until it is finished.
 func (h *holder) writePart(part *filePart) error {
 	i := slices.Index(layout.Names(h.replicas), part.Replica)
-	if i < 0 || !h.replicas[i].Partitions.Contains(part.Partition) {
-		return fmt.Errorf("%q does not hold partition %d here", part.Replica, part.Partition)
+	if p, ok := tree.PartitionOf(part.Name); !ok || i < 0 || !h.replicas[i].Partitions.Contains(p) {
+		return fmt.Errorf("%q has no place for %q here", part.Replica, part.Name)
 	}
-	file, err := os.OpenFile(filepath.Join(h.data(h.replicas[i]), store.PartitionFile(part.Partition)), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(h.data(h.replicas[i]), part.Name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

@@ -22,20 +22,33 @@ func (b *build) entriesOf(job int) (from, to kt.Position) {
 	return kt.Position(first), kt.Position(min(first+b.runLength(), b.Timeline.Size()))
 }
 
-// hashEntries works out one job's prefix roots, and sends them to every replica.
-func (b *build) hashEntries(ctx context.Context, job int) error {
-	from, to := b.entriesOf(job)
+// changesAtOnce bounds the changes of partitions' roots that a job has in memory. In a busy week, every entry changes every partition.
+const changesAtOnce = 1 << 21
+
+// prefixRoots works out those from one entry up to the one before another.
+func (b *build) prefixRoots(ctx context.Context, from, to kt.Position) ([]prefixRoot, error) {
 	changes := make([]rootChanges, len(b.shares))
-	if err := host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
+	err := host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
 		part, err := call(ctx, b.net, changesCall, b.shares[i].builder, &changesRequest{b.shares[i].partitions, from, to})
 		if err == nil {
 			changes[i] = *part
 		}
 		return err
-	}); err != nil {
-		return err
+	})
+	return replayTop(b.log.PartitionBits, slices.Concat(changes...)), err
+}
+
+// hashEntries works out one job's prefix roots, and sends them to every replica.
+func (b *build) hashEntries(ctx context.Context, job int) error {
+	run, replicas := &entryRun{Job: job}, b.log.Replicas()
+	step := kt.Position(changesAtOnce) >> b.log.PartitionBits
+	for from, end := b.entriesOf(job); from < end; from += step {
+		roots, err := b.prefixRoots(ctx, from, min(from+step, end))
+		if err != nil {
+			return err
+		}
+		run.Roots = append(run.Roots, roots...)
 	}
-	run, replicas := &entryRun{job, replayTop(b.log.PartitionBits, slices.Concat(changes...))}, b.log.Replicas()
 	return host.Each(host.OS{}, len(replicas), fanOut, func(i int) error {
 		_, err := call(ctx, b.net, appendCall, replicas[i], run)
 		return err

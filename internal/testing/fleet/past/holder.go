@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -70,7 +69,7 @@ func (h *holder) deliver(_ context.Context, q *parcel) (*rpc.None, error) {
 	for _, piece := range q.Pieces {
 		p, err := h.partition(piece.Partition)
 		if err == nil {
-			err = p.receive(q.Job, piece.Fragments)
+			err = p.receive(q.Job, &piece)
 		}
 		if err != nil {
 			return nil, h.fatal(err)
@@ -100,17 +99,13 @@ func (h *holder) append(ctx context.Context, run *entryRun) (*rpc.None, error) {
 
 // buildTrees builds each partition, reports its state, and queues it to be copied.
 func (h *holder) buildTrees(ctx context.Context, toCopy chan<- *partition) error {
-	// A full-size partition is a gigabyte of heap, so little garbage can be afforded beside it.
-	// The last one must be collected before the old percentage applies, or it sets the next goal.
-	defer debug.SetGCPercent(debug.SetGCPercent(40))
-	defer debug.FreeOSMemory()
 	numbers := slices.Sorted(maps.Keys(h.partitions))
 	return host.Each(host.OS{}, len(numbers), h.Workers, func(i int) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		p := h.partitions[numbers[i]]
-		state, err := p.apply()
+		state, err := p.write()
 		if err == nil {
 			toCopy <- p
 			_, err = call(ctx, h.net, builtCall, h.foremanNode(), &built{p.number, state})

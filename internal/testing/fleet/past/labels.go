@@ -2,18 +2,20 @@ package past
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// labelJobs cuts the labels into jobs that keep many cores evenly busy, and that take a second or
-// two and a few megabytes each at most.
+// labelJobs cuts the labels into jobs that keep many cores evenly busy. At 50 versions a label,
+// a job takes about five seconds and 40 MB.
 func (b *build) labelJobs() int {
 	const fewestJobs, mostLabels = 1024, 2048
 	return min(b.Labels, max(fewestJobs, b.Labels/mostLabels))
@@ -22,23 +24,26 @@ func (b *build) labelJobs() int {
 // proveLabels does one job's cryptography, and delivers the result to the builders.
 // A job takes labels at a stride, which spreads a run of long histories over all jobs.
 func (b *build) proveLabels(ctx context.Context, job int) error {
-	pieces := make([][]byte, b.log.PartitionBits.All().Len())
-	var drafts []timedDraft
+	var (
+		pieces   = make([]piece, b.log.PartitionBits.All().Len())
+		labels   []labelItem
+		versions int
+	)
 	for i := job; i < b.Labels; i += b.labelJobs() {
 		history := b.History(i)
 		if err := history.check(b.Timeline); err != nil {
 			return fmt.Errorf("label number %d: %w", i, err)
 		}
-		drafts = b.appendDrafts(drafts, &history)
-		if len(drafts) >= draftsAtOnce {
-			b.prove(drafts, pieces)
-			drafts = drafts[:0]
+		labels, versions = append(labels, b.draft(&history)), versions+len(history.Versions)
+		if versions >= versionsAtOnce {
+			b.prove(labels, pieces)
+			labels, versions = labels[:0], 0
 		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
-	b.prove(drafts, pieces)
+	b.prove(labels, pieces)
 	if job == 0 {
 		if err := b.proveIntroduction(pieces); err != nil {
 			return err
@@ -47,81 +52,61 @@ func (b *build) proveLabels(ctx context.Context, job int) error {
 	return host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
 		q := &parcel{Job: job}
 		for _, p := range b.shares[i].partitions {
-			q.Pieces = append(q.Pieces, piece{p, pieces[p]})
+			q.Pieces = append(q.Pieces, piece{p, pieces[p].Leaves, pieces[p].Labels})
 		}
 		_, err := call(ctx, b.net, deliverCall, b.shares[i].builder, q)
 		return err
 	})
 }
 
-// draftsAtOnce is enough that few of the vector code's batches are left part empty.
-const draftsAtOnce = 256
+// versionsAtOnce is enough that few of the vector code's batches are left part empty.
+const versionsAtOnce = 256
 
-type timedDraft struct {
-	write.Draft
-	entry kt.Position
+// draft returns a label with each version's entry and stored value.
+func (b *build) draft(h *History) labelItem {
+	l := labelItem{Label: h.Label, Versions: make([]record.Version, len(h.Versions))}
+	for i, v := range h.Versions {
+		value := chain.Value{Kind: chain.KindUser, Bytes: v.Value}
+		l.Versions[i] = record.Version{Position: EntryAt(b.Timeline, v.Time), Value: value.Encode()}
+	}
+	return l
 }
 
-// appendDrafts drafts the writes that a live replica would have made: one for each entry that has any
-// of the label's versions.
-func (b *build) appendDrafts(drafts []timedDraft, h *History) []timedDraft {
-	for next := 0; next < len(h.Versions); {
-		entry := EntryAt(b.Timeline, h.Versions[next].Time)
-		draft := write.Draft{Kind: epoch.Value, Label: h.Label, First: kt.Version(next)}
-		for ; next < len(h.Versions) && h.Versions[next].Time <= b.Timeline.Timestamp(entry); next++ {
-			value := chain.Value{Kind: chain.KindUser, Bytes: h.Versions[next].Value}
-			draft.Values = append(draft.Values, write.Open(value.Encode())...)
-		}
-		drafts = append(drafts, timedDraft{draft, entry})
+// prove completes some drafts. It adds each to its partition's piece, and each of its leaves to the piece of its key.
+//
+// A rung stays on a label's ladder until the versions reach it. So live writes, however they divide
+// the versions, bring just the VRF evaluations that one write of them all would.
+func (b *build) prove(labels []labelItem, pieces []piece) {
+	growths, bits := make([]write.Growth, len(labels)), b.log.PartitionBits
+	for i := range labels {
+		growths[i] = write.Growth{Label: labels[i].Label, Adding: len(labels[i].Versions)}
 	}
-	return drafts
-}
-
-// prove makes the writes for the drafts of whole histories.
-func (b *build) prove(drafts []timedDraft, pieces [][]byte) {
-	growths := make([]write.Growth, len(drafts))
-	for i := range drafts {
-		growths[i] = drafts[i].Growth(nil)
-	}
-	var steps map[kt.Version]kt.Step // of one label
-	stored := func(v kt.Version) (kt.Step, bool) {
-		step, ok := steps[v]
-		return step, ok
-	}
-	for i, ready := range b.preparer.Steps(growths, nil) {
-		if drafts[i].First == 0 {
-			steps = map[kt.Version]kt.Step{}
+	var leaf leafItem
+	for i, steps := range b.preparer.Steps(growths, nil) {
+		l := &labels[i]
+		l.Hash, l.Count, l.Steps = b.preparer.Placement.Hash(l.Label), kt.Version(len(l.Versions)), steps
+		for number := range l.Count {
+			v := &l.Versions[number]
+			rand.Read(v.Opening[:])
+			v.Commitment = kt.Commit(v.Opening, l.Label, number, v.Value)
+			leaf = leafItem{Leaf: kt.Leaf{Key: steps[number].Key, Commitment: v.Commitment}, Added: stamped.Stamp(v.Position)}
+			to := &pieces[bits.OfKey(&leaf.Key)]
+			to.Leaves = appendFrame(to.Leaves, &leaf)
 		}
-		w := b.preparer.Prepare(drafts[i].Draft, stored, ready...)
-		for _, step := range w.Steps {
-			steps[step.Version] = step
-		}
-		scatter(b.log.PartitionBits, drafts[i].entry, &w, pieces)
+		to := &pieces[bits.OfLabel(l.Hash)]
+		to.Labels = appendFrame(to.Labels, l)
 	}
 }
 
-// proveIntroduction makes the write by which the operator would have named the successor.
-func (b *build) proveIntroduction(pieces [][]byte) error {
+// proveIntroduction adds the label by which the operator would have named the successor.
+func (b *build) proveIntroduction(pieces []piece) error {
 	logs := b.folder.Layout().Logs
 	if b.Introduced == 0 || len(logs) == 1 {
 		return nil
 	}
 	item, err := move.Introduction(logs[0], logs[1])
-	if err != nil {
-		return err
+	if err == nil {
+		b.prove([]labelItem{{Label: item.Label, Versions: []record.Version{{Position: EntryAt(b.Timeline, b.Introduced), Value: item.Value}}}}, pieces)
 	}
-	draft := write.Draft{Kind: epoch.Reserved, Label: item.Label, Values: write.Open(item.Value)}
-	w := b.preparer.Prepare(draft, func(kt.Version) (kt.Step, bool) { return kt.Step{}, false })
-	scatter(b.log.PartitionBits, EntryAt(b.Timeline, b.Introduced), &w, pieces)
-	return nil
-}
-
-// scatter adds a write to its label's partition, and each of its leaves to the partition of its key.
-func scatter(bits epoch.Bits, entry kt.Position, w *epoch.Write, pieces [][]byte) {
-	p := bits.OfLabel(w.Hash)
-	pieces[p] = appendFragment(pieces[p], entry, &epoch.Slice{Writes: []epoch.Write{*w}})
-	for i := range w.Leaves {
-		p := bits.OfKey(&w.Leaves[i].Key)
-		pieces[p] = appendFragment(pieces[p], entry, &epoch.Slice{Leaves: w.Leaves[i : i+1]})
-	}
+	return err
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// stallLimit is how long the build may finish nothing before a machine is taken to be lost.
-	stallLimit     = 5 * time.Minute
+	stallLimit     = 15 * time.Minute
 	progressPeriod = 5 * time.Second
 )
 

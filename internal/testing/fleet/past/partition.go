@@ -1,10 +1,12 @@
 package past
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/big"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -12,42 +14,50 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
-// partition collects one partition's fragments on disk, turns them into the store's file, and then
+// partition collects one partition's leaves and labels on disk, turns them into the store's files, and then
 // keeps the changes of its root.
 type partition struct {
 	*build
 	number epoch.Partition
 	folder host.Dir // the builder's
 
-	mu        sync.Mutex
-	received  []bool // by job
-	fragments scratchFile
-	changes   scratchFile // of changeSize bytes each, in order of position
+	mu             sync.Mutex
+	received       []bool // by job
+	leaves, labels *sorter
+	changes        scratchFile // of changeSize bytes each, in order of position
 }
 
 // changeSize is a position, a population and a hash.
 const changeSize = 8 + 1 + len(kt.Hash{})
 
+// labelsPerFile makes a sorter's file about 40 MB, at 50 versions a label.
+const labelsPerFile = 2500
+
 func newPartition(b *build, p epoch.Partition, folder host.Dir) *partition {
+	bits := b.log.PartitionBits
+	files := b.Labels >> bits / labelsPerFile
 	return &partition{
 		build: b, number: p, folder: folder, received: make([]bool, b.labelJobs()),
-		fragments: scratchFile{dir: folder, name: fmt.Sprint("fragments-", p)},
-		changes:   scratchFile{dir: folder, name: fmt.Sprint("changes-", p)},
+		leaves: newSorter(folder, fmt.Sprint("leaves-", p), bits, files), labels: newSorter(folder, fmt.Sprint("labels-", p), bits, files),
+		changes: scratchFile{dir: folder, name: fmt.Sprint("changes-", p)},
 	}
 }
 
 func (p *partition) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.fragments.close()
+	p.leaves.close()
+	p.labels.close()
 	p.changes.close()
 }
 
 // receive keeps what a job adds to the partition, unless it has that already.
-func (p *partition) receive(job int, piece []byte) error {
+func (p *partition) receive(job int, piece *piece) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if job >= len(p.received) {
@@ -57,39 +67,67 @@ func (p *partition) receive(job int, piece []byte) error {
 		return nil
 	}
 	p.received[job] = true
-	_, err := p.fragments.Write(piece)
-	return err
+	return errors.Join(p.leaves.add(piece.Leaves), p.labels.add(piece.Labels))
 }
 
-// apply runs the partition's epochs through the store's own code, and writes the file.
-func (p *partition) apply() (epoch.State, error) {
+// write makes the store's files.
+func (p *partition) write() (epoch.State, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if job := slices.Index(p.received, false); job >= 0 {
 		return epoch.State{}, fmt.Errorf("partition %d lacks job %d: do two machines claim the same replica?", p.number, job)
 	}
-	builder := store.NewPartitionBuilder(p.log.PartitionBits, p.number)
-	if err := p.replay(builder); err != nil {
-		return epoch.State{}, fmt.Errorf("partition %d: %w", p.number, err)
+	if p.leaves.items+p.labels.items == 0 { // it needs no files
+		return epoch.State{}, nil
 	}
-	p.fragments.close() // first, so that the disk never holds both forms
-	return builder.Finish(p.folder, p.Timeline.Size())
+	var changed big.Int // has a bit for each entry that adds a leaf
+	state, err := store.WritePartition(p.folder, p.log.PartitionBits, p.number, p.source(&changed))
+	if err == nil {
+		err = p.keepChanges(&changed)
+	}
+	if err != nil {
+		return state, fmt.Errorf("partition %d: %w", p.number, err)
+	}
+	return state, nil
 }
 
-func (p *partition) replay(builder *store.PartitionBuilder) error {
-	if err := p.fragments.mapWhole(); err != nil {
-		return err
+func (p *partition) source(changed *big.Int) store.PartitionSource {
+	var (
+		leaf  leafItem
+		label labelItem
+	)
+	return store.PartitionSource{
+		Size: p.Timeline.Size(), Leaves: p.leaves.items, Labels: p.labels.items, Versions: p.leaves.items, ValueBytes: int64(p.labels.bytes / 2),
+		NextLeaf: func() (*stamped.Leaf, error) {
+			if more, err := p.leaves.next(&leaf); err != nil || !more {
+				return nil, err
+			}
+			changed.SetBit(changed, int(leaf.Added), 1)
+			return (*stamped.Leaf)(&leaf), nil
+		},
+		NextLabel: func() (*record.Whole, error) {
+			if more, err := p.labels.next(&label); err != nil || !more {
+				return nil, err
+			}
+			return (*record.Whole)(&label), nil
+		},
 	}
-	out := bufio.NewWriterSize(&p.changes, 1<<16)
-	err := eachSlice(p.fragments.view, func(entry kt.Position, slice *epoch.Slice) error {
-		root, err := builder.Add(entry, slice)
-		if err == nil && len(slice.Leaves) > 0 {
-			change := append(binary.BigEndian.AppendUint64(out.AvailableBuffer(), uint64(entry)), root.Population)
-			_, err = out.Write(append(change, root.Hash[:]...))
+}
+
+// keepChanges reads the root, at each entry that has changed it, from the finished files.
+func (p *partition) keepChanges(changed *big.Int) (err error) {
+	var entries []kt.Position
+	for i, word := range changed.Bits() {
+		for ; word != 0; word &= word - 1 {
+			entries = append(entries, kt.Position(i*bits.UintSize+bits.TrailingZeros(uint(word))))
 		}
-		return err
+	}
+	change := make([]byte, 0, changeSize)
+	reading := store.PartitionRoots(p.folder, p.log.PartitionBits, p.number, entries, func(i int, root epoch.Root) {
+		change = append(append(binary.BigEndian.AppendUint64(change[:0], uint64(entries[i])), root.Population), root.Hash[:]...)
+		err = cmp.Or(err, p.changes.add(change))
 	})
-	return errors.Join(err, out.Flush(), p.changes.mapWhole())
+	return errors.Join(reading, err, p.changes.mapWhole())
 }
 
 // appendChanges appends the root as it is at entry from, and each change up to the entry before to.
