@@ -125,7 +125,7 @@ func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) erro
 // roleFiles matches the names of the files that each role keeps.
 var roleFiles = map[layout.Role]*regexp.Regexp{
 	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`),
-	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|journal-.*)$`),
+	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|tree-\d{4}.*|journal-.*)$`),
 	layout.Lookup:    regexp.MustCompile(`^(log-tree|tree-\d{4}.*|journal-\d{10}.*)$`),
 	layout.Witness:   regexp.MustCompile(`^witnessed$`),
 	layout.Auditor:   regexp.MustCompile(`^audit$`),

@@ -93,6 +93,11 @@ func TestRollingUpgrade(t *testing.T) {
 	stop := r.keepBusy(16)
 	defer stop()
 	sequencersFirst, sequencersLast := r.orders()
+	everyNode := slices.Clone(sequencersLast)
+	if *upgradeFrom != "" { // a replica can go back only by copying from a cell whose files have not been converted
+		inLastCell := func(name string) bool { return strings.Contains(name, "-c-") }
+		sequencersFirst, sequencersLast = slices.DeleteFunc(sequencersFirst, inLastCell), slices.DeleteFunc(sequencersLast, inLastCell)
+	}
 
 	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
@@ -127,8 +132,8 @@ func TestRollingUpgrade(t *testing.T) {
 		r.command(earlier, args...)
 	}
 
-	// The upgrade ends with the step that has no way back.
-	r.roll(later, earlier, sequencersLast)
+	// The upgrade ends with the steps that have no way back.
+	r.roll(later, earlier, everyNode)
 	r.command(later, "reserve", "new")
 	r.command(later, "update", "--device=newcomer", "signed-up-after-the-upgrade", "key")
 	r.shareLookups(later)
@@ -249,11 +254,11 @@ func (r *rig) roll(program, other string, order []string) {
 	version := string(must(exec.CommandContext(r.Context(), program, "version").Output()))
 	for _, name := range order {
 		r.must(r.Stop(r.Context(), name))
+		if refusal := refusals[r.Node(name).Role]; program == *upgradeFrom && refusal != "" {
+			r.emptyRefusedFolder(name, refusal)
+		}
 		if strings.HasSuffix(name, "-seq-1") || strings.HasSuffix(name, "-a-1") {
 			r.must(r.Wipe(name))
-		}
-		if program == *upgradeFrom && r.Node(name).Role == layout.Lookup {
-			r.emptyRefusedFolder(name)
 		}
 		r.must(r.Start(r.Context(), name))
 		r.must(r.WaitReady(r.Context(), name))
@@ -318,12 +323,15 @@ func (r *rig) summarise(what string, times []time.Duration) {
 	r.Logf("%d %s: median %v, 99th percentile %v, slowest %v", len(times), what, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
 }
 
-// emptyRefusedFolder takes a lookup server back to release 0.5.0, which must not run beside values that it cannot erase.
-func (r *rig) emptyRefusedFolder(name string) {
+// refusals has what release 0.5.0 says of a later release's folder. It must not run beside values that it cannot erase.
+var refusals = map[layout.Role]string{layout.Lookup: "or an empty one", layout.Replica: "store has format version 2"}
+
+// emptyRefusedFolder takes a node back to that release.
+func (r *rig) emptyRefusedFolder(name, refusal string) {
 	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
 	defer cancel()
 	said, _ := exec.CommandContext(ctx, r.Program, "node", "--dir", deploy.Bundle(r.Dir, name)).CombinedOutput()
-	if !strings.Contains(string(said), "or an empty one") {
+	if !strings.Contains(string(said), refusal) {
 		r.Fatalf("on the files of a later release, %s said %q", name, said)
 	}
 	r.must(r.Wipe(name))
