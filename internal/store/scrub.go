@@ -11,12 +11,14 @@ import (
 )
 
 // Scrubbing finds damage where nobody reads, before the other copies have had time to rot too.
-// It is slow because it passes through the system's cache, and hashes the leaves again at about a fortieth of a core.
+// It is slow because it passes through the system's cache, and hashes the leaves again.
 const (
-	scrubRate = 1 << 20 // bytes a second, not counting the history, which is checked with the leaves
+	scrubRate = 2 << 20 // bytes a second
 	scrubRest = 30 * time.Second
 	// On a slow or busy machine, a scrub rests scrubLeisure times as long as it has worked. It keeps one part in scrubSlowest of its rate.
 	scrubLeisure, scrubSlowest = 50, 8
+	// scrubBurst is how long a scrub hashes before it rests, if that gets it through too few bytes to earn a rest.
+	scrubBurst = 2 * time.Millisecond
 )
 
 func (s *Store) keepScrubbing(ctx context.Context) error {
@@ -36,10 +38,11 @@ func (s *Store) keepScrubbing(ctx context.Context) error {
 func scrubPace(ctx context.Context, h host.Host) checked.Pace {
 	unrested, woke := 0, h.Uptime()
 	return func(bytes int) error {
-		if unrested += bytes; unrested < checked.ScrubStep/2 {
+		took := h.Uptime() - woke
+		if unrested += bytes; unrested < checked.ScrubStep/2 && took < scrubBurst {
 			return nil
 		}
-		err := host.Sleep(ctx, h, restAfter(unrested, h.Uptime()-woke))
+		err := host.Sleep(ctx, h, max(restAfter(unrested, took), scrubLeisure*min(took, scrubBurst)))
 		unrested, woke = 0, h.Uptime()
 		return err
 	}

@@ -130,6 +130,7 @@ type freshFront struct {
 	entry    stamp
 	previous uint32 // the number of the label's fresh front before it, or zero
 	erases   bool
+	isStored bool // under has taken it from the hot file, so it is not fresh at all
 }
 
 // freshFrontBytes is about the heap that a freshFront takes, with its place in the map and their room to grow.
@@ -255,7 +256,7 @@ func (s *frontShard) under(node int, size kt.Size) []freshFront {
 	all := make([]freshFront, 0, s.labels>>level+len(fresh))
 	for page := first; page < first+count; page++ {
 		for items := s.items(page); len(items) > 0; {
-			var stored freshFront
+			stored := freshFront{isStored: true}
 			stored.item, items = cutItem(items)
 			for ; len(fresh) > 0 && bytes.Compare(fresh[0].hash[:], stored.hash[:]) <= 0; fresh = fresh[1:] {
 				all = append(all, fresh[0])
@@ -268,9 +269,8 @@ func (s *frontShard) under(node int, size kt.Size) []freshFront {
 	return append(all, fresh...)
 }
 
-// source returns the shard's fronts at a size, and about how many labels and bytes those are.
-func (s *frontShard) source(size kt.Size) (_ FrontSource, labels int, length int64) {
-	all := s.under(s.node, size)
+// sourceOf returns a source of some fronts that are in order, and about how many bytes those are.
+func sourceOf(all []freshFront) (_ FrontSource, length int64) {
 	for i := range all {
 		length += int64(itemHeader + len(all[i].front))
 	}
@@ -279,7 +279,7 @@ func (s *frontShard) source(size kt.Size) (_ FrontSource, labels int, length int
 			err = add(all[0].hash, all[0].front)
 		}
 		return err
-	}, len(all), length
+	}, length
 }
 
 // extendTail makes the fresh fronts durable up to a size.

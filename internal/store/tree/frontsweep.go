@@ -62,9 +62,10 @@ const versionsPerFrontByte = 16
 // rewriteFronts writes the files that replace a shard of fronts, and puts them to use. The old files stay on the disk.
 func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard, source VersionSource) error {
 	size, first, withholdings := b.entries.size(), len(b.fronts), old.withheldBy(b.entries.size())
-	fronts, labels, length := old.source(size)
-	versions := &versionSweep{tree: t, old: old, size: size, source: source, purges: withholdings > 0 || old.hasErasure(size)}
-	if err := b.addFronts(old.node, labels, length+old.versionsLength/versionsPerFrontByte, fronts, versions); err != nil {
+	all := old.under(old.node, size)
+	fronts, length := sourceOf(all)
+	versions := &versionSweep{tree: t, old: old, rest: all, size: size, source: source, purges: withholdings > 0 || old.hasErasure(size)}
+	if err := b.addFronts(old.node, len(all), length+old.versionsLength/versionsPerFrontByte, fronts, versions); err != nil {
 		return err
 	}
 	next, err := openFronts(p.disk, p.index, b.fronts[first:])
@@ -90,6 +91,7 @@ func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard, source V
 type versionSweep struct {
 	tree   *Tree
 	old    *frontShard
+	rest   []freshFront // the labels that have yet to be added
 	size   kt.Size
 	source VersionSource // nil unless this is a backfill
 	purges bool          // the old file has erased values
@@ -115,6 +117,12 @@ func (c *versionSweep) open(b *builder, l *frontListing) (err error) {
 
 // add writes what the file lacks of a label, and returns the label's new index.
 func (c *versionSweep) add(hash epoch.LabelHash) (index []byte, _ error) {
+	if c.extends {
+		next := &c.rest[0]
+		if c.rest = c.rest[1:]; next.isStored { // as most are, and their records stay where they were
+			return next.versions, nil
+		}
+	}
 	label, out := &c.label, &c.out
 	label.loadSettled(c.tree, c.old, hash, c.size, c.size)
 	if out.start(hash, versionIndex{}); c.extends {
