@@ -129,6 +129,7 @@ func (c *content) page(from bookmark) (*page, error) {
 	}
 	var r record.Record
 	return p, c.scan(from.hash, last, tree.MaxSize, &r, func(hash epoch.LabelHash) bool {
+		r.Stored.ExpectAllRecords()
 		at := bookmark{inLabels: true, hash: hash}
 		if hash == from.hash {
 			at.item = from.item

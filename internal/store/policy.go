@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/tree"
 )
 
@@ -64,3 +65,15 @@ func (s *shelf) some(test func(*content) bool) (plans []plan) {
 
 // savers is how many saves run at once. They leave cores free for epochs and readers.
 func (s *shelf) savers() int { return max(s.config.Workers/2, 1) }
+
+// hashingMemory is about the heap that writing or checking a shard takes for each of its leaves, of which it has up to fullShard.
+const hashingMemory, fullShard = 256, 1 << 20
+
+// hashers returns how many partitions, of at most some tasks, the budget lets a store write or check at once. The head may be nil.
+func (c Config) hashers(head *epoch.Head, tasks int) int {
+	if head == nil {
+		return tasks
+	}
+	leaves := min(head.Census().Versions>>c.Bits+1, fullShard)
+	return int(min(max(c.Budget/int64(leaves*hashingMemory), 1), int64(tasks)))
+}

@@ -168,7 +168,7 @@ func (r *repair) checkAll() (damaged []epoch.Partition, err error) {
 		return nil, err
 	}
 	sound := make([]bool, len(r.sizes))
-	err = host.Each(r.host, len(sound), r.config.Workers, func(i int) (err error) {
+	err = host.Each(r.host, len(sound), r.config.hashers(r.Head(), r.config.Workers), func(i int) (err error) {
 		r.sizes[i], sound[i], err = r.check(r.config.Range.First+epoch.Partition(i), names)
 		return err
 	})

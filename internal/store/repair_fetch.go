@@ -121,7 +121,7 @@ func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors
 	}
 	free, err := r.disk.Free()
 	// One more than the cores, so that the network is busy while they verify.
-	return int(min(max((free-growth)/max(passing, 1), 1), int64(r.config.Workers+1))), err
+	return int(min(max((free-growth)/max(passing, 1), 1), int64(r.config.hashers(r.head, r.config.Workers+1)))), err
 }
 
 func lengthOf(disk host.Disk, names []string) (total int64, err error) {

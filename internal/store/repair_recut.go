@@ -82,7 +82,7 @@ func (r *repair) step(ctx context.Context) error {
 // isWhole reports whether the folder passes its check as a store, and has failed none since.
 func (r *repair) isWhole() bool {
 	if r.whole == nil {
-		report, err := Check(r.host, r.disk, r.config.Workers)
+		report, err := Check(r.host, r.disk, r.config.hashers(r.Head(), r.config.Workers))
 		if r.whole = new(err == nil); *r.whole {
 			r.checked.Store(&report.usage)
 		}

@@ -63,10 +63,14 @@ func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size,
 }
 
 // ScanLabelsFrom is ScanLabels for the rest of a partition, in order of hash from one on, until visit returns false.
+// It is for a caller that reads earlier versions too.
 func (s *Store) ScanLabelsFrom(first epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
 	p := s.config.Bits.OfLabel(first)
 	_, last := hashesOf(s.config.Bits, p, 0, epoch.EndRank)
-	return s.scan(p, first, last, size, visit)
+	return s.scan(p, first, last, size, func(hash epoch.LabelHash, r *Record) bool {
+		r.record.Stored.ExpectAllRecords()
+		return visit(hash, r)
+	})
 }
 
 // LiveVisitor is shown all that a copy of a label needs. It returns false to end the scan.

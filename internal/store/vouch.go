@@ -78,7 +78,7 @@ func (s *Store) bearsOut(claimed *stock, q *vouchRequest) error {
 
 func (s *Store) reopen(part epoch.Range) (found *Store, err error) {
 	err = s.withNames(func() (err error) {
-		found, err = openReadOnly(s.host, s.disk, s.config.Workers, &part)
+		found, err = openReadOnly(s.host, s.disk, s.config.hashers(s.Head(), s.config.Workers), &part)
 		return err
 	})
 	return found, err
@@ -88,7 +88,7 @@ func (s *Store) reopen(part epoch.Range) (found *Store, err error) {
 func (s *Store) doubt(damage error) { _ = s.fail(damage) }
 
 func (s *Salvage) reopen(part epoch.Range) (*Store, error) {
-	return openReadOnly(s.host, s.disk, s.config.Workers, &part)
+	return openReadOnly(s.host, s.disk, s.config.hashers(s.Head(), s.config.Workers), &part)
 }
 
 // doubt has a replica that was only waiting repair itself.

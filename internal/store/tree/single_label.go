@@ -21,7 +21,8 @@ type Label struct {
 	shard    *frontShard
 	hash     epoch.LabelHash
 	versions labelVersions
-	loaded   bool // whether versions is
+	loaded   bool        // whether versions is
+	asked    *frontShard // whose whole file of versions the disk has been asked for
 }
 
 // Label readies l for a label, which must be the partition's. The caller must close l, even after an error.
@@ -41,7 +42,7 @@ func (s *Single) Label(hash epoch.LabelHash, l *Label) (err error) {
 // It must run under checked.Catch. The record holds until Close.
 func (l *Label) Record(v kt.Version) []byte {
 	if !l.loaded {
-		l.versions.cached = !l.tree.historyOutgrowsCache()
+		l.versions.cached = l.asked == l.shard || !l.tree.historyOutgrowsCache()
 		l.versions.load(l.tree, l.shard, l.hash, MaxSize)
 		l.loaded = true
 	}
@@ -136,11 +137,10 @@ func (s *Single) EachLabel(first, last epoch.LabelHash, l *Label, visit func(epo
 // ExpectAllRecords tells a Label in EachLabel that the records of the labels after it will be read too.
 // They lie in no order, so it has the disk read their whole file.
 func (l *Label) ExpectAllRecords() {
-	if l.versions.shard != l.shard {
+	if l.asked != l.shard {
 		host.Prefetch(l.shard.versions.mapped)
+		l.asked = l.shard
 	}
-	l.versions.cached, l.loaded = true, true
-	l.versions.load(l.tree, l.shard, l.hash, MaxSize)
 }
 
 // scanAhead is how many pages of fronts a scan asks the disk for at a time.

@@ -1,5 +1,5 @@
 package protocol
 
-// MostVersions is how many versions a partition takes. Its files have room for twice that. A replica that
-// cannot write one exits, and so would every other copy, so the log has to refuse values first.
-const MostVersions = 15_000_000
+// MostVersions is how many versions a partition takes. Its files set no limit, but a partition lies whole on one
+// machine, and at this size takes half a terabyte. A log that is larger needs more partitions.
+const MostVersions = 1_000_000_000
