@@ -198,7 +198,7 @@ func isGained(name string, had epoch.Range) bool {
 			return false
 		}
 	}
-	return had.Len() == 0 || strings.HasPrefix(name, "partition")
+	return had.Len() == 0 || strings.HasPrefix(name, "tree-")
 }
 
 // spoil flips a bit in a file, removes it, or puts its first half in its place.

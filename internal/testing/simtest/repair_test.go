@@ -217,7 +217,7 @@ func withFullDisks(t *testing.T, s shape) *cluster {
 	for _, name := range []string{"old-a-1", "old-a-2"} {
 		disk, held := c.Machine(name).Disk, 0
 		for file, data := range disk.Snapshot() {
-			if strings.HasPrefix(file, "partition") {
+			if strings.HasPrefix(file, "tree-") {
 				held += len(data)
 			}
 		}
