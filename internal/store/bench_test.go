@@ -67,6 +67,10 @@ func BenchmarkOldLog(b *testing.B) {
 	s := serving(c, benchSize)
 	w.benchPaths(b, "lookup", s, func() []kt.Position { return quickEntries(benchSize) })
 	w.benchPaths(b, "monitor", s, nineMonths)
+	must(b, c.tree.Tabulate(nineMonths()))
+	sweep(b, c, benchSize)
+	reportParts(b, c)
+	w.benchPaths(b, "monitor-with-table", s, nineMonths)
 	w.benchPaths(b, "any-entry", s, func() []kt.Position { return []kt.Position{kt.Position(w.pick.Uint64N(uint64(benchSize)))} })
 	b.Run("root", func(b *testing.B) {
 		for b.Loop() {

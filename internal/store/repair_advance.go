@@ -44,7 +44,7 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 	pieces, own := r.gainsFirst(r.stretches())
 	for i, piece := range pieces {
 		if err == nil && i == own && len(missing) == 0 {
-			err = r.needRoomToMerge()
+			err = r.needRoomToSweep()
 		}
 		if err != nil {
 			break

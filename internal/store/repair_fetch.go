@@ -43,7 +43,7 @@ func (r *repair) needRoom(bytes int64) error {
 	return r.lackRoom(free, bytes)
 }
 
-// needMoreRoom is for a merge that has filled the disk and been abandoned. It always fails.
+// needMoreRoom is for a sweep that has filled the disk and been abandoned. It always fails.
 func (r *repair) needMoreRoom(estimate int64) error {
 	free, err := r.disk.Free()
 	if err != nil {

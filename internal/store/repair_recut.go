@@ -128,7 +128,7 @@ func (r *repair) abandonGains(ctx context.Context) error {
 	return remove(r.disk, files...)
 }
 
-// journalIsInTheWay reports whether a gain has lacked room beside a journal that is not yet merged. A replica
+// journalIsInTheWay reports whether a gain has lacked room beside a journal whose changes are not yet saved. A replica
 // that has partitions to drop leaves that room for the drop.
 func (r *repair) journalIsInTheWay() bool {
 	given := r.Salvage.config.Range
@@ -142,7 +142,7 @@ func (r *repair) emptyJournal(ctx context.Context, waits error) error {
 	own.config.Range = r.held
 	defer func(wanted int64) { r.wanted = wanted }(r.wanted)
 	r.wanted = 0
-	err := own.needRoomToMerge()
+	err := own.needRoomToSweep()
 	if err == nil {
 		err = own.gather(ctx)
 	}
@@ -161,8 +161,8 @@ func (r *repair) gainsFirst(pieces []epoch.Range) (ordered []epoch.Range, own in
 	return append(gained, slices.DeleteFunc(pieces, func(piece epoch.Range) bool { return !r.held.Covers(piece) })...), len(gained)
 }
 
-// needRoomToMerge leaves a store that is being re-cut as it is, unless there is room for what only its journal has.
-func (r *repair) needRoomToMerge() error {
+// needRoomToSweep leaves a store that is being re-cut as it is, unless there is room for what only its journal has.
+func (r *repair) needRoomToSweep() error {
 	if r.held == r.Salvage.config.Range && !r.isWide() {
 		return nil
 	}

@@ -99,20 +99,20 @@ func (u *usage) share(bytes int64, r epoch.Range) int64 {
 const manifestRoom = 4 << 10
 
 // toDrop is for a new manifest and, once the other partitions' files are gone, for taking them out of the journal.
-// That is done an epoch at a time, or else by a repair, which merges all that is left and copies the log tree.
+// That is done an epoch at a time, or else by a repair, which sweeps all that is left and copies the log tree.
 func (u *usage) toDrop(kept epoch.Range) int64 {
 	freed := u.files - u.share(u.files, kept)
-	rewrite, merge := 2*u.share(u.longest, kept), u.share(u.changes+u.changes/headroomShare, kept)+u.log
-	return manifestRoom + max(0, min(rewrite, merge)-freed)
+	rewrite, sweep := 2*u.share(u.longest, kept), u.share(u.changes+u.changes/headroomShare, kept)+u.log
+	return manifestRoom + max(0, min(rewrite, sweep)-freed)
 }
 
 func (u *usage) toGain(peak epoch.Range, q *Recut) int64 {
-	merged := u.files + u.changes
+	swept := u.files + u.changes
 	// The disk is fullest after the gains, or just before the journal is emptied to make room for them.
-	fullest := max(u.share(merged, peak), u.share(merged+u.journal, overlap(u.held, peak)))
+	fullest := max(u.share(swept, peak), u.share(swept+u.journal, overlap(u.held, peak)))
 	if q.Reordered {
-		fullest = u.share(merged, peak) + u.journal
+		fullest = u.share(swept, peak) + u.journal
 	}
-	fullest += u.share(merged, q.Given) / headroomShare
+	fullest += u.share(swept, q.Given) / headroomShare
 	return fullest - u.files - u.journal + u.log // each step copies the log tree
 }

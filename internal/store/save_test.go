@@ -132,7 +132,7 @@ func (m *model) stack(disk host.Disk) (synced epoch.Cursor, err error) {
 	return s.Cursor(), tend(s)
 }
 
-func TestAStoreThatAnswersOwnersGetsTables(t *testing.T) {
+func TestAStoreThatKnowsItsWindowGetsTables(t *testing.T) {
 	m, disk := newModel(5, 0).growWithoutErasing(100, 16), sim.NewDisk(1)
 	config := m.config(0)
 	for _, config.Window = range []time.Duration{0, 10 * time.Second} {

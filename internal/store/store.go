@@ -51,8 +51,8 @@ type Config struct {
 	// Cache is how many bytes of partitions the system's cache is thought to have room for. Beyond that,
 	// a read asks the disk for its pages before it touches any. Zero means half of host.UsableMemory.
 	Cache int64
-	// Window is the log's monitoring window, or zero if other servers answer its owners. With it the store keeps
-	// tables of the distinguished entries, which take 27 bytes a leaf and make an owner's paths five times cheaper.
+	// Window is the log's monitoring window. Unless it is zero, Run keeps tables of the distinguished entries,
+	// which make an owner's paths twenty times cheaper.
 	Window time.Duration
 	// Workers is how many cores one epoch may keep busy.
 	Workers int

@@ -60,11 +60,7 @@ type Files struct {
 func (f Files) config() store.Config { return f.configAt(f.Locator.Place()) }
 
 func (f Files) configAt(place *cell.Place) store.Config {
-	config := store.Config{Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers}
-	if len(place.Log.Lookups) == 0 {
-		config.Window = f.Window
-	}
-	return config
+	return store.Config{Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers, Window: f.Window}
 }
 
 // Open implements Storage.

@@ -2,7 +2,7 @@ package checked
 
 import "sync"
 
-// Buffer holds one stretch. A small merge needs several, which would be most of what it allocates.
+// Buffer holds one stretch. A small sweep needs several, which would be most of what it allocates.
 type Buffer [Stretch]byte
 
 var buffers = sync.Pool{New: func() any { return new(Buffer) }}
