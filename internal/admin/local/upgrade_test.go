@@ -94,10 +94,12 @@ func TestRollingUpgrade(t *testing.T) {
 	defer stop()
 	sequencersFirst, sequencersLast := r.orders()
 	everyNode := slices.Clone(sequencersLast)
-	if *upgradeFrom != "" { // a replica can go back only by copying from a cell whose files have not been converted
-		inLastCell := func(name string) bool { return strings.Contains(name, "-c-") }
-		sequencersFirst, sequencersLast = slices.DeleteFunc(sequencersFirst, inLastCell), slices.DeleteFunc(sequencersLast, inLastCell)
+	var heldBack []string // a replica can go back only by copying from a cell whose files have not been converted
+	if *upgradeFrom != "" {
+		heldBack = []string{"old-d-1", "old-d-2", "new-d-1", "new-d-2"}
 	}
+	isHeld := func(name string) bool { return slices.Contains(heldBack, name) }
+	sequencersFirst, sequencersLast = slices.DeleteFunc(sequencersFirst, isHeld), slices.DeleteFunc(sequencersLast, isHeld)
 
 	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
@@ -113,7 +115,9 @@ func TestRollingUpgrade(t *testing.T) {
 	r.roll(later, earlier, sequencersLast)
 	r.roll(earlier, later, sequencersLast)
 	r.roll(later, earlier, sequencersFirst)
+	restore := r.upgradeWithBackups(later, earlier, heldBack) // an erasure needs every replica on the later build
 	r.operate(later)
+	restore()
 	r.roll(earlier, later, sequencersFirst)
 	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
@@ -209,7 +213,7 @@ const idleAccounts = 24_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
-	shape := local.Shape{Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
+	shape := local.Shape{Followers: 1, Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
 	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
 	defer draft.Close()
 	for _, m := range spec.Members() {
@@ -267,6 +271,26 @@ func (r *rig) roll(program, other string, order []string) {
 		}
 		execute(r.T, other, "status", "--dir", r.Dir)
 		execute(r.T, program, "status", "--dir", r.Dir)
+	}
+}
+
+// upgradeWithBackups rolls some replicas, and returns a function that gives them the earlier program and their folders back.
+func (r *rig) upgradeWithBackups(later, earlier string, replicas []string) (restore func()) {
+	backups := r.TempDir()
+	for _, name := range replicas {
+		r.must(r.Stop(r.Context(), name))
+		r.must(os.CopyFS(filepath.Join(backups, name), os.DirFS(r.Data(name))))
+		r.roll(later, earlier, []string{name})
+	}
+	return func() {
+		r.Program = earlier
+		for _, name := range replicas {
+			r.must(r.Stop(r.Context(), name))
+			r.must(os.RemoveAll(r.Data(name)))
+			r.must(os.Rename(filepath.Join(backups, name), r.Data(name)))
+			r.must(r.Start(r.Context(), name))
+			r.must(r.WaitReady(r.Context(), name))
+		}
 	}
 }
 
