@@ -308,7 +308,7 @@ func TestALaterFormatIsNotDamage(t *testing.T) {
 	files[manifestFile] = checked.Seal(body, 0, 0)
 	disk := sim.NewDisk(1)
 	disk.Restore(files)
-	if _, err := Open(host.OS{}, disk, config); errors.Is(err, ErrDamaged) || !strings.Contains(fmt.Sprint(err), "format version 2") {
+	if _, err := Open(host.OS{}, disk, config); errors.Is(err, ErrDamaged) || !strings.Contains(fmt.Sprint(err), "format version 3") {
 		t.Fatal(err)
 	}
 }

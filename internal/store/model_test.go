@@ -338,12 +338,13 @@ func (m *model) compareLabels(t testing.TB, s *Store, p epoch.Partition, size kt
 		t.Fatalf("partition %d at size %d has census %+v, want %+v", p, size, got, census)
 	}
 	slices.SortFunc(live, func(a, b *modelLabel) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	epochs := s.Cursor().Epochs
 	err := s.ScanLive(p, from, to, size, func(label, value []byte, opening kt.Opening, _ epoch.Publication) bool {
 		if len(live) == 0 || !bytes.Equal(label, live[0].label) {
 			t.Fatalf("the scan came to %q out of turn", label)
 		}
 		last := live[0].countAt(size) - 1
-		if !live[0].allows(s, kt.Version(last), value != nil) || value != nil && !bytes.Equal(value, live[0].versions[last].Value) {
+		if !live[0].allows(epochs, kt.Version(last), value != nil) || value != nil && !bytes.Equal(value, live[0].versions[last].Value) {
 			t.Fatalf("the scan has a wrong value for %q", label)
 		}
 		if value != nil && opening != live[0].versions[last].Opening {
@@ -358,16 +359,17 @@ func (m *model) compareLabels(t testing.TB, s *Store, p epoch.Partition, size kt
 	return err
 }
 
-// allows reports whether a store may, or may not, be able to open a version.
-func (l *modelLabel) allows(s *Store, v kt.Version, opened bool) bool {
+// allows reports whether a read that began after so many epochs may, or may not, be able to open a version.
+func (l *modelLabel) allows(epochs kt.Size, v kt.Version, opened bool) bool {
 	if v >= l.erased {
 		return opened
 	}
-	return !opened || l.erasedAt.Size() > s.Cursor().Epochs
+	return !opened || l.erasedAt.Size() > epochs
 }
 
 func (l *modelLabel) compare(t testing.TB, s *Store, size kt.Size) error {
 	var r Record
+	epochs := s.Cursor().Epochs
 	if err := s.Label(l.hash, size, &r); err != nil {
 		return err
 	}
@@ -377,7 +379,7 @@ func (l *modelLabel) compare(t testing.TB, s *Store, size kt.Size) error {
 		want := l.versions[v]
 		opening, value, opened := r.Value(v)
 		right = right && r.Position(v) == want.added && r.Commitment(v) == want.Commitment &&
-			l.allows(s, v, opened) && (!opened || opening == want.Opening && bytes.Equal(value, want.Value))
+			l.allows(epochs, v, opened) && (!opened || opening == want.Opening && bytes.Equal(value, want.Value))
 	}
 	var ladder []kt.Version
 	if r.Count() > 0 {

@@ -312,7 +312,7 @@ func TestReadersWriterAndSweepsTogether(t *testing.T) {
 	config := m.config(48 << 10)
 	config.Workers = 4
 	s, err := Open(host.OS{}, host.Dir(t.TempDir()), config)
-	must(t, err)
+	must(t, errors.Join(err, m.feed(s, 1)))
 	ctx, cancel := context.WithCancel(t.Context())
 	var sweeper, readers sync.WaitGroup
 	sweeper.Go(func() {

@@ -21,8 +21,6 @@ const (
 	valuePart                        // the opening and the value, to the end; left out once erased
 	// latePart has no bytes. It marks a step that came after its version's record was written, which the front keeps for good.
 	latePart
-
-	stepParts = keyPart | proofPart
 )
 
 const (
