@@ -128,9 +128,11 @@ func TestRollingUpgrade(t *testing.T) {
 
 	// The later build ends the log, and the earlier one must serve what that leaves.
 	r.roll(later, earlier, sequencersLast)
+	restore = r.upgradeWithBackups(later, earlier, heldBack)
 	r.command(later, "migrate", "seal", "--now")
 	r.command(later, "erase", "erased-after-the-seal")
 	r.command(later, "monitor", "--device=closer")
+	restore()
 	r.roll(earlier, later, sequencersFirst)
 	for _, args := range [][]string{{"cohort", "freeze"}, {"receipt", "record"}, {"receipt", "verify"}, {"retire"}} {
 		r.command(earlier, args...)
