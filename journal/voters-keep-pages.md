@@ -94,7 +94,7 @@ A replica of 0.5.0 cannot copy a partition from this release, which would have t
 
 ## Not done
 
-- Nothing has run on separate machines, on a cold disk under load, or with more than 936,000 versions in a partition. Shards split only in the tree's tests, where they are small.
+- Nothing has run on separate machines, on a cold disk under load, or with more than 936,000 versions in a partition. Shards of leaves split only in the tree's tests, where they are small.
 - Nothing warms the cache after a start, so the first lookups read the disk.
 - A donor opens a partition a second time for a copy, which takes the heap of its tails beyond the budget.
 - An auditor's question about an entry before a shard's last sweep reads that whole shard.
