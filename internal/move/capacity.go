@@ -17,9 +17,9 @@ func Vacancies(log *layout.Log, census epoch.Census) uint64 {
 }
 
 // Overflow is the way on for a successor that fills before the seal. The old log cannot name another, and the new one cannot move yet.
-const Overflow = "stop both logs, and recover to a third with more partition_bits"
+const Overflow = "finish the move, seal the log before it, and then move it to one with more partition_bits"
 
-// checkFits refuses a move that might never end. Sign-ups and updates go on meanwhile, so while the successor
+// checkFits refuses a successor that might fill in the move. Sign-ups and updates go on meanwhile, so while the successor
 // can still be replaced, it must have as much room for those as for the labels.
 func (o Operator) checkFits(ctx context.Context, logs pair) error {
 	from, err := o.replicaState(ctx, logs.from)
@@ -38,8 +38,6 @@ func (o Operator) checkFits(ctx context.Context, logs pair) error {
 	case api.Is(err, api.NotFound):
 		return api.Errorf(api.Invalid, "log %q has room for %d versions, and needs twice the %d labels that are to move, "+
 			"since sign-ups and updates go on: replace it by one with more partition_bits", logs.to.Name, room, labels)
-	case err == nil && labels > room:
-		return api.Errorf(api.Invalid, "log %q has room for %d of the %d labels that are yet to move: %s", logs.to.Name, room, labels, Overflow)
 	default:
 		return err
 	}

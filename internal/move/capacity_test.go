@@ -47,7 +47,7 @@ func TestAMoveThatMightNotFitIsRefused(t *testing.T) {
 		advice string
 	}{
 		{room / 2, false, ""}, {room/2 + 1, false, "replace it"}, {room + 1, false, "replace it"},
-		{room, true, ""}, {room + 1, true, "recover"},
+		{room, true, ""}, {room + 1, true, ""},
 	} {
 		s := Survey{}
 		logs := pair{surveyedLog("old", s), surveyedLog("new", s)}

@@ -66,12 +66,7 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 	if obstacle := s.Outage(to); obstacle != "" {
 		return 0, inLog(to, obstacle)
 	}
-	vacant := Vacancies(to, s.latest(to).Census) / 2 // users' updates take some too
-	if vacant < leastRoom {
-		return 0, inLog(to, "it is full, or nearly: "+Overflow)
-	}
-	labels, obstacle = s.LookupRoom(from, to)
-	return min(labels, vacant), obstacle
+	return s.LookupRoom(from, to)
 }
 
 func inLog(log *layout.Log, trouble string) string { return "log " + log.Name + ": " + trouble }

@@ -33,6 +33,8 @@ type change struct {
 	tokenKey tokenkey.Use
 	// rule returns what to write, or nil to wait for the next head, until it calls settle.
 	rule func(*standing) *write.Draft
+	// isCopy marks a value from the previous log. A full log takes it, since it can be moved itself only once that move has ended.
+	isCopy bool
 
 	settled  bool
 	cleared  bool // the label is known to have left the previous log, or need not have
@@ -160,7 +162,7 @@ func (w *writer) decide(v *follow.View, c *change, s *standing, full error) erro
 	}
 	defer s.Release()
 	draft := c.rule(s)
-	if full != nil && draft != nil && draft.Kind == epoch.Value {
+	if full != nil && draft != nil && draft.Kind == epoch.Value && !c.isCopy {
 		return full
 	}
 	c.due = draft != nil

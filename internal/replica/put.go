@@ -94,7 +94,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, &results[i]}
-		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared}
+		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: puts.Intent == protocol.Copy}
 		if puts.Intent == protocol.Erase && item.Opening != (kt.Opening{}) {
 			changes[i].rule = p.eraseAndBar
 		}

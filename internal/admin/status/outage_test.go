@@ -145,7 +145,7 @@ func TestAFullLogIsReported(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	moving := &Log{Move: &move.Progress{Declared: true}}
-	if err := (&Report{Logs: []*Log{moving, summarise(of, nodes, false)}}).Err(); !strings.Contains(err.Error(), "recover") {
+	if err := (&Report{Logs: []*Log{moving, summarise(of, nodes, false)}}).Err(); !strings.Contains(err.Error(), "finish the move") {
 		t.Errorf("in a move: %v", err)
 	}
 }

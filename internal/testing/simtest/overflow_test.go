@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func TestAMoveEndsThoughUsersFillItsSuccessor(t *testing.T) {
-	knownbug.Expect(t, "the move never ends")
 	c := start(t, 1, usual)
 	c.mostVersions = map[string]uint64{"new": 5} // four partitions take 20 versions
 	for _, m := range c.machines(c.Layout.Log("new").Replicas()) {
@@ -24,9 +22,14 @@ func TestAMoveEndsThoughUsersFillItsSuccessor(t *testing.T) {
 	for i := 0; i < 60 && err == nil; i++ {
 		_, err = c.save(c.newPhone(), fmt.Sprint("newcomer-", i))
 	}
+	if err == nil {
+		t.Fatal("the sign-ups did not fill the new log")
+	}
 	c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 100}))
 	c.Sleep(time.Minute)
 	if p, err := c.operator.Progress(ctx, "old"); err != nil || !p.Done {
 		t.Errorf("the move never ends: %d of %d labels have moved (%v)", p.Moved, p.Total, err)
 	}
+	_, err = c.operator.Seal(ctx, "old")
+	c.must(err)
 }
