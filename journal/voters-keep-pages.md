@@ -50,6 +50,9 @@ disk's time is not in these figures**. Times are the processor's, in µs. The ol
 | Bytes written for it | 1,043, 1,844, 2,847 | 1,207, 3,300, **5,805** |
 | A restart afterwards, s | 3.4 | 1.3 |
 
+A partition of 3.9 million versions, whose leaves are in several shards, took 423 bytes a version, 18 µs to apply a write, and 7.6 for a key at the frontier.
+After a move and a sweep it passed the check of `fsck`, in 29 s.
+
 **Two targets are missed.**
 
 - We wanted 330 bytes of disk. The digest covers every VRF proof, and those are 111 bytes a version. History is 125 to 134. Dropping proofs would need
@@ -94,7 +97,8 @@ A replica of 0.5.0 cannot copy a partition from this release, which would have t
 
 ## Not done
 
-- Nothing has run on separate machines, on a cold disk under load, or with more than 936,000 versions in a partition. Shards of leaves split only in the tree's tests, where they are small.
+- Nothing has run on separate machines, on a cold disk under load, or with more than 4.7 million versions in a partition.
+- Only the tree's tests split shards under faults. A model that wrote none of this code ran the store's fault tests once with small shards, and found nothing.
 - Nothing warms the cache after a start, so the first lookups read the disk.
 - A donor opens a partition a second time for a copy, which takes the heap of its tails beyond the budget.
 - An auditor's question about an entry before a shard's last sweep reads that whole shard.
