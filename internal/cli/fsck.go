@@ -132,7 +132,7 @@ func (a *app) fsck(disks []*checkedDisk) error {
 	return errors.Join(append(failures, a.print(map[string]any{"sound": failures == nil, "nodes": disks}, "%s", &text))...)
 }
 
-func (d *checkedDisk) disk() host.Disk { return host.ReadOnlyDir{Dir: host.Dir(d.Data)} }
+func (d *checkedDisk) disk() host.Disk { return store.ReadOnlyFolder(d.Data) }
 
 func (d *checkedDisk) run() error {
 	lock, err := node.LockToRead(d.Data)

@@ -184,7 +184,7 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		if slices.Contains(r.lost, log) {
 			return nil, usagef("log %q is said to be lost, and has a --copy", log)
 		}
-		job.Copies[log], named = append(job.Copies[log], recovery.Copy{Name: folder, Disk: host.ReadOnlyDir{Dir: host.Dir(folder)}}), append(named, log)
+		job.Copies[log], named = append(job.Copies[log], recovery.Copy{Name: folder, Disk: store.ReadOnlyFolder(folder)}), append(named, log)
 	}
 	for _, flag := range r.heads {
 		log, text, _ := strings.Cut(flag, "=")
@@ -318,7 +318,7 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 			if err == nil {
 				locks = append(locks, lock)
 			}
-			job.Copies[log.Name] = append(job.Copies[log.Name], recovery.Copy{Name: data, Disk: host.Dir(data), Found: true, Busy: err})
+			job.Copies[log.Name] = append(job.Copies[log.Name], recovery.Copy{Name: data, Disk: store.Folder(data), Found: true, Busy: err})
 		}
 	}
 	return locks

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/paged"
 )
 
@@ -39,6 +40,14 @@ func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *
 	}
 	held.add(func() { lock.Close() })
 	return host.Dir(path), cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
+}
+
+// disk returns the node's data folder. A replica's may continue on a second volume.
+func (n *node) disk() host.Disk {
+	if n.self.Role == layout.Replica {
+		return store.Folder(n.Data)
+	}
+	return host.Dir(n.Data)
 }
 
 func (n *node) mirrorOf(self *layout.Node) string { return MirrorFolder(n.mirror, self) }

@@ -143,7 +143,7 @@ func (n *node) assemble(held *closers) (err error) {
 	n.scheduler = admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
 	n.scheduler.Register(n.traffic)
 	n.service, err = n.newService(&role.Env{
-		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Mirror: mirror, Net: n.folder.Net(), Mux: n.mux,
+		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: n.folder.Net(), Mux: n.mux,
 		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler,
 	})
 	if err != nil {

@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
-	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/store"
 )
 
 // observatory serves the metrics address. Nothing there holds a label, a value or a key.
@@ -110,7 +110,6 @@ func (n *node) countDeployment(metrics chan<- prometheus.Metric) {
 }
 
 func diskFree(folder string) uint64 {
-	var disk unix.Statfs_t
-	_ = unix.Statfs(folder, &disk) // zero raises the same alert as a full disk
-	return disk.Bavail * uint64(disk.Bsize)
+	free, _ := store.Folder(folder).Free() // zero raises the same alert as a full disk
+	return uint64(free)
 }

@@ -16,6 +16,8 @@ import (
 // PartitionSource is all of one partition, as of a size that is not zero.
 type PartitionSource struct {
 	Size kt.Size
+	// Tabled, if it is set, is tree.TabledEntries at that size. It spares a running store the sweep that would add the tables.
+	Tabled []kt.Position
 	// These need only be about right. They decide how the files are cut.
 	Leaves, Labels, Versions int
 	ValueBytes               int64
@@ -68,7 +70,7 @@ func (s *shelf) writeSource(from *PartitionSource) error {
 	const rungBytes = 120
 	perLabel, perValue := from.Versions/max(from.Labels, 1), from.ValueBytes/int64(max(from.Versions, 1))
 	o := outline{
-		size: from.Size, leaves: from.Leaves, labels: from.Labels,
+		size: from.Size, tabled: from.Tabled, leaves: from.Leaves, labels: from.Labels,
 		frontBytes:   int64(from.Labels) * (perValue + int64(2*bits.Len(uint(perLabel))*rungBytes)),
 		versionBytes: int64(max(from.Versions-from.Labels, 0)) * (perValue + rungBytes),
 	}

@@ -61,6 +61,7 @@ type outline struct {
 	state                    epoch.State
 	leaves, labels           int
 	frontBytes, versionBytes int64
+	tabled                   []kt.Position // see PartitionSource. A donor does not send it
 }
 
 type page struct {
@@ -103,7 +104,7 @@ func (p *page) Code(c *wire.Codec) {
 // page reads one page of a partition that has no changes.
 func (c *content) page(from bookmark) (*page, error) {
 	e := c.tree.Extent()
-	p := &page{outline: outline{c.size, c.state(), int(e.Leaves), int(e.Fronts), e.FrontBytes - e.VersionBytes, e.VersionBytes}}
+	p := &page{outline: outline{c.size, c.state(), int(e.Leaves), int(e.Fronts), e.FrontBytes - e.VersionBytes, e.VersionBytes, nil}}
 	room := pageBytes
 	takes := func(at bookmark, bytes int) bool {
 		p.more, p.next, room = room <= 0, at, room-bytes

@@ -47,10 +47,15 @@ func PartitionFiles(p epoch.Partition, names []string) []string {
 func ownFiles(disk host.Disk) ([]string, error) {
 	names, err := disk.List()
 	return slices.DeleteFunc(names, func(name string) bool {
-		name = strings.TrimSuffix(strings.TrimSuffix(name, stagedSuffix), checked.Unfinished)
+		name = finishedName(name)
 		_, ofTree := tree.PartitionOf(name)
 		return !ofTree && name != manifestFile && name != LogFile && !isLegacy(name) && !journal.IsSegment(name)
 	}), err
+}
+
+// finishedName returns the name that a file will have once it is finished and off the stage.
+func finishedName(name string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(name, stagedSuffix), checked.Unfinished)
 }
 
 func isUnfinished(name string) bool { return strings.HasSuffix(name, checked.Unfinished) }

@@ -27,7 +27,7 @@ func (s *shelf) write(o outline, from stream, tally func() record.Tally) error {
 	r := &streamReader{stream: from}
 	err := tree.BuildSingle(s.host, s.disk, s.config.treeConfig(), s.config.Range.First, tree.Whole{
 		Content: tree.Content{
-			Entries: quickEntries(o.size), Leaves: o.leaves, Source: r.appendLeaves,
+			Entries: quickEntries(o.size), Tabled: o.tabled, Leaves: o.leaves, Source: r.appendLeaves,
 			Fronts: r.eachFront, Labels: o.labels, FrontBytes: o.frontBytes, Note: func() []byte { return encodeTally(tally()) },
 		},
 		Versions:     func(_ epoch.LabelHash, _ kt.Size, add func([]byte)) error { return from.eachRecord(add) },

@@ -5,18 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
-
-const filePartSize = 2 << 20
 
 // copyFiles distributes each of this machine's partitions as it is built.
 func (h *holder) copyFiles(ctx context.Context, built <-chan *partition) error {
@@ -34,38 +32,48 @@ func (h *holder) copyFiles(ctx context.Context, built <-chan *partition) error {
 	})
 }
 
-// distribute gives a partition's files to each of its other holders.
+// distribute gives a partition's files to each of its other holders. Each gets one file at a time,
+// so that a replica with two volumes knows their room when it places the next.
 func (h *holder) distribute(ctx context.Context, p *partition) error {
-	names, err := p.folder.List()
+	names, err := p.disk.List()
 	if err != nil {
 		return err
 	}
-	files, cells := store.PartitionFiles(p.number, names), h.log.Cells
-	return host.Each(host.OS{}, len(files)*len(cells), fanOut, func(i int) error {
-		name, n := files[i/len(cells)], cells[i%len(cells)].Holder(p.number)
-		switch path := filepath.Join(string(p.folder), name); {
-		case !slices.Contains(h.replicas, n):
-			return h.sendFile(ctx, path, n, filePart{Replica: n.Name, Name: name})
-		case h.data(n) != string(p.folder):
-			return copyFile(path, filepath.Join(h.data(n), name))
+	return host.Each(host.OS{}, len(h.log.Cells), fanOut, func(i int) (err error) {
+		to := h.log.Cells[i].Holder(p.number)
+		for _, name := range store.PartitionFiles(p.number, names) {
+			if err == nil && to != p.builder {
+				err = h.sendFile(ctx, p.disk, name, to)
+			}
 		}
-		return nil
+		return err
 	})
 }
 
-func (h *holder) sendFile(ctx context.Context, path string, to *layout.Node, part filePart) error {
-	file, err := os.Open(path)
+func (h *holder) sendFile(ctx context.Context, from host.Disk, name string, to *layout.Node) error {
+	return eachPart(from, name, func(part *filePart) error {
+		part.Replica = to.Name
+		_, err := call(ctx, h.net, copyCall, to, part)
+		return err
+	})
+}
+
+// eachPart shows visit the parts of a file in order. Each holds only during its visit.
+func eachPart(from host.Disk, name string, visit func(*filePart) error) error {
+	file, err := from.Open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	for buf := make([]byte, filePartSize); !part.Last; part.Offset += filePartSize {
-		n, err := file.ReadAt(buf, part.Offset)
+	buf := checked.Borrow()
+	defer buf.Return()
+	for part := (filePart{Name: name}); !part.Last; part.Offset += int64(len(buf)) {
+		n, err := file.ReadAt(buf[:], part.Offset)
 		part.Bytes, part.Last = buf[:n], errors.Is(err, io.EOF)
 		if err != nil && !part.Last {
 			return err
 		}
-		if _, err := call(ctx, h.net, copyCall, to, &part); err != nil {
+		if err := visit(&part); err != nil {
 			return err
 		}
 	}
@@ -73,35 +81,28 @@ func (h *holder) sendFile(ctx context.Context, path string, to *layout.Node, par
 }
 
 func (h *holder) receiveFile(_ context.Context, part *filePart) (*rpc.None, error) {
-	return &rpc.None{}, h.fatal(h.writePart(part))
-}
-
-// writePart needs no temporary name, because no node opens the folder until it is finished.
-func (h *holder) writePart(part *filePart) error {
 	i := slices.Index(layout.Names(h.replicas), part.Replica)
 	if p, ok := tree.PartitionOf(part.Name); !ok || i < 0 || !h.replicas[i].Partitions.Contains(p) {
-		return fmt.Errorf("%q has no place for %q here", part.Replica, part.Name)
+		return nil, h.fatal(fmt.Errorf("%q has no place for %q here", part.Replica, part.Name))
 	}
-	file, err := os.OpenFile(filepath.Join(h.data(h.replicas[i]), part.Name), os.O_WRONLY|os.O_CREATE, 0o600)
+	return &rpc.None{}, h.fatal(part.write(h.store(h.replicas[i])))
+}
+
+// write needs no temporary name, because no node opens the folder until it is finished. It may be repeated.
+func (p *filePart) write(to host.Disk) error {
+	file, err := to.Open(p.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = to.Create(p.Name)
+	}
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(part.Bytes, part.Offset); err == nil && part.Last {
+	if _, err = file.WriteAt(p.Bytes, p.Offset); err == nil && p.Last {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
 
-func copyFile(from, to string) error {
-	source, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Sync(), target.Close())
+func copyFile(from, to host.Disk, name string) error {
+	return eachPart(from, name, func(part *filePart) error { return part.write(to) })
 }

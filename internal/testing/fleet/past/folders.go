@@ -55,6 +55,9 @@ func (b *build) bundle(n *layout.Node) string { return deploy.Bundle(b.home(n).D
 
 func (b *build) data(n *layout.Node) string { return deploy.Data(b.bundle(n)) }
 
+// store returns a replica's disk.
+func (b *build) store(n *layout.Node) host.Disk { return store.Folder(b.data(n)) }
+
 // occupy keeps nodes out of this machine's folders while fill runs, if they are all empty.
 // It empties them again if fill fails.
 func (b *build) occupy(fill func() error) error {
@@ -89,7 +92,7 @@ func (b *build) occupy(fill func() error) error {
 
 func (b *build) undo() (err error) {
 	for _, n := range b.replicas {
-		err = errors.Join(err, store.Wipe(host.Dir(b.data(n))))
+		err = errors.Join(err, store.Wipe(b.store(n)))
 	}
 	for _, n := range b.sequencers {
 		err = errors.Join(err, sequencer.Wipe(host.Dir(b.data(n))))

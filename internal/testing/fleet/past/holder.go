@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -30,7 +29,7 @@ func newHolder(b *build, fail context.CancelCauseFunc, mux *rpc.Mux) (h *holder,
 	for _, s := range b.shares {
 		for _, p := range s.partitions {
 			if slices.Contains(b.replicas, s.builder) {
-				h.partitions[p] = newPartition(b, p, host.Dir(b.data(s.builder)))
+				h.partitions[p] = newPartition(b, p, s.builder)
 			}
 		}
 	}
@@ -128,14 +127,13 @@ func (h *holder) finish(head *epoch.Head) error {
 	if len(h.replicas) == 0 {
 		return nil
 	}
-	logFile := filepath.Join(h.data(h.replicas[0]), store.LogFile)
 	return host.Each(host.OS{}, len(h.replicas), h.Workers, func(i int) error {
 		n := h.replicas[i]
 		if i > 0 {
-			if err := copyFile(logFile, filepath.Join(h.data(n), store.LogFile)); err != nil {
+			if err := copyFile(h.store(h.replicas[0]), h.store(n), store.LogFile); err != nil {
 				return err
 			}
 		}
-		return store.FinishBuild(host.Dir(h.data(n)), store.Config{Bits: h.log.PartitionBits, Range: n.Partitions}, head)
+		return store.FinishBuild(h.store(n), store.Config{Bits: h.log.PartitionBits, Range: n.Partitions}, head)
 	})
 }

@@ -84,7 +84,7 @@ func (l *lender) open(replica string) (*rpc.Mux, error) {
 	if i < 0 {
 		return nil, fmt.Errorf("%q is not built here", replica)
 	}
-	s, err := store.Open(host.OS{}, host.Dir(l.data(l.replicas[i])), store.Config{Bits: l.log.PartitionBits, Range: l.replicas[i].Partitions})
+	s, err := store.Open(host.OS{}, l.store(l.replicas[i]), store.Config{Bits: l.log.PartitionBits, Range: l.replicas[i].Partitions})
 	if err != nil {
 		return nil, err
 	}

@@ -12,10 +12,12 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -23,8 +25,9 @@ import (
 // keeps the changes of its root.
 type partition struct {
 	*build
-	number epoch.Partition
-	folder host.Dir // the builder's
+	number  epoch.Partition
+	builder *layout.Node
+	disk    host.Disk // the builder's
 
 	mu             sync.Mutex
 	received       []bool // by job
@@ -38,11 +41,11 @@ const changeSize = 8 + 1 + len(kt.Hash{})
 // labelsPerFile makes a sorter's file about 40 MB, at 50 versions a label.
 const labelsPerFile = 2500
 
-func newPartition(b *build, p epoch.Partition, folder host.Dir) *partition {
-	bits := b.log.PartitionBits
+func newPartition(b *build, p epoch.Partition, builder *layout.Node) *partition {
+	bits, folder := b.log.PartitionBits, host.Dir(b.data(builder))
 	files := b.Labels >> bits / labelsPerFile
 	return &partition{
-		build: b, number: p, folder: folder, received: make([]bool, b.labelJobs()),
+		build: b, number: p, builder: builder, disk: b.store(builder), received: make([]bool, b.labelJobs()),
 		leaves: newSorter(folder, fmt.Sprint("leaves-", p), bits, files), labels: newSorter(folder, fmt.Sprint("labels-", p), bits, files),
 		changes: scratchFile{dir: folder, name: fmt.Sprint("changes-", p)},
 	}
@@ -81,7 +84,7 @@ func (p *partition) write() (epoch.State, error) {
 		return epoch.State{}, nil
 	}
 	var changed big.Int // has a bit for each entry that adds a leaf
-	state, err := store.WritePartition(p.folder, p.log.PartitionBits, p.number, p.source(&changed))
+	state, err := store.WritePartition(p.disk, p.log.PartitionBits, p.number, p.source(&changed))
 	if err == nil {
 		err = p.keepChanges(&changed)
 	}
@@ -98,6 +101,7 @@ func (p *partition) source(changed *big.Int) store.PartitionSource {
 	)
 	return store.PartitionSource{
 		Size: p.Timeline.Size(), Leaves: p.leaves.items, Labels: p.labels.items, Versions: p.leaves.items, ValueBytes: int64(p.labels.bytes / 2),
+		Tabled: tree.TabledEntries(timestamps{p.Timeline}, p.Timeline.Size(), p.config.Window),
 		NextLeaf: func() (*stamped.Leaf, error) {
 			if more, err := p.leaves.next(&leaf); err != nil || !more {
 				return nil, err
@@ -123,7 +127,7 @@ func (p *partition) keepChanges(changed *big.Int) (err error) {
 		}
 	}
 	change := make([]byte, 0, changeSize)
-	reading := store.PartitionRoots(p.folder, p.log.PartitionBits, p.number, entries, func(i int, root epoch.Root) {
+	reading := store.PartitionRoots(p.disk, p.log.PartitionBits, p.number, entries, func(i int, root epoch.Root) {
 		change = append(append(binary.BigEndian.AppendUint64(change[:0], uint64(entries[i])), root.Population), root.Hash[:]...)
 		err = cmp.Or(err, p.changes.add(change))
 	})

@@ -84,3 +84,9 @@ func (m moments) Timestamp(p kt.Position) kt.Timestamp { return m[p] }
 
 // timestamp maps a time before 1970 to zero, which Plan.check refuses.
 func timestamp(t time.Time) kt.Timestamp { return kt.Timestamp(max(t.UnixMilli(), 0)) }
+
+// timestamps is a log of which only the entries' times are known. Those decide which entries are distinguished.
+type timestamps struct{ Timeline }
+
+func (t timestamps) Entry(p kt.Position) kt.LogEntry { return kt.LogEntry{Timestamp: t.Timestamp(p)} }
+func (timestamps) Subtree(int, uint64) kt.Hash       { panic("a timeline has no hashes") }

@@ -13,10 +13,12 @@ import (
 )
 
 // echoes returns, for each machine that lookups are sent to, one of the nodes that answer them.
+// It leaves out the machines of added replicas, which run no script.
 func (m *Machine) echoes() (nodes []*layout.Node) {
+	built := m.spec.asBuilt().place().machines
 	for _, log := range m.Layout().Logs {
 		for _, n := range log.Entrances() {
-			if !slices.ContainsFunc(nodes, func(other *layout.Node) bool { return m.echoAddress(other) == m.echoAddress(n) }) {
+			if _, ok := built[n.Process()]; ok && !slices.ContainsFunc(nodes, func(other *layout.Node) bool { return m.echoAddress(other) == m.echoAddress(n) }) {
 				nodes = append(nodes, m.Node(n.Process()))
 			}
 		}

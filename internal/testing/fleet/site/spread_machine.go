@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 )
 
@@ -51,14 +54,19 @@ func (s *Spec) Prepare(dir string, index int) (m *Machine, err error) {
 	return m, err
 }
 
+// asBuilt returns the spec without its added replicas.
+func (s *Spec) asBuilt() *Spec {
+	built := *s
+	built.Old.Added, built.New.Added = Group{}, Group{}
+	return &built
+}
+
 // writeFirstRevision lets a machine that joins with an added replica number its revisions as the others do.
 func (s *Spec) writeFirstRevision(dir string) error {
 	if deploy.Exists(dir) || s.Old.Added.Count+s.New.Added.Count == 0 {
 		return nil
 	}
-	first := *s
-	first.Old.Added, first.New.Added = Group{}, Group{}
-	cluster, err := first.write(dir, first.place(), nil)
+	cluster, err := s.write(dir, s.asBuilt().place(), nil)
 	if err == nil {
 		cluster.Close()
 	}
@@ -90,6 +98,23 @@ func (m *Machine) Close() {
 	if m.mirror != nil {
 		m.mirror.Close()
 	}
+}
+
+// Overflow gives each of the machine's replicas that has none an overflow folder under root, unless root is empty.
+func (m *Machine) Overflow(root string) error {
+	for _, name := range m.Nodes {
+		if root == "" || m.Node(name).Role != layout.Replica {
+			continue
+		}
+		folder, err := filepath.Abs(filepath.Join(root, name))
+		if err := errors.Join(err, os.MkdirAll(folder, 0o700), os.MkdirAll(m.Data(name), 0o700)); err != nil {
+			return err
+		}
+		if err := os.Symlink(folder, filepath.Join(m.Data(name), store.OverflowFolder)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // builtCells is how many cells are given the past. The rest copy it down the tree when they start.

@@ -123,3 +123,33 @@ func TestASpecCanShareItsLookupServers(t *testing.T) {
 		t.Errorf("its model is %v (%v)", model, err)
 	}
 }
+
+func TestAMachineThatWidensACellAgreesWithTheOthers(t *testing.T) {
+	text, err := os.ReadFile("../../../../deploy/fleet/grown.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	prepare := func(text []byte, dir string, index int) *Machine {
+		spec, err := parse(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m, err := spec.Prepare(dir, index)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(m.Close)
+		return m
+	}
+	dir, widened := t.TempDir(), bytes.Replace(text, []byte("# added"), []byte("added"), 1)
+	before := prepare(text, dir, 0)
+	after, joined := prepare(widened, dir, 0), prepare(widened, t.TempDir(), 162)
+	if !slices.Equal(joined.Nodes, []string{"old-a-53"}) || joined.Revision() != 2 || after.Revision() != 2 || joined.Digest() != after.Digest() || len(after.Echoes()) != len(before.Echoes()) {
+		t.Errorf("the new machine has %v at revision %d, and an old one is at %d", joined.Nodes, joined.Revision(), after.Revision())
+	}
+	for _, was := range before.Layout().Logs[0].Replicas() {
+		if now := after.Node(was.Name); now.Address != was.Address || now.Partitions.Overlap(was.Partitions).Len() < was.Partitions.Len()/2 {
+			t.Errorf("%s goes from partitions %v to %v", was.Name, was.Partitions, now.Partitions)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/tree"
+)
+
+// OverflowFolder is where, in a replica's data folder, the operator may mount or link a second volume.
+const OverflowFolder = "overflow"
+
+// Folder returns the disk of a replica's data folder, with its overflow folder if it has one.
+func Folder(path string) host.Disk {
+	return withOverflow(path, func(path string) host.Disk { return host.Dir(path) })
+}
+
+// ReadOnlyFolder is Folder for one that must not change.
+func ReadOnlyFolder(path string) host.Disk {
+	return withOverflow(path, func(path string) host.Disk { return host.ReadOnlyDir{Dir: host.Dir(path)} })
+}
+
+// withOverflow counts a link that leads nowhere, so that a missing volume stops the replica and starts no repair.
+func withOverflow(path string, disk func(string) host.Disk) host.Disk {
+	overflow := filepath.Join(path, OverflowFolder)
+	if _, err := os.Lstat(overflow); errors.Is(err, fs.ErrNotExist) {
+		return disk(path)
+	}
+	return twoFolders{disk(path), disk(overflow)}
+}
+
+// twoFolders is one Disk over two. Each new file of a shard goes to the one with more room. Every other file is in the first,
+// so every rename that commits something is within one folder. No name is in both.
+type twoFolders [2]host.Disk
+
+func isOfShard(name string) bool {
+	p, ok := tree.PartitionOf(finishedName(name))
+	return ok && finishedName(name) != PartitionFile(p)
+}
+
+// home returns the index of the folder that has a file.
+func (d twoFolders) home(name string) (int, error) {
+	i, file, err := d.open(name)
+	if err != nil {
+		return 0, err
+	}
+	return i, file.Close()
+}
+
+func (d twoFolders) open(name string) (int, host.File, error) {
+	file, err := d[0].Open(name)
+	if !errors.Is(err, fs.ErrNotExist) || !isOfShard(name) {
+		return 0, file, err
+	}
+	file, err = d[1].Open(name)
+	return 1, file, err
+}
+
+// vacate durably removes from one folder a file whose name the other is about to use. No manifest lists such a file.
+func (d twoFolders) vacate(i int, name string) error {
+	if !isOfShard(name) {
+		return nil
+	}
+	if err := remove(d[i], name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (d twoFolders) Open(name string) (host.File, error) {
+	_, file, err := d.open(name)
+	return file, err
+}
+
+func (d twoFolders) Create(name string) (host.File, error) {
+	first, second, err := d.free()
+	i := 0
+	if second > first && isOfShard(name) {
+		i = 1
+	}
+	if err = errors.Join(err, d.vacate(1-i, name)); err != nil {
+		return nil, err
+	}
+	return d[i].Create(name)
+}
+
+func (d twoFolders) Rename(from, to string) error {
+	i, err := d.home(from)
+	if err == nil {
+		err = d.vacate(1-i, to)
+	}
+	if err != nil {
+		return err
+	}
+	return d[i].Rename(from, to)
+}
+
+func (d twoFolders) Remove(name string) error {
+	if err := d[0].Remove(name); !errors.Is(err, fs.ErrNotExist) || !isOfShard(name) {
+		return err
+	}
+	return d[1].Remove(name)
+}
+
+func (d twoFolders) List() ([]string, error) {
+	first, err := d[0].List()
+	second, errSecond := d[1].List()
+	names := append(first, slices.DeleteFunc(second, func(name string) bool { return !isOfShard(name) })...)
+	slices.Sort(names)
+	return slices.Compact(names), errors.Join(err, errSecond)
+}
+
+func (d twoFolders) Sync() error { return errors.Join(d[1].Sync(), d[0].Sync()) }
+
+func (d twoFolders) free() (first, second int64, err error) {
+	if first, err = d[0].Free(); err == nil {
+		second, err = d[1].Free()
+	}
+	return first, second, err
+}
+
+// Free takes the folders to be on different volumes.
+func (d twoFolders) Free() (int64, error) {
+	first, second, err := d.free()
+	return first + second, err
+}

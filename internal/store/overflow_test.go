@@ -1,0 +1,81 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/tree"
+)
+
+// fickleRoom is a disk that has more room than another about half of the time.
+type fickleRoom struct {
+	host.Disk
+	random *rand.Rand
+}
+
+func (d fickleRoom) Free() (int64, error) { return 1<<30 + d.random.Int64N(1<<30), nil }
+
+func TestTwoFoldersSurviveAPowerCutAtEachOperation(t *testing.T) {
+	f := firstFolder
+	m := f.model()
+	config := m.config(0)
+	config.Workers = 1
+	for struck := range 2 {
+		for n, cut := 0, true; cut; n++ {
+			disks, random := [2]*sim.Disk{f.disk(t, n), sim.NewDisk(uint64(n))}, rand.New(rand.NewPCG(uint64(n), 0))
+			both, synced := twoFolders{fickleRoom{disks[0], random}, fickleRoom{disks[1], random}}, f.end.Heads
+			live := func() error {
+				s, err := Open(new(clock), both, config)
+				if err != nil {
+					return err
+				}
+				defer s.Close()
+				if s.Cursor().Heads < synced {
+					t.Fatalf("after operation %d it opened at %+v", n, s.Cursor())
+				}
+				if err := errors.Join(m.feed(s, m.size()), s.Sync()); err != nil {
+					return err
+				}
+				synced = m.size()
+				return errors.Join(saveWith(s, tree.SweepAll), tend(s), m.compare(t, s, 0))
+			}
+			cut = false
+			disks[struck].Before(sim.Sync, n, func() {
+				for _, disk := range disks {
+					disk.PowerCut()
+					disk.FailFrom(sim.AnyOp, 0)
+				}
+				cut = true
+			})
+			if err := live(); !cut {
+				must(t, err)
+			}
+			disks[0].Mend()
+			disks[1].Mend()
+			must(t, errors.Join(live(), second(Check(host.OS{}, both, 1))))
+			if m.holdsErased(disks[0]) || m.holdsErased(disks[1]) || !cut && len(disks[1].Snapshot()) == 0 {
+				t.Fatalf("after operation %d an erased value is left, or the second folder is unused", n)
+			}
+		}
+	}
+}
+
+func TestAMissingSecondVolumeStopsTheReplicaAndIsNotDamage(t *testing.T) {
+	m, data, volume := fixtureModel(), t.TempDir(), filepath.Join(t.TempDir(), "volume")
+	must(t, errors.Join(os.Mkdir(volume, 0o700), os.Symlink(volume, filepath.Join(data, OverflowFolder))))
+	s := open(t, Folder(data), m.config(0))
+	must(t, errors.Join(m.feed(s, m.size()), saveWith(s, tree.SweepAll), s.Close()))
+	hot, _ := filepath.Glob(filepath.Join(data, "*.hot"))
+	for _, path := range hot {
+		must(t, os.Rename(path, filepath.Join(volume, filepath.Base(path))))
+	}
+	must(t, errors.Join(second(Check(host.OS{}, ReadOnlyFolder(data), 1)), os.Rename(volume, volume+".away")))
+	if _, err := Open(new(clock), Folder(data), m.config(0)); err == nil || errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
