@@ -13,7 +13,7 @@ must upgrade while it serves. The same code converts every cell, so a mistake in
 | Empty each replica, and have it copy from another cell | Not built. The copy must be converted anyway, a log with one cell has no donor, and it deletes before it has verified. |
 | **Convert at the start, a partition at a time** | Chosen. The replica is out of service meanwhile, as in a repair. |
 
-A converter needs only leaves and labels, in order. So `legacy` is a new reader of about 650 lines, and `prefix` and `labels`, with 3,000, are deleted.
+A converter needs only leaves and labels, in order. So `legacy` is a new reader of about 700 lines, and `prefix` and `labels`, with 3,000, are deleted.
 Before they went, we compared its every leaf, value and proof with theirs on 300 seeded stores, which had 2,673 layers.
 
 ## What it costs

@@ -71,6 +71,9 @@ func TestMistakesStartNothing(t *testing.T) {
 		"drill steady --shard 2/2":             exitUsage,
 		"drill overload --triggers owners+nap": exitUsage,
 		"drill overload --phases never":        exitUsage,
+		"drill stages --stages 3000":           exitUsage,
+		"drill growth --rewrites 1":            exitUsage,
+		"drill steady --versions 9000":         exitError,
 		"machine start":                        exitUsage,
 		"drill steady --shard 0/2":             exitError,
 		"drill steady --scale NaN":             exitError,
@@ -82,5 +85,12 @@ func TestMistakesStartNothing(t *testing.T) {
 		if fleet(t, code, line).Error == "" {
 			t.Errorf("%s: no error in the output", line)
 		}
+	}
+}
+
+func TestEachStageOfAGrownLogIsReportedApart(t *testing.T) {
+	r := fleet(t, 0, "drill stages --grown --scale 0.000001 --lookups 20 --monitors 0 --lookup-servers 0 --stages 3000:1s,5e6:2s"+small)
+	if len(r.Stages) != 2 || r.Stages[1].At != 1 || r.Stages[1].Offered != 5 || r.Stages[0].Lookups == 0 || r.Stages[0].Updates > 2 || r.Updates < 10 || r.LabelsChecked < 40 {
+		t.Errorf("report:\n%v", r)
 	}
 }

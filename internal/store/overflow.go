@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/store/tree"
 )
 
-// OverflowFolder is where, in a replica's data folder, the operator may mount or link a second volume.
+// OverflowFolder is where, in a replica's data folder, the operator may link a folder on a second volume.
 const OverflowFolder = "overflow"
 
 // Folder returns the disk of a replica's data folder, with its overflow folder if it has one.
