@@ -37,7 +37,7 @@ func (a *app) growthCommand() *cobra.Command {
 	flags.IntVar(&o.Rewrites, "rewrites", 3, "how often every hot file must be replaced; the first time is not measured")
 	flags.DurationVar(&o.Patience, "patience", time.Hour, "how long that may take")
 	flags.Lookup("updates").Usage = "updates a second (default 3,000)"
-	flags.Lookup("memory").Usage, flags.Lookup("memory").DefValue = "the `size` of each node's memory", "256MiB"
+	flags.Lookup("memory").Usage, flags.Lookup("memory").DefValue = "the `size` of each node's memory; a lookup server gets four times that", "256MiB"
 	cobra.CheckErr(flags.MarkHidden("calm"))
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if o.Rewrites < 2 {
@@ -53,7 +53,6 @@ func fitGrowth(f *drillFlags) {
 	shape := &f.setting.Shape
 	fill(f, "memory", &shape.Memory, 256<<20)
 	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
-	if shape.LookupMemory, shape.PartitionBits = 0, 4; !shape.Unshared { // each log gets half
-		shape.LookupMemory = 2 * shape.Memory
-	}
+	// A lookup server then has about a replica's budget for each log. With less, it would refuse updates for lack of memory.
+	shape.LookupMemory, shape.PartitionBits = 4*shape.Memory, 4
 }
