@@ -33,8 +33,8 @@ func withOverflow(path string, disk func(string) host.Disk) host.Disk {
 	return twoFolders{disk(path), disk(overflow)}
 }
 
-// twoFolders is one Disk over two. Each new file of a shard goes to the one with more room. Every other file is in the first,
-// so every rename that commits something is within one folder. No name is in both.
+// twoFolders is one Disk over two. Each new file of a shard goes to the second, unless the first has twice its room.
+// Every other file is in the first, so every rename that commits something is within one folder. No name is in both.
 type twoFolders [2]host.Disk
 
 func isOfShard(name string) bool {
@@ -79,7 +79,7 @@ func (d twoFolders) Open(name string) (host.File, error) {
 func (d twoFolders) Create(name string) (host.File, error) {
 	first, second, err := d.free()
 	i := 0
-	if second > first && isOfShard(name) {
+	if 2*second > first && isOfShard(name) {
 		i = 1
 	}
 	if err = errors.Join(err, d.vacate(1-i, name)); err != nil {

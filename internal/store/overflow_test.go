@@ -12,13 +12,13 @@ import (
 	"keyferry.example/keyferry/internal/store/tree"
 )
 
-// fickleRoom is a disk that has more room than another about half of the time.
+// fickleRoom is a disk that has much or little room, at random.
 type fickleRoom struct {
 	host.Disk
 	random *rand.Rand
 }
 
-func (d fickleRoom) Free() (int64, error) { return 1<<30 + d.random.Int64N(1<<30), nil }
+func (d fickleRoom) Free() (int64, error) { return 1<<30 + d.random.Int64N(1<<40), nil }
 
 func TestTwoFoldersSurviveAPowerCutAtEachOperation(t *testing.T) {
 	f := firstFolder
