@@ -144,6 +144,19 @@ func (m monitorMap) page(view Size) (page, rest monitorMap) {
 	return page, rest
 }
 
+// ownerPage is page, but it puts no entry in one request with an ancestor of its own, where its climb would end unchecked.
+// An update omits from its entry the steps that a descendant has shown, and a search that passes the entry sees no descendant.
+func (m monitorMap) ownerPage(view Size) (page, rest monitorMap) {
+	var apart monitorMap
+	for _, entry := range m {
+		if len(apart) == 0 || !entry.Position.covers(apart[len(apart)-1].Position) {
+			apart = append(apart, entry)
+		}
+	}
+	page, _ = apart.page(view)
+	return page, m.without(page)
+}
+
 // appendVersions appends the versions in the entries' monitoring ladders.
 func (m monitorMap) appendVersions(dst []Version) []Version {
 	for _, entry := range m {

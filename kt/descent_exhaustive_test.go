@@ -108,8 +108,15 @@ func (l *freeLog) contents(o *Owner) bool {
 }
 
 func (l *freeLog) climb(o *Owner, size Size, closing bool) bool {
-	o.entries = l.respond(size, closing).monitorContact(o.entries, Optional[Position]{})
-	return l.contents(o)
+	for _, page := range o.Pages(nil, freeEntries) {
+		climbed := l.respond(size, closing).monitorContact(page.entries, Optional[Position]{})
+		next, err := o.Followed(page, &Watched{Contact: newContact(nil, climbed, nil)})
+		if err != nil || !l.contents(o) {
+			return false
+		}
+		*o = *next
+	}
+	return true
 }
 
 // page is Verifier.Descend without the hashes. Before the seal it may end anywhere.

@@ -59,7 +59,7 @@ func (o *Owner) UpdateRequest(view *View, values [][]byte) UpdateRequest {
 
 // MonitorRequest returns the request for the next page of monitoring.
 func (o *Owner) MonitorRequest(view *View) OwnerMonitorRequest {
-	page, _ := o.entries.page(view.Size())
+	page, _ := o.entries.ownerPage(view.Size())
 	return OwnerMonitorRequest{view.Size(), o.label, page, o.verified, o.Greatest()}
 }
 
@@ -68,7 +68,7 @@ func (o *Owner) MonitorRequest(view *View) OwnerMonitorRequest {
 func (o *Owner) Pages(view *View, most int) (pages []*Contact) {
 	for rest := o.entries; len(rest) > 0 && len(pages) < most; {
 		var page monitorMap
-		page, rest = rest.page(view.Size())
+		page, rest = rest.ownerPage(view.Size())
 		pages = append(pages, newContact(o.label, page, o.keys))
 	}
 	return pages

@@ -91,7 +91,7 @@ type Monitored struct {
 func (v *Verifier) OwnerMonitor(b Basis, owner *Owner, response []byte) (*Monitored, error) {
 	x := v.open(b, response)
 	defer x.release()
-	page, rest := owner.entries.page(b.View.Size())
+	page, rest := owner.entries.ownerPage(b.View.Size())
 	if err := x.startMonitoring(owner.keys, page); err != nil {
 		return nil, err
 	}
