@@ -68,8 +68,6 @@ type Delivery struct {
 	// hopeless is the uptime after which failures are no longer retried. Back-pressure puts it off.
 	hopeless, retrying time.Duration
 	backoff            time.Duration
-	// callEnds is the uptime at which a limited call does, or zero.
-	callEnds time.Duration
 	// rest is the least wait after the next refusal that a full server may have given. Only a stranger's delivery has one.
 	rest time.Duration
 
@@ -140,10 +138,9 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 		waiting = n.options.MonitorPatience
 		retrying = min(waiting, max(retrying, BatchPatience))
 	}
-	var callEnds time.Duration
 	if s := shareOf(ctx); s != nil {
 		most := max(s.limit, n.options.ReadPatience)
-		waiting, retrying, callEnds = min(waiting, most), min(retrying, most), s.ends
+		waiting, retrying = min(waiting, most), min(retrying, most)
 	}
 	now := n.options.Runtime.Uptime()
 	listed, _ := n.book.latest()
@@ -154,7 +151,7 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	return &Delivery{
 		Network: n, log: log, effort: e, call: call, began: now, replicas: n.replicas(log, label, order), listed: listed, last: errNoAnswer,
 		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
-		silentAt: now + max(silence, 0), callEnds: callEnds,
+		silentAt: now + max(silence, 0),
 	}
 }
 
@@ -198,7 +195,7 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 			deadline = min(deadline, d.now()+d.options.ReadPatience)
 		}
 		if len(arrivals) > 0 && !all {
-			if d.grace(d.last) > 0 || d.postponed() {
+			if d.grace(d.last) > 0 {
 				deadline = max(deadline, d.deadline)
 			}
 			next = d.nextAttempt()
@@ -419,17 +416,11 @@ func (d *Delivery) grace(refusal *api.Error) time.Duration {
 	}
 }
 
-// postponed reports whether the latest refusal was a busy log's, of the device's own monitoring.
-func (d *Delivery) postponed() bool { return d.effort == CatchUp && d.last.Code == api.Overloaded }
-
 func (d *Delivery) note(refusal *api.Error) {
 	d.last, d.hint = refusal, max(d.hint, min(refusal.RetryAfter, mostHint))
 	d.refusals++
 	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
 		d.hopeless = d.now() + 2*d.hint + d.retrying
-	}
-	if d.postponed() { // the share is for a log that is silent, and Overtake sees to the other logs meanwhile
-		d.deadline = max(d.deadline, min(d.began+d.options.MonitorPatience, d.callEnds))
 	}
 	if grace := d.grace(refusal); grace > 0 {
 		d.deadline, d.hopeless = max(d.deadline, d.began+grace), max(d.hopeless, d.began+grace)
