@@ -75,6 +75,9 @@ func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {
 			text += " (restart it)"
 		}
 	}
+	if len(preview.RegionRisks) > 0 {
+		text += "\n" + describeRegionRisks(preview.RegionRisks)
+	}
 	return a.print(preview, "This is a dry run, and nothing was changed.\n\n%s", text)
 }
 
@@ -107,8 +110,12 @@ func (a *app) redeploy(advice string, change func() error) error {
 	if err != nil {
 		return err
 	}
-	return a.print(map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes, "removed": removed, "missing": missing},
-		"%s\n%s", text, describeMissing(missing))
+	shown := map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes, "removed": removed, "missing": missing}
+	risks := deploy.RegionRisks(f.Layout(), f.Edges())
+	if len(risks) > 0 {
+		shown["region_risks"] = risks
+	}
+	return a.print(shown, "%s\n%s%s", text, describeRegionRisks(risks), describeMissing(missing))
 }
 
 func (a *app) rotateCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -18,19 +19,28 @@ import (
 )
 
 func (a *app) statusCommand() *cobra.Command {
-	var direct bool
+	var (
+		direct  bool
+		restart []string
+	)
 	cmd := &cobra.Command{
 		Use: "status --dir D", Short: "Show the nodes, the heads and the move's progress", Args: cobra.NoArgs,
 		Long: `Show the nodes, the heads and the move's progress.
 
 It exits with 0 if every log can answer lookups and save updates, even with some nodes down, and answers at a URL that phones are given.
-It exits with 3 if one cannot for now, or if the folder is too old to tell, and with 1 if one has halted.`,
+It exits with 3 if one cannot for now, or if the folder is too old to tell, and with 1 if one has halted.
+
+With --can-restart it says only whether those nodes can be stopped together now, and exits with 0 if so and 3 if not.`,
 		RunE: a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
+			if len(restart) > 0 {
+				return a.checkRestart(ctx, f, restart)
+			}
 			report, text := status.Confirm(ctx, func() *status.Report { return collect(ctx, f) }), new(strings.Builder)
 			if !direct {
 				report.ProbeURLs(ctx, f)
 			}
 			writeNodes(text, report.Nodes)
+			writeRegions(text, report)
 			outdated := writeRevisions(text, f, report.Nodes)
 			for _, l := range report.Logs {
 				if log := f.Layout().Log(l.Name); len(log.Cells) == 0 && !l.Unended {
@@ -41,16 +51,22 @@ It exits with 3 if one cannot for now, or if the folder is too old to tell, and 
 			}
 			missing, err := checklist(f)
 			seals := examineSeals(ctx, f, report)
-			text.WriteString(seals.describe(f))
+			risks := deploy.RegionRisks(f.Layout(), f.Edges())
+			text.WriteString(seals.describe(f) + describeRegionRisks(risks))
 			shown := struct {
 				*status.Report
 				Missing     []string     `json:"missing"`
 				Unconfirmed []deploy.Pin `json:"unconfirmed_seals,omitempty"`
-			}{report, missing, seals.unconfirmed}
+				RegionRisks []string     `json:"region_risks,omitempty"`
+			}{report, missing, seals.unconfirmed, risks}
 			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
 		}),
 	}
 	cmd.Flags().BoolVar(&direct, "direct", false, "ask only the nodes, as on a machine that cannot reach the URLs that phones are given")
+	cmd.Flags().Func("can-restart", "say whether the nodes with these `names`, between commas, can be restarted together now", func(names string) error {
+		restart = append(restart, strings.Split(names, ",")...) // so an empty list is an unknown name, and no consent
+		return nil
+	})
 	return a.dirFlag(cmd)
 }
 
@@ -82,7 +98,11 @@ func collect(ctx context.Context, f *deploy.Folder) *status.Report {
 
 func writeNodes(out io.Writer, nodes []*status.Node) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDISK FREE\tFULL IN\tDATA")
+	named := func(name, _ string) string { return name }
+	if slices.ContainsFunc(nodes, func(n *status.Node) bool { return n.Region != "" }) {
+		named = func(name, region string) string { return name + "\t" + cmp.Or(region, "-") }
+	}
+	fmt.Fprintln(table, named("NODE", "REGION")+"\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDISK FREE\tFULL IN\tDATA")
 	for _, n := range nodes {
 		state, pid, revision, free, fullIn := n.State, "-", "-", "-", "-"
 		if n.Leader {
@@ -100,7 +120,7 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 		if n.Usage != nil {
 			revision, free, fullIn = fmt.Sprint(n.Usage.Revision), fmt.Sprintf("%.1f GiB", float64(n.Usage.DiskFree)/(1<<30)), describeDays(n.Usage.DiskDays)
 		}
-		fmt.Fprintln(table, strings.Join([]string{n.Name, string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, free, fullIn, cmp.Or(n.Data, "-")}, "\t"))
+		fmt.Fprintln(table, strings.Join([]string{named(n.Name, n.Region), string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, free, fullIn, cmp.Or(n.Data, "-")}, "\t"))
 	}
 	_ = table.Flush() // as with the other writes, the caller sees out fail
 	for _, n := range nodes {

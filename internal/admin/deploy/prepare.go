@@ -117,7 +117,7 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 		return err
 	}
 	if o.preview != nil {
-		*o.preview = Preview{before.Revision, d.manifest.Revision, changes(&before, d.manifest)}
+		*o.preview = Preview{before.Revision, d.manifest.Revision, changes(&before, d.manifest), RegionRisks(d.manifest.Layout, d.manifest.Edges)}
 		return nil
 	}
 	return d.write()

@@ -17,6 +17,8 @@ type Preview struct {
 	From     uint64   `json:"from_revision"` // zero for a new deployment
 	Revision uint64   `json:"revision"`
 	Changes  []Change `json:"changes"`
+	// RegionRisks are those of the cluster after the change.
+	RegionRisks []string `json:"region_risks,omitempty"`
 }
 
 // Change is one setting's old and new value. Either is empty if the setting is not there.

@@ -69,3 +69,36 @@ func (f *Folder) CheckEdgeRegion(region string) error {
 	}
 	return nil
 }
+
+// RegionRisks has a sentence for each thing that a log would lack after the loss of one region, with what to add.
+func RegionRisks(c *layout.Cluster, edges []*EdgeSpec) (risks []string) {
+	for _, l := range c.Logs {
+		shortages := l.Shortages()
+		for _, region := range c.Regions() {
+			for _, s := range shortages(func(n *layout.Node) bool { return n.Region != region }) {
+				risks = append(risks, fmt.Sprintf("Losing %s would stop the %s log's %s", region, l.Name, describeShortage(s)))
+			}
+		}
+	}
+	if len(edges) > 0 && edges[0].Region != "" && !slices.ContainsFunc(edges, func(e *EdgeSpec) bool { return e.Region != edges[0].Region }) {
+		risks = append(risks, fmt.Sprintf("Losing %s would leave phones with no edge. Add one in another region.", edges[0].Region))
+	}
+	return risks
+}
+
+func describeShortage(s layout.Shortage) string {
+	updates := fmt.Sprintf("updates, since it has %d of the %d %s.", s.All-s.Left, s.All, s.Of)
+	switch s.Of {
+	case layout.NeedCopies:
+		return "service for good, since it has every cell. Add a cell in another region."
+	case layout.NeedLookups:
+		return "lookups, since it has every lookup server. Add some in another region."
+	case layout.NeedSequencers: // their number is fixed
+		if s.All == 1 {
+			return updates + " Only a new log can have more."
+		}
+		return fmt.Sprintf("%s Move %d elsewhere, keeping the names, so that each region has under half.", updates, s.Least-s.Left)
+	default:
+		return fmt.Sprintf("%s Add %d elsewhere, so that each region has under half.", updates, s.All-2*s.Left+1)
+	}
+}

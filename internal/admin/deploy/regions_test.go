@@ -50,3 +50,19 @@ func TestMistakesInRegions(t *testing.T) {
 		wantError(t, initText(t.TempDir(), Options{}, slices.Concat(edit, twoRegions)...), want)
 	}
 }
+
+func TestEachRegionThatALogCannotDoWithoutIsNamed(t *testing.T) {
+	f := open(t, deployed(t, slices.Concat(twoRegions, []string{"[[log]]", `edges = [{ url = "https://w.example", region = "west" }]` + "\n[[log]]"})...))
+	want := []string{
+		"Losing east would stop the old log's updates, since it has 1 of the 1 sequencers. Only a new log can have more.",
+		"Losing east would stop the old log's updates, since it has 1 of the 2 voting cells. Add 1 elsewhere, so that each region has under half.",
+		"Losing west would stop the old log's updates, since it has 1 of the 2 voting cells. Add 1 elsewhere, so that each region has under half.",
+		"Losing west would leave phones with no edge. Add one in another region.",
+	}
+	if got := RegionRisks(f.Layout(), f.Edges()); !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+	if got := RegionRisks(open(t, deployed(t)).Layout(), nil); got != nil {
+		t.Errorf("a cluster with no regions was told %q", got)
+	}
+}

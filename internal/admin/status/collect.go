@@ -34,6 +34,8 @@ type Report struct {
 	Time  time.Time `json:"time"`
 	Logs  []*Log    `json:"logs"`
 	Nodes []*Node   `json:"nodes"`
+	// Regions is empty if the cluster file names none.
+	Regions []*Region `json:"regions,omitempty"`
 }
 
 // Log is one log's latest head, and the move out of it.
@@ -71,6 +73,7 @@ type Node struct {
 	Log     string      `json:"log"`
 	Server  string      `json:"server,omitempty"` // the process of an instance
 	Cell    string      `json:"cell,omitempty"`
+	Region  string      `json:"region,omitempty"`
 	PID     int         `json:"pid"` // zero if it did not answer
 	Data    string      `json:"data"`
 	Address string      `json:"address"`
@@ -82,6 +85,8 @@ type Node struct {
 	Error   string  `json:"error,omitempty"`   // why it counts as down
 	Waiting string  `json:"waiting,omitempty"` // what a replica waits for
 	Lag     kt.Size `json:"lag"`               // heads that a replica lacks
+	// RestartRisk says why its process should not be stopped now. It is empty if that is safe.
+	RestartRisk string `json:"restart_risk,omitempty"`
 
 	silent bool // it did not answer in time, so it may only be slow
 
@@ -122,6 +127,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next), l.moversTrouble)
 		}
 	}
+	r.noteRegionsAndRisks(cluster)
 	return r
 }
 
@@ -188,7 +194,7 @@ func (r *Report) filled(ctx context.Context, o move.Operator, log *layout.Log) s
 }
 
 func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
-	n := &Node{Name: from.Name, Role: from.Role, Log: from.Log, Server: from.Server, Address: from.Address, Metrics: from.Metrics, State: "down"}
+	n := &Node{Name: from.Name, Role: from.Role, Log: from.Log, Server: from.Server, Region: from.Region, Address: from.Address, Metrics: from.Metrics, State: "down"}
 	if from.Public != "" {
 		n.URL = from.URL()
 	}
