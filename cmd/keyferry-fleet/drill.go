@@ -32,6 +32,7 @@ func (a *app) drillCommands() *cobra.Command {
 		a.growthCommand(),
 		a.faultsCommand(),
 		a.recoveryCommand(),
+		a.regionsCommand(),
 	)
 }
 

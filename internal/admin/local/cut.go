@@ -22,6 +22,8 @@ type Cut struct {
 	Deaf   bool // the node receives nothing
 	Mute   bool // nothing that it sends arrives
 	Phones bool // the same goes for phones
+	// Region, if set, is parted from the other regions. That holds up only the connections that this node has opened.
+	Region string
 }
 
 // cutFile holds a Cut until the node has taken it up.
@@ -48,12 +50,13 @@ func (c *Cluster) Cut(name string, cut Cut) error {
 
 // wiring is a node's side of Cut.
 type wiring struct {
-	cut     atomic.Pointer[Cut]
-	changed host.Signal
+	cut      atomic.Pointer[Cut]
+	changed  host.Signal
+	distance *distance // nil unless the regions are apart
 }
 
 func newWiring(bundle string) *wiring {
-	w, requests := new(wiring), make(chan os.Signal, 1)
+	w, requests := &wiring{distance: readDistance(bundle)}, make(chan os.Signal, 1)
 	w.cut.Store(new(Cut))
 	signal.Notify(requests, syscall.SIGUSR1)
 	go func() {
@@ -75,6 +78,9 @@ func (w *wiring) takeUp(path string) {
 
 func (w *wiring) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := dial.Context(ctx, network, address)
+	if err == nil {
+		conn, err = w.stretch(ctx, conn, address)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,10 @@ type Shape struct {
 	Reserves             float64       // of each node; see deploy.NodeSpec
 	TokenRate            float64
 
+	// Regions get each role's nodes in turn. RegionTrip is the round trip that a drill puts between them.
+	Regions    []string
+	RegionTrip time.Duration
+
 	// Cluster, if set, is the whole cluster with no addresses, in place of the fields above.
 	Cluster *deploy.Spec
 	// Program, if set, is the keyferry that the nodes run, in place of this program.
@@ -89,6 +93,9 @@ func (s Shape) Spec() *deploy.Spec {
 	}
 	if !s.Unshared {
 		spec.Lookups = s.lookups("lookup")
+	}
+	if len(s.Regions) > 0 {
+		dealRegions(spec, s.Regions)
 	}
 	return spec
 }

@@ -22,6 +22,7 @@ import (
 // fail over, so they would leave it. These are new, and each asks one server of a log alone.
 type probes struct {
 	*drill.Drill
+	Phones    *phone.Observer
 	roaming   *client.Client
 	stubborn  []phone.Phone // those of the old log come first
 	informed  []phone.Phone // the same, but they meet the successor during the move
@@ -51,7 +52,11 @@ func Probed(scenario *drill.Scenario) *drill.Scenario {
 }
 
 func newProbes(d *drill.Drill) (p *probes, err error) {
-	p = &probes{Drill: d}
+	p = &probes{Drill: d, Phones: d.Phones}
+	if d.Site.Regions != nil { // probes belong to no region, so their answers are judged but their waits are left out
+		p.Phones = new(*d.Phones)
+		p.Phones.Record = d.Record.Aside()
+	}
 	for a := range min(d.People.Accounts, probedLabels) {
 		p.labels = append(p.labels, d.People.Label(a))
 	}

@@ -67,12 +67,18 @@ func (r *Readers) With(options client.Options) (*Readers, error) {
 		return nil, err
 	}
 	others := &Readers{Template: template, Tombstones: phone.NewTombstones(options)}
-	for _, s := range *r.states.Load() {
-		if err := others.Add(s.online, s.client.Export()); err != nil {
-			return nil, err
+	others.states.Store(new([]readerState))
+	return others, others.CatchUp(r)
+}
+
+// CatchUp adds the states that the readers which these were made from have gained since.
+func (r *Readers) CatchUp(source *Readers) error {
+	for _, s := range (*source.states.Load())[len(*r.states.Load()):] {
+		if err := r.Add(s.online, s.client.Export()); err != nil {
+			return err
 		}
 	}
-	return others, nil
+	return nil
 }
 
 // at returns the last state from no later than t, or else the first.

@@ -49,6 +49,7 @@ type Report struct {
 
 	*Overload
 	*Growth
+	*Regions
 
 	Wave   *WaveReport `json:"wave,omitempty"`
 	WarmUp *Summary    `json:"warm_up,omitempty"`
@@ -146,7 +147,7 @@ func (r *Run) Report() *Report {
 	r.reportServers(report)
 	r.reportWaveTimes(report)
 	r.reportStages(report)
-	report.Overload, report.Growth = overload(r.Strikes), r.Growth
+	report.Overload, report.Growth, report.Regions = overload(r.Strikes), r.Growth, r.regions()
 	if report.InWave != nil {
 		r.reportWaveCost(report)
 	}

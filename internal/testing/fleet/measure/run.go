@@ -57,6 +57,8 @@ type Run struct {
 	// Strikes are those of an overload drill, which has one shard.
 	Strikes []Strike `json:"-"`
 
+	// Regional is likewise that of a drill across regions.
+	Regional *RegionalRun `json:"-"`
 	// Growth is likewise that of a growth drill. Stages are the same in every shard that has reached them.
 	Growth *Growth `json:"-"`
 	Stages []Stage `json:"stages,omitempty"`

@@ -20,6 +20,7 @@ func (r *Report) String() string {
 	r.printEvents(line)
 	r.printStrikes(line)
 	r.printGrowth(line)
+	r.printRegions(line)
 	return b.String()
 }
 

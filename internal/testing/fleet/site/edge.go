@@ -38,19 +38,26 @@ type Edge struct {
 	started atomic.Bool
 }
 
-func (s *Site) startEdge() (e *Edge, err error) {
+// link carries one of an edge's calls to a server.
+type link func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error)
+
+func direct(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error) {
+	return next.RoundTrip(ctx, url, request)
+}
+
+func (s *Site) startEdge(region string, carry link) (e *Edge, err error) {
 	e = &Edge{metrics: prometheus.NewRegistry()}
 	file := s.NewEdge(lookupLife, lookupRate)
 	pprof.SetGoroutineLabels(edgeLabels) // the goroutines that the edge starts inherit them
 	defer pprof.SetGoroutineLabels(context.Background())
 	e.edge, err = edge.New(edge.Options{
 		Servers: file.Servers, Authorities: []byte(file.Authorities), Token: func(context.Context) (string, error) { return file.Token, nil },
-		Memory: 8 << 30, Metrics: e.metrics, Logger: slog.New(slog.DiscardHandler),
+		Region: region, Memory: 8 << 30, Metrics: e.metrics, Logger: slog.New(slog.DiscardHandler),
 		Intercept: func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error) {
 			if count := e.tops.Load(); request.Op == api.OpTop && count != nil && pipeline.FetchesTop(ctx) {
 				request.Received = *count
 			}
-			reply, err := next.RoundTrip(ctx, url, request)
+			reply, err := carry(ctx, url, request, next)
 			if request.Op == api.OpRoutes && api.ReasonOf(err) == api.UnknownPath {
 				return s.routesOf(ctx, url, next)
 			}

@@ -35,6 +35,9 @@ type Access struct {
 	MemoEntries int
 	// This generator is number Index of Count.
 	Index, Count int
+	// RegionTrip, unless it is zero, is the round trip between the cluster's regions. Region may then name the phones' own.
+	RegionTrip time.Duration
+	Region     string
 }
 
 // Site is one cluster. Its nodes can be stopped and started only if they run on this machine.
@@ -43,6 +46,7 @@ type Site struct {
 	Operator move.Operator
 	Moves    *phone.Moves
 	Edge     *Edge
+	Regions  *Regions // nil unless they are apart
 
 	options    client.Options
 	access     Access
@@ -62,6 +66,11 @@ func Launch(ctx context.Context, dir string, shape local.Shape, plan *past.Plan,
 			return nil, err
 		}
 		defer prepared.Close()
+		if shape.RegionTrip > 0 {
+			if err := prepared.SetRegionTrip(shape.RegionTrip); err != nil {
+				return nil, err
+			}
+		}
 		if err := Found(ctx, prepared.Folder, *plan, past.Options{Progress: progress, Unreserving: shape.Program != ""}); err != nil {
 			return nil, err
 		}
@@ -124,7 +133,12 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 // connect makes the transports: one straight to the servers, and one through the edge.
 func (s *Site) connect() (err error) {
 	const answerLimit = 20 * time.Second // far longer than a phone waits, since giving up costs the connection
-	if s.Edge, err = s.startEdge(); err != nil {
+	if s.access.RegionTrip > 0 && len(s.Layout().Regions()) > 0 {
+		if s.Regions, err = s.startRegions(); err != nil {
+			return err
+		}
+		s.Edge = s.Regions.edges[s.Regions.Home]
+	} else if s.Edge, err = s.startEdge("", direct); err != nil {
 		return err
 	}
 	http, logs := api.HTTPOptions{Roots: s.Credentials().Roots(), Plain: !s.access.Compact}, map[string]int{}
@@ -154,6 +168,9 @@ func (s *Site) Options() client.Options { return s.options }
 
 // LookupOptions is Options for a phone of the load. It asks the edge, and so the lookup servers where a log has any.
 func (s *Site) LookupOptions() client.Options {
+	if s.Regions != nil {
+		return s.Regions.Options(s.Regions.Home)
+	}
 	options := s.options
 	options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Entrances()) }
 	if !s.access.Scatter {
@@ -186,7 +203,13 @@ func (s *Site) Logs() (names []string) {
 
 // Close ends the connections, and leaves the nodes running.
 func (s *Site) Close() {
-	s.Edge.edge.Close()
+	edges := map[string]*Edge{"": s.Edge}
+	if s.Regions != nil {
+		edges = s.Regions.edges
+	}
+	for _, e := range edges {
+		e.edge.Close()
+	}
 	s.pipes.Close()
 	s.http.Close()
 	s.workers.Close()
