@@ -47,7 +47,7 @@ func RunMover(ctx context.Context, env *role.Env) error {
 	}
 	m := &mover{
 		Env:       env,
-		scheduler: scheduler{peers: rpc.Peers{Host: env.Host}, busy: map[string]int{}},
+		scheduler: scheduler{peers: rpc.Peers{Host: env.Host}, busy: map[string]int{}, hasOwnMover: hasOwnMover(env)},
 		moved:     counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
 		retries:   counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
 	}

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -23,11 +24,23 @@ type route struct{ from, to *layout.Cell }
 // scheduler shares the work out. Evaluating the VRF is most of it, and a slow cell gets less.
 type scheduler struct {
 	peers rpc.Peers
+	// hasOwnMover, if set, reports whether a cell is in another region that has a mover.
+	hasOwnMover func(*layout.Cell) bool
 	// seen is the guard's last survey. A replica that lags confirms each write late, and the whole pass would wait for it.
 	seen atomic.Pointer[Survey]
 
 	mu   sync.Mutex
 	busy map[string]int // precomputations under way, by the first replica that each needs
+}
+
+// hasOwnMover returns the test for the cells that a mover leaves to a nearer one, so that values and proofs do not
+// cross between regions. The cells of a region with no mover are shared by all, or their processors would idle.
+func hasOwnMover(env *role.Env) func(*layout.Cell) bool {
+	distant := env.Layout.DistantFrom(env.Self.Name)
+	return func(cell *layout.Cell) bool {
+		log := env.Log()
+		return distant(cell.Replicas[0].Name) && log != nil && len(layout.In(cell.Region(), log.Movers)) > 0
+	}
 }
 
 // poolOf counts back from the last cell, so that a large log's first pool has no voting cell.
@@ -54,6 +67,11 @@ func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, pr
 	}
 	if i := slices.IndexFunc(sound, func(cell *layout.Cell) bool { return precomputed != nil && cell.Name == precomputed.Name }); i >= 0 {
 		return sound[i]
+	}
+	if c.hasOwnMover != nil {
+		if own := slices.DeleteFunc(slices.Clone(sound), c.hasOwnMover); len(own) > 0 {
+			sound = own
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -42,6 +43,23 @@ func TestWorkGoesToTheCellThatPrecomputedItUnlessThatFailed(t *testing.T) {
 	expect("when that cell had failed", log.Cells[0], log.Cells[2])
 	c.judge("1-0", errors.New("lost"))
 	expect("when most cells had failed", log.Cells[0], log.Cells[0])
+}
+
+func TestAMoverLeavesAnotherRegionsCellToThatRegionsMover(t *testing.T) {
+	w, log := sim.New(t, 1), logOf(3, 1)
+	for i, region := range []string{"east", "north", "west"} {
+		log.Cells[i].Replicas[0].Region = region
+	}
+	log.Movers = []*layout.Node{{Identity: layout.Identity{Name: "own"}, Region: "east"}, {Identity: layout.Identity{Name: "other"}, Region: "north"}}
+	cluster, all := &layout.Cluster{Logs: []*layout.Log{log}}, log.PartitionBits.All()
+	env := &role.Env{Self: log.Movers[0].Identity, Layout: func() *layout.Cluster { return cluster }}
+	c := scheduler{peers: rpc.Peers{Host: w.Operator.Host}, busy: map[string]int{}, hasOwnMover: hasOwnMover(env)}
+	for range 6 {
+		c.occupy(c.choose(log, 0, all, nil), all)
+	}
+	if got := fmt.Sprint(c.busy); got != "map[0-0:3 2-0:3]" {
+		t.Errorf("the work went to %s", got)
+	}
 }
 
 func TestPiecesCoverAScanOnceAndAreSmall(t *testing.T) {
