@@ -53,6 +53,6 @@ func fitGrowth(f *drillFlags) {
 	shape := &f.setting.Shape
 	fill(f, "memory", &shape.Memory, 256<<20)
 	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
-	// A lookup server then has about a replica's budget for each log. With less, it would refuse updates for lack of memory.
+	// A lookup server then has about a replica's budget for each log.
 	shape.LookupMemory, shape.PartitionBits = 4*shape.Memory, 4
 }
