@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -40,6 +41,18 @@ func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *
 	}
 	held.add(func() { lock.Close() })
 	return host.Dir(path), cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
+}
+
+// takeOverflow locks and claims a replica's second folder, if it has one. A store would delete another's shards there as litter.
+func (n *node) takeOverflow(held *closers) error {
+	path := filepath.Join(n.Data, store.OverflowFolder)
+	if _, err := os.Lstat(path); n.self.Role != layout.Replica || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err := takeFolder(path, n.folder.Layout(), n.self, held); err != nil {
+		return fmt.Errorf("%s must lead to this replica's own folder on a second volume: %w", path, err)
+	}
+	return nil
 }
 
 // disk returns the node's data folder. A replica's may continue on a second volume.

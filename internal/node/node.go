@@ -134,6 +134,9 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 }
 
 func (n *node) assemble(held *closers) (err error) {
+	if err := n.takeOverflow(held); err != nil {
+		return err
+	}
 	var mirror host.Disk
 	if !n.self.IsShared() { // each instance takes its own
 		if mirror, err = takeFolder(n.mirrorOf(n.self), n.folder.Layout(), n.self, held); err != nil {
