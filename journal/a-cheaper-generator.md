@@ -27,6 +27,21 @@ We put the gathering in `kt.Memo`, and not in a transport, so that it covers clo
 It changes no verdict. A batch only calls the function by which `Precheck` fills the memo, with claims of one log. Each response is then verified whole, and a proof that the memo lacks is checked alone.
 Every caller waits for each batch that holds its claims, since those share memory with its response. A phone's memo does not gather.
 
+## Against 0.5.0
+
+**Nothing was halved.** A lookup takes 0.86 of 0.5.0's time, a sleeper 0.73, and making devices about 0.7.
+Each program ran `drill wave --scale 0.003 --lookups 5000` with its own servers, of one cell, on the same nine cores of a busy machine. The last column includes other changes to the edge and the client.
+
+| | 0.5.0 | d1ce09e4 | 858ca2f0 |
+| --- | --- | --- | --- |
+| Generator, µs a lookup | 621, 648 | 649 | 545, 549 |
+| Generator, ms a sleeper | 5.7, 5.6 | 5.4 | 4.1, 4.2 |
+| Making 6,000 sleepers, s | 7.4, 8.0 | 7.7 | 6.1, 4.6 |
+| Lag at p99, ms | 52, 34 | 348 | 17, 14 |
+| Servers, ms a sleeper | 4.0, 4.1 | 4.4 | 4.8, 4.6 |
+
+We did not look into the last row.
+
 ## What is left
 
 The rest is flat. These were not built, and each gain is an estimate from the profile:

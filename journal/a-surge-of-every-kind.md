@@ -63,4 +63,6 @@ It refuses as `overloaded`, and not as `unavailable`. An edge probes a failed se
 | After the seal, `capacity+restart-lookups` | 370 | 284 were refused as new tokens. By reading, if an owner's token opens a pipeline, the edge's own waits among the guests until it is verified. |
 
 With a pause of 8 s, `release` before the move once took 13.3 s to recover. Its voters had the least share and were full. Nothing puts a fresh update before a backlog of them.
-The voters moved to the paged store after this run.
+
+The voters then moved to the paged store, and the wait for a top was bounded. On 858ca2f0, with seed 74020, three strikes in the move missed nobody.
+`release` recovered in 3.1 s, `restart-lookups` in 2.2 and `monitors+owners` in 0.5.
