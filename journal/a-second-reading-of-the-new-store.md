@@ -19,13 +19,13 @@ experiment under "Weaker". It found no fault that loses data or gives a wrong pr
 
 ## Weaker
 
-| Test | What is now untested |
+| Test | What was left untested |
 | --- | --- |
-| `TestALookupServersMemoryHoldsBackAnImportAMoveAndASeal` | That `migrate seal` refuses a full lookup server. Imports and moves are still tested, but in the simulation and the forecast's unit tests, and not through the command. |
+| `TestALookupServersMemoryHoldsBackAnImportAMoveAndASeal` | That `migrate seal` refuses a full lookup server. Imports and moves are still tested, but in the simulation and the forecast's unit tests, and not through the command. **Restored:** `TestASealRefusesAFullLookupServer` now tests the refusal, against mock servers. It fails without the check in `cli/migrate.go`. |
 | `TestAPastThatDoesNotFitTheHeadIsRefused` | The comparison of a joined top with the log, in `cell/tops.go`, which alone keeps a wrong top out of the file. With it switched off, the tests of `replica`, `lookup` and `store/paged` passed. The simulation's run timed out, but a search found no test there that alters a `roots` answer. Wrong stamps are still tested at a load's kept entries. **Commit 5eeec34e has since added a test of that comparison.** |
-| `TestDamagedFilesGiveNoWrongAnswer` | Flipped bits in the file of tops. Its test has only failed writes and records that were written over. `TestFlippedBits` covers the tree's files. |
-| `TestMonitoringOutlastsLookupServersDisks` | That a failed disk holds a seal back. The checks on who answers monitoring remain. |
-| `TestAnErasureShowsAtEverySizeAndLeavesMemory` | That an erased opening leaves a lookup server's heap. Its files are searched more strictly than before. |
+| `TestDamagedFilesGiveNoWrongAnswer` | Flipped bits in the file of tops. Its test has only failed writes and records that were written over. `TestFlippedBits` covers the tree's files. **Restored:** `TestAFlippedBitInTheFileOfTopsIsAMiss` now flips each bit of a top. It fails if checksums are ignored. |
+| `TestMonitoringOutlastsLookupServersDisks` | That a failed disk holds a seal back. The checks on who answers monitoring remain. **Restored:** `TestASealsSurveyShowsADiskThatTakesNoWrites` now tests that a seal's survey shows such a disk as full until it is mended. It fails if the server does not say so. The refusal has its own test, above, and no test joins the two. |
+| `TestAnErasureShowsAtEverySizeAndLeavesMemory` | That an erased opening leaves a lookup server's heap. Its files are searched more strictly than before. **Restored:** `TestAnErasedOpeningLeavesTheHeap` now searches all that the store refers to, 12 seconds after an erasure. It fails if an erasure starts no sweep. The old store cleared the bytes at once. This one leaves them to the garbage collector, where the test cannot see. |
 | `TestTheHeapStaysWithinItsBudget` | The test is newer than the base, but its budget went from 2 to 3 MiB because it failed. The promise is weaker: unsettled epochs may exceed the budget, as the tree's README says. |
 | The overload drill's restart of lookup servers | All of them loading from the replicas under traffic. The trigger still only kills them, and they now keep their files. Its scores before and after are not comparable. |
 | The faults drill's `lose-new-log` and `new-all` | On shared servers, an instance that runs on while its whole log is cut off or paused. The drill stops those instances, as does `TestOneLogsTroubleLeavesASharedServersOtherLogAlone`. |
