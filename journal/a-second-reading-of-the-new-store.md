@@ -30,6 +30,10 @@ experiment under "Weaker". It found no fault that loses data or gives a wrong pr
 | The overload drill's restart of lookup servers | All of them loading from the replicas under traffic. The trigger still only kills them, and they now keep their files. Its scores before and after are not comparable. |
 | The faults drill's `lose-new-log` and `new-all` | On shared servers, an instance that runs on while its whole log is cut off or paused. The drill stops those instances, as does `TestOneLogsTroubleLeavesASharedServersOtherLogAlone`. |
 
+No test had a replica's save split a shard, since that takes a million leaves or 16 MiB of fronts.
+`TestASaveThatSplitsShardsMayStopAnywhere` now makes shards small, and has a kill or a power cut at each write and sync of such a save.
+It fails if the save removes the old shard's files before it writes the manifest.
+
 ## As strict, or stricter
 
 | Tests | Why |
