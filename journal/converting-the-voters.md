@@ -47,8 +47,7 @@ The old files' stored hashes are never read, so damage in those is healed, and n
 
 **A replica of 0.5.0 cannot copy from a converted cell.** Writing the old format for it would have kept the old store. So going back needs a cell that is not yet converted, or a backup that journals still reach.
 
-`fsck` and `recover` must not change a backup, so they convert it under `TMPDIR`, in files with no names. That takes as much room as the backup. It also means that
-one damaged record makes such a backup useless to `recover`, where it used to spoil one partition. Release 0.5.0's `recover` can still use the rest.
+`fsck` and `recover` must not change a backup, so they convert it under `TMPDIR`, in files with no names. That takes as much room as the backup.
 
 ## Evidence
 
