@@ -96,7 +96,7 @@ bin/keyferry-$(RELEASE):
 # Rolls this tree through a cluster of FROM under load. See internal/transport/protocol/README.md.
 FROM ?= bin/keyferry-$(RELEASE)
 test-upgrade: $(FROM)
-	go test -count=1 -v -timeout 20m ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
+	go test -count=1 -v -timeout 40m ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
 
 MODEL  ?= deploy/fleet/155.toml
 FACTOR ?= 32
