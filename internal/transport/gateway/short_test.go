@@ -92,8 +92,9 @@ func TestAnEdgeComesToCloseASealedLogInFewerBytes(t *testing.T) {
 	var first, sent int
 	batch := api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{{Op: api.OpOwnerClose}}), Received: func(bytes int) { sent = bytes }}
 	r.piped(true)
-	for deadline := time.Now().Add(time.Minute); sent >= first*3/4; first = max(first, sent) {
-		if !bytes.Equal(must(r.send(batch)).Body, want) || time.Now().After(deadline) {
+	const mostAnswers = 20_000 // an edge fetches landmarks by the count of answers, however long those take
+	for answers := 0; sent >= first*3/4; first = max(first, sent) {
+		if answers++; !bytes.Equal(must(r.send(batch)).Body, want) || answers > mostAnswers {
 			t.Fatalf("the answer is not the draft's, or still takes %d bytes of %d", sent, first)
 		}
 	}
