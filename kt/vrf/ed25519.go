@@ -79,7 +79,7 @@ func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {
 }
 
 type edPublic struct {
-	inLanes laneKey
+	inLanes laneKey //nolint:unused,nolintlint // only the vector code reads it
 	encoded []byte
 	negated func() *keyTable[edwards25519.Point, *edwards25519.Point]
 }

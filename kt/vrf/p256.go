@@ -106,7 +106,7 @@ func (k *hmacKey) hashPadded(pad byte, parts ...[]byte) [sha256.Size]byte {
 }
 
 type p256Public struct {
-	inLanes laneKey
+	inLanes laneKey //nolint:unused,nolintlint // only the vector code reads it
 	encoded []byte
 	negated func() *keyTable[nistec.P256Point, *nistec.P256Point]
 }

@@ -16,6 +16,6 @@ func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation { return k.provePortabl
 
 func (k *p256Private) Prove(inputs ...[]byte) []Evaluation { return k.provePortably(inputs) }
 
-type laneKey = struct{}
+type laneKey = struct{} //nolint:unused // as are the fields of this type
 
 func acceptInLanes(PublicKey, []Claim, []Verdict) {}
