@@ -17,10 +17,21 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [The figures of 0.3.0](figures-of-0.3.0.md) | And that one? |
 | | [The whole story](the-whole-story.md) | What limits the move and the wave at full size? |
 | | [On 128 cores](on-128-cores.md) | What did the full-size runs on 128 and 241 cores show? |
+| | [The new store at full size](the-new-store-at-full-size.md) | Why did twelve lookup servers delete their own files? |
+| | [The story on 127 cores](the-story-on-127-cores.md) | What gives way first in today's design? |
+| | [Regions](regions.md) | How does work stay in its region, and what still crosses? |
+| | [Building the grown log](building-the-grown-log.md) | How are two billion versions built on small machines? |
+| | [A cheaper generator](a-cheaper-generator.md) | Which of the phones' work can the fleet save? |
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |
 | | [A cheaper VRF](vrf.md) | What can be saved without field arithmetic of our own? |
 | | [Vector code, in Go](vector.md) | How are nodes hashed, and eight VRF inputs proved at once, with no assembly? |
+| | [Checking proofs in lanes](checking-proofs-in-lanes.md) | Why do eight proofs checked together get the portable code's verdicts? |
+| | [Descents](descents.md) | How does an owner in a running log learn of many versions at once? |
+| | [A sleeper asks the new log once](one-request-of-the-new-log.md) | What does a sleeper still cost? |
+| | [Tombstones once a window](tombstones-once-a-window.md) | How seldom may a remembered tombstone be searched for? |
+| | [Second readings](second-readings-of-pages-descents-and-lanes.md) | Which forgery does the draft's monitoring miss, and what do the reviews rest on? |
+| | [More second readings](second-readings-of-climbs-and-second-folders.md) | Is that forgery closed, and is a replica's second folder safe? |
 | | [The short form](short-form.md) | Which of a search's bytes does the receiver already have? |
 | | [Deeper tops, and landmarks](deeper-tops.md) | How much of a tree should an edge server hold, and when should it fetch that? |
 | | [An auditor that the log never waits for](auditor.md) | How do updates reach an outsider, and its heads the phones? |
@@ -37,10 +48,15 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Spreading the feed](spreading-the-feed.md) | How does a leader keep its lead through a full-size move? |
 | | [Leases and readiness](leases-and-readiness.md) | When does a frozen machine's lease end, and what should a balancer be told? |
 | | [One decision for P3](one-decision-for-p3.md) | How is freshness decided by one pure function? |
+| | [An absence waits for no epoch](an-absence-waits-for-no-epoch.md) | Which head may answer that a label is absent? |
 | | [The clock that leases need](the-clock-that-leases-need.md) | Can a lease do without any right clock, and at what price? |
 | | [Leases carry token keys](leases-carry-token-keys.md) | How does a dropped key reach a server with old files? |
 | | [No repair for being slow](no-repair-for-being-slow.md) | How far behind may a replica fall, and still catch up? |
 | | [Leaves in pages](leaves-in-pages.md) | Which store has a heap of fixed size, and what does it cost beside the other two? |
+| | [Voters keep pages](voters-keep-pages.md) | What do replicas gain and pay on that store? |
+| | [Converting the voters](converting-the-voters.md) | How do their files change with no vote lost? |
+| | [Resharding in service](resharding-in-service.md) | How does a server gain and drop partitions while it serves? |
+| | [A lookup server that fits](a-lookup-server-that-fits.md) | What does one hold at full size, and how fast is it with short memory? |
 | | [Storage layout](storage-layout.md) | How does the prefix tree of every entry fit in 500 bytes a version? |
 | | [Labels' fronts, and the upgrade](label-fronts.md) | How do records get smaller, without losing the data of 0.1.0? |
 | | [The page cache](page-cache.md) | Why did lookups wait for the disk when their pages would have fitted? |
@@ -57,6 +73,9 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Bounded calls](bounded-calls.md) | What does one routing loop gain, with a bound for each peer and class? |
 | | [Classes that share no fate](classes-that-share-no-fate.md) | How does a backlog of one kind leave the others their memory? |
 | | [A backlog of monitoring](monitoring-backlog.md) | How did the gateway collapse once the voters no longer did? |
+| | [Monitoring at a busy log](monitoring-at-a-busy-log.md) | Do refusals waste a phone's monitoring, or is it starved? |
+| | [A surge of every kind](a-surge-of-every-kind.md) | Why did the overload drill fail, and what does a whole run show? |
+| | [The reader answers](the-reader-answers.md) | What does a search save with no hand-over? |
 | Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
 | | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
 | | [The past on disk](past-on-lookup-servers.md) | How does a lookup server answer monitoring at any time? |
@@ -77,6 +96,8 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Both logs at once](both-logs-at-once.md) | How does a moved or an absent label take one round trip? |
 | | [Resuming TLS](resuming-tls.md) | Who holds the ticket keys, and what does a session cost? |
 | The move | [The move protocol](move-protocol.md) | How does a label change logs while its owner writes? |
+| | [A cheaper mover](a-cheaper-mover.md) | What does a moved label cost? |
+| | [A ceiling for the fence](a-ceiling-for-the-fence.md) | How is a move held to the lookup servers' pace? |
 | | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? |
 | | [A move in twenty minutes](faster-move.md) | Why did the first full-size move take 28, and what made its successors collapse? |
 | | [Guarding a move](guarding-a-move.md) | Who stops the fence, and how long are the leases at rest? |
