@@ -176,7 +176,6 @@ func TestTheLeadersRegionIsCutOffInAMove(t *testing.T) {
 			}
 			c.eventually(2*time.Minute, "the move ends without the region", func() bool { return c.progress().Done })
 			c.Net.Heal()
-			c.finish()
 			load.stop()
 			c.awaitServing()
 			c.oracle.checkHeads()
