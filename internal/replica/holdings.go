@@ -39,12 +39,12 @@ func (h *holdings) VRF() *kt.VRFKey { return h.preparer.VRF }
 
 // holds reports whether the replica can answer a query without passing it on.
 func (h *holdings) holds(v *follow.View, q *query.Query) bool {
-	return !q.NeedsHolder() || v.Held.Contains(h.bits.OfLabel(q.Hash))
+	return !q.NeedsHolder() || v.Held().Contains(h.bits.OfLabel(q.Hash))
 }
 
 // holders implements route.Options.Holders.
 func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
-	return nil, h.cell.Place().HolderNames(h.bits.OfLabel(q.Hash))
+	return nil, h.cell.HolderNames(h.bits.OfLabel(q.Hash))
 }
 
 type session struct {

@@ -13,7 +13,7 @@ func (r *Replica) serveListLabels(ctx context.Context, scan *protocol.Scan) (*pr
 	if err != nil {
 		return nil, err
 	}
-	if !v.Held.Covers(scan.Range) {
+	if !v.Held().Covers(scan.Range) {
 		return nil, errNotHeld
 	}
 	page := pager{labelsOnly: true}

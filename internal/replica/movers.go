@@ -29,7 +29,7 @@ func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protoc
 	switch {
 	case err != nil:
 		return nil, err
-	case !v.Held.Covers(scan.Range):
+	case !v.Held().Covers(scan.Range):
 		return nil, errNotHeld
 	case scan.To > v.Head.Marks.Announced, scan.To > v.Head.Marks.Fenced && !scan.Ahead:
 		return nil, api.Errorf(api.Behind, "the fence has not reached that rank here")

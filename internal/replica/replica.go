@@ -133,7 +133,7 @@ func (r *Replica) Router() *route.Router { return r.router }
 func (r *Replica) Run(ctx context.Context) error {
 	keepErasures, err := r.erasureKeeper()
 	if err == nil {
-		err = host.All(ctx, r.env.Host, r.follower.Run, r.writer.watchPredecessor, keepErasures)
+		err = host.All(ctx, r.env.Host, r.follower.Run, r.cell.Watch, r.writer.watchPredecessor, keepErasures)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -152,7 +152,7 @@ func (r *Replica) ownPartitions(ctx context.Context, partitions epoch.Range, siz
 	if err != nil {
 		return nil, err
 	}
-	if !v.Held.Covers(partitions) {
+	if !v.Held().Covers(partitions) {
 		return nil, errNotHeld
 	}
 	return v.Disk(), nil

@@ -27,6 +27,7 @@ func (a arriving) step(b *testing.B) {
 		}
 	}
 	s := &Store{shelf: shelf{config: a.config, partitions: a.partitions}}
+	s.publish(a.config.Range, a.config.Range)
 	s.tip.Store(&tip{head: &epoch.Head{Header: e.Header}})
 	var r Record
 	defer r.Release()

@@ -85,7 +85,7 @@ func (s *Store) verify() error {
 func (s *Store) verifyEach(verify func(int, *content) error) error {
 	return host.Each(s.host, 1+len(s.partitions), s.config.Workers, func(i int) error {
 		if i == 0 {
-			return s.verifyLog(checked.Unpaced)
+			return s.verifyLog(s.config.pace())
 		}
 		return verify(i-1, s.partitions[i-1])
 	})

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -22,6 +23,9 @@ type content struct {
 	bits      epoch.Bits
 	partition epoch.Partition
 	tree      *tree.Single
+	pace      checked.Pace  // of verifying and lending
+	dropped   atomic.Bool   // the store has given it up, so no failure of it is the store's
+	joined    kt.Size       // the store's journal has had it in every epoch from this size on
 	scratch   *host.Scratch // has the files, if they were converted only to be read
 
 	// The rest is the writer's.
@@ -57,13 +61,13 @@ func encodeTally(t record.Tally) []byte { return wire.Append([]byte(tallyFormat)
 
 // treeConfig gives each partition an equal share of the cache.
 func (c Config) treeConfig() tree.Config {
-	return tree.Config{Bits: c.Bits, Cache: c.Cache / int64(max(c.Range.Len(), 1)), Redact: record.Redact}
+	return tree.Config{Bits: c.Bits, Cache: c.Cache / int64(max(c.Range.Len(), 1)), Redact: record.Redact, Pace: c.Pace}
 }
 
 // openContent opens a partition, given the folder's files in order. One with no manifest is empty, and a head shows
 // whether that is right. It changes nothing on the disk.
 func (s *shelf) openContent(p epoch.Partition, names []string) (_ *content, err error) {
-	c := &content{bits: s.config.Bits, partition: p, unsaved: changes{first: allSaved}, undrafted: changes{first: allSaved}}
+	c := &content{bits: s.config.Bits, partition: p, pace: s.config.pace(), unsaved: changes{first: allSaved}, undrafted: changes{first: allSaved}}
 	files := PartitionFiles(p, names)
 	switch {
 	case slices.Contains(files, PartitionFile(p)):
@@ -217,11 +221,12 @@ func (c *content) verify() error {
 
 func (c *content) verifyButForBlanks() (found record.Findings, err error) {
 	defer c.blame(&err)
-	if err := c.tree.Check(checked.Unpaced); err != nil {
+	if err := c.tree.Check(c.pace); err != nil {
 		return found, err
 	}
 	err = c.tree.EachLeaf(firstKey(c.bits, c.partition), tree.MaxSize, func(l *stamped.Leaf) bool {
 		found.Tally.AddLeaf(&l.Key, kt.Position(l.Added))
+		c.giveWay()
 		return true
 	})
 	if err != nil {
@@ -235,6 +240,7 @@ func (c *content) verifyButForBlanks() (found record.Findings, err error) {
 		r.Stored.ExpectAllRecords()
 		r.Verify(&hash, &found)
 		previous = &hash
+		c.giveWay()
 		return true
 	})
 	if err == nil && found.Tally != c.tally {
@@ -242,6 +248,9 @@ func (c *content) verifyButForBlanks() (found record.Findings, err error) {
 	}
 	return found, err
 }
+
+// giveWay lets requests go first, in work that cannot stop part way.
+func (c *content) giveWay() { _ = c.pace(0) }
 
 // scan sets r to each label, with a hash from first to last, that had a version at a size, and calls visit until that returns false.
 func (c *content) scan(first, last epoch.LabelHash, size kt.Size, r *record.Record, visit func(epoch.LabelHash) bool) error {

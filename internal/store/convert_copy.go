@@ -53,7 +53,7 @@ func refuseOldCopies(mux *rpc.Mux) {
 }
 
 // oldLengthAt returns the length of a partition's files at a donor of release 0.5.0.
-func (r *repair) oldLengthAt(ctx context.Context, donor string, p epoch.Partition) (total int64, err error) {
+func (r *copier) oldLengthAt(ctx context.Context, donor string, p epoch.Partition) (total int64, err error) {
 	for depth := range legacy.MostLayers {
 		part, err := CallDonor(ctx, r.donors, layerCall, donor, &layerRequest{p, depth, math.MaxInt64})
 		if rpc.Answered(err) && err != nil { // its files are damaged, as the copy will find
@@ -69,13 +69,13 @@ func (r *repair) oldLengthAt(ctx context.Context, donor string, p epoch.Partitio
 }
 
 // downloadOld gives a shelf on the stage its partition, from a donor of release 0.5.0. The caller checks the files.
-func (r *repair) downloadOld(ctx context.Context, donor string, to *shelf) error {
+func (r *copier) downloadOld(ctx context.Context, donor string, to *shelf) error {
 	p := to.config.Range.First
 	names, err := r.downloadLayers(ctx, donor, p, to.disk)
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	err = withLegacy(to.disk, r.bits, p, names, func(from *PartitionSource) error {
+	err = withLegacy(to.disk, to.config.Bits, p, names, func(from *PartitionSource) error {
 		if err := to.writeSource(from); err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (r *repair) downloadOld(ctx context.Context, donor string, to *shelf) error
 }
 
 // downloadLayers copies layers from the base up, until it has one that was the donor's top one.
-func (r *repair) downloadLayers(ctx context.Context, donor string, p epoch.Partition, to host.Disk) (names []string, err error) {
+func (r *copier) downloadLayers(ctx context.Context, donor string, p epoch.Partition, to host.Disk) (names []string, err error) {
 	var below legacy.LayerID
 	for depth := range legacy.MostLayers {
 		q := layerRequest{partition: p, depth: depth}
@@ -120,7 +120,7 @@ func (r *repair) downloadLayers(ctx context.Context, donor string, p epoch.Parti
 	return nil, fmt.Errorf("%s has more than %d files for partition %d", donor, legacy.MostLayers, p)
 }
 
-func (r *repair) downloadLayer(ctx context.Context, donor string, q layerRequest, first *layerPart, to host.Disk) error {
+func (r *copier) downloadLayer(ctx context.Context, donor string, q layerRequest, first *layerPart, to host.Disk) error {
 	return checked.Replace(to, legacy.File(q.partition, q.depth), func(w *checked.Writer) error {
 		for w.Add(first.data); w.Offset() < first.id.Length && w.Err() == nil; {
 			q.offset = w.Offset()

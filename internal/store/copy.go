@@ -107,6 +107,7 @@ func (c *content) page(from bookmark) (*page, error) {
 	p := &page{outline: outline{c.size, c.state(), int(e.Leaves), int(e.Fronts), e.FrontBytes - e.VersionBytes, e.VersionBytes, nil}}
 	room := pageBytes
 	takes := func(at bookmark, bytes int) bool {
+		c.giveWay()
 		p.more, p.next, room = room <= 0, at, room-bytes
 		return !p.more
 	}
@@ -155,7 +156,7 @@ type download struct {
 }
 
 // download writes a donor's partition to a shelf's disk. It writes nothing if the donor has no files of it yet.
-func (r *repair) download(ctx context.Context, donor string, to *shelf) error {
+func (r *copier) download(ctx context.Context, donor string, to *shelf) error {
 	q := pageRequest{partition: to.config.Range.First}
 	first, err := CallDonor(ctx, r.donors, pageCall, donor, &q)
 	if pageCall.Unknown(err) {

@@ -147,22 +147,23 @@ func Donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], s
 
 func (s *Store) stock() *stock {
 	_, end := s.journal.Span()
-	return &stock{head: s.Head(), epochs: end.Epochs, held: s.config.Range, keeps: s.config.Range}
+	return &stock{head: s.Head(), epochs: end.Epochs, held: s.Range(), keeps: s.Keeps()}
 }
 
 func (s *Store) feed(q *feedRequest) (*epoch.Feed, error) {
-	after := q.after
-	if from, _ := s.journal.Span(); after.Heads < from {
+	after, h := q.after, s.holding.Load()
+	from, _ := s.journal.Span()
+	if from = max(from, h.journalStart(h.held.Intersect(q.part))); after.Heads < from {
 		after = epoch.Cursor{Epochs: from, Heads: from}
 	}
-	feed, err := s.ReadFeed(after, q.part)
+	feed, err := s.readJournal(after, q.part)
 	return &feed, err
 }
 
 func (s *Store) offer(*rpc.None) (o *offer, err error) {
 	err = s.exclusively(func() error {
 		head := s.Head()
-		o = &offer{s.config.Range, *head, min(kt.Size(s.firstUnsaved()), head.Size())}
+		o = &offer{s.Range(), *head, min(kt.Size(s.firstUnsaved()), head.Size())}
 		return s.fail(s.journal.Sync())
 	})
 	return o, err
@@ -193,7 +194,7 @@ func (s *Store) page(q *pageRequest) (*page, error) {
 		return c, err
 	})
 	if errors.Is(err, ErrDamaged) || isDiskError(err) {
-		return nil, s.fail(err)
+		return nil, s.failIn(live, err)
 	}
 	return p, err
 }

@@ -25,31 +25,30 @@ func (s *Store) Withhold(ctx context.Context, hashes []epoch.LabelHash) error {
 	defer s.saving.Release()
 	return s.exclusively(func() error {
 		for _, hash := range hashes {
-			if err := s.withhold(hash); err != nil {
-				return err
+			p := s.config.Bits.OfLabel(hash)
+			s.withheld[p] = append(s.withheld[p], hash)
+			if c := s.holding.Load().byNumber[p]; c != nil {
+				if err := s.fail(s.withhold(c, hash)); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
 	})
 }
 
-func (s *Store) withhold(hash epoch.LabelHash) error {
-	p, final := s.config.Bits.OfLabel(hash), s.Cursor().Heads
-	if !s.config.Range.Contains(p) {
-		return nil
-	}
+func (s *Store) withhold(c *content, hash epoch.LabelHash) error {
+	final := s.Cursor().Heads
 	var r Record
 	defer r.Release()
-	if err := s.Label(hash, final, &r); err != nil || !r.Tombstoned() {
-		return err
+	if err := r.load(s, c, hash, final); err != nil || !r.Tombstoned() {
+		return classify(err)
 	}
 	// A crash may have come between the partition's purge and the journal's, so this is not conditional.
 	s.erasing[hash] = max(s.erasing[hash], r.record.Count-1)
-	return s.read(p, final, func(c *content) error {
-		due, err := c.tree.Withhold(hash)
-		if due {
-			c.note(kt.Position(final), 0)
-		}
-		return err
-	})
+	due, err := c.tree.Withhold(hash)
+	if due {
+		c.note(kt.Position(final), 0)
+	}
+	return classify(err)
 }

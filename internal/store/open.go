@@ -17,6 +17,15 @@ import (
 // Open opens the store in a folder, or starts an empty one if the folder has none of its files.
 // It reads the journal but not the partitions, so it takes time in proportion to the budget.
 func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
+	return openFolder(h, disk, config, false)
+}
+
+// OpenToReshard is Open, but it also takes a store of other partitions than the configuration's, if that has any.
+func OpenToReshard(h host.Host, disk host.Disk, config Config) (*Store, error) {
+	return openFolder(h, disk, config, true)
+}
+
+func openFolder(h host.Host, disk host.Disk, config Config, anyRange bool) (*Store, error) {
 	names, err := tidy(disk)
 	if err != nil {
 		return nil, err
@@ -37,17 +46,24 @@ func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
 	}
 	refusal, held := m.refuses(config, names), config
 	held.Bits, held.Range = m.bits, m.held
+	if anyRange && m.bits == config.Bits && m.held.Len() > 0 {
+		refusal = nil
+	}
 	s, err := load(h, disk, held, names, refusal == nil)
 	switch {
 	case err != nil:
 		return nil, cmp.Or(refusal, err)
-	case s.wide:
+	case s.journaled.Len() > 0 && !m.held.Covers(s.journaled):
 		if err := errors.Join(s.narrow(), s.Close()); err != nil {
 			return nil, err
 		}
-		return Open(h, disk, config)
+		return openFolder(h, disk, config, anyRange)
 	case refusal != nil:
 		return nil, errors.Join(refusal, s.Close())
+	}
+	s.publish(m.held, config.Range)
+	if _, err := s.notePresent(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
@@ -101,7 +117,8 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 	}
 	s := &Store{
 		shelf: shelf{host: h, disk: disk, config: config.withDefaults(), readOnly: !writable}, journal: j, erasing: journal.Erasures{},
-		saving: host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
+		withheld: map[epoch.Partition][]epoch.LabelHash{},
+		saving:   host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
 	}
 	s.tip.Store(&tip{})
 	if err := s.recover(names, writable); err != nil {
@@ -114,6 +131,7 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 	if err := s.openPartitions(names); err != nil {
 		return err
 	}
+	s.publish(s.config.Range, s.config.Range)
 	s.log, err = logfile.Open(s.disk, s.journal.Rotated())
 	if err != nil {
 		return err
@@ -142,9 +160,12 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 	return s.removeLitter(s.partitions...)
 }
 
+// replayEpoch takes an epoch of any range. A partition that it lacks must have it in its files, or the head will differ.
 func (s *Store) replayEpoch(e *epoch.Epoch) error {
-	if e.Range != s.config.Range && e.Range.Covers(s.config.Range) {
-		e, s.wide = new(e.Within(s.config.Range)), true
+	for _, c := range s.partitions {
+		if !e.Range.Contains(c.partition) {
+			c.joined = e.Position.Size()
+		}
 	}
 	return s.applyEpoch(e)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 )
@@ -13,15 +14,28 @@ func (s *Store) Log() kt.LogReader { return &s.reader }
 
 // partition returns a partition for reading at a size.
 func (s *Store) partition(p epoch.Partition, size kt.Size) (*content, error) {
+	h := s.holding.Load()
 	switch {
 	case s.Err() != nil:
 		return nil, s.Err()
-	case !s.config.Range.Contains(p):
-		return nil, fmt.Errorf("this store does not hold partition %d", p)
+	case !h.has(p):
+		return nil, errNotHeld(p)
 	case size > s.Cursor().Heads:
 		return nil, fmt.Errorf("this store has not confirmed size %d", size)
 	}
-	return s.partitions[p-s.config.Range.First], nil
+	return h.byNumber[p], nil
+}
+
+func errNotHeld(p epoch.Partition) error {
+	return api.Errorf(api.Unavailable, "this store does not hold partition %d", p)
+}
+
+// failIn is fail for a failure in one partition, which may have been dropped meanwhile.
+func (s *Store) failIn(c *content, err error) error {
+	if err != nil && c.dropped.Load() {
+		return errNotHeld(c.partition)
+	}
+	return s.fail(classify(err))
 }
 
 // read shows a partition to a reader, whose failure ends the store's use.
@@ -30,7 +44,7 @@ func (s *Store) read(p epoch.Partition, size kt.Size, reader func(*content) erro
 	if err != nil {
 		return err
 	}
-	return s.fail(classify(reader(c)))
+	return s.failIn(c, reader(c))
 }
 
 // Paths appends to paths[i] the part of the search for key, in entries[i], that lies below the
@@ -60,11 +74,19 @@ func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader fun
 }
 
 // ReadFeed returns the start of the durable feed after a cursor, for part of the store's range.
+// It reaches back equally far for all of that range, so a peer may ask about one partition to learn of the others.
 func (s *Store) ReadFeed(after epoch.Cursor, r epoch.Range) (epoch.Feed, error) {
+	if h := s.holding.Load(); after.Epochs < h.journalStart(h.held) {
+		return epoch.Feed{}, ErrTrimmed
+	}
+	return s.readJournal(after, r)
+}
+
+func (s *Store) readJournal(after epoch.Cursor, r epoch.Range) (epoch.Feed, error) {
 	switch {
 	case s.Err() != nil:
 		return epoch.Feed{}, s.Err()
-	case !s.config.Range.Covers(r):
+	case !s.Range().Covers(r):
 		return epoch.Feed{}, fmt.Errorf("this store does not hold partitions %d to %d", r.First, int(r.End)-1)
 	case after.Epochs != after.Heads && after.Epochs != after.Heads+1:
 		return epoch.Feed{}, fmt.Errorf("%d epochs and %d heads are no place in a feed", after.Epochs, after.Heads)

@@ -19,17 +19,19 @@ type Record struct {
 // An erasure shows at every size. Unless Label fails, the caller must release r.
 func (s *Store) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
 	r.Release()
-	err := s.read(s.config.Bits.OfLabel(hash), size, func(c *content) error {
-		r.store, r.content = s, c
-		if err := c.tree.Label(hash, &r.record.Stored); err != nil {
-			return err
-		}
-		return r.guard(func() { r.record.Load(size) })
-	})
+	err := s.read(s.config.Bits.OfLabel(hash), size, func(c *content) error { return r.load(s, c, hash, size) })
 	if err != nil {
 		r.Release()
 	}
 	return err
+}
+
+func (r *Record) load(s *Store, c *content, hash epoch.LabelHash, size kt.Size) error {
+	r.store, r.content = s, c
+	if err := c.tree.Label(hash, &r.record.Stored); err != nil {
+		return err
+	}
+	return r.guard(func() { r.record.Load(size) })
 }
 
 // Release empties r. It may be called again.

@@ -38,22 +38,28 @@ type Sources struct {
 	VerifyHead func(kt.SignedRoot) error
 }
 
+// copier takes partitions and their epochs from other nodes.
+type copier struct {
+	Sources
+	donors  Donors
+	sources []source    // any that is the folder itself comes last
+	folder  donor       // answers for that source
+	head    *epoch.Head // that partitions are brought to
+}
+
 // repair is one attempt.
 type repair struct {
 	*Salvage
-	Sources
-	donors Donors
+	copier
 	config Config // of the store that this step makes
 
-	sources []source // the folder itself comes last
-	owed    kt.Size  // epochs that it must reach, for a replica that hands it partitions
-	floor   kt.Size  // of the head, once the epoch after an earlier head has been found in no journal
-	head    *epoch.Head
-	log     *logfile.Builder // the next file of the log tree
-	sizes   []kt.Size        // of each partition's files, or zero if they are damaged
-	tried   [][]string       // the sources that each partition has been copied from
-	pinned  []string
-	gained  []epoch.Partition // of which the folder had nothing when the attempt began
+	owed   kt.Size          // epochs that it must reach, for a replica that hands it partitions
+	floor  kt.Size          // of the head, once the epoch after an earlier head has been found in no journal
+	log    *logfile.Builder // the next file of the log tree
+	sizes  []kt.Size        // of each partition's files, or zero if they are damaged
+	tried  [][]string       // the sources that each partition has been copied from
+	pinned []string
+	gained []epoch.Partition // of which the folder had nothing when the attempt began
 }
 
 // Repair makes one attempt at a store with the Salvage's configuration. In a re-cut it may make one of
@@ -64,7 +70,7 @@ func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	s.loans.recall(s.host.Uptime() - loanIdle)
-	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: s.config}
+	r := &repair{Salvage: s, copier: copier{Sources: from, donors: Donors{s.host, from.Net}, folder: s}, config: s.config}
 	err := errors.Join(r.step(ctx), r.dropLog())
 	// A donor whose disk hangs still says what it holds, and would be chosen every time.
 	if failed, ok := errors.AsType[*donorError](err); ok {

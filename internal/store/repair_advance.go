@@ -49,7 +49,7 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 		if err != nil {
 			break
 		}
-		w := &walk{repair: r, shelf: r.shelf()}
+		w := &walk{from: &r.copier, shelf: r.shelf()}
 		w.config.Range = piece
 		if err = w.run(ctx, names); err == nil && len(missing)+len(w.missing) == 0 { // or the store stays as it was, for now
 			err = w.sweepAll(r.head.Size())
@@ -71,16 +71,16 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 // walk takes some partitions through the feed.
 type walk struct {
 	*shelf
-	repair  *repair
+	from    *copier
 	missing []epoch.Partition // those that it has dropped
 }
 
-// run leaves on the shelf the partitions that it could bring to the repair's head.
+// run leaves on the shelf the partitions that it could bring to the copier's head.
 func (w *walk) run(ctx context.Context, names []string) error {
 	if err := w.openPartitions(names); err != nil {
 		return err
 	}
-	head := w.repair.head
+	head := w.from.head
 	next := head.Size()
 	for _, c := range w.partitions {
 		if c.differs(head) {
@@ -88,7 +88,7 @@ func (w *walk) run(ctx context.Context, names []string) error {
 		}
 	}
 	for next < head.Size() && len(w.partitions) > 0 {
-		feed, err := w.repair.awaitFeed(ctx, next, w.config.Range)
+		feed, err := w.from.awaitFeed(ctx, next, w.config.Range)
 		if errors.Is(err, errNoFeed) {
 			break
 		} else if err != nil {
@@ -153,13 +153,13 @@ const donorLag = 2 * time.Second
 
 var errNoFeed = errors.New("no source has that part of the feed")
 
-func (r *repair) awaitFeed(ctx context.Context, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
+func (r *copier) awaitFeed(ctx context.Context, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
 	policy := retry.Policy{Pause: clonePause, Patience: donorLag, If: func(err error) bool { return errors.Is(err, errNoFeed) }}
-	return retry.Do(ctx, r.host, policy, func(int) (*epoch.Feed, error) { return r.earliestFeed(ctx, after, part) })
+	return retry.Do(ctx, r.donors.Host, policy, func(int) (*epoch.Feed, error) { return r.earliestFeed(ctx, after, part) })
 }
 
 // earliestFeed returns the feed after some epochs, or else the one that starts soonest after that.
-func (r *repair) earliestFeed(ctx context.Context, after kt.Size, part epoch.Range) (earliest *epoch.Feed, err error) {
+func (r *copier) earliestFeed(ctx context.Context, after kt.Size, part epoch.Range) (earliest *epoch.Feed, err error) {
 	for _, s := range r.sources {
 		if !s.held.Covers(part) {
 			continue
@@ -182,7 +182,7 @@ func (r *repair) earliestFeed(ctx context.Context, after kt.Size, part epoch.Ran
 }
 
 // sequencersFeed leaves their heads out: if they have gone back, nothing may be written on their word.
-func (r *repair) sequencersFeed(ctx context.Context, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
+func (r *copier) sequencersFeed(ctx context.Context, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
 	q := &protocol.PullRequest{After: epoch.Cursor{Epochs: after, Heads: after}, Range: part}
 	feed, err := protocol.Pull.CallAny(ctx, r.Net, new(rpc.Rotation), layout.Names(r.Sequencers), q, cloneLimit)
 	if err != nil || len(feed.Epochs) == 0 || kt.Size(feed.Epochs[0].Position) != after {
@@ -191,7 +191,7 @@ func (r *repair) sequencersFeed(ctx context.Context, after kt.Size, part epoch.R
 	return &epoch.Feed{Epochs: feed.Epochs}, nil
 }
 
-func (r *repair) feedOf(ctx context.Context, s source, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
+func (r *copier) feedOf(ctx context.Context, s source, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
 	q := &feedRequest{epoch.Cursor{Epochs: after, Heads: after}, part}
 	return ask(ctx, r, s, feedCall, donor.feed, q)
 }

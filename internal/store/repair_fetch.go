@@ -140,7 +140,7 @@ func lengthOf(disk host.Disk, names []string) (total int64, err error) {
 }
 
 // lengthAt returns the length of a partition's files at a donor, and whether they must be converted.
-func (r *repair) lengthAt(ctx context.Context, donor string, p epoch.Partition) (_ int64, converts bool, _ error) {
+func (r *copier) lengthAt(ctx context.Context, donor string, p epoch.Partition) (_ int64, converts bool, _ error) {
 	switch length, err := CallDonor(ctx, r.donors, lengthCall, donor, &p); {
 	case err == nil:
 		return *length, false, nil
@@ -179,7 +179,7 @@ func (r *repair) fetch(ctx context.Context, donor string, p epoch.Partition, wor
 		err = r.download(ctx, donor, staged)
 	}
 	if err == nil {
-		w := &walk{repair: r, shelf: staged}
+		w := &walk{from: &r.copier, shelf: staged}
 		defer w.closePartitions()
 		err = r.adopt(ctx, w)
 	}

@@ -14,8 +14,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// This is the only place where a replica gives a partition up. It must not be one that it keeps, and
-// its new holder must just have vouched for all that it has of it.
+// A replica gives a partition up only here and in Resharding.handOver, by one rule. The partition must not be one that it
+// keeps, and its new holder must just have vouched for every epoch that the replica had while it kept it.
 
 // claim is some partitions that one replica says it keeps.
 type claim struct {
@@ -28,7 +28,7 @@ type claim struct {
 func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string, cell []source) (dropped bool, err error) {
 	var claims []claim
 	var waits error
-	needed := overlap(have, r.Salvage.config.Range)
+	needed := have.Intersect(r.Salvage.config.Range)
 	for p := have.First; p < have.End; p++ {
 		if r.Salvage.config.Range.Contains(p) {
 			continue
@@ -40,17 +40,16 @@ func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string,
 		if heir := holderIn(r.Cell, p, cell); heir.offers(p.Range(), least) {
 			claims = append(claims, claim{heir, p.Range(), least})
 		} else {
-			needed = span(needed, p.Range())
-			waits = cmp.Or(waits, fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, heir.name, least))
+			needed = needed.Span(p.Range())
+			waits = cmp.Or(waits, errAwaitsHeir(p, heir, least))
 		}
 	}
 	if needed == have {
 		return false, waits
 	}
-	for _, c := range joinClaims(slices.DeleteFunc(claims, func(c claim) bool { return needed.Covers(c.part) })) {
-		if err := r.askToVouch(ctx, c); err != nil {
-			return false, err
-		}
+	claims = slices.DeleteFunc(claims, func(c claim) bool { return needed.Covers(c.part) })
+	if err := r.askToVouch(ctx, historyOf(r.Head(), r.Cursor(), r.Chain()), claims); err != nil {
+		return false, err
 	}
 	if err = r.dropOutside(needed, names); errors.Is(err, syscall.ENOSPC) {
 		err = r.needMoreRoom(0)
@@ -95,14 +94,17 @@ func joinClaims(claims []claim) (joined []claim) {
 	return joined
 }
 
-func (r *repair) askToVouch(ctx context.Context, c claim) error {
-	q := &vouchRequest{part: c.part, least: c.least, epochs: r.Cursor().Epochs, chain: r.Chain()}
-	if head := r.Head(); head != nil {
-		q.heads, q.root = head.Size(), head.Root
-	}
-	_, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper.name, q, cloneLimit)
-	if err != nil {
-		return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper.name, err)
+func errAwaitsHeir(p epoch.Partition, heir source, least kt.Size) error {
+	return fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, heir.name, least)
+}
+
+// askToVouch fails unless the keeper of each claim bears it out, for a replica with some history.
+func (r *copier) askToVouch(ctx context.Context, own history, claims []claim) error {
+	for _, c := range joinClaims(claims) {
+		q := &vouchRequest{part: c.part, least: c.least, history: own}
+		if _, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper.name, q, cloneLimit); err != nil {
+			return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper.name, err)
+		}
 	}
 	return nil
 }
@@ -111,7 +113,7 @@ func (r *repair) askToVouch(ctx context.Context, c claim) error {
 // Open takes the others out of the journal. So it needs next to no room, and the store is whole throughout.
 func (r *repair) dropOutside(kept epoch.Range, names []string) error {
 	narrow := r.config
-	if narrow.Range = overlap(r.held, kept); narrow.Range.Len() == 0 {
+	if narrow.Range = r.held.Intersect(kept); narrow.Range.Len() == 0 {
 		narrow.Range = epoch.Range{First: r.held.First, End: r.held.First}
 	}
 	if narrow.Range != r.held && r.Cursor().Epochs > 0 {
@@ -129,7 +131,9 @@ func (r *repair) dropOutside(kept epoch.Range, names []string) error {
 }
 
 // isWide reports whether the journal still has partitions that were dropped, since Open had no room to rewrite it.
-func (s *Salvage) isWide() bool { return s.journal.Widest.Len() > s.held.Len() }
+func (s *Salvage) isWide() bool {
+	return s.journal.Widest.Len() > 0 && !s.held.Covers(s.journal.Widest)
+}
 
 // canNarrow reports whether Open is worth trying again, which takes less room than the repair that has lacked it.
 func (r *repair) canNarrow() bool {

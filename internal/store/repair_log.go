@@ -64,7 +64,7 @@ func (r *repair) nextEntries(ctx context.Context) (entries, error) {
 			continue
 		}
 		q := &entriesRequest{kt.Position(from), min(from+entriesPerCall, s.heads(), r.head.Size())}
-		list, err := ask(ctx, r, s, entriesCall, donor.entries, q)
+		list, err := ask(ctx, &r.copier, s, entriesCall, donor.entries, q)
 		if err != nil {
 			return nil, err
 		}
@@ -76,9 +76,9 @@ func (r *repair) nextEntries(ctx context.Context) (entries, error) {
 }
 
 // ask makes a call on a source, which may be the folder itself.
-func ask[Q, A any](ctx context.Context, r *repair, s source, m rpc.Method[Q, A], serve func(donor, *Q) (*A, error), q *Q) (*A, error) {
+func ask[Q, A any](ctx context.Context, r *copier, s source, m rpc.Method[Q, A], serve func(donor, *Q) (*A, error), q *Q) (*A, error) {
 	if s.name == "" {
-		return serve(r.Salvage, q)
+		return serve(r.folder, q)
 	}
 	return CallDonor(ctx, r.donors, m, s.name, q)
 }

@@ -10,26 +10,9 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 )
 
-// A re-cut goes in steps, and each ends in a whole store: the replica drops what others vouch for, and
+// A store that cannot be resharded while it is open is re-cut by its repair. That goes in steps,
+// and each ends in a whole store: the replica drops what others vouch for, and
 // gains what it lacks. Between steps it changes nothing, so it is as good a copy as if it had been stopped.
-
-// span returns the least range that covers two, either of which may be empty.
-func span(a, b epoch.Range) epoch.Range {
-	switch {
-	case a.Len() == 0:
-		return b
-	case b.Len() == 0:
-		return a
-	}
-	return epoch.Range{First: min(a.First, b.First), End: max(a.End, b.End)}
-}
-
-func overlap(a, b epoch.Range) epoch.Range {
-	if both := a.Overlap(b); both.Len() > 0 {
-		return both
-	}
-	return epoch.Range{}
-}
 
 // present returns the range of the partitions that the folder has anything of.
 func (s *Salvage) present(names []string) (r epoch.Range) {
@@ -38,7 +21,7 @@ func (s *Salvage) present(names []string) (r epoch.Range) {
 	}
 	for p := range s.bits.All().End {
 		if len(PartitionFiles(p, names)) > 0 {
-			r = span(r, p.Range())
+			r = r.Span(p.Range())
 		}
 	}
 	return r
@@ -56,12 +39,10 @@ func (r *repair) step(ctx context.Context) error {
 	}
 	cell := r.donors.survey(ctx, layout.Names(r.Cell.Replicas))
 	dropped, waits := r.handOver(ctx, have, names, cell)
-	switch all := span(have, given); {
+	switch all := have.Span(given); {
 	case dropped, isDiskError(waits): // which comes first, since the room may be needed
 		return waits
-	// To gain partitions across a gap, it must copy those between too. That is needed only where replicas
-	// wait for each other in a ring, and one of those is moving up.
-	case all != have && given.End >= have.First:
+	case all != have && all == wantedBeside(have, given):
 		if err := r.run(ctx, all); err != nil {
 			return fmt.Errorf("%w; %w", err, waits)
 		}
@@ -69,7 +50,7 @@ func (r *repair) step(ctx context.Context) error {
 	}
 	// Those who hand partitions to this replica may have come further, and be waiting for it in turn.
 	for _, s := range cell {
-		if overlap(s.held, r.keeps).Len() > 0 {
+		if s.held.Intersect(r.keeps).Len() > 0 {
 			r.owed = max(r.owed, s.epochs)
 		}
 	}
@@ -138,7 +119,7 @@ func (r *repair) journalIsInTheWay() bool {
 // emptyJournal is a step that gives the journal's room to the gains. It takes nothing from others, so it ends at the
 // store's own head, and that stays whole throughout. If it cannot be made, the gain goes on waiting for its own reason.
 func (r *repair) emptyJournal(ctx context.Context, waits error) error {
-	own := &repair{Salvage: r.Salvage, Sources: Sources{VerifyHead: r.VerifyHead}, donors: r.donors, config: r.config}
+	own := &repair{Salvage: r.Salvage, copier: copier{Sources: Sources{VerifyHead: r.VerifyHead}, donors: r.donors, folder: r.Salvage}, config: r.config}
 	own.config.Range = r.held
 	defer func(wanted int64) { r.wanted = wanted }(r.wanted)
 	r.wanted = 0

@@ -54,7 +54,7 @@ type usage struct {
 
 // usage is for the writer.
 func (s *Store) usage() usage {
-	return usage{s.config.Range, s.fileBytes(), s.changeBytes(), s.journal.DiskBytes(), s.log.DiskBytes(), s.journal.Longest()}
+	return usage{s.Range(), s.fileBytes(), s.changeBytes(), s.journal.DiskBytes(), s.log.DiskBytes(), s.journal.Longest()}
 }
 
 func (s *Store) room(q *Recut) (*Room, error) {
@@ -78,12 +78,12 @@ func (s *Salvage) room(q *Recut) (*Room, error) {
 func (u *usage) room(disk host.Disk, q *Recut) (*Room, error) {
 	peak := q.Given
 	if q.Reordered {
-		peak = span(u.held, peak)
+		peak = u.held.Span(peak)
 	}
 	free, err := disk.Free()
 	room := &Room{Free: free}
 	if !peak.Covers(u.held) {
-		room.Needed = u.toDrop(overlap(u.held, peak))
+		room.Needed = u.toDrop(u.held.Intersect(peak))
 	}
 	if !u.held.Covers(peak) {
 		room.Needed = max(room.Needed, u.toGain(peak, q))
@@ -109,7 +109,7 @@ func (u *usage) toDrop(kept epoch.Range) int64 {
 func (u *usage) toGain(peak epoch.Range, q *Recut) int64 {
 	swept := u.files + u.changes
 	// The disk is fullest after the gains, or just before the journal is emptied to make room for them.
-	fullest := max(u.share(swept, peak), u.share(swept+u.journal, overlap(u.held, peak)))
+	fullest := max(u.share(swept, peak), u.share(swept+u.journal, u.held.Intersect(peak)))
 	if q.Reordered {
 		fullest = u.share(swept, peak) + u.journal
 	}

@@ -63,7 +63,7 @@ func OpenSalvage(h host.Host, disk host.Disk, config Config) (*Salvage, error) {
 	if err := s.identify(names); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.keeps = overlap(s.held, config.Range)
+	s.keeps = s.held.Intersect(config.Range)
 	return s, nil
 }
 

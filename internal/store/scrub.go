@@ -61,8 +61,8 @@ func (s *Store) scrub(pace checked.Pace) error {
 	} else if err != nil {
 		return err
 	}
-	for _, c := range s.partitions {
-		if err := c.tree.Check(pace); err != nil {
+	for _, c := range s.holding.Load().attached {
+		if err := c.tree.Check(pace); err != nil && !c.dropped.Load() {
 			return classify(err)
 		}
 	}

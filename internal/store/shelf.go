@@ -98,6 +98,9 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	}
 	return host.Each(s.host, len(s.partitions), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
 		c := s.partitions[i]
+		if !e.Range.Contains(c.partition) { // it was gained later, so its files have the epoch
+			return nil
+		}
 		slice := &e.Slices[c.partition-e.Range.First]
 		if isEmpty(slice) || e.Position.Size() <= c.size {
 			return nil

@@ -85,6 +85,9 @@ const stepsPerPause = 64
 func (s *shelf) save(started []draft, asWriter func(func() error) error) error {
 	return host.Each(s.host, len(started), s.savers(), func(i int) error {
 		d, steps := started[i], 0
+		if d.from.dropped.Load() {
+			return nil
+		}
 		if err := s.removeLitter(d.from); err != nil {
 			return err
 		}

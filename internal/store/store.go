@@ -31,6 +31,8 @@ var (
 	ErrDiverged = errors.New("the store has diverged")
 	// ErrForked reports an epoch that does not extend the chain held. The store is unchanged.
 	ErrForked = errors.New("the epoch does not extend the chain that the store holds")
+	// ErrNarrow reports an epoch that lacks some of the store's partitions, as when it has just gained one. The store is unchanged.
+	ErrNarrow = diverged("the epoch is for other partitions")
 	// ErrTrimmed reports that the journal no longer goes back so far.
 	ErrTrimmed = journal.ErrTrimmed
 	// ErrClosed reports a use of the store after Close.
@@ -56,6 +58,8 @@ type Config struct {
 	Window time.Duration
 	// Workers is how many cores one epoch may keep busy.
 	Workers int
+	// Pace, if set, is called between the short steps of copying, lending and verifying a partition, so that requests can go first.
+	Pace checked.Pace
 }
 
 func (c Config) withDefaults() Config {
@@ -69,14 +73,22 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
+func (c Config) pace() checked.Pace {
+	if c.Pace == nil {
+		return checked.Unpaced
+	}
+	return c.Pace
+}
+
 // Store is an open store.
 type Store struct {
 	shelf
 	journal *journal.Journal
 	log     *logfile.Log
 	reader  logfile.Reader
-	wide    bool // whether the journal has partitions beyond the range
 
+	holding atomic.Pointer[holding]
+	strays  atomic.Bool // see HasStrays
 	tip     atomic.Pointer[tip]
 	failure atomic.Pointer[error]
 	failed  host.Signal
@@ -90,6 +102,12 @@ type Store struct {
 	writing *host.Slots // guards the writer's side of all the above, and what follows
 	waiting []*request  // for the next head
 	erasing journal.Erasures
+	// withheld has every label that Withhold was given, for the partitions that the store may yet gain.
+	withheld map[epoch.Partition][]epoch.LabelHash
+	unpurged []epoch.Partition // attached since the last purge began
+	// journaled covers the partitions of all the journal's epochs. Those before cutTo may have lost the ones that were not attached.
+	journaled epoch.Range
+	cutTo     kt.Size
 }
 
 // tip is how far the store has come.

@@ -3,6 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -64,7 +67,7 @@ func (s *Store) tabulate(ctx context.Context) error {
 		return nil
 	}
 	entries := tree.TabledEntries(s.Log(), size, s.config.Window)
-	for _, c := range s.partitions {
+	for _, c := range s.holding.Load().attached {
 		if err := cmp.Or(s.Err(), c.tree.Tabulate(entries)); err != nil {
 			return err
 		}
@@ -86,7 +89,13 @@ func (s *Store) trim(ctx context.Context) error {
 		}
 		needsIt := func(c *content) bool { return c.unsaved.first < kt.Position(end) }
 		needed := false
-		if err := s.exclusively(func() error { needed = len(s.some(needsIt)) > 0; return nil }); err != nil {
+		err := s.exclusively(func() error {
+			if needed = len(s.some(needsIt)) > 0; !needed {
+				s.cutTo = max(s.cutTo, end)
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 		if needed {
@@ -115,21 +124,31 @@ func (s *Store) keepsForPeers(end kt.Size, stale int64) (bool, error) {
 // purge removes erased values and their openings from the files. If it is cut short, the erasures
 // are still in the journal, and replaying that has it start again. Those after the seal are in no
 // epoch, and count as changes of the entry that would come next.
+//
+// It also takes partitions that the store has given up out of the journal, where no erasure would reach them.
 func (s *Store) purge(ctx context.Context) error {
+	isWide := func() bool { return s.journaled.Len() > 0 && !s.FeedRange().Covers(s.journaled) }
 	due := false
-	if err := s.exclusively(func() error { due = len(s.erasing) > 0; return nil }); err != nil || !due {
+	if err := s.exclusively(func() error { due = len(s.erasing)+len(s.unpurged) > 0 || isWide(); return nil }); err != nil || !due {
 		return err
 	}
 	var erasures journal.Erasures
 	var size kt.Size
+	kept, touched := s.config.Bits.All(), map[epoch.Partition]bool{}
 	err := s.whenSettled(ctx, func() error {
-		erasures, s.erasing, size = s.erasing, journal.Erasures{}, s.Cursor().Heads
+		for _, p := range s.unpurged {
+			touched[p] = true
+		}
+		erasures, s.erasing, s.unpurged, size = s.erasing, journal.Erasures{}, nil, s.Cursor().Heads
+		if isWide() {
+			kept = s.FeedRange()
+			s.journaled, s.cutTo = kept, size
+		}
 		return s.rotate()
 	})
 	if err != nil {
 		return err
 	}
-	touched := map[epoch.Partition]bool{}
 	for hash := range erasures {
 		touched[s.config.Bits.OfLabel(hash)] = true
 	}
@@ -140,5 +159,9 @@ func (s *Store) purge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.fail(s.journal.Blank(erasures, size))
+	err = s.journal.BlankWithin(erasures, kept, size)
+	if kept != s.config.Bits.All() && errors.Is(err, syscall.ENOSPC) { // a closed journal can be rewritten in less room
+		err = fmt.Errorf("%w: %w", ErrNeedsRepair, err)
+	}
+	return s.fail(err)
 }

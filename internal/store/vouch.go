@@ -25,10 +25,21 @@ const (
 type vouchRequest struct {
 	part  epoch.Range
 	least kt.Size // the epochs that the asker has of them
+	history
+}
 
-	// The asker's history, as far as it can read that. The rest is zero.
+// history identifies the asker's log, as far as it can read that. The rest is zero.
+type history struct {
 	heads, epochs kt.Size
 	root, chain   kt.Hash
+}
+
+func historyOf(head *epoch.Head, at epoch.Cursor, chain kt.Hash) history {
+	h := history{epochs: at.Epochs, chain: chain}
+	if head != nil {
+		h.heads, h.root = head.Size(), head.Root
+	}
+	return h
 }
 
 func (q *vouchRequest) Code(c *wire.Codec) {
@@ -47,9 +58,16 @@ func vouch(d donor, q *vouchRequest) (*rpc.None, error) {
 	if !have.offers(q.part, q.least) {
 		return nil, errors.New("it does not keep that much")
 	}
-	found, err := d.reopen(q.part)
-	if err == nil {
-		err = errors.Join(found.bearsOut(have, q), found.Close())
+	check := func() error {
+		found, err := d.reopen(q.part)
+		if err != nil {
+			return err
+		}
+		return errors.Join(found.bearsOut(have, q), found.Close())
+	}
+	err := check()
+	if errors.Is(err, ErrDamaged) { // a sweep may have removed a file just as the check came to open it
+		err = check()
 	}
 	if errors.Is(err, ErrNoStore) {
 		err = errUnfinished
@@ -78,9 +96,18 @@ func (s *Store) bearsOut(claimed *stock, q *vouchRequest) error {
 
 func (s *Store) reopen(part epoch.Range) (found *Store, err error) {
 	err = s.withNames(func() (err error) {
+		if !s.Range().Covers(part) { // which is no damage
+			return errors.New("it has just given some of that up")
+		}
 		found, err = openReadOnly(s.host, s.disk, s.config.hashers(s.Head(), s.config.Workers), &part)
 		return err
 	})
+	if err == nil {
+		found.config.Pace = s.config.Pace
+		for _, c := range found.partitions {
+			c.pace = s.config.pace()
+		}
+	}
 	return found, err
 }
 

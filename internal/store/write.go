@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Apply applies the next epoch, which must be for the store's range. It keeps nothing of e.
+// Apply applies the next epoch, which should be for FeedRange. It keeps nothing of e.
 // If sweeping has fallen behind, it first does enough of that to come within the budget.
 func (s *Store) Apply(e *epoch.Epoch) error {
 	if err := s.admit(e); err != nil {
@@ -20,6 +20,9 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		return err
 	}
 	return s.exclusively(func() error {
+		if !e.Range.Covers(s.holding.Load().attachedRange()) {
+			return ErrNarrow
+		}
 		if s.journal.TailBytes() >= s.segmentBytes() {
 			if err := s.rotate(); err != nil {
 				return s.fail(err)
@@ -37,7 +40,7 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 func (s *Store) admit(e *epoch.Epoch) error {
 	t := s.tip.Load()
 	switch {
-	case e.Range != s.config.Range || len(e.Slices) != e.Range.Len():
+	case len(e.Slices) != e.Range.Len():
 		return diverged("epoch %d is for other partitions", e.Position)
 	case !t.settled():
 		return fmt.Errorf("epoch %d came before the head of the one before", e.Position)
@@ -63,6 +66,7 @@ func (s *Store) applyEpoch(e *epoch.Epoch) error {
 			}
 		}
 	}
+	s.journaled = s.journaled.Span(e.Range)
 	s.tip.Store(&tip{last: new(e.Header), head: s.Head()})
 	return nil
 }
@@ -126,13 +130,20 @@ func (s *Store) Sync() error {
 	return s.exclusively(func() error { return s.fail(s.journal.Sync()) })
 }
 
-// States returns the state of each partition after the last epoch.
+// States returns the state of each partition of Range after the last epoch.
 func (s *Store) States() []epoch.State {
-	states := make([]epoch.State, 0, len(s.partitions))
-	for _, c := range s.partitions {
+	_, states := s.RangeStates()
+	return states
+}
+
+// RangeStates returns Range and States as of one moment.
+func (s *Store) RangeStates() (epoch.Range, []epoch.State) {
+	h := s.holding.Load()
+	states := make([]epoch.State, 0, h.held.Len())
+	for _, c := range h.byNumber[h.held.First:h.held.End] {
 		states = append(states, c.state())
 	}
-	return states
+	return h.held, states
 }
 
 // DiskBytes returns the length of the store's files.

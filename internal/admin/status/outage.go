@@ -120,6 +120,9 @@ func (n *Node) Waits() string {
 	if n.Usage != nil && n.Usage.Idle != "" {
 		return n.Usage.Idle
 	}
+	if n.Replica != nil && n.Replica.Waiting == "" && n.Replica.Resharding != "" {
+		return "resharding: " + n.Replica.Resharding
+	}
 	if n.Replica == nil || n.Replica.Waiting == "" {
 		return ""
 	}

@@ -64,6 +64,25 @@ func (r Range) Overlap(other Range) Range {
 	return Range{max(r.First, other.First), min(r.End, other.End)}
 }
 
+// Intersect returns the partitions in both of any two ranges. It is the zero Range if there are none.
+func (r Range) Intersect(other Range) Range {
+	if both := r.Overlap(other); both.First < both.End {
+		return both
+	}
+	return Range{}
+}
+
+// Span returns the least range that covers two, either of which may be empty.
+func (r Range) Span(other Range) Range {
+	switch {
+	case r.Len() == 0:
+		return other
+	case other.Len() == 0:
+		return r
+	}
+	return Range{min(r.First, other.First), max(r.End, other.End)}
+}
+
 // Cut returns the i-th of n nearly equal pieces.
 func (r Range) Cut(i, n int) Range {
 	return Range{r.First + Partition(r.Len()*i/n), r.First + Partition(r.Len()*(i+1)/n)}

@@ -106,7 +106,7 @@ func (f *feed) prove(ctx context.Context, v *follow.View, entries []entry) error
 		}
 	}
 	tasks := localTasks
-	if v.Held.Len() < len(v.Head.States) {
+	if v.Held().Len() < len(v.Head.States) {
 		tasks = max(tasks, min(len(entries), mostTasks))
 	}
 	tasks = min(tasks, len(jobs))

@@ -119,7 +119,7 @@ func (f *feed) serveAdded(ctx context.Context, q *addedRequest) (*addedByPartiti
 	if err != nil {
 		return nil, err
 	}
-	if !v.Held.Covers(q.Range) {
+	if !v.Held().Covers(q.Range) {
 		return nil, api.Errorf(api.Unavailable, "this replica does not hold those partitions")
 	}
 	answer, end := make(addedByPartition, q.Range.Len()), q.End

@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -31,8 +32,9 @@ type Cell struct {
 	peers    *rpc.Peers
 	classes  [lanes]rpc.Class // of the proofs that wait for peers
 	tops     *topCache
-	topFile  *topFile // nil unless KeepTops was called
-	batchers sync.Map // a route to its *batcher
+	topFile  *topFile                // nil unless KeepTops was called
+	serving  atomic.Pointer[serving] // nil until Watch has begun
+	batchers sync.Map                // a route to its *batcher
 }
 
 // New returns a server's Cell, and starts answering its peers. It caches about budget bytes of tops.

@@ -26,9 +26,6 @@ type Place struct {
 // Own returns the replica's cell, or the one that a lookup server follows.
 func (p *Place) Own() *layout.Cell { return p.Cells[0] }
 
-// Holds reports whether a partition is the replica's.
-func (p *Place) Holds(partition epoch.Partition) bool { return p.Self.Partitions.Contains(partition) }
-
 // AtHome reports whether a cell is in the server's own region.
 func (p *Place) AtHome(c *layout.Cell) bool { return c.Region() == p.Self.Region }
 

@@ -31,14 +31,14 @@ func (c *Cell) holds(p epoch.Partition) bool {
 	if c.sharing != nil {
 		return c.sharing.Keeps(p)
 	}
-	return c.Place().Holds(p)
+	return c.holdsRange(p.Range())
 }
 
 func (c *Cell) holdsAll() bool {
 	if c.sharing != nil {
 		return c.sharing.KeepsAll()
 	}
-	return c.width() == 1
+	return c.width() == 1 && c.holdsRange(c.Place().Log.PartitionBits.All())
 }
 
 // width returns how many servers one of them usually gathers from, itself included.
@@ -52,7 +52,7 @@ func (c *Cell) width() int {
 // share implements rpc.Job.Split. A replica passes over the peers that it is told to avoid.
 func (c *Cell) share(s *Scatter, pieces []int, tried []string, avoid func(*layout.Node) bool) (shares []rpc.Share) {
 	if c.sharing == nil {
-		return s.share(c.Place().Cells, pieces, tried, avoid)
+		return s.share(c.servingCells(), pieces, tried, avoid)
 	}
 	for _, piece := range pieces {
 		chosen := rpc.Share{Node: c.env.Self.Name, Class: s.class}

@@ -40,8 +40,11 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 	}
 	next := &feed.Epochs[0]
 	feed.Epochs = feed.Epochs[1:]
-	if next.Position.Size() != cursor.Epochs+1 || next.Range != l.held {
+	if next.Position.Size() != cursor.Epochs+1 || next.Range != l.pulled {
 		return false, fmt.Errorf("%w: epoch %d was not asked for", errBadFeed, next.Position)
+	}
+	if l.pulled != l.store.FeedRange() { // resharding has begun or ended a step during the pull
+		return false, nil
 	}
 	l.passOn(next)
 	// A server that is a little behind gets a head with the next epoch, and must not hide it while it applies that.
@@ -50,7 +53,10 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 			return false, err
 		}
 	}
-	return true, l.env.Scheduler.Apply(func() error { return l.store.Apply(next) })
+	if err = l.env.Scheduler.Apply(func() error { return l.store.Apply(next) }); errors.Is(err, store.ErrNarrow) {
+		return false, nil
+	}
+	return true, err
 }
 
 func (l *life) confirm(head *epoch.Head, cursor epoch.Cursor) error {
@@ -86,13 +92,14 @@ func (l *life) commit() error {
 	cursor, chain := l.store.Cursor(), l.store.Chain()
 	var ballot *protocol.Ballot
 	var bytes int64
-	if l.files != nil {
+	if l.committed = l.store.Range(); l.files != nil {
 		if err := l.files.Sync(); err != nil {
 			return err
 		}
 		bytes = l.files.DiskBytes()
 		if cursor.Epochs > cursor.Heads {
-			ballot = &protocol.Ballot{Chain: chain, Range: l.held, States: l.files.States()}
+			ballot = &protocol.Ballot{Chain: chain}
+			ballot.Range, ballot.States = l.files.RangeStates()
 		}
 	}
 	v := l.advance()

@@ -90,7 +90,7 @@ func (p *puller) checkLeftBehind(ctx context.Context) error {
 			silence = awaited
 		}
 	}
-	switch from, leftBehind := chooseJournals(p.held, p.askJournals(ctx, donors, silence)); {
+	switch from, leftBehind := chooseJournals(p.pulled, p.askJournals(ctx, donors, silence)); {
 	case leftBehind:
 		return errLeftBehind
 	case from != nil:
@@ -107,7 +107,7 @@ func (p *puller) donorsAhead(ctx context.Context) ([]*layout.Node, kt.Size) {
 		_, cells := p.above()
 		return layout.ReplicasOf(cells), heads + 1
 	}
-	donors, reached := store.Donors{Host: p.env.Host, Net: p.env.Net}.Ahead(ctx, p.donors(), p.held, heads)
+	donors, reached := store.Donors{Host: p.env.Host, Net: p.env.Net}.Ahead(ctx, p.donors(), p.pulled, heads)
 	if len(donors) == 0 {
 		p.sample++
 	}
@@ -116,11 +116,11 @@ func (p *puller) donorsAhead(ctx context.Context) ([]*layout.Node, kt.Size) {
 
 // askJournals gives the supply silence to each donor that does not say whether it has the next record.
 func (p *puller) askJournals(ctx context.Context, donors []*layout.Node, silence supply) []offer {
-	donors = slices.DeleteFunc(slices.Clone(donors), func(n *layout.Node) bool { return n.Partitions.Overlap(p.held).Len() <= 0 })
+	donors = slices.DeleteFunc(slices.Clone(donors), func(n *layout.Node) bool { return n.Partitions.Overlap(p.pulled).Len() <= 0 })
 	offers, after := make([]offer, len(donors)), p.store.Cursor()
 	_ = host.Each(p.env.Host, len(donors), len(donors), func(i int) error { // each offer has its outcome
 		offers[i] = offer{donors[i], silence}
-		request := protocol.PullRequest{After: after, Range: donors[i].Partitions.Overlap(p.held).First.Range()}
+		request := protocol.PullRequest{After: after, Range: donors[i].Partitions.Overlap(p.pulled).First.Range()}
 		switch feed, err := protocol.Pull.Call(rpc.WhileHeard(ctx, longestPull), p.env.Net, donors[i].Name, &request, pullLimit); {
 		case err == nil && len(feed.Epochs)+len(feed.Heads) > 0:
 			offers[i].supply = has

@@ -46,7 +46,7 @@ func (f *Follower) awaitFeed(ctx context.Context, q *protocol.PullRequest) (*epo
 	})
 	st, next := f.open.Load(), f.incomingAfter(q.After)
 	switch {
-	case st == nil || f.State().Phase == protocol.Forked || !f.Place().Self.Partitions.Covers(q.Range):
+	case st == nil || f.State().Phase == protocol.Forked || !st.Range().Covers(q.Range):
 		return nil, api.Errorf(api.Unavailable, "this replica has no feed for those partitions")
 	case waited != nil:
 		return &epoch.Feed{}, nil

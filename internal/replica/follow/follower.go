@@ -82,6 +82,9 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
 		state.ReadsRevisions = true
+		if v := f.view.Load(); v != nil {
+			state.Serves = new(v.Held())
+		}
 		return &state, nil
 	})
 	f.measure(env.Metrics)
@@ -135,12 +138,11 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 
 func (f *Follower) keepLiving(ctx context.Context) error {
 	for {
-		place := f.Place()
 		err := f.live(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, errRejoined), errors.Is(err, errRetracted), errors.Is(err, errRecut):
+		case errors.Is(err, errRejoined), errors.Is(err, errRetracted):
 			f.env.Logger.Info("catching up again", "cause", err)
 			continue
 		case errors.Is(err, paged.ErrFull):
@@ -148,10 +150,12 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged), errors.Is(err, errLeftBehind):
 			f.env.Logger.Warn("rebuilding from another cell", "cause", err)
 			f.update(func(s *protocol.ReplicaState) { s.Rebuilds++ })
+		case errors.Is(err, store.ErrNeedsRepair):
+			f.env.Logger.Warn("leaving service to take up its new partitions", "cause", err)
 		case !errors.Is(err, ErrEmpty):
 			return err
 		}
-		if err := f.rebuild(ctx, place); err != nil && ctx.Err() == nil {
+		if err := f.rebuild(ctx, f.Place()); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
@@ -163,7 +167,6 @@ func (f *Follower) live(ctx context.Context) (err error) {
 	if err := f.convert(ctx); err != nil {
 		return err
 	}
-	held := f.Place().Self.Partitions
 	st, err := f.options.Storage.Open()
 	if err != nil {
 		return err
@@ -175,12 +178,12 @@ func (f *Follower) live(ctx context.Context) (err error) {
 		f.update(func(s *protocol.ReplicaState) { s.Phase, s.Voting, f.ballot = protocol.Opening, false, nil })
 		err = errors.Join(err, st.Close())
 	}()
-	l := &life{Follower: f, store: st, held: held}
+	l := &life{Follower: f, store: st}
 	l.files, _ = st.(*store.Store)
 	if err := l.start(); err != nil {
 		return err
 	}
-	return host.All(ctx, f.env.Host, st.Run, l.pullFeed, l.vote, l.catchUp)
+	return host.All(ctx, f.env.Host, st.Run, l.pullFeed, l.keepVoteEarned, l.vote, l.catchUp, l.keepResharding)
 }
 
 // life is a Follower's time with one open store.
@@ -188,7 +191,12 @@ type life struct {
 	*Follower
 	store Store
 	files *store.Store // the same, or nil if it is a lookup server's
-	held  epoch.Range
+
+	// Only the task that pulls uses these.
+	pulled    epoch.Range // the partitions that it asks for
+	committed epoch.Range // the store's, at the last commit
+
+	earned epoch.Range // the partitions for which the replica has earned its vote; Follower.mu guards it
 
 	latest atomic.Pointer[View] // published as Follower.view once serving
 }

@@ -18,8 +18,6 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-var errRecut = errors.New("the layout gives this replica other partitions")
-
 // A source that is silent for pullLimit is given up. One that is heard has longestPull, so that a large
 // epoch gets through a slow network.
 const (
@@ -31,8 +29,10 @@ const (
 func (l *life) pullFeed(ctx context.Context) error {
 	p := &puller{life: l, progressed: l.env.Host.Uptime()}
 	for ctx.Err() == nil {
-		if l.Place().Self.Partitions != l.held {
-			return errRecut
+		if l.pulled = l.store.FeedRange(); l.store.Range() != l.committed { // the head may be waiting for a vote on a gained partition
+			if err := l.commit(); err != nil {
+				return err
+			}
 		}
 		if l.holdsRetracted() {
 			return cmp.Or(l.files.Retract(), errRetracted)
@@ -129,7 +129,7 @@ func isSourcesFault(err error) bool {
 // findPatch reports whether there is a patchwork that is not simply one of the cells, which have all just been tried.
 func (p *puller) findPatch(ctx context.Context) bool {
 	if p.patch == nil {
-		if patch, err := p.bestHolders(ctx, p.held, p.fruitless/len(p.round)); err == nil && p.Place().Log.Cell(patch.Name) == nil {
+		if patch, err := p.bestHolders(ctx, p.pulled, p.fruitless/len(p.round)); err == nil && p.Place().Log.Cell(patch.Name) == nil {
 			p.patch = patch
 		}
 	}
@@ -169,8 +169,8 @@ func (p *puller) choose(ctx context.Context) {
 		p.from = first
 	case probes && now-p.chosen > probeAfter:
 		p.chosen = now
-		heads := p.store.Cursor().Heads
-		p.env.Host.Go(func() { p.probe(ctx, first, heads) })
+		heads, pulled := p.store.Cursor().Heads, p.pulled
+		p.env.Host.Go(func() { p.probe(ctx, first, pulled, heads) })
 	}
 }
 
@@ -188,13 +188,13 @@ func (p *puller) detour() time.Duration {
 }
 
 // probe finds out whether a source has a head. It runs beside the pulls, so a silent one delays none.
-func (p *puller) probe(ctx context.Context, from source, size kt.Size) {
+func (p *puller) probe(ctx context.Context, from source, pulled epoch.Range, size kt.Size) {
 	nodes := []*layout.Node{from.sequencer}
 	if from.cell != nil {
-		nodes = from.cell.Holders(p.held)
+		nodes = from.cell.Holders(pulled)
 	}
 	for _, node := range nodes {
-		first := max(p.held.First, node.Partitions.First)
+		first := max(pulled.First, node.Partitions.First)
 		request := protocol.PullRequest{After: epoch.Cursor{Epochs: size, Heads: max(size, 1) - 1}, Range: first.Range()}
 		if feed, err := protocol.Pull.Call(ctx, p.env.Net, node.Name, &request, pullLimit); err != nil || len(feed.Heads) == 0 {
 			return
@@ -241,12 +241,12 @@ func (p *puller) borrowHead(ctx context.Context) error {
 func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {
 	ctx = rpc.WhileHeard(ctx, longestPull)
 	if from.sequencer != nil {
-		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.held, Share: p.options.Storage.Share()}, pullLimit)
+		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.pulled, Share: p.options.Storage.Share()}, pullLimit)
 	}
-	holders := from.cell.Holders(p.held)
+	holders := from.cell.Holders(p.pulled)
 	feeds := make([]*epoch.Feed, len(holders))
 	err := host.Each(p.env.Host, len(holders), len(holders), func(i int) (err error) {
-		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.held), Share: p.options.Storage.Share()}
+		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.pulled), Share: p.options.Storage.Share()}
 		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, pullLimit)
 		return err
 	})

@@ -25,7 +25,7 @@ const (
 )
 
 // rebuild returns once there is a store to open again, or the replica is given other partitions than
-// it had in the place where that failed. Until then it goes on telling its peers how far it had come.
+// it has in some place. Until then it goes on telling its peers how far it had come.
 func (f *Follower) rebuild(ctx context.Context, failed *cell.Place) (err error) {
 	defer func() { f.wait(""); f.sample = 0 }()
 	files, onDisk := f.options.Storage.(Files)
@@ -52,12 +52,16 @@ func (f *Follower) rebuild(ctx context.Context, failed *cell.Place) (err error) 
 		if place.Self.Partitions != failed.Self.Partitions {
 			return nil
 		}
-		from := store.Sources{Net: f.env.Net, Replicas: f.donors(), Cell: place.Own(), VerifyHead: f.options.Configuration.VerifyHead}
-		if tier, _ := f.above(); tier < directTiers {
-			from.Sequencers = place.Log.Sequencers
-		}
-		return salvage.Repair(ctx, from)
+		return salvage.Repair(ctx, f.copySources(place))
 	})
+}
+
+func (f *Follower) copySources(place *cell.Place) store.Sources {
+	from := store.Sources{Net: f.env.Net, Replicas: f.donors(), Cell: place.Own(), VerifyHead: f.options.Configuration.VerifyHead}
+	if tier, _ := f.above(); tier < directTiers {
+		from.Sequencers = place.Log.Sequencers
+	}
+	return from
 }
 
 // recall takes how far the replica had come from its files, if it could not open them.
@@ -96,10 +100,15 @@ func (f *Follower) keepTrying(ctx context.Context, attempt func(context.Context)
 		})
 		f.wait("to copy: " + err.Error())
 		now := h.Uptime()
-		if err := host.Sleep(ctx, h, max(5*pause, min(now-began, 30*time.Second), min((now-start)/10, 5*time.Second))); err != nil {
+		if err := host.Sleep(ctx, h, restAfter(now-began, now-start)); err != nil {
 			return err
 		}
 	}
+}
+
+// restAfter returns the pause after a failed attempt, given how long that took and how long all have taken.
+func restAfter(attempt, all time.Duration) time.Duration {
+	return max(5*pause, min(attempt, 30*time.Second), min(all/10, 5*time.Second))
 }
 
 var errUpstreamCopies = errors.New("its upstream is copying too")
@@ -107,7 +116,7 @@ var errUpstreamCopies = errors.New("its upstream is copying too")
 func (f *Follower) upstreamIsCopying(ctx context.Context) bool {
 	place := f.Place()
 	upstream := place.Log.Cell(place.Own().Upstream)
-	return upstream != nil && f.surveyCells(ctx, []*layout.Cell{upstream})[0].all(func(peer *protocol.ReplicaState) bool {
+	return upstream != nil && f.surveyCells(ctx, []*layout.Cell{upstream}, place.Self.Partitions)[0].all(func(peer *protocol.ReplicaState) bool {
 		return peer.Phase == protocol.Copying
 	})
 }

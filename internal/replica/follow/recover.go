@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -32,14 +33,13 @@ func (s *survey) all(test func(*protocol.ReplicaState) bool) bool {
 // surveyPeers asks the cells that this one may follow. For a voting cell, those are the others.
 func (f *Follower) surveyPeers(ctx context.Context) []survey {
 	_, cells := f.above()
-	return f.surveyCells(ctx, cells)
+	return f.surveyCells(ctx, cells, f.Place().Self.Partitions)
 }
 
-func (f *Follower) surveyCells(ctx context.Context, cells []*layout.Cell) []survey {
-	place := f.Place()
+func (f *Follower) surveyCells(ctx context.Context, cells []*layout.Cell, partitions epoch.Range) []survey {
 	var surveys []survey
 	for _, other := range cells {
-		peers := other.Holders(place.Self.Partitions)
+		peers := other.Holders(partitions)
 		surveys = append(surveys, survey{other, peers, make([]*protocol.ReplicaState, len(peers))})
 	}
 	_ = host.Each(f.env.Host, len(surveys), len(surveys), func(i int) error { // a silent peer stays nil
@@ -60,11 +60,11 @@ func (f *Follower) surveyCells(ctx context.Context, cells []*layout.Cell) []surv
 // A leader that grants leases has ruled out a later head than its own. So the replica has voted for
 // nothing past the epoch after that. But after a cold start the leader waits for the replicas, which
 // must then hear from enough cells to meet every majority that a signed head had.
-func (l *life) earnVote(ctx context.Context) error {
+func (l *life) earnVote(ctx context.Context, kept epoch.Range) error {
 	defer l.wait("")
 	err := host.All(ctx, l.env.Host,
 		func(ctx context.Context) error { return cmp.Or(l.catchUpWithLeader(ctx), errEarned) },
-		func(ctx context.Context) error { return cmp.Or(l.catchUpWithPeers(ctx), errEarned) })
+		func(ctx context.Context) error { return cmp.Or(l.catchUpWithPeers(ctx, kept), errEarned) })
 	if errors.Is(err, errEarned) {
 		return nil
 	}
@@ -88,11 +88,12 @@ func (l *life) catchUpWithLeader(ctx context.Context) error {
 // voteWarning is longer than a replica usually takes to earn its vote.
 const voteWarning = 3 * time.Second
 
-func (l *life) catchUpWithPeers(ctx context.Context) error {
+func (l *life) catchUpWithPeers(ctx context.Context, kept epoch.Range) error {
 	for began := l.env.Host.Uptime(); ctx.Err() == nil; {
 		cells := len(l.Place().Log.VotingCells())
 		needed := min(cells-1, cells-cells/2)
-		surveys := l.surveyPeers(ctx)
+		_, others := l.above()
+		surveys := l.surveyCells(ctx, others, kept)
 		if l.until(ctx, pause, func() bool { return l.State().Sealed || len(surveys)-len(l.cellsAhead(surveys)) >= needed }) == nil {
 			return nil
 		}

@@ -19,6 +19,9 @@ func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
 	if st == nil || !following(&state) || state.Cursor.Heads == 0 {
 		return nil, api.Errorf(api.Unavailable, "it is %s, at size %d", state.Phase, state.Cursor.Heads)
 	}
+	if st.Range() != f.Place().Self.Partitions { // the caller takes a pending epoch to have the layout's partitions
+		return nil, api.Errorf(api.Unavailable, "it is being resharded")
+	}
 	head := st.Head()
 	if head == nil || st.Cursor() != state.Cursor || head.Size() != state.Cursor.Heads {
 		return nil, api.Errorf(api.Unavailable, "it is still applying the feed")

@@ -48,7 +48,7 @@ func (l *life) sources() (sources []source) {
 		}
 		return !place.Votes() && place.AtHome(s.cell)
 	})
-	if !place.Votes() && len(cells) > 1 && slices.ContainsFunc(cells, func(c *layout.Cell) bool { return len(c.Holders(l.held)) > 1 }) {
+	if !place.Votes() && len(cells) > 1 && slices.ContainsFunc(cells, func(c *layout.Cell) bool { return len(c.Holders(l.pulled)) > 1 }) {
 		sources = append(sources, patchwork)
 	}
 	return sources

@@ -16,6 +16,8 @@ import (
 // Store is what a Follower keeps in step with its log: a replica's files, or a lookup server's.
 // Package store says what each method does.
 type Store interface {
+	Range() epoch.Range
+	FeedRange() epoch.Range
 	Cursor() epoch.Cursor
 	Chain() kt.Hash
 	Head() *epoch.Head
@@ -60,11 +62,15 @@ type Files struct {
 func (f Files) config() store.Config { return f.configAt(f.Locator.Place()) }
 
 func (f Files) configAt(place *cell.Place) store.Config {
-	return store.Config{Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers, Window: f.Window}
+	step := f.Env.Scheduler.Steps(func() bool { return false })
+	return store.Config{
+		Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers, Window: f.Window,
+		Pace: func(int) error { step(); return nil },
+	}
 }
 
 // Open implements Storage.
-func (f Files) Open() (Store, error) { return store.Open(f.Env.Host, f.Env.Disk, f.config()) }
+func (f Files) Open() (Store, error) { return store.OpenToReshard(f.Env.Host, f.Env.Disk, f.config()) }
 
 // Share implements Storage.
 func (Files) Share() *epoch.Share { return nil }

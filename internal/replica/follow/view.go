@@ -16,7 +16,6 @@ const LagLimit = 300 * time.Millisecond
 // View is a store as of a signed head that it has confirmed.
 type View struct {
 	Store Store
-	Held  epoch.Range
 	Head  *epoch.Head
 
 	since    time.Duration // the uptime at which the head arrived
@@ -25,6 +24,9 @@ type View struct {
 
 // Disk returns the store of a replica's view.
 func (v *View) Disk() *store.Store { return v.Store.(*store.Store) }
+
+// Held returns the partitions that the store holds now. One that it gains can be read at every earlier head.
+func (v *View) Held() epoch.Range { return v.Store.Range() }
 
 // Size returns the size of the view's head.
 func (v *View) Size() kt.Size { return v.Head.Size() }
@@ -60,7 +62,7 @@ const spread = 200 * time.Millisecond
 // Settled returns the view before v if that is large enough and v is so new that a proof at it
 // might have to wait for a peer. Otherwise it returns v, as it does to a client with no head yet.
 func (f *Follower) Settled(v *View, size kt.Size) *View {
-	whole := v.Held.Len() == len(v.Head.States)
+	whole := v.Held().Len() == len(v.Head.States)
 	if !whole && size > 0 && v.previous != nil && v.previous.Size() >= size && f.env.Host.Uptime()-v.since < spread {
 		return v.previous
 	}
@@ -73,9 +75,9 @@ func (l *life) advance() *View {
 	if head == nil || before != nil && before.Size() == head.Size() {
 		return before
 	}
-	v := &View{Store: l.store, Held: l.held, Head: head, since: l.env.Host.Uptime()}
+	v := &View{Store: l.store, Head: head, since: l.env.Host.Uptime()}
 	if before != nil && before.Size()+1 == v.Size() {
-		v.previous = &View{Store: l.store, Held: l.held, Head: before.Head}
+		v.previous = &View{Store: l.store, Head: before.Head}
 	}
 	l.latest.Store(v)
 	return v

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -14,27 +15,47 @@ const (
 	revote = 200 * time.Millisecond
 )
 
-// vote reports the state after each epoch, once the replica has earned its vote back. It does
-// that before there is an epoch to vote on, since after a cold start the leader waits for it.
-func (l *life) vote(ctx context.Context) error {
+// keepVoteEarned earns the replica's vote after it has started, and again once it has gained partitions, on which others have
+// voted for its cell. It does that before there is an epoch to vote on, since after a cold start the leader waits for it.
+func (l *life) keepVoteEarned(ctx context.Context) error {
 	for !l.Place().Votes() || l.State().Sealed { // nothing signals a change of layout
 		if err := host.Sleep(ctx, l.env.Host, time.Second); err != nil {
 			return err
 		}
 	}
-	if err := l.until(ctx, host.Forever, l.admitted.Load); err != nil {
-		return err
-	}
-	if err := l.earnVote(ctx); err != nil {
-		return err
-	}
-	l.update(func(s *protocol.ReplicaState) { s.Voting = s.Phase != protocol.Forked })
 	for {
+		var kept epoch.Range
+		err := l.until(ctx, host.Forever, func() bool {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			kept = l.files.Keeps()
+			return l.admitted.Load() && kept.Len() > 0 && !l.earned.Covers(kept)
+		})
+		if err == nil {
+			err = l.earnVote(ctx, kept)
+		}
+		if err != nil {
+			return err
+		}
+		l.update(func(s *protocol.ReplicaState) { l.earned = kept; l.limitVote(s) })
+	}
+}
+
+// limitVote forgets the vote on partitions that the store no longer keeps. Other nodes take a replica that is
+// Voting to speak for all that the layout gives it. The caller holds Follower.mu.
+func (l *life) limitVote(s *protocol.ReplicaState) {
+	l.earned = l.earned.Intersect(l.files.Keeps())
+	s.Voting = s.Phase != protocol.Forked && l.earned.Covers(l.Place().Self.Partitions)
+}
+
+// vote reports the state after each epoch, of the partitions for which the replica has earned its vote.
+func (l *life) vote(ctx context.Context) error {
+	for l.files != nil {
 		pending, err := l.awaitBallot(ctx)
 		if err != nil {
 			return err
 		}
-		ballot := *pending
+		ballot := l.cut(pending)
 		ballot.Cell = l.Place().Own().Name
 		if own := l.roster.Stamp(); own.Joined {
 			ballot.Incarnation = own.ID
@@ -47,6 +68,19 @@ func (l *life) vote(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	return nil
+}
+
+// cut returns the part of a ballot that the replica may cast. It asks what the store keeps after the ballot was made, so no
+// vote on a partition is for a later epoch than the store had when it stopped keeping that.
+func (l *life) cut(whole *protocol.Ballot) protocol.Ballot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	part := protocol.Ballot{Chain: whole.Chain, Range: whole.Range.Intersect(l.earned).Intersect(l.files.Keeps())}
+	if part.Range.Len() > 0 {
+		part.States = whole.States[part.Range.First-whole.Range.First:][:part.Range.Len()]
+	}
+	return part
 }
 
 // awaitBallot also looks now and then. Nothing signals the change of layout that gives this cell a
@@ -61,7 +95,7 @@ func (l *life) awaitBallot(ctx context.Context) (pending *protocol.Ballot, err e
 func (l *life) pendingBallot() *protocol.Ballot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.state.Phase == protocol.Forked || !l.Place().Votes() {
+	if l.state.Phase == protocol.Forked || !l.Place().Votes() || l.earned.Len() == 0 {
 		return nil
 	}
 	return l.ballot

@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 )
 
-// Narrow rewrites a journal that has been replayed, leaving each epoch only a range that it covers.
+// Narrow rewrites a journal that has been replayed, leaving its epochs no partition outside a range.
 // It may start segments at any head, so the log tree's file must be durable. The journal must then be opened again.
 func (j *Journal) Narrow(r epoch.Range) error {
 	// An overlap goes first, or cutting the later segment could leave it ending before the earlier one.
@@ -31,8 +31,7 @@ func (j *Journal) narrowSegment(s *segment, r epoch.Range) error {
 	if err != nil {
 		return err
 	}
-	narrow := func(e *epoch.Epoch) (wider bool) { wider, *e = e.Range != r, e.Within(r); return wider }
-	if changed, err := s.editEpochs(bodies, narrow); err != nil || !changed {
+	if changed, err := s.editEpochs(bodies, func(e *epoch.Epoch) bool { return narrow(e, r) }); err != nil || !changed {
 		return err
 	}
 	first := s.next() - place(len(bodies))
@@ -63,6 +62,20 @@ func (j *Journal) narrowSegment(s *segment, r epoch.Range) error {
 		}
 	}
 	return nil
+}
+
+// narrow takes the partitions outside a range from an epoch, and reports whether it had any.
+func narrow(e *epoch.Epoch, r epoch.Range) bool {
+	kept := e.Range.Intersect(r)
+	switch kept.Len() {
+	case e.Range.Len():
+		return false
+	case 0:
+		*e = epoch.Epoch{Header: e.Header}
+	default:
+		*e = e.Within(kept)
+	}
+	return true
 }
 
 // cutAt leaves the file only what comes before a place, and makes that durable.

@@ -14,7 +14,7 @@ var ErrTrimmed = errors.New("that part of the feed was trimmed")
 // Read stops after the record that takes it past this many bytes.
 const readLimit = 4 << 20
 
-// Read returns the start of the durable feed after a cursor, for a range that the epochs cover.
+// Read returns the start of the durable feed after a cursor, for a range. An epoch that lacks some of that counts as trimmed.
 func (j *Journal) Read(after epoch.Cursor, r epoch.Range) (feed epoch.Feed, err error) {
 	j.mu.RLock()
 	defer j.mu.RUnlock()
@@ -39,7 +39,9 @@ func (s *segment) addTo(feed *epoch.Feed, at place, r epoch.Range) (size int, er
 	}
 	var e epoch.Epoch
 	size, err = s.read(at, &e)
-	if err == nil {
+	if err == nil && !e.Range.Covers(r) {
+		err = ErrTrimmed
+	} else if err == nil {
 		feed.Epochs = append(feed.Epochs, e.Within(r))
 	}
 	return size, err

@@ -18,13 +18,14 @@ type Remains struct {
 	Last *epoch.Epoch // the latest, or nil
 	// Cursor is how far the journal is known to have gone.
 	Cursor epoch.Cursor
-	// Widest is the greatest range of an epoch, and Longest the most bytes of a record.
+	// Widest covers the range of every epoch, and Longest the most bytes of a record.
 	Widest  epoch.Range
 	Longest int
 
 	journal *Journal
 	records map[place]spot
-	epochs  []kt.Size // those before each epoch that can be read, in order
+	ranges  map[kt.Position]epoch.Range // of the epochs
+	epochs  []kt.Size                   // those before each epoch that can be read, in order
 }
 
 type spot struct {
@@ -39,7 +40,7 @@ func OpenRemains(h host.Host, disk host.Disk, names []string) (*Remains, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{journal: j, records: map[place]spot{}}
+	r := &Remains{journal: j, records: map[place]spot{}, ranges: map[kt.Position]epoch.Range{}}
 	for _, s := range j.segments {
 		if err = r.add(s); err == nil && s == j.tail {
 			err = s.file.Sync()
@@ -115,9 +116,7 @@ func (r *Remains) note(body []byte, where spot) {
 	var at place
 	if e, head := new(epoch.Epoch), new(epoch.Head); wire.Parse(body, e) == nil {
 		at, r.Last = 2*place(e.Position), e
-		if e.Range.Len() > r.Widest.Len() {
-			r.Widest = e.Range
-		}
+		r.Widest, r.ranges[e.Position] = r.Widest.Span(e.Range), e.Range
 		r.epochs = append(r.epochs, kt.Size(e.Position))
 	} else if wire.Parse(body, head) == nil {
 		at, r.Head = 2*place(head.Position)+1, head
@@ -155,6 +154,9 @@ func (r *Remains) HeadAt(size kt.Size) *epoch.Head {
 // after the given number of them.
 func (r *Remains) Read(after kt.Size, part epoch.Range) (feed epoch.Feed) {
 	first, _ := slices.BinarySearch(r.epochs, after)
+	for first < len(r.epochs) && !r.ranges[kt.Position(r.epochs[first])].Covers(part) {
+		first++
+	}
 	if first == len(r.epochs) {
 		return feed
 	}

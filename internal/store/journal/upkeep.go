@@ -36,24 +36,34 @@ type Erasures map[epoch.LabelHash]kt.Version
 
 // Blank rewrites the segments that end by the given size, without the erased values and their
 // openings. A replica that reads those epochs later comes to the same states all the same.
-func (j *Journal) Blank(erasures Erasures, end kt.Size) error {
+func (j *Journal) Blank(erasures Erasures, end kt.Size) error { return j.edit(erasures.blank, end) }
+
+// BlankWithin is Blank, and also leaves those epochs no partition outside a range.
+func (j *Journal) BlankWithin(erasures Erasures, r epoch.Range, end kt.Size) error {
+	return j.edit(func(e *epoch.Epoch) bool {
+		narrowed := narrow(e, r)
+		return erasures.blank(e) || narrowed
+	}, end)
+}
+
+func (j *Journal) edit(change func(*epoch.Epoch) bool, end kt.Size) error {
 	for i, s := range j.list() {
 		if s.start >= end {
 			break
 		}
-		if err := j.blankSegment(i, &s, erasures); err != nil {
+		if err := j.editSegment(i, &s, change); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (j *Journal) blankSegment(i int, s *segment, erasures Erasures) error {
+func (j *Journal) editSegment(i int, s *segment, change func(*epoch.Epoch) bool) error {
 	bodies, err := s.reread()
 	if err != nil {
 		return err
 	}
-	if changed, err := s.editEpochs(bodies, erasures.blank); err != nil || !changed {
+	if changed, err := s.editEpochs(bodies, change); err != nil || !changed {
 		return err
 	}
 	blanked, err := createSegment(j.disk, s.start, bodies)

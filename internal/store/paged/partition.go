@@ -77,7 +77,7 @@ func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build fun
 }
 
 func (l *loader) build(p epoch.Partition, content tree.Content) error {
-	step := l.config.steps(l.host, never)
+	step := l.config.steps(never)
 	if err := tree.Build(l.config.diskOf(p), tree.Config{Bits: l.config.Bits, Pace: func(int) error { step(); return nil }}, p, content); err != nil {
 		return fmt.Errorf("partition %d: %w", p, err)
 	}

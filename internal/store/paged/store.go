@@ -144,6 +144,12 @@ func (s *Store) last() *epoch.Header {
 // Log returns the whole log tree. What it gave is void unless Err then returns nil.
 func (s *Store) Log() kt.LogReader { return &s.confirmed.Load().log }
 
+// Range returns the partitions whose leaves the store has, which is all of them.
+func (s *Store) Range() epoch.Range { return s.config.Bits.All() }
+
+// FeedRange is Range.
+func (s *Store) FeedRange() epoch.Range { return s.Range() }
+
 // Tree returns the prefix tree, for reading at confirmed sizes.
 func (s *Store) Tree() *tree.Tree { return s.tree }
 

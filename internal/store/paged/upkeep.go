@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -14,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
-	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -152,7 +150,7 @@ func (s *Store) saveAtSeal() error {
 // pace returns a checked.Pace that holds some work to a rate, in bytes a second, and lets requests go first between its steps.
 // Its rests shorten as the work's urgency rises from 0, and end at 1.
 func (s *Store) pace(rate time.Duration, urgency func() float64) checked.Pace {
-	step := s.config.steps(s.host, func() bool { return urgency() == 1 })
+	step := s.config.steps(func() bool { return urgency() == 1 })
 	return func(bytes int) error {
 		if step(); bytes == 0 {
 			return nil
@@ -165,14 +163,11 @@ func (s *Store) pace(rate time.Duration, urgency func() float64) checked.Pace {
 }
 
 // steps returns a function that gives way to requests once in each slice of time.
-func (c *Config) steps(h host.Host, urgent func() bool) (step func()) {
-	var resumed atomic.Int64
-	return func() {
-		if used := h.Uptime() - time.Duration(resumed.Load()); c.Scheduler != nil && used >= admission.UpkeepSlice {
-			c.Scheduler.GiveWay(min(used, 4*admission.UpkeepSlice), urgent()) // any more was mostly spent waiting
-			resumed.Store(int64(h.Uptime()))
-		}
+func (c *Config) steps(urgent func() bool) (step func()) {
+	if c.Scheduler == nil {
+		return func() {}
 	}
+	return c.Scheduler.Steps(urgent)
 }
 
 func never() bool { return false }

@@ -195,7 +195,7 @@ func (c *cluster) loseTheCellsThatAreCurrent() {
 // cutPowerInACopy strikes a replica that is copying, between two of its writes.
 func (c *cluster) cutPowerInACopy() {
 	m := pick(c, c.machines(c.Layout.Log("old").Replicas()))
-	if status(c, protocol.ReplicaStatus, m.Name).Phase == protocol.Copying {
+	if state := status(c, protocol.ReplicaStatus, m.Name); state.Phase == protocol.Copying || state.Resharding != "" {
 		m.Disk.Before(sim.Write|sim.Sync, c.Rand.IntN(40), func() {
 			c.Logger("nemesis").Info("power cut in a copy", "victim", m.Name)
 			m.PowerCut()

@@ -47,7 +47,7 @@ func (c *cluster) newPhoneOn(network api.Transport, only ...string) *client.Clie
 		Region: c.home, Regions: map[string][]string{c.home: layout.URLs(layout.In(c.home, c.Layout.Nodes()))},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
-				if node := c.Layout.Node(name); node.Log == logNames[log.Index] {
+				if node := c.Layout.Node(name); node != nil && node.Log == logNames[log.Index] {
 					return []string{node.URL()}
 				}
 			}

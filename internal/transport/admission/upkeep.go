@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // UpkeepSlice is how long a store's upkeep should run between two calls of GiveWay.
 const UpkeepSlice = shortSlice
@@ -12,5 +15,16 @@ func (s *Scheduler) GiveWay(used time.Duration, urgent bool) {
 		s.giveWay(used, longSlice, epochPart)
 	} else {
 		s.giveWay(used, shortSlice, keptPart*s.cores*s.gate.surgeCut(s.host.Uptime()))
+	}
+}
+
+// Steps returns a function for upkeep to call between its short steps. It gives way once in each UpkeepSlice.
+func (s *Scheduler) Steps(urgent func() bool) (step func()) {
+	var resumed atomic.Int64
+	return func() {
+		if used := s.host.Uptime() - time.Duration(resumed.Load()); used >= UpkeepSlice {
+			s.GiveWay(min(used, 4*UpkeepSlice), urgent()) // any more was mostly spent waiting
+			resumed.Store(int64(s.host.Uptime()))
+		}
 	}
 }

@@ -288,6 +288,10 @@ type ReplicaState struct {
 	Strained bool `json:"strained,omitempty"`
 	// ReadsRevisions is false in release 0.5.0, which cannot follow a log past a write that has a publication.
 	ReadsRevisions bool `json:"reads_revisions,omitempty"`
+	// Serves is the partitions that it answers for, which during resharding are not the layout's. It is nil unless it is serving, and in release 0.5.0.
+	Serves *epoch.Range `json:"serves,omitempty"`
+	// Resharding says how far it has come in taking up other partitions, or what that waits for. It stays in service meanwhile.
+	Resharding string `json:"resharding,omitempty"`
 	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".
 	Waiting string `json:"waiting,omitempty"`
 }

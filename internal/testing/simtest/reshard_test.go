@@ -1,0 +1,201 @@
+package simtest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// demandService has each of some servers answer searches, with no second attempt, and be ready throughout.
+func (c *crowd) demandService(servers, labels []string, requests ...func(label string) api.Request) {
+	for _, server := range servers {
+		c.every(50*time.Millisecond, func() {
+			if _, err := c.RoundTrip(ctx, server, new(pick(c.cluster, requests)(pick(c.cluster, labels)))); err != nil && !c.t.Failed() {
+				c.fail("%s refused a search: %v", server, err)
+			}
+			if !c.ready[server]() && !c.t.Failed() {
+				c.fail("%s is not ready", server)
+			}
+		})
+	}
+}
+
+func searchLatest(label string) api.Request {
+	return api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode()}
+}
+
+// awaitResharded waits until every server of the old log has just what the layout gives it.
+func (c *cluster) awaitResharded() {
+	c.t.Helper()
+	c.Sleep(time.Second)
+	c.awaitWhole()
+	log := c.Layout.Log("old")
+	for _, node := range slices.Concat(log.Replicas(), log.Lookups) {
+		c.eventually(3*time.Minute, node.Name+" is resharded", func() bool {
+			state := status(c, protocol.ReplicaStatus, node.Name)
+			return state.Phase == protocol.Serving && state.Resharding == ""
+		})
+	}
+}
+
+func TestReplicasStayInServiceWhileTheirCellIsResharded(t *testing.T) {
+	for name, order := range map[string][]int{
+		"grown at its end": {1, 2, 3, 4}, "grown at its start": {4, 1, 2, 3}, "more than doubled": {1, 2, 3, 4, 5, 6, 7},
+		"shrunk": {1, 3}, "reversed": {3, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{3, 2, 1}, bits: 4})
+			labels, load, phone := c.accounts(60), &crowd{cluster: c}, c.newPhone()
+			c.Sleep(5 * time.Second)
+			staying := slices.DeleteFunc(layout.Names(c.Layout.Log("old").Replicas()), func(n string) bool { return n == "old-a-2" && name == "shrunk" })
+			load.demandService(staying, labels, searchLatest)
+			load.every(300*time.Millisecond, func() { c.save(phone, pick(c, labels)) })
+			c.cutAs(order...)
+			c.awaitResharded()
+			load.stop()
+			c.Machine("old-c-1").Kill() // so that a head needs the resharded cell's vote on every partition
+			c.must(second(c.save(c.newPhone("old-a-1"), "afterwards")))
+			c.reviveAll()
+			c.finish()
+		})
+	}
+}
+
+func TestACellNeedsNoOtherForLookupsWhileANewReplicaIsAwaited(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{3, 1, 1}, bits: 4})
+	labels, load := c.accounts(60), &crowd{cluster: c}
+	c.Sleep(5 * time.Second)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == "paths" && !m.Answer && c.Layout.Log("old").CellOf(m.To.Name).Name != "a" && !t.Failed() {
+			c.fail("%s borrowed paths from %s", m.From.Name, m.To.Name)
+		}
+		return true
+	}
+	load.demandService([]string{"old-a-1", "old-a-2", "old-a-3"}, labels, searchLatest)
+	c.cutAs(1, 2, 3, 4)
+	c.Machine("old-a-4").Kill()
+	c.Sleep(30 * time.Second)
+	load.stop()
+	if state := status(c, protocol.ReplicaStatus, "old-a-3"); !state.Voting || state.Resharding == "" {
+		t.Errorf("the old holder is at %+v", state)
+	}
+}
+
+// The other two cells lack a majority, so no head comes until the new holders vote.
+func TestReshardingEndsThoughEachHeadNeedsItsVotes(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		t.Run(fmt.Sprint("a replica hears of it ", delay, " late"), func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{2, 1, 1}, bits: 3})
+			c.accounts(20)
+			c.Machine("old-c-1").Kill()
+			late := c.Machine("old-a-2")
+			late.Layout = c.Layout
+			c.cutAs(1, 2, 3)
+			c.Sleep(delay)
+			late.Layout = nil
+			c.eventually(time.Minute, "a write is saved", func() bool { return second(c.save(c.newPhone("old-b-1"), "afterwards")) == nil })
+		})
+	}
+}
+
+func TestAGainedPartitionOfASealedLogRevivesNoErasedValue(t *testing.T) {
+	c, labels := sealedWithSecrets(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 1, 1}, bits: 3}, 8)
+	stale := c.Machine("old-b-1").Disk.Snapshot()
+	c.mustErase(labels...)
+	c.awaitPurged(time.Minute, labels...)
+	// The only donor has an old disk, and cannot read the erasures.
+	c.Net.Intercept = func(m sim.Message) bool { return m.From.Name != "old-b-1" || m.To.Log != "new" }
+	for _, name := range []string{"old-a-2", "old-b-1", "old-c-1"} {
+		c.Machine(name).Kill()
+	}
+	c.Machine("old-b-1").Disk.Restore(stale)
+	c.Machine("old-b-1").Restart()
+	c.cutAs(1)
+	c.eventually(time.Minute, "it has every partition", func() bool {
+		if slices.ContainsFunc(labels, func(label string) bool { return c.reveals("old-a-1", label) }) {
+			t.Fatal("it shows an erased value")
+		}
+		serves := status(c, protocol.ReplicaStatus, "old-a-1").Serves
+		return serves != nil && serves.Len() == 8
+	})
+	c.checkWithheld(labels...)
+	c.Machine("old-b-1").Kill()
+	c.Machine("old-b-1").Disk.Wipe()
+	c.awaitPurged(purgeTime, labels...)
+}
+
+// TestReshardSeeds adds, removes and reorders the old log's servers through its move and its seal, amid erasures and power
+// cuts. No value may leave the disks unless it is erased, and each that is erased must leave them all.
+func TestReshardSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runReshardSeed(t, seed) })
+	}
+}
+
+func runReshardSeed(t *testing.T, seed uint64) {
+	w := sim.New(t, seed)
+	c := newCluster(t, w, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{2 + w.Rand.IntN(2), 1 + w.Rand.IntN(2), 1}, bits: 3})
+	c.awaitServing()
+	labels, secrets := c.accounts(24), c.confide(6)
+	load, _ := c.traffic(labels)
+	load.every(2*time.Second, c.checkValuesOnDisk)
+	load.every(pick(c, []time.Duration{time.Second, 5 * time.Second}), c.cutPowerInACopy)
+	var sealed bool
+	for round, movesIn := 0, w.Rand.IntN(3); round < 3; round++ {
+		if round == movesIn {
+			c.Operator.Host.Go(func() { c.migrate("old", move.Pace{}); sealed = true })
+		}
+		c.Sleep(c.Between(0, 15*time.Second))
+		c.reshardSomehow()
+		c.Sleep(c.Between(0, 3*time.Second))
+		erased := secrets[2*round:][:2]
+		c.persist(func() error { return second(c.erase(erased...)) })
+		c.checkWithheld(erased...)
+		c.awaitResharded()
+		c.checkWithheld(secrets[:2*round+2]...)
+	}
+	c.eventually(3*time.Minute, "the log is sealed", func() bool { return sealed })
+	load.stop()
+	c.awaitPurged(time.Minute, secrets...)
+	for _, m := range c.nodesOf("old") {
+		m.Disk.Mend()
+	}
+	c.finish()
+}
+
+// reshardSomehow changes the first cell. It may take that back before it has ended.
+func (c *cluster) reshardSomehow() {
+	before := c.orderOf(0)
+	switch c.Rand.IntN(3) {
+	case 0:
+		c.cutAs(c.shuffled(c.orderOf(0))...)
+		if c.Sleep(c.Between(0, 4*time.Second)); c.Chance(0.5) {
+			c.cutAs(before...)
+		}
+	case 1:
+		if i := c.Rand.IntN(len(before)); len(before) > 1 {
+			c.decommission(c.Layout.Log("old").Cells[0].Replicas[i].Name)
+			c.cutAs(slices.Delete(before, i, i+1)...)
+		}
+	default:
+		c.cutAs(c.grown(before)...)
+		c.reviveAll()
+	}
+}
+
+// decommission stops a machine and destroys its disk, which no erasure would reach.
+func (c *cluster) decommission(name string) {
+	m := c.Machine(name)
+	m.Disk.Mend()
+	m.Kill()
+	m.Disk.Wipe()
+}
