@@ -35,29 +35,9 @@ type holdings struct {
 	withholding atomic.Pointer[paged.Store]
 }
 
-// shares is the holders of each partition's records, in one layout.
-type shares struct {
-	place      *cell.Place
-	holders    [][]*layout.Node
-	others     [][]string // their names, without this server's
-	everyOther []string   // all the other lookup servers, starting with this one's neighbour
-}
-
-func newShares(place *cell.Place) *shares {
-	s := &shares{place: place, holders: place.Log.LookupHolders()}
-	others := func(nodes []*layout.Node) []string {
-		self := slices.Index(nodes, place.Self)
-		return layout.Names(slices.Concat(nodes[self+1:], nodes[:max(self, 0)]))
-	}
-	for _, holders := range s.holders {
-		s.others = append(s.others, others(holders))
-	}
-	s.everyOther = others(place.Log.Lookups)
-	return s
-}
-
 func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {
 	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}}
+	h.shares.Store(new(shares))
 	place := locator.Place()
 	for _, log := range place.Cluster.Logs[:slices.Index(place.Cluster.Logs, place.Log)+1] {
 		for _, topic := range chain.Topics {
@@ -68,25 +48,9 @@ func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.Placeme
 	return h
 }
 
-func (h *holdings) current() *shares {
-	place, known := h.locator.Place(), h.shares.Load()
-	if known == nil || known.place != place {
-		known = newShares(place)
-		h.shares.Store(known)
-	}
-	return known
-}
-
 // share returns the records that the layout now gives this server.
-func (h *holdings) share() (share epoch.Share) {
-	now := h.current()
-	for p, holders := range now.holders {
-		if slices.Contains(holders, now.place.Self) {
-			share.Partitions = append(share.Partitions, epoch.Partition(p))
-		}
-	}
-	share.Labels = slices.SortedFunc(maps.Keys(h.reserved), epoch.LabelHash.Compare)
-	return share
+func (h *holdings) share() epoch.Share {
+	return epoch.Share{Partitions: h.given(), Labels: slices.SortedFunc(maps.Keys(h.reserved), epoch.LabelHash.Compare)}
 }
 
 // readsPresent reports whether a query needs no tree but those that searches read.
@@ -154,10 +118,7 @@ func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
 }
 
 // peers returns the other lookup servers that hold a partition's records.
-func (h *holdings) peers(p epoch.Partition) []*layout.Node {
-	now := h.current()
-	return slices.DeleteFunc(slices.Clone(now.holders[p]), func(n *layout.Node) bool { return n == now.place.Self })
-}
+func (h *holdings) peers(p epoch.Partition) []*layout.Node { return h.current().peers[p] }
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 

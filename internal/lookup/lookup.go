@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/erasure"
@@ -81,6 +82,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	protocol.ConfirmErasures.Handle(env.Mux, held.serveConfirmErasures)
 	protocol.ReadEffort.Handle(env.Mux, storage.serveEffort)
+	shareCall.Handle(env.Mux, held.serveShare)
 	paged.ServePeers(env.Mux, env.Scheduler, held.serving)
 	return s, nil
 }
@@ -88,7 +90,10 @@ func New(env *role.Env, o Options) (*Server, error) {
 // Run follows the log until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.dropTops()
-	return s.follower.Run(ctx)
+	if err := host.All(ctx, s.storage.env.Host, s.storage.holdings.watchShares, s.follower.Run); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // Router returns what answers clients.

@@ -35,6 +35,10 @@ type storage struct {
 func newStorage(env *role.Env, held *holdings, config paged.Config) *storage {
 	s := &storage{env: env, holdings: held, config: config}
 	s.config.Backfill = &paged.Backfill{Net: env.Net, Donors: held.versionDonors, Ended: s.noteBackfill}
+	s.config.Resharing = &paged.Resharing{
+		Given: held.given, Released: s.released, Progress: func(progress string) { held.follower.ShowResharding(progress) },
+		Source: func() paged.Source { return s.donors(held.locator.Place().Own()) },
+	}
 	gauge := func(name, help string, read func(*protocol.Room) int64) {
 		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "lookup", Name: name, Help: help}
 		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 {
@@ -86,11 +90,10 @@ func (s *storage) room() (*protocol.Room, error) {
 	return room, nil
 }
 
-// Open takes up the share that the layout now gives. A store that stays open keeps the one that it has, so that a
-// change of layout does not stop all the servers at once.
+// Open opens the files with whatever share they have. The store takes up the layout's while it serves.
 func (s *storage) Open() (follow.Store, error) {
 	s.open.Store(nil) // or the last store would stay in memory beside the next
-	s.config.Share = s.holdings.share()
+	s.chooseShare()
 	began := s.env.Host.Uptime()
 	opened, err := paged.Open(s.env.Host, s.config)
 	if s.refusal = err; errors.Is(err, paged.ErrIncomplete) {
@@ -120,11 +123,9 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
 			return cause
 		}
 	}
-	s.config.Share = s.holdings.share()
+	s.chooseShare()
 	began := s.env.Host.Uptime()
-	err := s.attempts.Load(ctx, s.env.Host, s.config, &paged.Donors{
-		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.nearPeers, Spares: s.holdings.locator.Place().Holders,
-	})
+	err := s.attempts.Load(ctx, s.env.Host, s.config, s.donors(from))
 	if s.full.Store(errors.Is(err, paged.ErrFull)); err == nil {
 		s.env.Logger.Info("loaded", "cell", from.Name, "took", s.env.Host.Uptime()-began)
 	}
@@ -133,4 +134,16 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
 
 func (s *storage) Head() *epoch.Head { return paged.LastHead(s.env.Host, s.config) }
 
-func (s *storage) Share() *epoch.Share { return &s.config.Share }
+func (s *storage) donors(from *layout.Cell) *paged.Donors {
+	return &paged.Donors{
+		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.nearPeers, Spares: s.holdings.locator.Place().Holders,
+	}
+}
+
+// chooseShare takes the files as they are, and goes by the layout for any partition that must be loaded.
+func (s *storage) chooseShare() {
+	s.config.Share = s.holdings.share()
+	s.config.Share = paged.HeldShare(s.config)
+}
+
+func (s *storage) Share() *epoch.Share { return s.open.Load().FeedShare() }

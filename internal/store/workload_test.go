@@ -204,6 +204,7 @@ func openIn(t testing.TB, disk host.Disk, cache int64) *content {
 // serving returns a store that reads one partition as of a size.
 func serving(c *content, size kt.Size) *Store {
 	s := &Store{shelf: shelf{config: Config{Bits: benchBits, Range: c.partition.Range()}, partitions: []*content{c}}}
+	s.publish(s.config.Range, s.config.Range)
 	s.tip.Store(&tip{head: &epoch.Head{Header: epoch.Header{Position: size.Last()}}})
 	return s
 }

@@ -16,8 +16,8 @@ import (
 // peers in its cell what they serve, from its start or a change of layout until all serve what they are given.
 // That only steers requests: a peer refuses a partition that it lacks, and another cell then answers.
 
-// WatchPause is how often a server asks. An old holder serves a partition for several times as long after it has said that it does not.
-const WatchPause = 250 * time.Millisecond
+// watchPause is how often a server asks. An old holder serves a partition for several times as long after it has said that it does not.
+const watchPause = 250 * time.Millisecond
 
 // serving is Place.Cells, with the replica's own cell as it really is.
 type serving struct {
@@ -83,46 +83,58 @@ func (c *Cell) holdsRange(r epoch.Range) bool {
 // Watch keeps a replica's knowledge of its cell current, until ctx ends.
 func (c *Cell) Watch(ctx context.Context) error {
 	served := map[string]epoch.Range{}
-	return WatchPeers(ctx, c, func(place *Place) []*layout.Node { return place.Own().Replicas },
-		func(_ *Place, n *layout.Node, state *protocol.ReplicaState) bool {
-			switch served[n.Name] = (epoch.Range{}); {
-			case state == nil:
+	return Watcher[protocol.ReplicaState]{
+		Call:  protocol.ReplicaStatus,
+		Peers: func(place *Place) []*layout.Node { return place.Own().Replicas },
+		Note: func(n *layout.Node, state *protocol.ReplicaState, err error) bool {
+			switch {
+			case err != nil: // it may only be slow, and readers pass over one that is down
 			case state.Serves != nil:
 				served[n.Name] = *state.Serves
 			case state.Phase == protocol.Serving: // it runs release 0.5.0
 				served[n.Name] = n.Partitions
+			default:
+				delete(served, n.Name)
 			}
-			return served[n.Name] == n.Partitions
+			return err == nil && served[n.Name] == n.Partitions
 		},
-		func(place *Place) { c.serving.Store(newServing(place, served)) })
+		Publish: func(place *Place) { c.serving.Store(newServing(place, served)) },
+	}.Run(ctx, c)
 }
 
-// WatchPeers asks each layout's peers for their states, until ctx ends. It shows note each state, or nil for a silent
-// peer, and asks that peer again unless note reports that it has settled. It calls publish after each round.
-func WatchPeers(ctx context.Context, c *Cell, peers func(*Place) []*layout.Node,
-	note func(*Place, *layout.Node, *protocol.ReplicaState) (settled bool), publish func(*Place),
-) error {
+// Watcher asks the peers of each layout what they serve, until all have settled.
+type Watcher[A any] struct {
+	Call  rpc.Method[rpc.None, A]
+	Peers func(*Place) []*layout.Node
+	// Note is shown each answer or failure, and reports whether that peer has settled.
+	Note func(*layout.Node, *A, error) (settled bool)
+	// Publish is called after each round.
+	Publish func(*Place)
+}
+
+// Run returns when ctx ends. It calls the Watcher's functions from one task.
+func (w Watcher[A]) Run(ctx context.Context, c *Cell) error {
 	var place *Place
 	var unsettled []*layout.Node
 	for {
 		if now := c.Place(); now != place {
-			place, unsettled = now, peers(now)
+			place, unsettled = now, w.Peers(now)
 		}
 		if asked := unsettled; len(asked) > 0 {
-			states := make([]*protocol.ReplicaState, len(asked))
-			_ = host.Each(c.env.Host, len(asked), len(asked), func(i int) (err error) { // a silent one stays nil
-				states[i], err = protocol.ReplicaStatus.Call(ctx, c.env.Net, asked[i].Name, &rpc.None{}, 2*WatchPause)
-				return err
+			answers, errs := make([]*A, len(asked)), make([]error, len(asked))
+			_ = host.Each(c.env.Host, len(asked), len(asked), func(i int) error { // each has its own error
+				answers[i], errs[i] = w.Call.Call(ctx, c.env.Net, asked[i].Name, &rpc.None{}, 2*watchPause)
+				return nil
 			})
 			unsettled = nil
 			for i, n := range asked {
-				if !note(place, n, states[i]) {
+				if !w.Note(n, answers[i], errs[i]) {
 					unsettled = append(unsettled, n)
 				}
 			}
-			publish(place)
+			w.Publish(place)
 		}
-		if err := host.Sleep(ctx, c.env.Host, WatchPause); err != nil {
+		if err := host.Sleep(ctx, c.env.Host, watchPause); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,9 @@ func (s *watchedStore) Cursor() epoch.Cursor {
 func (s *watchedStore) Chain() kt.Hash    { return s.head.Chain() }
 func (s *watchedStore) Head() *epoch.Head { return &s.head }
 
+func (s *watchedStore) Range() epoch.Range     { return epoch.Range{} }
+func (s *watchedStore) FeedRange() epoch.Range { return epoch.Range{} }
+
 func (s *watchedStore) Apply(*epoch.Epoch) error {
 	s.applying()
 	s.epochs++

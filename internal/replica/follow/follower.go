@@ -175,7 +175,9 @@ func (f *Follower) live(ctx context.Context) (err error) {
 		f.view.Store(nil)
 		f.open.Store(nil)
 		f.incoming.Store(nil)
-		f.update(func(s *protocol.ReplicaState) { s.Phase, s.Voting, f.ballot = protocol.Opening, false, nil })
+		f.update(func(s *protocol.ReplicaState) {
+			s.Phase, s.Voting, s.Resharding, f.ballot = protocol.Opening, false, "", nil
+		})
 		err = errors.Join(err, st.Close())
 	}()
 	l := &life{Follower: f, store: st}

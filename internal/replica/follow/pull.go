@@ -240,13 +240,14 @@ func (p *puller) borrowHead(ctx context.Context) error {
 
 func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {
 	ctx = rpc.WhileHeard(ctx, longestPull)
+	share := p.options.Storage.Share()
 	if from.sequencer != nil {
-		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.pulled, Share: p.options.Storage.Share()}, pullLimit)
+		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.pulled, Share: share}, pullLimit)
 	}
 	holders := from.cell.Holders(p.pulled)
 	feeds := make([]*epoch.Feed, len(holders))
 	err := host.Each(p.env.Host, len(holders), len(holders), func(i int) (err error) {
-		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.pulled), Share: p.options.Storage.Share()}
+		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.pulled), Share: share}
 		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, pullLimit)
 		return err
 	})

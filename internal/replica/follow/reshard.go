@@ -21,7 +21,6 @@ var errGivenOthers = errors.New("the layout gives this replica other partitions"
 // keepResharding keeps a replica's open store at the partitions that the layout gives it. One resharding has
 // ended before the next begins, so the store never keeps a partition again between a vouch for it and its removal.
 func (l *life) keepResharding(ctx context.Context) error {
-	defer l.showResharding("")
 	for l.files != nil {
 		given := l.Place().Self.Partitions
 		err := host.All(ctx, l.env.Host,
@@ -50,21 +49,19 @@ func (l *life) reshard(ctx context.Context, given epoch.Range) error {
 		return fmt.Errorf("%w: it has no head yet", store.ErrNeedsRepair)
 	}
 	h := l.env.Host
-	for start, progressed, worked := h.Uptime(), h.Uptime(), false; ; worked = true {
+	for progressed := h.Uptime(); ; {
 		place, began := l.Place(), h.Uptime()
 		if place.Self.Partitions != given {
 			return errGivenOthers
 		}
 		progress := fmt.Sprintf("it has %d of its %d partitions", l.files.Keeps().Len(), given.Len())
 		if err == nil && l.files.Range() != given {
-			l.showResharding(progress)
+			l.ShowResharding(progress)
 		}
 		var done bool
 		switch done, err = steps.Step(ctx, l.copySources(place)); {
 		case done:
-			if l.showResharding(""); worked {
-				l.env.Logger.Info("resharded", "partitions", given.Len(), "took", h.Uptime()-start)
-			}
+			l.ShowResharding("")
 			return nil
 		case err == nil:
 			progressed = h.Uptime()
@@ -72,7 +69,7 @@ func (l *life) reshard(ctx context.Context, given epoch.Range) error {
 		case ctx.Err() != nil, l.files.Err() != nil, errors.Is(err, store.ErrNeedsRepair), errors.Is(err, store.ErrUnusable):
 			return cmp.Or(ctx.Err(), err)
 		default:
-			l.showResharding(progress + ", and waits: " + err.Error())
+			l.ShowResharding(progress + ", and waits: " + err.Error())
 			if err := host.Sleep(ctx, h, restAfter(h.Uptime()-began, h.Uptime()-progressed)); err != nil {
 				return err
 			}
@@ -80,6 +77,15 @@ func (l *life) reshard(ctx context.Context, given epoch.Range) error {
 	}
 }
 
-func (l *life) showResharding(progress string) {
-	l.update(func(s *protocol.ReplicaState) { s.Resharding = progress })
+// ShowResharding tells the operator how far the server has come in taking up other partitions, or with an empty text that it has finished.
+func (f *Follower) ShowResharding(progress string) {
+	switch before := f.State().Resharding; {
+	case before == progress:
+		return
+	case before == "":
+		f.env.Logger.Info("resharding", "progress", progress)
+	case progress == "":
+		f.env.Logger.Info("resharded")
+	}
+	f.update(func(s *protocol.ReplicaState) { s.Resharding = progress })
 }

@@ -34,7 +34,7 @@ type Store interface {
 type Storage interface {
 	// Open fails with ErrEmpty if there is nothing to open, or to start from, until Copy has succeeded.
 	Open() (Store, error)
-	// Share returns the records that the store holds, or nil if it holds all of its partitions'.
+	// Share returns the records whose writes the next pull must bring, or nil for all of its partitions'.
 	Share() *epoch.Share
 }
 

@@ -17,8 +17,8 @@ import (
 // mostUnrecorded is how many epochs the store may run ahead of its journal, while the disk stalls. The heap keeps them all.
 const mostUnrecorded = 32
 
-// Apply applies the next epoch, which must have every partition's leaves and the writes of the store's
-// share. Readers see none of it until Confirm. The caller must not change the epoch afterwards.
+// Apply applies the next epoch, which must have every partition's leaves and the writes of
+// FeedShare. Readers see none of it until Confirm. The caller must not change the epoch afterwards.
 func (s *Store) Apply(e *epoch.Epoch) error {
 	head, began := s.Head(), s.host.Uptime()
 	switch {
@@ -102,10 +102,22 @@ var recordPairs = sync.Pool{New: func() any { return new([2]Record) }}
 
 // follow implements tree.Config.Follow.
 func (s *Store) follow(to, encoded []byte, w *epoch.Write) ([]byte, error) {
+	return follow(to, encoded, w, s.applying <= s.recordsFrom)
+}
+
+// takes implements tree.Config.Takes. While the share changes, an epoch has the writes of both the old and the new.
+func takes(encoded []byte) func(epoch.LabelHash) bool {
+	var built note
+	_ = wire.Parse(encoded, &built) // Open has parsed it, or the store has just made it
+	return func(hash epoch.LabelHash) bool { return built.whole || slices.Contains(built.labels, hash) }
+}
+
+// follow appends the record that a write leaves. One that may be ahead was copied at a size that has the write.
+func follow(to, encoded []byte, w *epoch.Write, mayBeAhead bool) ([]byte, error) {
 	pair := recordPairs.Get().(*[2]Record)
 	before, after := &pair[0], &pair[1]
 	defer func() { before.clear(); after.clear(); recordPairs.Put(pair) }()
-	if !s.Holds(w.Hash) || len(encoded) > 0 && wire.Parse(encoded, before) != nil {
+	if len(encoded) > 0 && wire.Parse(encoded, before) != nil {
 		return nil, errMisfit
 	}
 	switch end := w.First + kt.Version(len(w.Values)); {
@@ -113,7 +125,7 @@ func (s *Store) follow(to, encoded []byte, w *epoch.Write) ([]byte, error) {
 		after.follow(before, w)
 		return wire.Append(to, after), nil
 	case len(w.Values) == 0 && w.Kind == epoch.Erase && w.First < before.count: // it erases only earlier values
-	case s.applying <= s.recordsFrom && end <= before.count: // the record was lent with this write in it
+	case mayBeAhead && end <= before.count: // the record was lent with this write in it
 	default:
 		return nil, errMisfit
 	}

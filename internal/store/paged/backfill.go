@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -138,7 +137,11 @@ func lendVersions(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *
 			return nil, errNoVersions
 		}
 		return q.answer(scheduler, func(add func(tree.Place, []byte) bool) error {
-			return refusal(s.tree.EachVersion(q.from, q.size, func(at tree.Place, record []byte) bool { return add(at, append([]byte(nil), record...)) }))
+			err := s.tree.EachVersion(q.from, q.size, func(at tree.Place, record []byte) bool { return add(at, append([]byte(nil), record...)) })
+			if !s.HasVersions(s.config.Bits.OfLabel(q.from.Hash)) { // it has just given the partition up
+				return errNoVersions
+			}
+			return refusal(err)
 		})
 	})
 }
@@ -152,30 +155,11 @@ type Backfill struct {
 	Ended func(error)
 }
 
-// An attempt at a backfill is followed by a pause, which doubles each time.
-const firstBackfillPause, longestBackfillPause = 250 * time.Millisecond, 30 * time.Second
-
 // backfilling reports whether the first attempt at a backfill has yet to end.
 func (s *Store) backfilling() bool { return !s.backfilled.Load() && len(s.unfilled()) > 0 }
 
 func (s *Store) unfilled() []epoch.Partition {
-	return slices.DeleteFunc(slices.Clone(s.config.Share.Partitions), s.HasVersions)
-}
-
-// keepBackfilling returns once the store has every earlier version of its share. Servers of 0.5.0 cannot give those.
-func (s *Store) keepBackfilling() error {
-	for pause := firstBackfillPause; s.config.Backfill != nil && len(s.unfilled()) > 0; pause = min(2*pause, longestBackfillPause) {
-		outcome := s.Backfill()
-		if err := s.Err(); err != nil {
-			return err
-		}
-		s.backfilled.Store(true)
-		s.config.Backfill.Ended(outcome)
-		if err := s.rest(pause); err != nil {
-			return err
-		}
-	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(s.Share().Partitions), s.HasVersions)
 }
 
 // Backfill makes one attempt to copy the earlier versions that the store lacks. It is for a caller that does not call Run.

@@ -152,7 +152,7 @@ func newBenchStore(t *testing.B, l fullLog) *benchStore {
 		return copied
 	}}
 	c := &confirmed{head: &epoch.Head{Header: epoch.Header{Position: l.size.Last()}}, log: logTree{file: b, first: l.size - min(l.size, longestSpan)}}
-	loader := loader{host: b.host, config: b.config, from: from, at: c.head, entries: kt.SearchEntries(b, l.size, week)}
+	loader := loader{host: b.host, config: b.config, from: from, size: c.head.Size(), entries: kt.SearchEntries(b, l.size, week)}
 	must(0, host.Each(b.host, 256, 4, func(p int) error { return loader.loadPartition(t.Context(), epoch.Partition(p)) }))
 	b.tree = must(tree.Open(b.host, b.config.diskOf, tree.Config{
 		Bits: 8, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, Cache: *cacheFlag, TrailBytes: config.trailBytes(), Workers: 1,

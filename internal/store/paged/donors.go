@@ -17,7 +17,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Donors is the Source of a server in a running cluster. It serves one Load.
+// Donors is the Source of a server in a running cluster. It serves one Load, or the gain of one partition.
 type Donors struct {
 	store.Donors
 	// Cell gives the head and the log, and whatever no peer does.
@@ -91,7 +91,7 @@ func (d *Donors) fromReplicas(ctx context.Context, p epoch.Partition, q *shardsR
 			continue
 		}
 		var copies *shardCopies
-		if err = nil; i > 0 {
+		if err = nil; i > 0 || !d.called {
 			err = d.enlist(ctx, donor, q.size)
 		}
 		if err == nil {

@@ -178,7 +178,7 @@ func (d *drawnDonor) Call(_ context.Context, _, _ string, request []byte, _ time
 // load is Load, but that it makes the head from the partitions once they are built.
 func (d *drawnDonor) load() {
 	head := &epoch.Head{Header: epoch.Header{Position: d.pastSize.Last(), Timestamp: d.timestamp(d.pastSize.Last())}}
-	l := &loader{host: host.OS{}, config: d.config, from: d, at: head, entries: kt.SearchEntries(d, d.pastSize, d.config.Window)}
+	l := &loader{host: host.OS{}, config: d.config, from: d, size: head.Size(), entries: kt.SearchEntries(d, d.pastSize, d.config.Window)}
 	must(0, l.planHistory(d))
 	build := func(p epoch.Partition, content tree.Content) error {
 		content.History = content.History && d.filler == 0

@@ -63,22 +63,26 @@ func startsMirror(versions uint64, free int64) bool {
 
 func (c *Config) mirrorDisk() host.Disk { return cmp.Or(c.Mirror, c.Disk) }
 
-// planHistory decides what the partitions that are built at l.at keep of earlier entries.
-func (l *loader) planHistory(log kt.LogReader) error {
+// planHistory decides what the partitions that are built at a head keep of earlier entries.
+func (l *loader) planHistory(log kt.LogReader, head *epoch.Head) error {
 	free, err := l.config.mirrorDisk().Free()
-	l.tabled, l.mirrors = tree.TabledEntries(log, l.at.Size(), l.config.Window), !l.config.Gathers && startsMirror(l.at.Census().Versions, free)
+	l.tabled, l.mirrors = tree.TabledEntries(log, head.Size(), l.config.Window), !l.config.Gathers && startsMirror(head.Census().Versions, free)
 	return err
 }
 
 const historyPause = 5 * time.Second
 
-// keepHistory keeps the tables current, and drops the history of partitions outside the share while the disk is short.
-func (s *Store) keepHistory() error {
+func (s *Store) noteMirror() {
 	mirrors := true
 	for p := range s.config.Bits.All().End {
 		mirrors = mirrors && s.HasHistory(p)
 	}
 	s.mirrors.Store(mirrors)
+}
+
+// keepHistory keeps the tables current, and drops the history of partitions outside the share while the disk is short.
+func (s *Store) keepHistory() error {
+	s.noteMirror()
 	for {
 		if err := s.tree.Tabulate(tree.TabledEntries(s.Log(), s.Head().Size(), s.config.Window)); err != nil {
 			return err
@@ -90,15 +94,20 @@ func (s *Store) keepHistory() error {
 }
 
 func (s *Store) shrinkMirror() error {
-	for disk := s.config.mirrorDisk(); s.tree.Size() >= s.tree.Settled(); {
+	if s.rebuilding.Take(s.life, 0) != nil {
+		return nil //nolint:nilerr // the next round looks again
+	}
+	defer s.rebuilding.Release()
+	config := s.currentConfig()
+	for disk := config.mirrorDisk(); s.tree.Size() >= s.tree.Settled(); {
 		var held int64
 		var mirrored []epoch.Partition
 		for p := range s.config.Bits.All().End {
 			e := s.tree.Extent(p)
-			if s.config.diskOf(p) == disk {
+			if config.diskOf(p) == disk {
 				held += e.DiskBytes
 			}
-			if e.HistoryBytes > 0 && !s.config.Share.HasAll(p) {
+			if e.HistoryBytes > 0 && !config.Share.HasAll(p) {
 				mirrored = append(mirrored, p)
 			}
 		}

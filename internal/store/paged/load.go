@@ -80,8 +80,8 @@ type loader struct {
 	from   Source
 	inventory
 
-	// Partitions are built at this head, whose searches read these entries.
-	at      *epoch.Head
+	// Partitions are built at this size, at which searches read these entries.
+	size    kt.Size
 	entries []kt.Position
 	tabled  []kt.Position // see tree.Content
 	mirrors bool          // partitions outside the share get their history too
@@ -157,8 +157,8 @@ func (l *loader) extendLog(ctx context.Context, head *epoch.Head) error {
 		return err
 	}
 	reader := &logfile.Reader{Log: log, Failed: func(cause error) { err = errors.Join(cause, Discard(l.config, errLogTree)) }}
-	l.at, l.entries = head, kt.SearchEntries(reader, head.Size(), l.config.Window)
-	planned := l.planHistory(reader)
+	l.size, l.entries = head.Size(), kt.SearchEntries(reader, head.Size(), l.config.Window)
+	planned := l.planHistory(reader, head)
 	return errors.Join(err, planned)
 }
 

@@ -30,7 +30,7 @@ func Open(h host.Host, config Config) (*Store, error) {
 	if len(inv.lacking) > 0 || !inv.logTree {
 		return nil, fmt.Errorf("%w: it lacks %d partitions", ErrIncomplete, len(inv.lacking))
 	}
-	s := &Store{host: h, config: config, recordsFrom: inv.recordsFrom, writing: host.NewSlots(h, 1, 2)}
+	s := &Store{host: h, config: config, recordsFrom: inv.recordsFrom, writing: host.NewSlots(h, 1, 2), rebuilding: host.NewSlots(h, 1, 2)}
 	unfinished := func(name string) bool {
 		return strings.HasSuffix(name, checked.Unfinished) && journal.IsSegment(strings.TrimSuffix(name, checked.Unfinished))
 	}
@@ -55,7 +55,7 @@ func (s *Store) open(held *span) (err error) {
 	config := tree.Config{
 		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(), Cache: s.config.Memory - s.config.heap(),
 		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1), Pace: s.pace(sweepRate, func() float64 { return s.tree.Urgency() }),
-		Applied: s.applied, Follow: s.follow, Supersede: supersede, Redact: redact,
+		Applied: s.applied, Follow: s.follow, Takes: takes, Supersede: supersede, Redact: redact,
 	}
 	if s.tree, err = tree.Open(s.host, s.config.diskOf, config); err != nil {
 		return err

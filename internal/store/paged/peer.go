@@ -37,7 +37,8 @@ func (s *Store) lend(shard epoch.Partition, q *shardsRequest) (copied shardCopy,
 	bits := shardBits(s.config.Bits)
 	p, node := shard>>(bits-s.config.Bits), 1<<bits|int(shard)
 	lacks := func(hash epoch.LabelHash) bool { return bits.OfLabel(hash) == shard && !s.Holds(hash) }
-	if q.share.HasAll(p) && !s.config.Share.HasAll(p) || slices.ContainsFunc(q.share.Labels, lacks) {
+	share := s.Share()
+	if q.share.HasAll(p) && !share.HasAll(p) || slices.ContainsFunc(q.share.Labels, lacks) {
 		return copied, errNotLent
 	}
 	leaves, err := s.tree.AppendLeaves(nil, node, q.size)
@@ -54,5 +55,8 @@ func (s *Store) lend(shard epoch.Partition, q *shardsRequest) (copied shardCopy,
 			copied.addRecord(hash, record)
 		}
 	}))
+	if s.Share() != share { // the partition may have lost its records
+		return s.lend(shard, q)
+	}
 	return copied, err
 }

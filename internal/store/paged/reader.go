@@ -39,14 +39,18 @@ type foundRung struct {
 // Open readies r for a confirmed size, and a label. The caller must call Close.
 func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) (err error) {
 	// This is the only way to a record, so that a label which the store does not hold cannot pass for an absent one.
+	share := s.Share()
 	switch r.OpenTree(s, size); {
-	case !s.Holds(hash):
+	case !share.Has(s.config.Bits, hash):
 		return ErrNotHeld
 	case size < s.recordsFrom:
 		return ErrPassed
 	}
 	r.hash = hash
-	if r.encoded, err = s.tree.AppendFront(r.encoded[:0], hash, size); len(r.encoded) > 0 && wire.Parse(r.encoded, &r.Record) != nil {
+	if r.encoded, err = s.tree.AppendFront(r.encoded[:0], hash, size); s.Share() != share { // the partition may have lost its records
+		return r.Open(s, hash, size)
+	}
+	if len(r.encoded) > 0 && wire.Parse(r.encoded, &r.Record) != nil {
 		err = s.failRecord(hash, "a label's record is malformed")
 	}
 	return refusal(err)

@@ -21,7 +21,7 @@ const recordsWeight, largestDisk = 6, 1 << 47
 
 // Room returns what the store holds, and how far its files could grow before the first of its folders is full.
 func (s *Store) Room() (*protocol.Room, error) {
-	c := &s.config
+	c := s.currentConfig()
 	room := &protocol.Room{Budget: math.MaxInt64, Share: len(c.Share.Partitions), Partitions: c.Bits.All().Len()}
 	held := map[host.Disk]int64{c.Disk: s.log.DiskBytes() + s.journal.DiskBytes()}
 	room.Held, room.Loaded = held[c.Disk], !s.backfilling()

@@ -51,11 +51,13 @@ type Config struct {
 	VerifyHead func(kt.SignedRoot) error
 	Bits       epoch.Bits
 	Window     time.Duration
-	Share      epoch.Share // of the records
+	Share      epoch.Share // of the records, when the store is opened
 	// Gathers has only the share's partitions keep their history, even if the disk has room for that of all.
 	Gathers bool
 	// Backfill, unless it is nil, has Run copy the earlier versions that Load leaves out.
 	Backfill *Backfill
+	// Resharing, unless it is nil, has Run take up other shares.
+	Resharing *Resharing
 
 	// Disk has the files. Mirror, if it is set, has those of the partitions outside the share.
 	Disk, Mirror host.Disk
@@ -99,11 +101,17 @@ type Store struct {
 	mirrors    atomic.Bool // every partition has its history
 	backfilled atomic.Bool // an attempt at a backfill has ended
 
-	mu         sync.Mutex
-	unrecorded []signedEpoch    // in order, from the journal's end up to the confirmed head
-	blanking   journal.Erasures // whose values may be in the journal's segments before rotated
-	rotated    kt.Size
-	changed    host.Signal // fires when unrecorded has changed, or the tree has been settled
+	// These are nil while they equal the configuration's share. The feed is to bring the writes of wanted, and brings those of pulled.
+	held, wanted, pulled atomic.Pointer[epoch.Share]
+	rebuilding           *host.Slots // has one slot, whose holder may replace a partition or drop its history
+	turn                 int         // of the partition to offer next, which only keepShare uses
+
+	mu             sync.Mutex
+	given, leaving []epoch.Partition // see Serves
+	unrecorded     []signedEpoch     // in order, from the journal's end up to the confirmed head
+	blanking       journal.Erasures  // whose values may be in the journal's segments before rotated
+	rotated        kt.Size
+	changed        host.Signal // fires when unrecorded has changed, or the tree has been settled
 
 	opened  *epoch.Head      // the journal's last, when the store was opened
 	erasing journal.Erasures // those recorded since rotated, which only keepRecording uses
@@ -154,7 +162,7 @@ func (s *Store) FeedRange() epoch.Range { return s.Range() }
 func (s *Store) Tree() *tree.Tree { return s.tree }
 
 // Holds reports whether the store has a label's record.
-func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.config.Bits, hash) }
+func (s *Store) Holds(hash epoch.LabelHash) bool { return s.Share().Has(s.config.Bits, hash) }
 
 // Err returns the failure that has ended the store's use, if any has.
 func (s *Store) Err() error {

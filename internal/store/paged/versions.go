@@ -104,7 +104,7 @@ func (r *Record) rungAfter(w *epoch.Write, v kt.Version) rung {
 
 // HasVersions reports whether the store has every earlier version of a partition's labels.
 func (s *Store) HasVersions(p epoch.Partition) bool {
-	return s.config.Share.HasAll(p) && s.tree.HasVersions(p)
+	return s.Share().HasAll(p) && s.tree.HasVersions(p)
 }
 
 // Withhold erases labels from a sealed log: each keeps no value but its last, which is its tombstone.
@@ -116,9 +116,6 @@ func (s *Store) Withhold(_ context.Context, hashes []epoch.LabelHash) error {
 		return errors.New("a running log is erased through its epochs")
 	}
 	for _, hash := range hashes {
-		if !s.config.Share.HasAll(s.config.Bits.OfLabel(hash)) {
-			continue
-		}
 		if err := s.tree.Withhold(hash); err != nil {
 			return s.fail(err)
 		}

@@ -63,7 +63,7 @@ func (t *Tree) applyTo(p *partition, entry stamp, slice *epoch.Slice, h horizon)
 	leaves := slice.Leaves
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if kt.Size(entry) < p.saved.size() || len(leaves)+len(slice.Writes) == 0 {
+	if p.record(entry, slice); kt.Size(entry) < p.saved.size() || len(leaves)+len(slice.Writes) == 0 {
 		return nil
 	}
 	if p.pinned != nil {

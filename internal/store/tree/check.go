@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 
 	"keyferry.example/keyferry/internal/host"
@@ -19,7 +20,9 @@ func (t *Tree) Check(index epoch.Partition, pace checked.Pace) error {
 		return err
 	}
 	defer hold.release()
+	_ = p.saving.Take(context.Background(), host.Forever) // it cannot fail
 	_, err = readManifest(p.disk, t.config.Bits, index)
+	p.saving.Release()
 	for s := range root.shards {
 		if err == nil {
 			err = work(func(w *workspace) error { return cmp.Or(s.checkHot(pace), s.checkTable(pace), w.checkTail(s, pace)) })

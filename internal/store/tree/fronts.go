@@ -90,7 +90,7 @@ func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *w
 	}
 	for i := range writes {
 		write, s := &writes[i], p.frontsOf(writes[i].Hash)
-		if write.OnlyRevises() { // only voters keep revisions
+		if write.OnlyRevises() || p.takes != nil && !p.takes(write.Hash) { // only voters keep revisions
 			continue
 		}
 		front, _ := s.find(write.Hash, MaxSize, false) // no erasure follows the latest

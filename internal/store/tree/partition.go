@@ -15,9 +15,7 @@ import (
 
 type partition struct {
 	index    epoch.Partition
-	inMemory bool // the disk is tmpfs
-	disk     host.Disk
-	note     []byte // see Content.Note
+	inMemory atomic.Bool // the disk is tmpfs
 	root     atomic.Pointer[branch]
 	fronts   atomic.Pointer[[]*frontShard] // in order of hash
 	hold     atomic.Pointer[hold]          // nil unless the partition is open
@@ -26,10 +24,15 @@ type partition struct {
 	mu    sync.Mutex
 	saved horizon // the manifest's
 	// pinned is the horizon that is being saved, or nil. Apply keeps its entries, even if Settle has let them go.
-	pinned horizon
+	pinned    horizon
+	takes     func(epoch.LabelHash) bool // see Config.Takes; nil for all
+	given     kt.Size                    // that Apply has brought it to, or zero before the first
+	recording *recording                 // nil unless it is being replaced
 
 	saving   *host.Slots // has one place, for the task that saves the partition
-	nextFile uint64      // only that task uses it
+	disk     host.Disk   // only that task uses this and the next two
+	note     []byte      // see Content.Note
+	nextFile uint64
 	sweeping atomic.Bool // a call of Sweep has chosen one of its shards
 	filling  atomic.Bool // a backfill may keep that place for long
 }
@@ -119,6 +122,22 @@ func (p *partition) savedSize() kt.Size {
 	return p.saved.size()
 }
 
+// neededFrom is savedSize, unless a replacement may yet take the partition's files back to an earlier size.
+func (p *partition) neededFrom() kt.Size {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.recording != nil {
+		return min(p.saved.size(), p.recording.from)
+	}
+	return p.saved.size()
+}
+
+func (p *partition) setDisk(disk host.Disk) {
+	folder, _ := disk.(host.Dir)
+	p.disk = disk
+	p.inMemory.Store(folder.InMemory())
+}
+
 // PartitionError is a failure that was met in one partition.
 // If it is checked.ErrDamaged, that partition must be built again.
 type PartitionError struct {
@@ -173,6 +192,9 @@ func (t *Tree) openPartition(p *partition, names []string) error {
 	}
 	p.fronts.Store(&fronts)
 	p.saved, p.nextFile, p.note = m.entries, m.nextFile, m.note
+	if t.config.Takes != nil {
+		p.takes = t.config.Takes(m.note)
+	}
 	p.root.Store(root)
 	p.hold.Store(newHold(1))
 	if !slices.Equal(root.valuesAt(m.entries), m.root) {

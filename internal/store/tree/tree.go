@@ -56,7 +56,9 @@ type Config struct {
 	Applied func(used time.Duration)
 	// Follow appends the front that a write leaves, which must not be empty, given the label's last one or nil.
 	// A tree that has fronts needs it. Workers call it side by side.
-	Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
+	Follow Follow
+	// Takes, if set, is shown the note of each partition that is opened. The partition passes over the writes of labels that fail the test returned.
+	Takes func(note []byte) func(epoch.LabelHash) bool
 	// Supersede shows add, in order, the records of the versions that a write puts before the label's last, given its
 	// last front or nil. Follow needs it.
 	Supersede func(before []byte, w *epoch.Write, add func(v kt.Version, record []byte)) error
@@ -66,6 +68,9 @@ type Config struct {
 
 	shape shape // tests make it small
 }
+
+// Follow is the type of Config.Follow.
+type Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
 
 func (c Config) withDefaults() Config {
 	if c.shape = cmp.Or(c.shape, usualShape); c.Pace == nil {
@@ -137,9 +142,7 @@ func (t *Tree) open(disks Disks) (err error) {
 	for i := range t.partitions {
 		p := &t.partitions[i]
 		p.index, p.saving = t.config.Range.First+epoch.Partition(i), host.NewSlots(t.host, 1, math.MaxInt)
-		p.disk = disks(p.index)
-		folder, _ := p.disk.(host.Dir)
-		if p.inMemory = folder.InMemory(); names[p.disk] != nil {
+		if p.setDisk(disks(p.index)); names[p.disk] != nil {
 			continue
 		}
 		// A killed process may have left a manifest that a power cut would still undo. No litter may go before it is durable.
@@ -207,7 +210,7 @@ func (t *Tree) Settled() kt.Size { return t.view.Load().horizon.size() }
 func (t *Tree) Saved() kt.Size {
 	least := MaxSize
 	for i := range t.partitions {
-		least = min(least, t.partitions[i].savedSize())
+		least = min(least, t.partitions[i].neededFrom())
 	}
 	return least
 }
@@ -324,7 +327,7 @@ func (t *Tree) Fullness() float64 { return float64(t.pressure()) / float64(t.con
 func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }
 
 // mayWait is outgrowsCache for a partition's leaves.
-func (t *Tree) mayWait(p *partition) bool { return !p.inMemory && t.outgrowsCache() }
+func (t *Tree) mayWait(p *partition) bool { return !p.inMemory.Load() && t.outgrowsCache() }
 
 // Err returns the failure that has ended the tree's use, if any has.
 func (t *Tree) Err() error {

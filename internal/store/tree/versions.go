@@ -253,7 +253,7 @@ func (t *Tree) eachVersionIn(s *frontShard, from Place, size kt.Size, visit func
 }
 
 // Withhold erases all the earlier versions of a label, in a log that takes no more entries.
-// It ignores a label whose partition has no fronts here.
+// That holds for the label's partition even if it gains its fronts only later.
 //
 // The records are given only as redacted once it returns, and a sweep takes the rest off the disk once the last entry is settled.
 // A crash before that brings them back, so the caller must withhold every such label again after each Open.
@@ -261,17 +261,16 @@ func (t *Tree) Withhold(hash epoch.LabelHash) error {
 	index := t.config.Bits.OfLabel(hash)
 	return t.read(index, func(*branch) {
 		p := &t.partitions[index-t.config.Range.First]
-		if p.frontsOf(hash) == nil {
-			return
-		}
 		t.withheld.Store(hash, true) // first, so that any sweep which counts the mark below also redacts the label
-		if !t.mayHoldValues(p.frontsOf(hash), hash) {
+		if s := p.frontsOf(hash); s == nil || !t.mayHoldValues(s, hash) {
 			return
 		}
 		defer t.changed.Fire()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.frontsOf(hash).withholdings.Add(1)
+		if s := p.frontsOf(hash); s != nil {
+			s.withholdings.Add(1)
+		}
 	})
 }
 

@@ -132,6 +132,79 @@ func TestAGainedPartitionOfASealedLogRevivesNoErasedValue(t *testing.T) {
 	c.awaitPurged(purgeTime, labels...)
 }
 
+// haveLookups gives the old log so many lookup servers.
+func (c *cluster) haveLookups(count int) {
+	c.Logger("nemesis").Info("lookup servers", "count", count)
+	servers := nodes("old", layout.Lookup, "lookup", count)
+	c.changeOld(func(l *layout.Log) {
+		for _, node := range servers {
+			node.Partitions = l.PartitionBits.All()
+		}
+		l.Lookups = servers
+	})
+	for _, node := range servers {
+		if c.Machine(node.Name) == nil {
+			c.boot(node)
+		}
+		c.revive(c.Machine(node.Name))
+	}
+}
+
+func searchFirst(label string) api.Request {
+	return api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Version: kt.Optional[kt.Version]{Set: true}}.Encode()}
+}
+
+func TestLookupServersChangeSharesInServiceWithNoReadAtAVoter(t *testing.T) {
+	for _, change := range [][2]int{{3, 4}, {3, 8}, {4, 3}, {3, 2}} {
+		t.Run(fmt.Sprint(change), func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: change[0], cells: []int{1, 1, 1}, bits: 4})
+			labels, load, phone := c.accounts(60), &crowd{cluster: c}, c.newPhone("old-a-1")
+			load.every(200*time.Millisecond, func() { c.save(phone, pick(c, labels)) })
+			c.Sleep(20 * time.Second)
+			c.Net.Intercept = func(m sim.Message) bool {
+				if reads := []string{"ask", "present-shards", "earlier-versions"}; m.From.Role == layout.Lookup && m.To.Role == layout.Replica && slices.Contains(reads, m.Method) && !t.Failed() {
+					c.fail("%s made the call %s on %s", m.From.Name, m.Method, m.To.Name)
+				}
+				return true
+			}
+			load.demandService(layout.Names(c.Layout.Log("old").Lookups[:min(change[0], change[1])]), labels, searchLatest, searchFirst)
+			c.haveLookups(change[1])
+			c.awaitResharded()
+			load.stop()
+			log, copies := c.Layout.Log("old"), 0
+			for _, node := range log.Lookups {
+				copies += status(c, protocol.ReadRoom, node.Name).Share
+			}
+			if copies != 2*log.PartitionBits.All().Len() {
+				t.Errorf("the servers hold %d partitions", copies)
+			}
+			c.Machine("old-lookup-2").Kill() // so that each copy that it shares is the only one
+			for _, label := range labels {
+				c.must(second(c.lookUp(c.newPhone("old-lookup-1"), label)))
+				c.must(second(c.newPhone("old-lookup-1").LookupVersion(ctx, 0, []byte(label), 0)))
+			}
+		})
+	}
+}
+
+// cutPowerInResharding strikes a server that is copying or changing its partitions, between two of its writes.
+func (c *cluster) cutPowerInResharding() {
+	log := c.Layout.Log("old")
+	m := pick(c, c.machines(slices.Concat(log.Replicas(), log.Lookups)))
+	if state := status(c, protocol.ReplicaStatus, m.Name); state.Phase != protocol.Copying && state.Resharding == "" {
+		return
+	}
+	m.Disk.Before(sim.Write|sim.Sync, c.Rand.IntN(60), func() {
+		c.Logger("nemesis").Info("power cut in resharding", "victim", m.Name)
+		m.PowerCut()
+		c.After(time.Second, func() {
+			if c.Layout.Node(m.Name) != nil {
+				c.revive(m)
+			}
+		})
+	})
+}
+
 // TestReshardSeeds adds, removes and reorders the old log's servers through its move and its seal, amid erasures and power
 // cuts. No value may leave the disks unless it is erased, and each that is erased must leave them all.
 func TestReshardSeeds(t *testing.T) {
@@ -143,12 +216,12 @@ func TestReshardSeeds(t *testing.T) {
 
 func runReshardSeed(t *testing.T, seed uint64) {
 	w := sim.New(t, seed)
-	c := newCluster(t, w, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{2 + w.Rand.IntN(2), 1 + w.Rand.IntN(2), 1}, bits: 3})
+	c := newCluster(t, w, shape{logs: 2, sequencers: 1, movers: 1, lookups: 3 * w.Rand.IntN(2), cells: []int{2 + w.Rand.IntN(2), 1 + w.Rand.IntN(2), 1}, bits: 3})
 	c.awaitServing()
 	labels, secrets := c.accounts(24), c.confide(6)
 	load, _ := c.traffic(labels)
 	load.every(2*time.Second, c.checkValuesOnDisk)
-	load.every(pick(c, []time.Duration{time.Second, 5 * time.Second}), c.cutPowerInACopy)
+	load.every(pick(c, []time.Duration{time.Second / 2, 3 * time.Second}), c.cutPowerInResharding)
 	var sealed bool
 	for round, movesIn := 0, w.Rand.IntN(3); round < 3; round++ {
 		if round == movesIn {
@@ -165,15 +238,26 @@ func runReshardSeed(t *testing.T, seed uint64) {
 	}
 	c.eventually(3*time.Minute, "the log is sealed", func() bool { return sealed })
 	load.stop()
-	c.awaitPurged(time.Minute, secrets...)
+	c.Sleep(2 * purgeTime)
+	for _, label := range secrets {
+		if disks := c.disksWith(secretOf(label)); len(disks) > 0 {
+			c.fail("%v have the erased value of %s", disks, label)
+		}
+	}
 	for _, m := range c.nodesOf("old") {
 		m.Disk.Mend()
 	}
 	c.finish()
 }
 
-// reshardSomehow changes the first cell. It may take that back before it has ended.
+// reshardSomehow changes the first cell, and the lookup servers if there are any. It may take a change back before that has ended.
 func (c *cluster) reshardSomehow() {
+	if servers := layout.Names(c.Layout.Log("old").Lookups); len(servers) > 2 && c.Chance(0.5) {
+		c.decommission(servers[len(servers)-1])
+		c.haveLookups(len(servers) - 1)
+	} else if len(servers) > 0 {
+		c.haveLookups(len(servers) + 1 + c.Rand.IntN(2))
+	}
 	before := c.orderOf(0)
 	switch c.Rand.IntN(3) {
 	case 0:
@@ -188,7 +272,9 @@ func (c *cluster) reshardSomehow() {
 		}
 	default:
 		c.cutAs(c.grown(before)...)
-		c.reviveAll()
+		for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
+			c.revive(m)
+		}
 	}
 }
 

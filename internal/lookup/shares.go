@@ -1,0 +1,132 @@
+package lookup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// After a change of layout, the layout says where each partition's records are going, and not where they are. So a server
+// asks the others what they serve, until each serves just what it is given, and sends requests only to those.
+
+var shareCall = rpc.Method[rpc.None, servedShare]{Name: "lookup-share", Callers: []layout.Role{layout.Lookup}}
+
+// servedShare is the partitions whose every version a server has. Both lists are empty while it loads.
+type servedShare struct {
+	Serves []epoch.Partition `json:"serves"`
+	Keeps  []epoch.Partition `json:"keeps"` // those that it is not giving up
+}
+
+// shares is the holders of each partition's records, in one layout.
+type shares struct {
+	place      *cell.Place
+	holders    [][]*layout.Node             // by the layout
+	served     map[string][]epoch.Partition // by each server's last answer
+	peers      [][]*layout.Node             // the other servers to ask about each partition
+	others     [][]string                   // their names
+	everyOther []string                     // all the other lookup servers, starting with this one's neighbour
+}
+
+func newShares(place *cell.Place, holders [][]*layout.Node, served map[string][]epoch.Partition) *shares {
+	s := &shares{place: place, holders: holders, served: served, peers: make([][]*layout.Node, len(holders))}
+	everyOther := after(place.Self, place.Log.Lookups)
+	for _, n := range everyOther {
+		for _, p := range served[n.Name] {
+			if int(p) < len(s.peers) {
+				s.peers[p] = append(s.peers[p], n)
+			}
+		}
+	}
+	for p := range holders {
+		if len(s.peers[p]) == 0 {
+			s.peers[p] = after(place.Self, holders[p])
+		}
+		s.others = append(s.others, layout.Names(s.peers[p]))
+	}
+	s.everyOther = layout.Names(everyOther)
+	return s
+}
+
+// after returns some nodes without one, starting with its neighbour.
+func after(self *layout.Node, nodes []*layout.Node) []*layout.Node {
+	i := slices.Index(nodes, self)
+	return slices.Concat(nodes[i+1:], nodes[:max(i, 0)])
+}
+
+// givenTo returns the partitions that the layout gives a server.
+func (s *shares) givenTo(n *layout.Node) (partitions []epoch.Partition) {
+	for p, holders := range s.holders {
+		if slices.Contains(holders, n) {
+			partitions = append(partitions, epoch.Partition(p))
+		}
+	}
+	return partitions
+}
+
+// current takes each server to serve what it did, until watchShares has asked under a new layout.
+func (h *holdings) current() *shares {
+	known, place := h.shares.Load(), h.locator.Place() // in this order, so that place is never the older
+	if known.place == place {
+		return known
+	}
+	now := newShares(place, place.Log.LookupHolders(), known.served)
+	h.shares.CompareAndSwap(known, now)
+	return now
+}
+
+// given returns the partitions that the layout now gives this server.
+func (h *holdings) given() []epoch.Partition {
+	now := h.current()
+	return now.givenTo(now.place.Self)
+}
+
+// watchShares keeps the server's knowledge of the others current, until ctx ends.
+func (h *holdings) watchShares(ctx context.Context) error {
+	var asked *shares
+	served := map[string][]epoch.Partition{}
+	return cell.Watcher[servedShare]{
+		Call: shareCall,
+		Peers: func(place *cell.Place) []*layout.Node {
+			asked = &shares{holders: place.Log.LookupHolders()}
+			return after(place.Self, place.Log.Lookups)
+		},
+		Note: func(n *layout.Node, answer *servedShare, err error) bool {
+			given := asked.givenTo(n)
+			if err == nil {
+				served[n.Name] = answer.Serves
+			} else if _, heard := served[n.Name]; !heard || shareCall.Unknown(err) {
+				served[n.Name] = given
+			}
+			return shareCall.Unknown(err) || err == nil && slices.Equal(answer.Serves, given)
+		},
+		Publish: func(place *cell.Place) { h.shares.Store(newShares(place, asked.holders, maps.Clone(served))) },
+	}.Run(ctx, h.cell)
+}
+
+func (h *holdings) serveShare(context.Context, *rpc.None) (*servedShare, error) {
+	answer := new(servedShare)
+	if store := h.serving(); store != nil {
+		answer.Serves, answer.Keeps = store.Serves()
+	}
+	return answer, nil
+}
+
+// released implements paged.Resharing.Released.
+func (s *storage) released(ctx context.Context, p epoch.Partition) error {
+	for _, holder := range s.holdings.current().holders[p] {
+		answer, err := shareCall.Call(ctx, s.env.Net, holder.Name, &rpc.None{}, time.Second)
+		if err != nil {
+			return fmt.Errorf("asking %s: %w", holder.Name, err)
+		} else if !slices.Contains(answer.Keeps, p) {
+			return fmt.Errorf("%s lacks partition %d", holder.Name, p)
+		}
+	}
+	return nil
+}
