@@ -108,11 +108,7 @@ func (u *usage) toDrop(kept epoch.Range) int64 {
 
 func (u *usage) toGain(peak epoch.Range, q *Recut) int64 {
 	swept := u.files + u.changes
-	// The disk is fullest after the gains, or just before the journal is emptied to make room for them.
-	fullest := max(u.share(swept, peak), u.share(swept+u.journal, u.held.Intersect(peak)))
-	if q.Reordered {
-		fullest = u.share(swept, peak) + u.journal
-	}
+	fullest := u.share(swept, peak) + u.journal // a store that stays open keeps its journal
 	fullest += u.share(swept, q.Given) / headroomShare
 	return fullest - u.files - u.journal + u.log // each step copies the log tree
 }

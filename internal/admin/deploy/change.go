@@ -32,7 +32,8 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i]))
+		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i]),
+			checkKeeperStays(l, after.Logs[i]))
 		r.require(err == nil, logPlace(i), "%v", err)
 	}
 	for i, l := range r.spec.Logs {
@@ -136,6 +137,23 @@ func checkCopyStays(before, after *layout.Log) error {
 	}
 	return fmt.Errorf("this removes a replica from every cell of log %q, and with them the only copies of some accounts: "+
 		"first add a cell with an upstream, and let it catch up; if a machine is gone, start its node on another", after.Name)
+}
+
+// checkKeeperStays wants a log that keeps some of its lookup servers to keep a holder of each partition.
+// Otherwise that partition's lookups would fall on the voters, until the new holders had copied it.
+func checkKeeperStays(before, after *layout.Log) error {
+	listed := layout.Names(after.Lookups)
+	stays := func(n *layout.Node) bool { return slices.Contains(listed, n.Name) }
+	if !slices.ContainsFunc(before.Lookups, stays) {
+		return nil
+	}
+	for _, holders := range before.LookupHolders() {
+		if !slices.ContainsFunc(holders, stays) {
+			return fmt.Errorf("this removes %s, the only lookup servers that hold some accounts of log %q: "+
+				"remove one at a time, and wait each time until status shows none resharding", strings.Join(layout.Names(holders), " and "), after.Name)
+		}
+	}
+	return nil
 }
 
 // checkWitnesses wants most of a running log's witnesses to stay, since they must hand over to the new ones.

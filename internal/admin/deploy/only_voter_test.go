@@ -29,3 +29,20 @@ func TestTheOnlyVotingCellIsReplacedAndNotRecut(t *testing.T) {
 		wantError(t, revise(step.thenRefused), "voting cell")
 	}
 }
+
+func TestARevisionKeepsALookupServerOfEveryPartition(t *testing.T) {
+	withServers := func(count int) string {
+		text := "[[log]]\nname = \"old\"\nsequencers = [{ name = \"seq\", address = \"s:1\" }]\n"
+		for i := range count {
+			text += fmt.Sprintf("[[log.lookups]]\nname = \"l-%[1]d\"\naddress = \"l%[1]d:1\"\npublic = \"l%[1]d:2\"\n", i+1)
+		}
+		return text + "[[log.cell]]\nname = \"a\"\nreplicas = [{ name = \"a-1\", address = \"a:1\", public = \"a:2\" }]\n"
+	}
+	dir := deployed(t, small, withServers(4))
+	wantError(t, initText(dir, Options{}, small, withServers(2)), "remove one at a time")
+	for _, count := range []int{3, 2, 0} {
+		if err := initText(dir, Options{}, small, withServers(count)); err != nil {
+			t.Fatalf("with %d servers: %v", count, err)
+		}
+	}
+}

@@ -179,7 +179,7 @@ func (d *drawnDonor) Call(_ context.Context, _, _ string, request []byte, _ time
 func (d *drawnDonor) load() {
 	head := &epoch.Head{Header: epoch.Header{Position: d.pastSize.Last(), Timestamp: d.timestamp(d.pastSize.Last())}}
 	l := &loader{host: host.OS{}, config: d.config, from: d, size: head.Size(), entries: kt.SearchEntries(d, d.pastSize, d.config.Window)}
-	must(0, l.planHistory(d))
+	must(0, l.planHistory(d, head))
 	build := func(p epoch.Partition, content tree.Content) error {
 		content.History = content.History && d.filler == 0
 		return l.build(p, content)

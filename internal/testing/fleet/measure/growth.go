@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -8,11 +9,13 @@ import (
 // Stage is a stretch of a run with a load of its own.
 type Stage struct {
 	Span
+	Name    string  `json:"name,omitempty"`
 	Updates float64 `json:"updates_per_s"` // that were offered
 }
 
 // StageReport describes a stage, less any faults' periods.
 type StageReport struct {
+	Name    string  `json:"name,omitempty"`
 	Offered float64 `json:"offered_updates_per_s"`
 	At      float64 `json:"at_s"`
 	*Period
@@ -51,13 +54,13 @@ func (g *Growth) Add(role string, c Cost) {
 
 func (r *Run) reportStages(report *Report) {
 	for _, s := range r.Stages {
-		report.Stages = append(report.Stages, StageReport{s.Updates, seconds(s.From), r.period(s.covers)})
+		report.Stages = append(report.Stages, StageReport{s.Name, s.Updates, seconds(s.From), r.period(s.covers)})
 	}
 }
 
 func (r *Report) printGrowth(line printLine) {
 	for _, s := range r.Stages {
-		line("stage", "from %.0f s, with %.0f updates/s offered", s.At, s.Offered)
+		line(cmp.Or(s.Name, "stage"), "from %.0f s, with %.0f updates/s offered", s.At, s.Offered)
 		s.print(line, "")
 	}
 	if r.Growth == nil {
