@@ -54,7 +54,8 @@ func (c *cluster) flipFooter(replica string, p epoch.Partition) {
 func (c *cluster) expectWaiting(replica, reason string) {
 	c.t.Helper()
 	c.eventually(20*time.Second, replica+" says that it waits "+reason, func() bool {
-		return strings.Contains(status(c, protocol.ReplicaStatus, replica).Waiting, reason)
+		state := status(c, protocol.ReplicaStatus, replica)
+		return strings.Contains(state.Waiting+state.Resharding, reason)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -226,6 +227,10 @@ func TestAReplicaEarnsItsVoteWhileItsPeerCopies(t *testing.T) {
 	log.Cells = []*layout.Cell{log.Cells[0], cutCell(&log, "b", "", 2), log.Cells[2]}
 	c.Layout = &layout.Cluster{Logs: []*layout.Log{&log}}
 	c.boot(log.Cells[1].Replicas[1])
+	peer := c.Machine("old-b-1") // a sound one would stay in service
+	peer.Kill()
+	peer.Disk.Restore(sim.Snapshot{store.LogFile: nil})
+	peer.Restart()
 	c.Sleep(3 * time.Second)
 	c.Machine("old-a-1").Kill()
 	c.Machine("old-a-1").Restart()
