@@ -260,7 +260,7 @@ func (m *model) compare(t testing.TB, s *Store, samples int) error {
 		entries = append(entries, kt.Position(m.rand.Uint64N(uint64(size))), max(size>>level<<level, 1).Last())
 	}
 	slices.Sort(entries)
-	for p := s.config.Range.First; p < s.config.Range.End; p++ {
+	for p := s.Range().First; p < s.Range().End; p++ {
 		if err := m.compareTree(t, s, p, entries); err != nil {
 			return err
 		}

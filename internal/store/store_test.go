@@ -58,7 +58,7 @@ func (m *model) next(s *Store) error {
 	if at.Epochs > at.Heads {
 		return s.Confirm(m.heads[at.Heads])
 	}
-	return s.Apply(new(m.epochs[at.Epochs].Within(s.config.Range)))
+	return s.Apply(new(m.epochs[at.Epochs].Within(s.FeedRange())))
 }
 
 // feed brings a store to a size, durably.

@@ -200,7 +200,7 @@ func (m *model) run(s *Store) (stop func()) {
 }
 
 func (m *model) follow(s *Store, e *epoch.Epoch, head *epoch.Head) error {
-	if err := s.Apply(new(s.config.Share.Of(*e))); err != nil {
+	if err := s.Apply(new(s.FeedShare().Of(*e))); err != nil {
 		return err
 	}
 	return s.Confirm(head)
