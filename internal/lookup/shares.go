@@ -119,14 +119,25 @@ func (h *holdings) serveShare(context.Context, *rpc.None) (*servedShare, error) 
 }
 
 // released implements paged.Resharing.Released.
-func (s *storage) released(ctx context.Context, p epoch.Partition) error {
-	for _, holder := range s.holdings.current().holders[p] {
-		answer, err := shareCall.Call(ctx, s.env.Net, holder.Name, &rpc.None{}, time.Second)
-		if err != nil {
-			return fmt.Errorf("asking %s: %w", holder.Name, err)
-		} else if !slices.Contains(answer.Keeps, p) {
-			return fmt.Errorf("%s lacks partition %d", holder.Name, p)
+func (s *storage) released(ctx context.Context, surplus []epoch.Partition) (released []epoch.Partition, waits error) {
+	now := s.holdings.current()
+	released = slices.Clone(surplus)
+	for _, holder := range now.place.Log.Lookups {
+		isGiven := func(p epoch.Partition) bool { return slices.Contains(now.holders[p], holder) }
+		if !slices.ContainsFunc(released, isGiven) {
+			continue
 		}
+		answer, err := new(servedShare), error(nil) // the layout may just have given this server one back
+		if holder != now.place.Self {
+			answer, err = shareCall.Call(ctx, s.env.Net, holder.Name, &rpc.None{}, time.Second)
+		}
+		released = slices.DeleteFunc(released, func(p epoch.Partition) bool {
+			lacks := isGiven(p) && (err != nil || !slices.Contains(answer.Keeps, p))
+			if lacks && waits == nil {
+				waits = fmt.Errorf("%s has not said that it has partition %d", holder.Name, p)
+			}
+			return lacks
+		})
 	}
-	return nil
+	return released, waits
 }

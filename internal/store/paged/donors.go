@@ -17,7 +17,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Donors is the Source of a server in a running cluster. It serves one Load, or the gain of one partition.
+// Donors is the Source of a server in a running cluster. It serves one Load, or one step towards a new share.
 type Donors struct {
 	store.Donors
 	// Cell gives the head and the log, and whatever no peer does.

@@ -12,10 +12,9 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/tree"
-	"keyferry.example/keyferry/kt"
 )
 
-// A running store takes up another share one partition at a time. It builds the partition again from its own leaves, with
+// A running store takes up another share a few partitions at a time. It builds each again from its own leaves, with
 // records or without them, and puts that in place of the one in use. The feed brings a partition's writes from before
 // that size until after its files have gone, so the journal always has all that any partition on the disk needs.
 
@@ -23,10 +22,11 @@ import (
 type Resharing struct {
 	// Given returns, in order, the partitions that the layout now gives the server.
 	Given func() []epoch.Partition
-	// Source returns where one partition's records come from.
+	// Source returns where one step's records come from.
 	Source func() Source
-	// Released fails unless each server that is given a partition says, after the call has begun, that it keeps all of it.
-	Released func(context.Context, epoch.Partition) error
+	// Released returns those of some partitions that each of their holders in the layout says it keeps, when asked after
+	// the call has begun. If it leaves any out, it also says why.
+	Released func(context.Context, []epoch.Partition) ([]epoch.Partition, error)
 	// Progress is told what is left to do and what that waits for, or with an empty text that nothing is.
 	Progress func(string)
 }
@@ -138,7 +138,10 @@ func (s *Store) takeGiven() []epoch.Partition {
 
 var errAwaitsHolder = errors.New("it keeps what it has until the new holders have it")
 
-// stepTowards gains one partition, or else drops those that others have taken over.
+// mostPerStep is how many partitions share a step's waits, which take a few heads each.
+const mostPerStep = 16
+
+// stepTowards gains some partitions, or else drops some that others have taken over.
 func (s *Store) stepTowards(given []epoch.Partition) (err error) {
 	r, held := s.config.Resharing, s.Share().Partitions
 	lacking, surplus := without(given, held), without(held, given)
@@ -149,14 +152,19 @@ func (s *Store) stepTowards(given []epoch.Partition) (err error) {
 	progress := fmt.Sprintf("it has %d partitions to gain and %d to drop", len(lacking), len(surplus))
 	if len(lacking) > 0 {
 		r.Progress(progress)
-		if err = s.rebuild(lacking[0], slices.Sorted(slices.Values(append(lacking[:1], held...))), r.Source()); err == nil {
+		if err = s.gain(lacking[:min(len(lacking), mostPerStep)]); err == nil {
 			return nil
 		}
 	}
 	if len(surplus) > 0 {
-		waits := s.dropReleased(surplus, func() { r.Progress(progress) })
-		if waits == nil {
-			return nil
+		released, waits := r.Released(s.life, surplus)
+		if len(released) == 0 {
+			waits = fmt.Errorf("%w: %w", errAwaitsHolder, waits)
+		} else {
+			r.Progress(progress)
+			if waits = s.drop(released[:min(len(released), mostPerStep)]); waits == nil {
+				return nil
+			}
 		}
 		err = cmp.Or(err, waits)
 	}
@@ -164,127 +172,36 @@ func (s *Store) stepTowards(given []epoch.Partition) (err error) {
 	return err
 }
 
-func (s *Store) dropReleased(surplus []epoch.Partition, begins func()) error {
-	s.turn++ // so that one silent holder holds up only its own partitions
-	p := surplus[s.turn%len(surplus)]
-	if err := s.config.Resharing.Released(s.life, p); err != nil {
-		return fmt.Errorf("%w: %w", errAwaitsHolder, err)
+func (s *Store) gain(some []epoch.Partition) error {
+	next := s.toggled(some...)
+	s.wanted.Store(next)
+	defer func() { s.wanted.Store(s.Share()) }()
+	if err := s.await(func() bool { return s.pulled.Load() == next || s.Head().Final }); err != nil {
+		return err
 	}
-	leave := func(leaving ...epoch.Partition) {
+	return s.rebuild(some, s.config.Resharing.Source())
+}
+
+func (s *Store) drop(some []epoch.Partition) error {
+	leave := func(leaving []epoch.Partition) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.leaving = leaving
 	}
-	begins()
-	leave(p)
-	defer leave()
-	return s.rebuild(p, without(s.Share().Partitions, []epoch.Partition{p}), nil)
+	leave(some)
+	defer func() { leave(nil); s.wanted.Store(s.Share()) }()
+	if err := s.rest(drainTime); err != nil {
+		return err
+	}
+	return s.rebuild(some, nil)
 }
 
-// rebuild replaces one partition, so that the store has the records of some partitions. A drop has no source.
-func (s *Store) rebuild(p epoch.Partition, partitions []epoch.Partition, from Source) (err error) {
-	began, next := s.host.Uptime(), s.config
-	next.Share.Partitions = partitions
-	if err := s.needRoomFor(p, &next); err != nil {
-		return err
-	}
-	if err := s.rebuilding.Take(s.life, host.Forever); err != nil {
-		return err
-	}
-	defer s.rebuilding.Release()
-	defer func() { s.wanted.Store(s.Share()) }()
-	if from != nil {
-		s.wanted.Store(&next.Share)
-		if err := s.await(func() bool { return s.pulled.Load() == &next.Share || s.Head().Final }); err != nil {
-			return err
-		}
-	}
-	replacement, size := s.tree.Replace(p, next.diskOf(p))
-	defer func() { err = cmp.Or(replacement.End(), err) }()
-	built, err := s.buildReplacement(replacement, p, size, next, from)
-	if err != nil {
-		return err
-	}
-	// A reader looks at the share before and after it reads a record. So a partition leaves the share before its records go, and joins it after they have come.
-	before := s.Share()
-	if from == nil {
-		if err := s.rest(max(began+drainTime-s.host.Uptime(), 0)); err != nil {
-			return err
-		}
-		s.held.Store(&next.Share)
-	}
-	err = replacement.Commit(func(entry kt.Position) tree.Follow {
-		return func(to, encoded []byte, w *epoch.Write) ([]byte, error) {
-			return follow(to, encoded, w, entry.Size() <= built.recordsAt)
-		}
-	})
-	if err != nil && s.Err() == nil {
-		s.held.Store(before)
-	} else if err == nil {
-		s.held.Store(&next.Share)
-		s.noteMirror()
-	}
-	return err
+// toggled returns the store's share with those of some partitions that it lacks, and without the others.
+func (s *Store) toggled(some ...epoch.Partition) *epoch.Share {
+	held := s.Share()
+	return &epoch.Share{Labels: held.Labels, Partitions: slices.Sorted(slices.Values(append(without(held.Partitions, some), without(some, held.Partitions)...)))}
 }
 
 func (s *Store) await(ready func() bool) error {
 	return s.changed.Until(s.life, s.host, host.Forever, ready)
-}
-
-// buildReplacement returns once no read can be for an earlier size than the records that it has built.
-func (s *Store) buildReplacement(r *tree.Replacement, p epoch.Partition, size kt.Size, config Config, from Source) (built note, err error) {
-	l := &loader{host: s.host, config: config, size: max(size, s.recordsFrom), mirrors: s.MirrorsHistory() && !config.Gathers}
-	if err := s.await(func() bool { return s.tree.Settled() >= l.size }); err != nil {
-		return built, err
-	}
-	l.entries, l.tabled = kt.SearchEntries(s.Log(), l.size, config.Window), tree.TabledEntries(s.Log(), l.size, config.Window)
-	if built, err = l.copyPartition(s.life, p, s.withOwnLeaves(p, from), r.Build); err != nil {
-		return built, err
-	}
-	return built, s.await(func() bool { return s.tree.Settled() >= built.recordsAt })
-}
-
-// withOwnLeaves answers requests for a partition's shards with the store's own leaves, which signed heads have checked.
-// The records are a source's, or with none the store's own.
-func (s *Store) withOwnLeaves(p epoch.Partition, from Source) func(*shardsRequest) (shardCopies, error) {
-	if from == nil {
-		return func(q *shardsRequest) (shardCopies, error) {
-			own, err := s.lend(q.first, q)
-			return shardCopies{own}, err
-		}
-	}
-	fetch := from.shards(s.life, p)
-	return func(q *shardsRequest) (shardCopies, error) {
-		copies, err := fetch(q)
-		for i := 0; i < len(copies) && err == nil; i++ {
-			var own shardCopy
-			own, err = s.lend(q.first+epoch.Partition(i), &shardsRequest{size: q.size})
-			copies[i].leaves = own.leaves
-		}
-		return copies, err
-	}
-}
-
-// wholeWeight is about how many times as large a partition is with its records and history.
-const wholeWeight = 6
-
-// needRoomFor leaves a folder its spare room beside a partition's replacement, so that building that does not close the store.
-func (s *Store) needRoomFor(p epoch.Partition, next *Config) error {
-	e := s.tree.Extent(p)
-	needed := e.DiskBytes - e.FrontBytes
-	if held := s.Share().Partitions; next.Share.HasAll(p) && len(held) > 0 {
-		needed = s.tree.Extent(held[0]).DiskBytes
-	} else if next.Share.HasAll(p) {
-		needed = wholeWeight * (e.DiskBytes - e.HistoryBytes)
-	}
-	disk := next.diskOf(p)
-	free, err := disk.Free()
-	if err != nil || free > needed+mostSpare {
-		return err
-	}
-	files, err := folderBytes(disk)
-	if needed += spare(files); err == nil && free < needed {
-		return fmt.Errorf("the disk has %d MiB free, and partition %d needs %d", free>>20, p, needed>>20+1)
-	}
-	return err
 }

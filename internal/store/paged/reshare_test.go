@@ -19,7 +19,12 @@ func (m *model) reshares(c *Config, given func() []epoch.Partition, released *er
 	c.Backfill = &Backfill{Net: m, Donors: func(epoch.Partition) []string { return []string{""} }, Ended: func(error) {}}
 	c.Resharing = &Resharing{
 		Given: given, Source: func() Source { return m.donors() }, Progress: func(string) {},
-		Released: func(context.Context, epoch.Partition) error { return *released },
+		Released: func(_ context.Context, surplus []epoch.Partition) ([]epoch.Partition, error) {
+			if *released != nil {
+				return nil, *released
+			}
+			return surplus, nil
+		},
 	}
 }
 

@@ -104,7 +104,6 @@ type Store struct {
 	// These are nil while they equal the configuration's share. The feed is to bring the writes of wanted, and brings those of pulled.
 	held, wanted, pulled atomic.Pointer[epoch.Share]
 	rebuilding           *host.Slots // has one slot, whose holder may replace a partition or drop its history
-	turn                 int         // of the partition to offer next, which only keepShare uses
 
 	mu             sync.Mutex
 	given, leaving []epoch.Partition // see Serves
