@@ -41,19 +41,14 @@ type item struct {
 }
 
 func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
-	_, err := l.copyPartition(ctx, p, l.from.shards(ctx, p), func(config tree.Config, content tree.Content) error {
-		return tree.Build(l.config.diskOf(p), config, p, content)
-	})
-	return err
+	return l.copyPartition(ctx, p, l.build)
 }
 
-// copyPartition has build write a partition from its shards, and returns the partition's note.
-func (l *loader) copyPartition(ctx context.Context, p epoch.Partition,
-	fetch func(*shardsRequest) (shardCopies, error), build func(tree.Config, tree.Content) error,
-) (note, error) {
+// copyPartition gives build a partition's content, whose sources call the donors.
+func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build func(epoch.Partition, tree.Content) error) error {
 	extra := shardBits(l.config.Bits) - l.config.Bits
 	c := &partitionCopy{
-		fetch: fetch, request: shardsRequest{l.size, p << extra, l.config.Share}, end: (p + 1) << extra,
+		fetch: l.from.shards(ctx, p), request: shardsRequest{l.size, p << extra, l.config.Share}, end: (p + 1) << extra,
 		bits: shardBits(l.config.Bits), note: l.config.noteFor(p), room: l.config.heap() / int64(l.tasks()), skipped: p << extra,
 	}
 	if l.config.Scheduler != nil {
@@ -61,10 +56,10 @@ func (l *loader) copyPartition(ctx context.Context, p epoch.Partition,
 	}
 	defer c.turn.End()
 	if err := checkRoom(l.config); err != nil { // another log's store may share the disk
-		return note{}, err
+		return err
 	}
 	if err := c.more(true); err != nil {
-		return note{}, err
+		return err
 	}
 	// Keys and hashes are random, so the first shards tell about how large the rest are.
 	whole := func(part int) int { return part << extra / int(c.request.first-p<<extra) }
@@ -78,11 +73,19 @@ func (l *loader) copyPartition(ctx context.Context, p epoch.Partition,
 			content.FrontBytes += int64(whole(len(it.record)))
 		}
 	}
+	return build(p, content)
+}
+
+func (l *loader) treeConfig() tree.Config {
 	step := l.config.steps(never)
-	if err := build(tree.Config{Bits: l.config.Bits, Pace: func(int) error { step(); return nil }}, content); err != nil {
-		return note{}, fmt.Errorf("partition %d: %w", p, err)
+	return tree.Config{Bits: l.config.Bits, Pace: func(int) error { step(); return nil }}
+}
+
+func (l *loader) build(p epoch.Partition, content tree.Content) error {
+	if err := tree.Build(l.config.diskOf(p), l.treeConfig(), p, content); err != nil {
+		return fmt.Errorf("partition %d: %w", p, err)
 	}
-	return c.note, nil
+	return nil
 }
 
 // more fetches the next shards. It keeps their leaves if asked to, and otherwise keeps their records whatever the room.

@@ -2,11 +2,13 @@ package paged
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
@@ -28,7 +30,7 @@ func (s *Store) rebuild(some []epoch.Partition, from Source) (err error) {
 	}
 	defer s.rebuilding.Release()
 	defer s.noteMirror()
-	l := &loader{host: s.host, config: s.config, size: s.recordsFrom, mirrors: s.MirrorsHistory() && !s.config.Gathers}
+	l := &loader{host: s.host, config: s.config, from: ownLeaves{from, s}, size: s.recordsFrom, mirrors: s.MirrorsHistory() && !s.config.Gathers}
 	l.config.Share = *s.toggled(some...)
 	all := make([]replacement, len(some))
 	for i, p := range some {
@@ -40,7 +42,7 @@ func (s *Store) rebuild(some []epoch.Partition, from Source) (err error) {
 			err = cmp.Or(r.End(), err)
 		}
 	}()
-	built, failure := s.buildSome(l, all, from)
+	built, failure := s.buildSome(l, all)
 	for _, r := range built {
 		if err := s.commit(r); err != nil {
 			return err
@@ -50,7 +52,7 @@ func (s *Store) rebuild(some []epoch.Partition, from Source) (err error) {
 }
 
 // buildSome returns the replacements that it has built, even if the next has failed.
-func (s *Store) buildSome(l *loader, all []replacement, from Source) (built []replacement, err error) {
+func (s *Store) buildSome(l *loader, all []replacement) (built []replacement, err error) {
 	if err := s.await(func() bool { return s.tree.Settled() >= l.size }); err != nil {
 		return nil, err
 	}
@@ -60,7 +62,10 @@ func (s *Store) buildSome(l *loader, all []replacement, from Source) (built []re
 		if err := s.needRoomFor(r.partition, &l.config); err != nil {
 			return built, err
 		}
-		if r.note, err = l.copyPartition(s.life, r.partition, s.withOwnLeaves(r.partition, from), r.Build); err != nil {
+		err := l.copyPartition(s.life, r.partition, func(_ epoch.Partition, content tree.Content) error {
+			return cmp.Or(r.Build(l.treeConfig(), content), wire.Parse(content.Note(), &r.note))
+		})
+		if err != nil {
 			return built, err
 		}
 		built = append(built, r)
@@ -91,16 +96,22 @@ func (s *Store) commit(r replacement) error {
 	return err
 }
 
-// withOwnLeaves answers requests for a partition's shards with the store's own leaves, which signed heads have checked.
-// The records are a source's, or with none the store's own.
-func (s *Store) withOwnLeaves(p epoch.Partition, from Source) func(*shardsRequest) (shardCopies, error) {
-	if from == nil {
+// ownLeaves is a Source whose shards have a store's own leaves, which signed heads have checked.
+// Their records are another Source's, or if that is nil the store's own.
+type ownLeaves struct {
+	Source
+	store *Store
+}
+
+func (o ownLeaves) shards(ctx context.Context, p epoch.Partition) func(*shardsRequest) (shardCopies, error) {
+	s := o.store
+	if o.Source == nil {
 		return func(q *shardsRequest) (shardCopies, error) {
 			own, err := s.lend(q.first, q)
 			return shardCopies{own}, err
 		}
 	}
-	fetch := from.shards(s.life, p)
+	fetch := o.Source.shards(ctx, p)
 	return func(q *shardsRequest) (shardCopies, error) {
 		copies, err := fetch(q)
 		for i := 0; i < len(copies) && err == nil; i++ {
