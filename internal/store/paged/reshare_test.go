@@ -106,6 +106,22 @@ func TestAPartitionIsKeptUntilItIsReleased(t *testing.T) {
 	}
 }
 
+func TestTheJournalOutlastsASlowGain(t *testing.T) {
+	s, given := newServer(t, 1, 1), []epoch.Partition{0}
+	s.reshares(&s.config, func() []epoch.Partition { return given }, new(error))
+	s.catchUp()
+	s.tamper = func(method string, answer []byte) {
+		if method == shardsCall.Name && answer != nil {
+			s.world.Sleep(time.Minute)
+		}
+	}
+	for given = []epoch.Partition{0, 1}; s.store.Err() == nil && !s.store.Share().HasAll(1); {
+		s.liveOpen(1)
+	}
+	s.restartAfterPowerCut()
+	s.compare(s.store, s.frontier.Size, 40)
+}
+
 // This runs in real time, since the simulator would not interleave a reader with a swap.
 func TestALabelNeverPassesForAbsentWhileItsPartitionComesAndGoes(t *testing.T) {
 	m := newModel(t, 1, 1).grow(9, 30)

@@ -54,7 +54,8 @@ func TestARestartedLookupServerTakesUpItsNewShare(t *testing.T) {
 	c.Machine("old-lookup-3").Kill()
 	c.Machine("old-lookup-4").Kill()
 	c.restartLookups(0, "old-lookup-1")
-	if room := status(c, protocol.ReadRoom, "old-lookup-1"); room.Share != 8 || calls[layout.Lookup] != 4 {
+	c.awaitResharded()
+	if room := status(c, protocol.ReadRoom, "old-lookup-1"); room.Share != 8 || calls[layout.Lookup] != 2*4 { // each server gains four
 		t.Errorf("it made the calls %v, and has %+v", calls, room)
 	}
 	c.Machine("old-lookup-2").Kill()

@@ -187,6 +187,37 @@ func TestLookupServersChangeSharesInServiceWithNoReadAtAVoter(t *testing.T) {
 	}
 }
 
+func TestALookupServerKeepsItsShareWhileANewHolderIsDown(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 2, cells: []int{1}, bits: 3})
+	c.haveLookups(3)
+	c.Machine("old-lookup-3").Kill()
+	c.Sleep(time.Minute)
+	c.expectWaiting("old-lookup-1", "old-lookup-3 has not said")
+	if room := status(c, protocol.ReadRoom, "old-lookup-1"); room.Share != 8 {
+		t.Errorf("it has %d partitions", room.Share)
+	}
+}
+
+func TestAGainedShareOfASealedLogRevivesNoErasedValue(t *testing.T) {
+	c, labels := sealedWithSecrets(t, 1, shape{logs: 2, sequencers: 1, movers: 1, lookups: 3, cells: []int{1}, bits: 4}, 16)
+	donor := c.Machine("old-lookup-2")
+	stale := donor.Disk.Snapshot()
+	c.mustErase(labels...)
+	// The donor has an old disk, and cannot read the erasures.
+	c.Net.Intercept = func(m sim.Message) bool { return m.From.Name != donor.Name || m.To.Log != "new" }
+	donor.Kill()
+	donor.Disk.Restore(stale)
+	donor.Restart()
+	c.awaitServing()
+	c.decommission("old-lookup-3")
+	c.haveLookups(2)
+	c.awaitResharded()
+	c.Sleep(2 * time.Second)
+	c.checkWithheld(labels...)
+	c.decommission(donor.Name)
+	c.awaitPurged(purgeTime, labels...)
+}
+
 // cutPowerInResharding strikes a server that is copying or changing its partitions, between two of its writes.
 func (c *cluster) cutPowerInResharding() {
 	log := c.Layout.Log("old")
