@@ -99,7 +99,7 @@ func (w *walk) run(ctx context.Context, names []string) error {
 			if e := &feed.Epochs[i]; kt.Size(e.Position) != next || e.Range != w.config.Range {
 				return fmt.Errorf("epoch %d came out of turn", e.Position)
 			}
-			if err := w.step(&feed.Epochs[i], feed.Heads[min(i, len(feed.Heads)):]); err != nil {
+			if err := cmp.Or(w.step(&feed.Epochs[i], feed.Heads[min(i, len(feed.Heads)):]), w.config.pace()(0)); err != nil {
 				return err
 			}
 			next++

@@ -100,6 +100,7 @@ func (r *Resharding) fetch(ctx context.Context, from *copier, donor string, p ep
 	if err := r.bringToHead(ctx, w, names); err != nil {
 		return err
 	}
+	r.strays.Store(true) // until it is attached
 	return r.withNames(func() error { return stage{r.disk}.install(w.partitions[0]) })
 }
 
@@ -155,12 +156,12 @@ func (s *Store) attach(p epoch.Partition) (err error) {
 	}
 	c.joined = c.size
 	at := epoch.Cursor{Epochs: c.size, Heads: c.size}
-	if err = s.replayTo(c, &at); err == nil {
+	if err = s.replayTo(c, &at, c.giveWay); err == nil {
 		err = s.exclusively(func() error {
 			if err := s.fail(s.journal.Sync()); err != nil {
 				return err
 			}
-			if err := s.replayTo(c, &at); err != nil || at != s.Cursor() || c.size < s.cutTo {
+			if err := s.replayTo(c, &at, func() {}); err != nil || at != s.Cursor() || c.size < s.cutTo {
 				return cmp.Or(err, errNotInJournal)
 			}
 			return s.fail(s.add(c))
@@ -173,7 +174,7 @@ func (s *Store) attach(p epoch.Partition) (err error) {
 }
 
 // replayTo applies the rest of the durable journal to a partition that is not attached, and compares it with each head.
-func (s *Store) replayTo(c *content, at *epoch.Cursor) error {
+func (s *Store) replayTo(c *content, at *epoch.Cursor, giveWay func()) error {
 	one := &shelf{host: s.host, config: s.config, partitions: []*content{c}}
 	for {
 		feed, err := s.journal.Read(*at, c.partition.Range())
@@ -188,7 +189,7 @@ func (s *Store) replayTo(c *content, at *epoch.Cursor) error {
 			} else {
 				err, feed.Heads, at.Heads = cmp.Or(one.agree(&feed.Heads[0]), one.settle(at.Epochs)), feed.Heads[1:], at.Epochs
 			}
-			if err != nil {
+			if giveWay(); err != nil {
 				return err
 			}
 		}
