@@ -25,7 +25,7 @@ A label leaves only by a write of its own or by the seal. So if epoch *n* is not
 
 - **It is that very epoch.** The chain hash covers the position, the digest of the writes, the final flag and all earlier epochs. It comes in the same answer as the size, from one state of the leader. A leader or a relay of 0.5.0 sends zeros, which match nothing.
 - **The server's copy has the label's writes.** A server pulls the writes of every label that its store holds, and its records are made from those same writes. So the copy is trusted no further than the record was, which the server used to wait for and read.
-  A store's share is fixed while it is open. If the epoch belongs to a later store, the earlier one has been closed and gives no proof.
+  [A change of share](resharding-in-service.md#why-it-is-safe) keeps that true. If the epoch belongs to a later store, the earlier one has been closed and gives no proof.
 - **The answer is the same.** After the wait the server used to answer at its earlier head too, unless the label had left. The rule that a server may be at most one lease behind is applied apart from the index.
 
 `TestAServerThatLacksTheLatestHeadWaitsOnlyForTheLabelsThatItMayHaveMoved` fails without the check of the writes, without the check of the chain, and without the change.

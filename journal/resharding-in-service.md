@@ -40,11 +40,44 @@ It has voted on no later one, since a ballot is cut after it is made. It has vou
 so a partition is never kept again between a vouch and its removal. Files outside the manifest's range, whether half gained or half dropped, go only on a new vouch.
 
 **Erasure on a replica.** An attached partition gets erasures as any other does, and the purge after it is attached saves it. A sealed log's erasures are remembered for every partition, and reach a gained one before any reader.
-A dropped partition leaves the journal at the next purge, or the next start. A replica with files that are not attached confirms no erasure. A copy on the stage has an erased value until that copy ends or fails.
+A dropped partition leaves the journal at the next purge, or the next start. A replica with installed files that are not attached confirms no erasure. A copy on the stage has an erased value until that copy ends or fails.
 
 **A lookup server's partition misses no write.** The feed is widened first, and recording starts only once the task that pulls has taken up the wider share. The partition is built at a settled size from then on, and the journal is kept from there.
 The feed narrows only after the old manifest has durably gone. A start takes its share from the files. A reader looks at the share before and after it reads a record, so a label whose records have just gone never passes for absent.
 
-**A partition always has a keeper.** A server drops one only when every server that is given it says that it keeps all its versions. One that is giving it up does not say so, and it changes what it keeps only between steps.
-`init` refuses to remove all the holders of a partition while other servers stay. Any mistake here costs only reads at the voters.
+**P3.** A server may answer while it applies an epoch that does not touch the label, so that epoch must have the label's writes. A gained partition is served only once every epoch from the narrower feed is settled.
+The feed narrows only after a dropped partition has left the share, and every proof, cached or not, then opens the label's record and is refused. On a replica an epoch names its range, and counts as touching all outside it.
 
+**A partition always has a keeper.** A server drops one only when every server that is given it says that it keeps all its versions. One that is giving it up does not say so, and it changes what it keeps only between steps.
+`init` refuses to remove all the holders of a partition while other servers stay, unless a log exchanges all its own servers for shared ones. Any mistake here costs only reads at the voters.
+
+## What it showed
+
+`keyferry-fleet drill reshard` goes from three servers to four and back. These runs had 400,000 versions, with the generator and about 25 processes on **two cores** of a busy machine. Each row is one run.
+The columns give the lookups' p99 in ms, and how long each change took.
+
+| | Lookups a second | Quiet, three times | Growing | Shrinking | Missed |
+| --- | ---: | --- | --- | --- | ---: |
+| A voting cell | 100 | 29, 80, 42 | 45, in 10 s | 103, in 18 s | 0 |
+| A voting cell | 150 | 51, 71, 52 | 250, in 16 s | 82, in 19 s | 0 |
+| The same, leaving service as before | 150 | 133, 51, 51 | 168, in 22 s | 131, in 15 s | 0 |
+| A voting cell of a million versions, with 1.8 cores busy when quiet | 500 | 229, 158, 99 | 9,306, in 39 s | 1,294, in 34 s | 397 |
+| Lookup servers, with no read at a voter | 400 | 32, 29, 28 | 38, in 26 s | 83, in 30 s | 0 |
+
+**So twice the quiet p99 is not shown, and at this size neither is any gain over leaving service.** A process gives way only to its own lookups, so here every copy takes its time from the other
+servers and from the generator. We believe that this is the cause, since the generator's own lag rose about threefold too, but we took no profile. It needs a machine for each server.
+
+What the simulation shows is that every old server stays ready, and answers each search at the first attempt, while its cell grows, shrinks or is reversed.
+While a new replica is awaited, the cell borrows no path from another. We took out seven guards, one at a time, and a test failed for each.
+
+## What we guessed wrongly
+
+- A lookup server first took one partition at a time. Each waited about four heads to be settled, so growing had not ended after 105 s. With up to 16 in a step it took 26.
+- The first form of `init`'s refusal also refused the manual's change from a log's own lookup servers to shared ones. No ordinary test noticed.
+
+## Not done
+
+- A damaged partition still takes its server out of service. Every epoch's root and most searches on a lookup server need that partition, and its replacement is built from its own leaves.
+- Each vouch replays the holder's journal without pacing, and verifies its whole log tree, up to nine times in a hand-over. A gained partition's tables are also built without pacing. Look there first if the p99 suffers at full size.
+- A removed server is refused by its peers at once, so it cannot hand anything over. Its partitions have one copy fewer until they are copied, and one update took 9 s as it left.
+- A replica whose new range lies above its old one, with a gap, also copies the gap unless its old partitions are taken over first.

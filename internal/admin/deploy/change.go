@@ -141,10 +141,12 @@ func checkCopyStays(before, after *layout.Log) error {
 
 // checkKeeperStays wants a log that keeps some of its lookup servers to keep a holder of each partition.
 // Otherwise that partition's lookups would fall on the voters, until the new holders had copied it.
+// A log may still exchange all its own servers for shared ones in one revision, as the manual says.
 func checkKeeperStays(before, after *layout.Log) error {
 	listed := layout.Names(after.Lookups)
 	stays := func(n *layout.Node) bool { return slices.Contains(listed, n.Name) }
-	if !slices.ContainsFunc(before.Lookups, stays) {
+	own := slices.DeleteFunc(slices.Clone(before.Lookups), func(n *layout.Node) bool { return n.Server != "" })
+	if !slices.ContainsFunc(before.Lookups, stays) || len(own) > 0 && !slices.ContainsFunc(own, stays) {
 		return nil
 	}
 	for _, holders := range before.LookupHolders() {

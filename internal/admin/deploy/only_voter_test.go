@@ -40,9 +40,10 @@ func TestARevisionKeepsALookupServerOfEveryPartition(t *testing.T) {
 	}
 	dir := deployed(t, small, withServers(4))
 	wantError(t, initText(dir, Options{}, small, withServers(2)), "remove one at a time")
-	for _, count := range []int{3, 2, 0} {
-		if err := initText(dir, Options{}, small, withServers(count)); err != nil {
-			t.Fatalf("with %d servers: %v", count, err)
+	const shared = "[[lookups]]\nname = \"shared\"\naddress = \"h:1\"\npublic = \"h:2\"\n"
+	for i, revision := range []string{withServers(3), withServers(2), withServers(2) + shared, withServers(0) + shared, withServers(0)} {
+		if err := initText(dir, Options{}, small, revision); err != nil {
+			t.Fatalf("revision %d: %v", i+1, err)
 		}
 	}
 }
