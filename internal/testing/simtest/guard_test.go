@@ -77,7 +77,12 @@ func TestAMoveWaitsBeforeALookupServerIsFull(t *testing.T) {
 	c.accounts(2000)
 	c.Machine("new-lookup-1").Disk.Fill(1 << 20)
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
-	c.Sleep(time.Minute)
+	// The move goes on a little whenever the server has trimmed its journal.
+	c.eventually(5*time.Minute, "the move has rested for a minute", func() bool {
+		before := c.progress().Moved
+		c.Sleep(time.Minute)
+		return c.progress().Moved == before
+	})
 	if p := c.progress(); p.Moved == 0 || p.Done || p.Frozen > 0 || status(c, protocol.ReadRoom, "new-lookup-1").Full {
 		t.Fatalf("the move is at %+v, and the server at %+v", p, status(c, protocol.ReadRoom, "new-lookup-1"))
 	}
