@@ -193,6 +193,8 @@ type hollow struct {
 func (h *hollow) Open() (follow.Store, error)              { return h, nil }
 func (h *hollow) Copy(context.Context, *layout.Cell) error { return follow.ErrCannotCopy }
 func (h *hollow) Share() *epoch.Share                      { return h.share }
+func (h *hollow) Range() epoch.Range                       { return h.follower.Place().Self.Partitions }
+func (h *hollow) FeedRange() epoch.Range                   { return h.Range() }
 func (h *hollow) Cursor() epoch.Cursor                     { return h.cursor }
 func (h *hollow) Chain() kt.Hash                           { return h.chain }
 func (h *hollow) Head() *epoch.Head                        { return h.head.Load() }
