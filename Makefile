@@ -10,13 +10,14 @@ PORTABLE := GOEXPERIMENT=nosimd
 # These packages' tests compute for many minutes under the race detector, and spend nearly all of that on
 # one goroutine. So `make test` runs them without it, and `make test-long` with it.
 SIM   := ./internal/testing/simtest
+STORE := ./internal/store
 HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... $(SIM) ./client/internal/update
 OTHERS = $(filter-out $(shell go list $(HEAVY) ./client),$(shell go list ./...))
 
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
-.PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim test-sdk test-outbox test-chart test-upgrade lint sim-long model
+.PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim race-store test-sdk test-outbox test-chart test-upgrade lint sim-long model
 
 build:
 	go build -tags release -o bin/ ./cmd/...
@@ -56,19 +57,21 @@ test-sim:
 
 # The last lines have the only tests that -short leaves out of `make test`.
 test-long:
-	@$(MAKE) --no-print-directory -j 2 race-heavy race-sim
+	@$(MAKE) --no-print-directory -j 3 race-heavy race-sim race-store
 	go test $(TESTFLAGS) ./internal/transport/admission
 	go test $(TESTFLAGS) ./internal/cli -run InterruptedAtEachFile
 
 race-heavy:
-	go test -race -timeout 60m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))
+	go test -race -timeout 60m $(TESTFLAGS) $(filter-out $(shell go list $(SIM) $(STORE)),$(shell go list $(HEAVY)))
 	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...
 
 # A process runs one simulated world at a time, so each test gets a process.
-race-sim:
-	go test -race -c -o bin/simtest-race.test $(SIM)
-	cd $(SIM) && names=$$($(CURDIR)/bin/simtest-race.test -test.list '^Test') && echo "$$names" | \
-		xargs -P $(JOBS) -I NAME $(CURDIR)/bin/simtest-race.test -test.timeout 60m -test.run '^NAME$$'
+race-sim: PACKAGE := $(SIM)
+race-store: PACKAGE := $(STORE)
+race-sim race-store:
+	go test -race -c -o bin/$@.test $(PACKAGE)
+	cd $(PACKAGE) && names=$$($(CURDIR)/bin/$@.test -test.list '^Test') && echo "$$names" | \
+		xargs -P $(JOBS) -I NAME $(CURDIR)/bin/$@.test -test.timeout 60m -test.run '^NAME$$'
 
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
