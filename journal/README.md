@@ -15,6 +15,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Caches and files](caches-and-files.md) | Which caches and append-only files could be merged? |
 | | [The figures of 0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | | [The figures of 0.3.0](figures-of-0.3.0.md) | And that one? |
+| | [The figures of 0.4.0](figures-of-0.4.0.md) | What did that one measure at full size? |
 | | [The whole story](the-whole-story.md) | What limits the move and the wave at full size? |
 | | [On 128 cores](on-128-cores.md) | What did the full-size runs on 128 and 241 cores show? |
 | | [The new store at full size](the-new-store-at-full-size.md) | Why did twelve lookup servers delete their own files? |
@@ -55,6 +56,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | | [Leaves in pages](leaves-in-pages.md) | Which store has a heap of fixed size, and what does it cost beside the other two? |
 | | [Voters keep pages](voters-keep-pages.md) | What do replicas gain and pay on that store? |
 | | [Converting the voters](converting-the-voters.md) | How do their files change with no vote lost? |
+| | [Checking the new store from outside](checking-the-new-store-from-outside.md) | Do conversion, resharding, erasure and recovery hold on real processes? |
 | | [Resharding in service](resharding-in-service.md) | How does a server gain and drop partitions while it serves? |
 | | [A lookup server that fits](a-lookup-server-that-fits.md) | What does one hold at full size, and how fast is it with short memory? |
 | | [Storage layout](storage-layout.md) | How does the prefix tree of every entry fit in 500 bytes a version? |
