@@ -12,7 +12,7 @@ On the calling side there were three links:
 
 A bound had nowhere to go. A read could leave a server in eleven ways, two of which had limits of their own, and
 "ask one of several nodes" was written five times. So we first made one loop and one scatter.
-[The router's notes](../internal/replica/route/README.md) describe the result.
+[The router's notes](../internal/serve/route/README.md) describe the result.
 
 ## What each fix gains by itself
 

@@ -3,8 +3,8 @@ package lookup
 import (
 	"context"
 
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"

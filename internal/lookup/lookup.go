@@ -12,12 +12,12 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/replica/cell"
-	"keyferry.example/keyferry/internal/replica/erasure"
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/read"
-	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/erasure"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/read"
+	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )

@@ -5,9 +5,9 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/query"
-	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/query"
+	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/kt"
 )

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/replica/cell"
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/query"
-	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/query"
+	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/kt"
 )

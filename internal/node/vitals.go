@@ -15,7 +15,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )

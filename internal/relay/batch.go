@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 )
 

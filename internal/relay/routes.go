@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/tokenkey"
-	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 )

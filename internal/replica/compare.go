@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 
-	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"

@@ -3,7 +3,7 @@ package replica
 import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"

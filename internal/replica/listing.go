@@ -3,7 +3,7 @@ package replica
 import (
 	"context"
 
-	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 

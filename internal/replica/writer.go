@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"

@@ -42,7 +42,7 @@ var Bugs = []Bug{
 		{"internal/store/journal/journal.go", "j.tail.file.Sync()", "error(nil)"},
 	}},
 	{"ignored-lease", []Edit{
-		{"internal/replica/lease/decide.go", "case !l.Sent.IsZero() &&", "case true || !l.Sent.IsZero() &&"},
+		{"internal/serve/lease/decide.go", "case !l.Sent.IsZero() &&", "case true || !l.Sent.IsZero() &&"},
 	}},
 }
 

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/replica/erasure"
+	"keyferry.example/keyferry/internal/serve/erasure"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 )

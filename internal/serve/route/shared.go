@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/serve/cell"
 )
 
 // Unrecorded counts those of some labels for which no later log records an erasure from the log of

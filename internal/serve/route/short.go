@@ -5,8 +5,8 @@ import (
 	"math/bits"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/cell"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 )
 

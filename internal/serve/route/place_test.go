@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/serve/read"
 )
 
 func TestPlace(t *testing.T) {

@@ -1,8 +1,8 @@
 package read
 
 import (
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 )
 

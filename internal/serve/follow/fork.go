@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/replica/lease"
+	"keyferry.example/keyferry/internal/serve/lease"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )

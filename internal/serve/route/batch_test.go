@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/replica/cell"
-	"keyferry.example/keyferry/internal/replica/follow"
-	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 )
 
