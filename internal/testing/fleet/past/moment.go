@@ -25,7 +25,8 @@ const askLimit = 20 * time.Second
 // Archive reaches the past heads of one log of a running deployment. It is safe for concurrent use.
 type Archive struct {
 	*keys
-	replicas []*layout.Node
+	replicas []string     // in an order of this archive's own, so that archives spread their calls
+	answered rpc.Rotation // which of those last gave a head
 	net      rpc.Network
 	names    map[string]string // of the replicas, by URL
 }
@@ -36,17 +37,21 @@ func NewArchive(folder *deploy.Folder, log int) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{keys, keys.log.Replicas(), folder.Net(), map[string]string{}}
-	for i, n := range slices.Concat(a.replicas, keys.log.Lookups) { // the latter keep no past
-		a.names[n.URL()] = a.replicas[i%len(a.replicas)].Name
+	replicas := keys.log.Replicas()
+	a := &Archive{keys: keys, replicas: layout.Names(replicas), net: folder.Net(), names: map[string]string{}}
+	for i, n := range slices.Concat(replicas, keys.log.Lookups) { // the latter keep no past
+		a.names[n.URL()] = a.replicas[i%len(a.replicas)]
 	}
+	rand.Shuffle(len(a.replicas), func(i, k int) { a.replicas[i], a.replicas[k] = a.replicas[k], a.replicas[i] })
 	return a, nil
 }
 
 // Head returns the log as it was at a size that it has reached. Signing is deterministic, so the
-// head is byte for byte the one that the log signed at that size, or would have.
+// head is byte for byte the one that the log signed at that size, or would have. Any replica of any cell may answer.
 func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
-	head, err := call(ctx, a.net, protocol.RootAt, a.replicas[size%kt.Size(len(a.replicas))], &size)
+	head, err := persist(ctx, "every replica", func() (*protocol.PastHead, error) {
+		return protocol.RootAt.CallAny(ctx, a.net, &a.answered, a.replicas, &size, askLimit)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the head of size %d: %w", size, err)
 	}

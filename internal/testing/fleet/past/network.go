@@ -26,13 +26,18 @@ const (
 
 // call makes a call, for as long as it takes, and repeats it after a failure that may pass.
 func call[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], to *layout.Node, q *Q) (*A, error) {
+	return persist(ctx, to.Name, func() (*A, error) { return m.Call(ctx, net, to.Name, q, host.Forever) })
+}
+
+// persist repeats an attempt to reach a callee after each failure that may pass, until its patience ends.
+func persist[A any](ctx context.Context, callee string, attempt func() (*A, error)) (*A, error) {
 	for waited := time.Duration(0); ; waited += retryPause {
-		a, err := m.Call(ctx, net, to.Name, q, host.Forever)
+		a, err := attempt()
 		if err == nil || !api.AsError(err).Code.Temporary() {
 			return a, err
 		}
 		if waited >= patience {
-			return nil, fmt.Errorf("%s has been out of reach for %v: %w", to.Name, patience, err)
+			return nil, fmt.Errorf("%s has been out of reach for %v: %w", callee, patience, err)
 		}
 		if host.Sleep(ctx, host.OS{}, retryPause) != nil {
 			return nil, context.Cause(ctx)
