@@ -26,22 +26,26 @@ func eachProtocol(t *testing.T, test func(t *testing.T, start func(Backend) *rig
 	}
 }
 
+// newRigOver returns a rig that sends every request on one connection. A pool would now and then open a second.
 func newRigOver(t *testing.T, secure bool, version int, connectionMemory int64, backend Backend) *rig {
 	r := newRigOf(t, host.OS{}, 1, 1<<30, backend, func(c *Config) {
 		if c.HTTP2, c.Memory = true, connectionMemory; !secure {
 			c.Certificate = nil
 		}
 	})
-	pool := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: r.credentials.Roots()}, Protocols: new(http.Protocols)}
-	pool.Protocols.SetHTTP1(version == 1)
-	pool.Protocols.SetHTTP2(version == 2)
-	pool.Protocols.SetUnencryptedHTTP2(version == 2)
-	t.Cleanup(pool.CloseIdleConnections)
+	dialer := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: r.credentials.Roots()}, Protocols: new(http.Protocols)}
+	dialer.Protocols.SetHTTP1(version == 1)
+	dialer.Protocols.SetHTTP2(version == 2)
+	dialer.Protocols.SetUnencryptedHTTP2(version == 2)
+	scheme := "https"
+	if !secure {
+		scheme = "http"
+	}
+	conn := must(dialer.NewClientConn(t.Context(), scheme, r.address))
+	t.Cleanup(func() { conn.Close() })
 	r.transport = api.TransportOver(api.SenderOf(func(request *http.Request) (*http.Response, error) {
-		if !secure {
-			request.URL.Scheme = "http"
-		}
-		response, err := pool.RoundTrip(request)
+		request.URL.Scheme = scheme
+		response, err := conn.RoundTrip(request)
 		if err == nil && response.ProtoMajor != version {
 			t.Errorf("the reply came over %s", response.Proto)
 		}
