@@ -37,7 +37,7 @@ func NewServer(e *Edge, certificate func() *tls.Certificate) *Server {
 	s.gateway = gateway.New(gateway.Config{
 		Ops: ops, Mount: s.mountAt, Verifier: e.tokens.Verifier, Certificate: certificate, HTTP2: true,
 		Ready: e.Ready, Origins: func() []string { return e.relay.Cluster().Origins },
-		Scheduler: s.scheduler, Memory: o.Memory / 4, Metrics: o.Metrics,
+		Scheduler: s.scheduler, Memory: o.Memory / 4, Metrics: o.Metrics, Logger: o.Logger,
 	})
 	return s
 }
@@ -72,7 +72,7 @@ func (s *Server) mountAt(at gateway.Address) *gateway.Mount {
 	if !s.edge.relay.Serves(name) {
 		return nil
 	}
-	return &gateway.Mount{Backend: func(ctx context.Context, request *api.Request, pass *token.Pass, _ []byte) (api.Reply, error) {
+	return &gateway.Mount{Log: name, Backend: func(ctx context.Context, request *api.Request, pass *token.Pass, _ []byte) (api.Reply, error) {
 		own := *request
 		own.WantsOutcome = own.Op == api.OpUpdate
 		reply, err := s.edge.relay.Answer(ctx, name, &own, pass)

@@ -146,7 +146,7 @@ func (n *node) assemble(held *closers) (err error) {
 	n.scheduler = admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
 	n.scheduler.Register(n.traffic)
 	n.service, err = n.newService(&role.Env{
-		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: n.folder.Net(), Mux: n.mux,
+		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
 		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler,
 	})
 	if err != nil {
@@ -163,7 +163,7 @@ func (n *node) assemble(held *closers) (err error) {
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Mount: mount, Ready: func() bool { return n.open() && useful() }, Loading: n.service.loading,
 			Verifier: n.tokens.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
-			TicketSecret: n.folder.TicketSecret, Scheduler: n.scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
+			TicketSecret: n.folder.TicketSecret, Scheduler: n.scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic, Logger: n.Logger,
 		})
 	}
 	deploy.Vitals.Handle(n.mux, n.vitals)

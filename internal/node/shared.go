@@ -62,7 +62,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	held.add(net.Close)
 	i := &instance{started: time.Now(), mux: s.newMux(self.Log), metrics: prometheus.NewRegistry()}
 	env := &role.Env{
-		Self: self.Identity, Host: host.OS{}, Net: net, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler,
+		Self: self.Identity, Host: host.OS{}, Net: timedNetwork{net}, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler,
 		Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"node": self.Name, "log": self.Log}, i.metrics), TokenKeys: n.folder.NewTokenKeys(),
 	}
 	if env.Disk, err = takeFolder(deploy.InstanceData(n.Data, self.Log), source(), self, held); err != nil {
@@ -74,7 +74,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	if i.service, err = lookupService(n.folder, env, keys); err != nil {
 		return nil, err
 	}
-	i.mount = &gateway.Mount{Backend: i.backend, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
+	i.mount = &gateway.Mount{Backend: i.backend, Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
 	return &shared.Instance{Ready: i.ready, Sealed: sealed, Run: func(ctx context.Context) error {
 		defer held.close()

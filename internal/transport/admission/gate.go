@@ -68,7 +68,10 @@ type Waker interface{ Wake() }
 
 // Place is a position in the gate's queue that needs no task. A parked task costs a stack and a timer, so a
 // server that parked one for each lookup would answer fewer just when it has most to do.
-type Place struct{ waiter }
+type Place struct {
+	waiter
+	waited time.Duration
+}
 
 // Queue is Admit for work that has no task yet. It reports whether the work may start now. If not, the work is
 // woken when its place comes up, perhaps before Queue returns. Either way the work must begin by calling Leave.
@@ -77,7 +80,7 @@ func (s *Scheduler) Queue(p *Place, class Class, account *Account, work Waker) (
 	if s.spendCredit(class, account, now) {
 		return true
 	}
-	*p = Place{waiter{class: class, account: account, waker: work}}
+	*p = Place{waiter: waiter{class: class, account: account, waker: work}}
 	s.joinGate(&p.waiter, now)
 	return false
 }
@@ -88,7 +91,8 @@ func (s *Scheduler) Leave(p *Place) error {
 		return nil
 	}
 	s.leaveGate(&p.waiter)
-	if class := &classes[p.class]; s.host.Uptime()-p.joined > class.patience {
+	p.waited = s.host.Uptime() - p.joined
+	if class := &classes[p.class]; p.waited > class.patience {
 		return s.refuse(p.class, class.refusal)
 	}
 	return nil

@@ -18,6 +18,8 @@ type Ticket struct {
 	arrived   atomic.Int64 // the uptime of its first turn
 	begun     atomic.Bool  // it has had that turn
 	held      atomic.Int64
+
+	queued, calls stopwatch // see Waited
 }
 
 type ticketKey struct{}

@@ -153,8 +153,10 @@ func (t *Turn) take() error {
 			defer s.turns.ticketless[t.class].Add(-1)
 		}
 		began := t.since
+		t.ticket.countQueued(1, began)
 		err := s.await(t.ctx, s.turns.withdraw, w, patience)
 		t.since = s.host.Uptime()
+		t.ticket.countQueued(-1, t.since)
 		s.stats.waited[t.class].Add(int64(t.since - began))
 		if t.class == Owner && t.account.overdrawn(t.class, began) == 0 {
 			s.noteQueue(began, t.since)

@@ -16,6 +16,7 @@ var (
 	allowedHeaders = strings.Join([]string{
 		fasthttp.HeaderAuthorization, fasthttp.HeaderContentType,
 		api.HeaderMinSize, api.HeaderClosing, api.HeaderNonce, api.HeaderAcceptEncoding,
+		headerTraceparent, "Tracestate", // a page's tracer sends both
 	}, ", ")
 	exposedHeaders = strings.Join([]string{api.HeaderAbsent, api.HeaderSealed, api.HeaderOutcome, api.HeaderEncoding, fasthttp.HeaderRetryAfter}, ", ")
 	errOrigin      = api.Errorf(api.Forbidden, "this page's origin is not among the cluster file's origins")

@@ -139,7 +139,11 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 	}
 	defer func() { err = g.scheduler.Postpone(class, err) }()
 	pass, err := g.admit(ctx, c, conn, r.op, class)
+	admitted := time.Since(c.Time())
 	if err != nil {
+		if isSlow(class, admitted) {
+			g.logSlow(slowRequest{r.op, class, mount, admitted, admitted, 0, nil, c.Request.Header.Peek(headerTraceparent), err})
+		}
 		return err
 	}
 	x := newExchange(r, &r.exchanges, g.scheduler.Open(class, pass.Account()))
@@ -157,16 +161,21 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route, mount *Mount) (err er
 	if err := g.scheduler.CheckRespite(class); err != nil {
 		return g.delayRefusal(c, err)
 	}
+	received := time.Since(c.Time())
 	conn.busy.Add(1)
 	reply, err := mount.Backend(x.ticket.Context(ctx), &x.request, pass, x.out)
 	conn.busy.Add(-1)
+	took := time.Since(c.Time())
+	if isSlow(class, took) {
+		g.logSlow(slowRequest{r.op, class, mount, took, admitted, received - admitted, x.ticket, c.Request.Header.Peek(headerTraceparent), err})
+	}
 	if err != nil {
 		return err
 	}
 	if err := x.holdReply(c, reply); err != nil {
 		return g.delayRefusal(c, err)
 	}
-	g.metersOf(mount).byOp[r.op].count(x.write(c, reply), time.Since(c.Time()))
+	g.metersOf(mount).byOp[r.op].count(class, x.write(c, reply), took)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -37,6 +38,8 @@ type Address struct {
 // Mount is what answers at some addresses.
 type Mount struct {
 	Backend Backend
+	// Log names the log in the lines about slow requests. A server of one log may leave it out.
+	Log string
 	// Meters counts the mount's requests. If it is nil, the gateway's own metrics do.
 	Meters *Meters
 	// Loading, if set, reports whether the backend has nothing to answer from yet.
@@ -66,6 +69,7 @@ type Config struct {
 	// Memory bounds what connections take. The scheduler has the memory for their requests.
 	Memory  int64
 	Metrics prometheus.Registerer // may be nil
+	Logger  *slog.Logger          // for slow requests; may be nil
 }
 
 const (
@@ -104,8 +108,9 @@ type Gateway struct {
 	lender      net.Listener       // of http2
 	strangers   *admission.Account // of the pipelines that have shown no token
 	early       *admission.Account // of the connections that come while the backend is loading
-	ctx         context.Context    // of the backend's calls
-	drained     context.Context    // ends when the pipes have nothing left to answer
+	slowBudgets slowBudgets
+	ctx         context.Context // of the backend's calls
+	drained     context.Context // ends when the pipes have nothing left to answer
 	endPipes    context.CancelFunc
 }
 
@@ -119,7 +124,7 @@ type route struct {
 
 // New returns a gateway that is not serving yet.
 func New(c Config) *Gateway {
-	g := &Gateway{config: c, routes: map[string]*route{}, scheduler: c.Scheduler}
+	g := &Gateway{config: c, routes: map[string]*route{}, scheduler: c.Scheduler, slowBudgets: newSlowBudgets()}
 	g.connections = newConnections(int(c.Memory / connectionCost))
 	g.early = admission.NewAccount(earlyRate, earlyBurst)
 	for _, op := range c.Ops {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 // The names of the metrics that count requests, each with the label "op".
@@ -16,7 +17,10 @@ const (
 	SentBytes     = "keyferry_http_sent_bytes_total"
 )
 
-var waitBounds = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 6}
+// MonitorSeconds names the histogram of monitoring, which AnswerSeconds cannot tell from a sync since both come in batches.
+const MonitorSeconds = "keyferry_http_monitor_seconds"
+
+var waitBounds = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 1.25, 1.5, 2, 2.5, 6}
 
 // Meters counts answers and refusals.
 type Meters struct {
@@ -29,11 +33,16 @@ type opMetrics struct {
 	seconds    prometheus.Observer
 	bytes      prometheus.Counter
 	overloaded prometheus.Counter
+	slow       prometheus.Counter
+	monitoring prometheus.Observer // shared by all operations
 }
 
-func (m opMetrics) count(bytes int, took time.Duration) {
+func (m opMetrics) count(class admission.Class, bytes int, took time.Duration) {
 	m.bytes.Add(float64(bytes))
 	m.seconds.Observe(took.Seconds())
+	if class == admission.Monitor {
+		m.monitoring.Observe(took.Seconds())
+	}
 }
 
 // NewMeters registers the metrics for a gateway's operations. The registerer may be nil.
@@ -42,9 +51,14 @@ func NewMeters(ops []api.Op, registerer prometheus.Registerer) *Meters {
 	seconds := with.NewHistogramVec(prometheus.HistogramOpts{Name: AnswerSeconds, Help: "Time taken to answer a request.", Buckets: waitBounds}, []string{"op"})
 	bytes := with.NewCounterVec(prometheus.CounterOpts{Name: SentBytes, Help: "Bytes in the bodies of answers."}, []string{"op"})
 	refused := with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})
+	slow := with.NewCounterVec(prometheus.CounterOpts{Name: "keyferry_http_slow_total", Help: "Slow requests, logged or not."}, []string{"op"})
+	monitoring := with.NewHistogram(prometheus.HistogramOpts{Name: MonitorSeconds, Help: "Time taken to answer a request that monitors or closes a log.", Buckets: waitBounds})
 	m := &Meters{refused, map[api.Op]opMetrics{}}
 	for _, op := range ops {
-		m.byOp[op] = opMetrics{seconds.WithLabelValues(string(op)), bytes.WithLabelValues(string(op)), refused.WithLabelValues(string(op), string(api.Overloaded))}
+		m.byOp[op] = opMetrics{
+			seconds.WithLabelValues(string(op)), bytes.WithLabelValues(string(op)), refused.WithLabelValues(string(op), string(api.Overloaded)),
+			slow.WithLabelValues(string(op)), monitoring,
+		}
 	}
 	return m
 }

@@ -271,6 +271,10 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	buffers := newExchange(p.route, &p.exchanges, nil)
 	defer buffers.Close()
 	reply, err := p.ask(ctx, buffers.out)
+	took := time.Since(p.began)
+	if isSlow(p.class, took) {
+		p.logSlow(slowRequest{op: p.op, class: p.class, mount: p.mount, took: took, gate: p.place.Waited(), ticket: p.ticket, err: err})
+	}
 	if err != nil {
 		call.Refuse(p.refuse(err))
 		return
@@ -281,7 +285,7 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	}
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
 	p.flags[0] = flags
-	p.metersOf(p.mount).byOp[p.op].count(len(p.flags)+len(body), time.Since(p.began))
+	p.metersOf(p.mount).byOp[p.op].count(p.class, len(p.flags)+len(body), took)
 	call.Answer(p.flags[:], body)
 }
 
