@@ -11,12 +11,9 @@ import (
 func TestWaitsThatOverlapCountOnce(t *testing.T) {
 	for _, uptime := range []time.Duration{0, 20 * 365 * 24 * time.Hour} {
 		var s stopwatch
-		for _, step := range []struct {
-			at, want time.Duration
-			change   int64
-		}{{1, 0, 1}, {2, 1, 1}, {3, 2, -1}, {5, 4, -1}, {9, 4, 1}, {10, 5, -1}} {
-			now := uptime + step.at*time.Second
-			if s.add(step.change, now); s.read(now) != step.want*time.Second {
+		for _, step := range []struct{ at, want, change int64 }{{1, 0, 1}, {2, 1, 1}, {3, 2, -1}, {5, 4, -1}, {9, 4, 1}, {10, 5, -1}} {
+			now := uptime + time.Duration(step.at)*time.Second
+			if s.add(step.change, now); s.read(now) != time.Duration(step.want)*time.Second {
 				t.Errorf("after %+v from %v it reads %v", step, uptime, s.read(now))
 			}
 		}

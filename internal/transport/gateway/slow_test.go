@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -85,7 +84,7 @@ func TestASlowRequestIsLoggedWithItsWaitsAndNoLabel(t *testing.T) {
 	for sent, want := range map[string]string{someTrace: someTrace, "alice": ""} {
 		conn := r.dial()
 		fmt.Fprintf(conn, "POST /v1/search HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\ntraceparent: %s\r\nContent-Length: 5\r\n\r\nalice", r.minter.Lookup(time.Hour, 0), sent)
-		must(http.ReadResponse(bufio.NewReader(conn), nil)).Body.Close()
+		must(bufio.NewReader(conn).ReadString('\n'))
 		expect(want)
 	}
 	<-r.piped(true).search("alice")
