@@ -62,10 +62,13 @@ func (h *holdings) awaitErasures(ctx context.Context, q *query.Query, v *follow.
 // since it keeps its files for as long as it waits to be repaired.
 func (r *Replica) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc.None, error) {
 	v, err := r.follower.Await(ctx, *size, follow.LagLimit)
-	if err == nil && v.Disk().HasStrays() {
-		err = api.Errorf(api.Unavailable, "this replica is being resharded, and has files that it has yet to take up or remove")
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && v.Head.Final {
+	if err := v.Disk().CheckErasable(); err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	if v.Head.Final {
 		err = r.holdings.erasures.Sync(ctx, v.Disk())
 	}
 	return &rpc.None{}, err

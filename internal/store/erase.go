@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -31,6 +32,26 @@ func (s *Store) Withhold(ctx context.Context, hashes []epoch.LabelHash) error {
 				if err := s.fail(s.withhold(c, hash)); err != nil {
 					return err
 				}
+			}
+		}
+		return nil
+	})
+}
+
+// CheckErasable fails while the folder may have values that an erasure would not reach. Those are in stray files, or in a sealed
+// log's journal if a partition there has yet to be attached, since only the label's record says which version is its tombstone.
+func (s *Store) CheckErasable() error {
+	if s.HasStrays() {
+		return errors.New("this replica is being resharded, and has files that it has yet to take up or remove")
+	}
+	if head := s.Head(); head == nil || !head.Final {
+		return nil
+	}
+	return s.exclusively(func() error {
+		staying := s.journaled.Intersect(s.FeedRange())
+		for p := staying.First; p < staying.End; p++ {
+			if !s.holding.Load().has(p) {
+				return fmt.Errorf("this replica is being resharded, and has yet to take up partition %d", p)
 			}
 		}
 		return nil

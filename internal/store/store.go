@@ -108,6 +108,10 @@ type Store struct {
 	// journaled covers the partitions of all the journal's epochs. Those before cutTo may have lost the ones that were not attached.
 	journaled epoch.Range
 	cutTo     kt.Size
+	// lapses has a limit for each epoch that came without some partition of the epoch before, whose range is lastRange. Such an epoch
+	// may erase that partition's values unseen, so the next purge takes the partition out of all earlier epochs, even if it is back by then.
+	lapses    []journal.Limit
+	lastRange epoch.Range
 }
 
 // tip is how far the store has come.

@@ -125,24 +125,26 @@ func (s *Store) keepsForPeers(end kt.Size, stale int64) (bool, error) {
 // are still in the journal, and replaying that has it start again. Those after the seal are in no
 // epoch, and count as changes of the entry that would come next.
 //
-// It also takes partitions that the store has given up out of the journal, where no erasure would reach them.
+// It also takes partitions that the store has given up, even for a while, out of the journal, where no erasure would reach them.
 func (s *Store) purge(ctx context.Context) error {
 	isWide := func() bool { return s.journaled.Len() > 0 && !s.FeedRange().Covers(s.journaled) }
 	due := false
-	if err := s.exclusively(func() error { due = len(s.erasing)+len(s.unpurged) > 0 || isWide(); return nil }); err != nil || !due {
+	if err := s.exclusively(func() error { due = len(s.erasing)+len(s.unpurged)+len(s.lapses) > 0 || isWide(); return nil }); err != nil || !due {
 		return err
 	}
 	var erasures journal.Erasures
 	var size kt.Size
-	kept, touched := s.config.Bits.All(), map[epoch.Partition]bool{}
+	var limits []journal.Limit
+	wide, touched := false, map[epoch.Partition]bool{}
 	err := s.whenSettled(ctx, func() error {
 		for _, p := range s.unpurged {
 			touched[p] = true
 		}
 		erasures, s.erasing, s.unpurged, size = s.erasing, journal.Erasures{}, nil, s.Cursor().Heads
-		if isWide() {
-			kept = s.FeedRange()
-			s.journaled, s.cutTo = kept, size
+		limits, s.lapses = s.lapses, nil
+		if wide = isWide(); wide {
+			s.journaled, s.cutTo = s.journaled.Intersect(s.FeedRange()), size
+			limits = append(limits, journal.Limit{Before: size, Range: s.journaled})
 		}
 		return s.rotate()
 	})
@@ -159,8 +161,8 @@ func (s *Store) purge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = s.journal.BlankWithin(erasures, kept, size)
-	if kept != s.config.Bits.All() && errors.Is(err, syscall.ENOSPC) { // a closed journal can be rewritten in less room
+	err = s.journal.BlankWithin(erasures, limits, size)
+	if wide && errors.Is(err, syscall.ENOSPC) { // a closed journal can be rewritten in less room
 		err = fmt.Errorf("%w: %w", ErrNeedsRepair, err)
 	}
 	return s.fail(err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 )
@@ -66,7 +67,10 @@ func (s *Store) applyEpoch(e *epoch.Epoch) error {
 			}
 		}
 	}
-	s.journaled = s.journaled.Span(e.Range)
+	if s.lastRange.Len() > 0 && !e.Range.Covers(s.lastRange) {
+		s.lapses = append(s.lapses, journal.Limit{Before: kt.Size(e.Position), Range: e.Range})
+	}
+	s.journaled, s.lastRange = s.journaled.Span(e.Range), e.Range
 	s.tip.Store(&tip{last: new(e.Header), head: s.Head()})
 	return nil
 }

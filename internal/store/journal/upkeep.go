@@ -38,10 +38,20 @@ type Erasures map[epoch.LabelHash]kt.Version
 // openings. A replica that reads those epochs later comes to the same states all the same.
 func (j *Journal) Blank(erasures Erasures, end kt.Size) error { return j.edit(erasures.blank, end) }
 
-// BlankWithin is Blank, and also leaves those epochs no partition outside a range.
-func (j *Journal) BlankWithin(erasures Erasures, r epoch.Range, end kt.Size) error {
-	return j.edit(func(e *epoch.Epoch) bool {
-		narrowed := narrow(e, r)
+// Limit is the range of partitions that the epochs before a size may keep.
+type Limit struct {
+	Before kt.Size
+	Range  epoch.Range
+}
+
+// BlankWithin is Blank, and also holds those epochs to every limit.
+func (j *Journal) BlankWithin(erasures Erasures, limits []Limit, end kt.Size) error {
+	return j.edit(func(e *epoch.Epoch) (narrowed bool) {
+		for _, limit := range limits {
+			if kt.Size(e.Position) < limit.Before && narrow(e, limit.Range) {
+				narrowed = true
+			}
+		}
 		return erasures.blank(e) || narrowed
 	}, end)
 }

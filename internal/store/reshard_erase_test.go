@@ -1,0 +1,101 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// newLabelIn commits a value for a new user's label in some partitions.
+func (m *model) newLabelIn(r epoch.Range) *modelLabel {
+	for {
+		l := m.newLabel()
+		if !chain.IsReserved(l.label) && r.Contains(m.bits.OfLabel(l.hash)) {
+			m.commit(m.write(l, epoch.Value, 1))
+			return l
+		}
+	}
+}
+
+// currentPeer starts a replica that has some partitions as of the model's last head.
+func (m *model) currentPeer(t *testing.T, w *sim.World, config Config) Sources {
+	peer := lend(t, w, fmt.Sprint("peer-", m.size()), m.filesAt(t, config, m.size()), config, false)
+	return sourcesOf(w.Operator.Net, []*layout.Node{peer})
+}
+
+// The erasure is in an epoch that the store gets without the partition, and no purge comes until the partition is back.
+func TestARegainedPartitionLeavesNoErasedValueInTheJournal(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	erased := m.newLabelIn(upper.Range)
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, whole, m.size()))
+	s, err := Open(w.Operator.Host, disk, whole)
+	must(t, err)
+	defer s.Close()
+	must(t, resharded(t, s, lower.Range, m.currentPeer(t, w, upper)))
+	m.commit(m.write(erased, epoch.Erase, 1))
+	must(t, m.feed(s, m.size()))
+	must(t, resharded(t, s, whole.Range, m.currentPeer(t, w, upper)))
+	m.newLabelIn(upper.Range) // which only the journal has, so the purge must leave it there
+	must(t, m.feed(s, m.size()))
+
+	unpurged := disk.Snapshot()
+	if must(t, s.purge(t.Context())); m.holdsErased(disk) {
+		t.Error("the purge left the erased value")
+	}
+	restartAndPurge := func(disk *sim.Disk) error {
+		s, err := Open(new(clock), disk, whole)
+		if err != nil {
+			return err
+		}
+		return errors.Join(s.purge(t.Context()), s.Close())
+	}
+	atEachOperation(1, unpurged, func(disk *sim.Disk) func() {
+		_ = restartAndPurge(disk)
+		return func() {
+			if must(t, errors.Join(second(Check(host.OS{}, disk, 1)), restartAndPurge(disk))); m.holdsErased(disk) {
+				t.Fatal("the purge after a restart left the erased value")
+			}
+			m.isWholeAt(t, disk, whole, m.size())
+		}
+	})
+}
+
+// resharded takes an open store to a range while the log stands still, and purges nothing.
+func resharded(t *testing.T, s *Store, given epoch.Range, from Sources) error {
+	r, err := s.Reshard(given)
+	for done := false; err == nil && !done; {
+		done, err = r.Step(t.Context(), from)
+	}
+	return err
+}
+
+func TestASealedStoreConfirmsNoErasureWhileOnlyItsJournalHasAPartition(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, lower, m.size()))
+	s, err := Open(w.Operator.Host, disk, lower)
+	must(t, err)
+	defer s.Close()
+	must(t, second(s.Reshard(whole.Range)))
+	erased := m.newLabelIn(upper.Range)
+	m.commit(m.write(erased, epoch.Tombstone, 1))
+	must(t, errors.Join(m.feed(s, m.size()), s.CheckErasable()))
+
+	hashes := append(m.seal(), erased.hash)
+	erased.erased, erased.erasedAt = 1, m.size().Last()
+	must(t, errors.Join(m.feed(s, m.size()), s.Withhold(t.Context(), hashes), s.purge(t.Context())))
+	if left, err := m.holdsErased(disk), s.CheckErasable(); !left || err == nil {
+		t.Fatalf("before the partition is attached the value is on the disk: %v, and the check gives %v", left, err)
+	}
+	must(t, errors.Join(m.reshard(t, s, whole.Range, m.currentPeer(t, w, upper)), s.CheckErasable()))
+	if m.holdsErased(disk) {
+		t.Error("the erased value is still on the disk")
+	}
+}
