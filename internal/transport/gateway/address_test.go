@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -27,7 +26,7 @@ func TestThePathChoosesTheBackend(t *testing.T) {
 		}
 	}
 	for _, piped := range []bool{false, true} {
-		r := newRigOf(t, host.OS{}, 1, 1<<30, nil, byPath)
+		r := newRigOf(t, patient{}, 1, 1<<30, nil, byPath)
 		if piped {
 			r.piped(false)
 		}

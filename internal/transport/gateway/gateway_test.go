@@ -45,7 +45,7 @@ func must[T any](v T, err error) T {
 }
 
 func newRig(t testing.TB, memory int64, backend Backend) *rig {
-	return newRigOf(t, host.OS{}, 1, memory, backend)
+	return newRigOf(t, patient{}, 1, memory, backend)
 }
 
 func newRigOf(t testing.TB, h host.Host, cores int, memory int64, backend Backend, edits ...func(*Config)) *rig {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -28,7 +27,7 @@ func eachProtocol(t *testing.T, test func(t *testing.T, start func(Backend) *rig
 
 // newRigOver returns a rig that sends every request on one connection. A pool would now and then open a second.
 func newRigOver(t *testing.T, secure bool, version int, connectionMemory int64, backend Backend) *rig {
-	r := newRigOf(t, host.OS{}, 1, 1<<30, backend, func(c *Config) {
+	r := newRigOf(t, patient{}, 1, 1<<30, backend, func(c *Config) {
 		if c.HTTP2, c.Memory = true, connectionMemory; !secure {
 			c.Certificate = nil
 		}

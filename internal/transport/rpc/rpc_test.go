@@ -351,7 +351,11 @@ func TestAnotherConnectionOpensOnlyWhileTheOthersAreBusy(t *testing.T) {
 	var results []<-chan error
 	for calls := 1; calls <= 3*busyCalls; calls++ {
 		results = append(results, r.startHold(c))
-		if want := min(1+(calls-1)/busyCalls, 2); dials.Load() != int64(want) {
+		want := int64(min(1+(calls-1)/busyCalls, 2))
+		for deadline := time.Now().Add(patience); dials.Load() < want && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond) // no call waits for a further connection's dial
+		}
+		if dials.Load() != want {
 			t.Fatalf("%d calls took %d connections", calls, dials.Load())
 		}
 	}
