@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,9 +12,9 @@ import (
 
 func (a *app) machineCommands() *cobra.Command {
 	var (
-		path, dir, overflow string
-		index               int
-		wait                bool
+		path, dir string
+		index     int
+		wait      bool
 	)
 	step := func(use, short string, take func(*site.Machine, context.Context) error) *cobra.Command {
 		return &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
@@ -28,9 +27,6 @@ func (a *app) machineCommands() *cobra.Command {
 				return err
 			}
 			defer machine.Close()
-			if err := machine.Overflow(overflow); err != nil {
-				return err
-			}
 			if err := take(machine, cmd.Context()); err != nil {
 				return err
 			}
@@ -51,7 +47,6 @@ func (a *app) machineCommands() *cobra.Command {
 	flags := machines.PersistentFlags()
 	flags.StringVar(&path, "spec", "", "the `file` that describes the cluster")
 	flags.StringVar(&dir, "dir", "", "the `folder` for this machine's keys and data")
-	flags.StringVar(&overflow, "overflow", os.Getenv("KEYFERRY_OVERFLOW"), "a `folder` on a second volume, for some of the replicas' files (default $KEYFERRY_OVERFLOW)")
 	flags.IntVar(&index, "index", 0, "this machine's number")
 	for _, name := range []string{"spec", "dir", "index"} {
 		cobra.CheckErr(machines.MarkPersistentFlagRequired(name))

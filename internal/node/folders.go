@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,6 +26,12 @@ func (c *closers) close() {
 	}
 }
 
+// Close implements io.Closer.
+func (c *closers) Close() error {
+	c.close()
+	return nil
+}
+
 // takeFolder makes a folder if need be, and locks and claims it. An empty path gives a nil disk.
 func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *closers) (host.Disk, error) {
 	if path == "" {
@@ -43,16 +48,12 @@ func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *
 	return host.Dir(path), cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
 }
 
-// takeOverflow locks and claims a replica's second folder, if it has one. A store would delete another's shards there as litter.
 func (n *node) takeOverflow(held *closers) error {
-	path := filepath.Join(n.Data, store.OverflowFolder)
-	if _, err := os.Lstat(path); n.self.Role != layout.Replica || errors.Is(err, fs.ErrNotExist) {
-		return nil
+	lock, err := TakeOverflow(n.Data, n.folder, n.self)
+	if err == nil {
+		held.add(func() { lock.Close() })
 	}
-	if _, err := takeFolder(path, n.folder.Layout(), n.self, held); err != nil {
-		return fmt.Errorf("%s must lead to this replica's own folder on a second volume: %w", path, err)
-	}
-	return nil
+	return err
 }
 
 // disk returns the node's data folder. A replica's may continue on a second volume.

@@ -28,9 +28,8 @@ func Lock(data string) (io.Closer, error) {
 	return hold(data, f, unix.F_WRLCK)
 }
 
-// LockToRead keeps a node out of a data folder until it is closed, and writes nothing, so the folder may be read-only.
-// One that no node has ever run on has no lock to take.
-func LockToRead(data string) (io.Closer, error) {
+// lockToRead is Lock, but writes nothing. A folder that no node has ever run on has no lock to take.
+func lockToRead(data string) (io.Closer, error) {
 	f, err := os.Open(lockPath(data))
 	if errors.Is(err, fs.ErrNotExist) {
 		return os.Open(data)

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/store"
 )
 
 // observatory serves the metrics address. Nothing there holds a label, a value or a key.
@@ -109,7 +109,8 @@ func (n *node) countDeployment(metrics chan<- prometheus.Metric) {
 	}
 }
 
+// diskFree leaves out a replica's second volume. The first takes over when that is full, but a full first volume stops the replica.
 func diskFree(folder string) uint64 {
-	free, _ := store.Folder(folder).Free() // zero raises the same alert as a full disk
+	free, _ := host.Dir(folder).Free() // zero raises the same alert as a full disk
 	return uint64(free)
 }

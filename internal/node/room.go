@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -59,6 +60,23 @@ func (t trend) daysLeft() *float64 {
 	return nil
 }
 
+// diskTrend follows a data folder's own volume, and that together with any second one. The first hardly fills until the second has.
+type diskTrend struct{ first, both trend }
+
+func (d diskTrend) with(uptime time.Duration, data string) diskTrend {
+	both, _ := store.Folder(data).Free() // zero raises the same alert as a full disk
+	return diskTrend{d.first.with(reading{uptime, float64(diskFree(data))}), d.both.with(reading{uptime, float64(both)})}
+}
+
+// daysLeft returns the sooner of the two forecasts.
+func (d diskTrend) daysLeft() *float64 {
+	first, both := d.first.daysLeft(), d.both.daysLeft()
+	if orForever(first) < orForever(both) {
+		return first
+	}
+	return both
+}
+
 // forecast is how many days a node's disks and its log will last. Each is nil if it is not filling.
 type forecast struct {
 	disk map[string]*float64 // by folder
@@ -87,14 +105,14 @@ func (n *node) tightest(measure func(folder string) float64) float64 {
 
 // watchRoom keeps the forecast until ctx ends. It reads only while the node is ready, since a first copy fills a disk at a rate that does not last.
 func (n *node) watchRoom(ctx context.Context) {
-	disks, log := map[string]trend{}, trend{}
+	disks, log := map[string]diskTrend{}, trend{}
 	for host.Sleep(ctx, host.OS{}, roomInterval) == nil {
 		if !n.ready() {
 			continue
 		}
 		now, days := host.OS{}.Uptime(), map[string]*float64{}
 		for _, folder := range n.dataFolders() {
-			disks[folder] = disks[folder].with(reading{now, float64(diskFree(folder))})
+			disks[folder] = disks[folder].with(now, folder)
 			days[folder] = disks[folder].daysLeft()
 		}
 		if room := n.logRoom(); room != nil {

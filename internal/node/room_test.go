@@ -2,8 +2,13 @@ package node
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store"
 )
 
 func TestDaysLeft(t *testing.T) {
@@ -27,6 +32,32 @@ func TestDaysLeft(t *testing.T) {
 		}
 		if got := orForever(readings.daysLeft()); got != test.want && math.Abs(got-test.want) > 0.2 {
 			t.Errorf("%s: got %v days, want %v", name, got, test.want)
+		}
+	}
+}
+
+func TestTheFreeRoomOfAReplicaLeavesOutItsSecondVolume(t *testing.T) {
+	data := t.TempDir()
+	if err := os.Symlink(t.TempDir(), filepath.Join(data, store.OverflowFolder)); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := host.Dir(data).Free()
+	got := diskFree(data)
+	after, _ := host.Dir(data).Free()
+	if own := uint64(max(before, after)); got == 0 || got > own+own/2 { // both folders are on one volume, so their sum is twice its room
+		t.Errorf("got %d bytes, and the volume has %d", got, own)
+	}
+}
+
+func TestADisksForecastIsTheSoonerOfItsFirstVolumeAndBoth(t *testing.T) {
+	falling := func(from, to float64) trend { return trend{{0, from}, {day, to}} }
+	for want, d := range map[float64]diskTrend{
+		1:           {falling(20, 10), falling(1000, 990)},
+		9:           {falling(20, 20), falling(1000, 900)},
+		math.Inf(1): {falling(20, 20), falling(1000, 1000)},
+	} {
+		if got := orForever(d.daysLeft()); got != want {
+			t.Errorf("got %v days, want %v", got, want)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func tidy(disk host.Disk) ([]string, error) {
 
 // load opens the files and replays the journal. Unless writable, it changes nothing on disk.
 func load(h host.Host, disk host.Disk, config Config, names []string, writable bool) (*Store, error) {
-	j, err := journal.Open(h, disk, names)
+	j, err := journal.Open(h, firstVolume(disk), names)
 	if err != nil {
 		return nil, err
 	}

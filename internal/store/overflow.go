@@ -11,8 +11,11 @@ import (
 	"keyferry.example/keyferry/internal/store/tree"
 )
 
-// OverflowFolder is where, in a replica's data folder, the operator may link a folder on a second volume.
+// OverflowFolder is where, in a replica's data folder, the node links its folder on a second volume.
 const OverflowFolder = "overflow"
+
+// ErrWrongOverflow reports a link that has come to lead elsewhere, or nowhere.
+var ErrWrongOverflow = errors.New("this is not the second folder that the data was written with")
 
 // Folder returns the disk of a replica's data folder, with its overflow folder if it has one.
 func Folder(path string) host.Disk {
@@ -123,7 +126,15 @@ func (d twoFolders) free() (first, second int64, err error) {
 	return first, second, err
 }
 
-// Free takes the folders to be on different volumes.
+// firstVolume returns the part of a replica's disk that every file but a shard's must fit in.
+func firstVolume(disk host.Disk) host.Disk {
+	if both, ok := disk.(twoFolders); ok {
+		return both[0]
+	}
+	return disk
+}
+
+// Free returns the room for shards. It takes the folders to be on different volumes.
 func (d twoFolders) Free() (int64, error) {
 	first, second, err := d.free()
 	return first + second, err

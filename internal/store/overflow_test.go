@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/tree"
 )
@@ -77,5 +79,44 @@ func TestAMissingSecondVolumeStopsTheReplicaAndIsNotDamage(t *testing.T) {
 	must(t, errors.Join(second(Check(host.OS{}, ReadOnlyFolder(data), 1)), os.Rename(volume, volume+".away")))
 	if _, err := Open(new(clock), Folder(data), m.config(0)); err == nil || errors.Is(err, ErrDamaged) {
 		t.Fatal(err)
+	}
+}
+
+// The replica was down at the erasure, and may have been given fewer partitions since.
+func TestAnEmptiedReplicaLeavesNoErasedValueInItsSecondFolder(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	erased, random := []*modelLabel{m.newLabelIn(lower.Range), m.newLabelIn(upper.Range)}, rand.New(rand.NewPCG(1, 0))
+	written := sim.NewDisk(2)
+	s := open(t, twoFolders{fickleRoom{sim.NewDisk(1), random}, written}, whole)
+	must(t, errors.Join(m.feed(s, m.size()), saveWith(s, tree.SweepAll), s.Close()))
+	m.commit(m.write(erased[0], epoch.Erase, 1), m.write(erased[1], epoch.Erase, 1))
+	if m.growWithoutErasing(12, 4); !m.holdsErased(written) {
+		t.Fatal("the second folder has nothing to erase")
+	}
+	for _, config := range []Config{whole, lower} {
+		w, left := sim.New(t, 1), diskOf(written.Snapshot())
+		both := twoFolders{sim.NewDisk(1), left}
+		must(t, settle(t, w, both, config, m.currentPeer(t, w, whole)))
+		s := open(t, both, config)
+		if must(t, errors.Join(m.feed(s, m.size()), s.purge(t.Context()), m.compare(t, s, 0))); m.holdsErased(left) {
+			t.Errorf("with partitions %v, an erased value is left", config.Range)
+		}
+	}
+}
+
+func TestRoomOnTheSecondVolumeDoesNotHideAFullFirstOne(t *testing.T) {
+	m, whole := repairModel()
+	lower, _ := halves(whole)
+	first := diskOf(m.filesAt(t, lower, m.size()))
+	s := open(t, twoFolders{first, sim.NewDisk(2)}, lower)
+	s.keepUntil.Store(math.MaxInt64)
+	for _, free := range []int{1 << 20, 100} {
+		first.Fill(free)
+		room, err := s.room(&Recut{Given: whole.Range})
+		keeps, errKeeps := s.keepsForPeers(1, 1000)
+		if must(t, errors.Join(err, errKeeps)); keeps != (free > 100) || room.Free >= room.Needed != (free > 100) {
+			t.Errorf("with %d bytes free it keeps a peer's journal: %v, and offers a re-cut %+v", free, keeps, room)
+		}
 	}
 }

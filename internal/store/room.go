@@ -88,6 +88,10 @@ func (u *usage) room(disk host.Disk, q *Recut) (*Room, error) {
 	if !u.held.Covers(peak) {
 		room.Needed = max(room.Needed, u.toGain(peak, q))
 	}
+	// Each step copies the log tree, which cannot go to a second folder.
+	if first, _ := firstVolume(disk).Free(); free >= room.Needed && first < min(u.log, room.Needed) { // a failure is in err too
+		room = &Room{Free: first, Needed: min(u.log, room.Needed)}
+	}
 	return room, err
 }
 

@@ -117,7 +117,7 @@ func (s *Store) keepsForPeers(end kt.Size, stale int64) (bool, error) {
 	if now := s.host.Uptime(); now >= time.Duration(s.keepUntil.Load()) && !s.readers.need(end, now) {
 		return false, nil
 	}
-	free, err := s.disk.Free()
+	free, err := firstVolume(s.disk).Free()
 	return stale <= min(max(s.fileBytes(), mostStale), free/2), s.fail(err)
 }
 

@@ -134,6 +134,7 @@ func (r *review) node(m Member) {
 	}
 	r.require(m.Memory == 0 || m.Memory >= minMemory, m.at.in("memory"), "memory must be at least %dMiB", minMemory>>20)
 	r.require(m.MirrorData == "" || m.Role == layout.Lookup && filepath.IsAbs(m.MirrorData), m.at.in("mirror_data"), "mirror_data is for lookup servers, and must be an absolute path")
+	r.require(m.Overflow == "" || m.Role == layout.Replica && filepath.IsAbs(m.Overflow), m.at.in("overflow"), "overflow is for replicas, and must be an absolute path")
 	r.require(m.Cores >= 0, m.at.in("cores"), "cores must not be negative")
 	r.require(m.Reserves == 0 || minReserves <= m.Reserves && m.Reserves <= 1, m.at.in("reserves"), "reserves must be from %v to 1", minReserves)
 }

@@ -62,6 +62,7 @@ type Resources struct {
 	Cores      int     `json:"cores,omitempty"`       // all, if zero
 	Reserves   float64 `json:"reserves,omitempty"`    // see NodeSpec
 	MirrorData string  `json:"mirror_data,omitempty"` // likewise
+	Overflow   string  `json:"overflow,omitempty"`    // likewise
 }
 
 // manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
@@ -87,7 +88,7 @@ func (r *review) manifest(s *secrets) *manifest {
 		m.Layout.Registrar, m.Layout.RegistrarFront = n.layout(layout.Registrar, ""), baseURL(n.URL)
 	}
 	for _, n := range r.spec.Members() {
-		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores, n.Reserves, n.MirrorData}
+		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores, n.Reserves, n.MirrorData, n.Overflow}
 	}
 	return m
 }

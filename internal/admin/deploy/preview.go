@@ -68,7 +68,7 @@ func changes(before, after *manifest) []Change {
 }
 
 // restartSettings are those that take their whole effect only at a node's start.
-var restartSettings = []string{"address", "public", "metrics", "memory", "cores", "reserves", "mirror_data"}
+var restartSettings = []string{"address", "public", "metrics", "memory", "cores", "reserves", "mirror_data", "overflow"}
 
 func (m *manifest) subjects() []subject {
 	cluster := cmp.Or(m.Layout, new(layout.Cluster))
@@ -112,7 +112,7 @@ func (m *manifest) nodeSubject(n *layout.Node) subject {
 	memory, _ := Bytes(r.Memory).MarshalText() // never fails
 	s := subject{"node " + n.Name, fmt.Sprintf("%s at %s", n.Role, n.Address), map[string]string{
 		"address": n.Address, "public": n.Public, "metrics": n.Metrics, "region": n.Region,
-		"memory": string(memory), "cores": unlessZero(r.Cores), "reserves": unlessZero(r.Reserves), "mirror_data": r.MirrorData,
+		"memory": string(memory), "cores": unlessZero(r.Cores), "reserves": unlessZero(r.Reserves), "mirror_data": r.MirrorData, "overflow": r.Overflow,
 	}}
 	if n.Role == layout.Replica {
 		s.settings["partitions"] = fmt.Sprintf("%d-%d of cell %s", n.Partitions.First, int(n.Partitions.End)-1, m.Layout.Log(n.Log).CellOf(n.Name).Name)

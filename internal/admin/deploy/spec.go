@@ -99,6 +99,8 @@ type NodeSpec struct {
 	Reserves float64 `toml:"reserves,omitempty"`
 	// MirrorData is a second folder on a lookup server's machine, for the pages that it mirrors.
 	MirrorData string `toml:"mirror_data,omitempty"`
+	// Overflow is a replica's own folder on a second volume, for some of its shards.
+	Overflow string `toml:"overflow,omitempty"`
 }
 
 const (

@@ -2,6 +2,8 @@ package local_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,23 +15,99 @@ import (
 	"keyferry.example/keyferry/internal/store"
 )
 
-func TestAReplicaRunsOnlyOnItsOwnSecondFolder(t *testing.T) {
+func (r *rig) giveOverflows(folders map[string]string) {
+	r.must(r.Change(func(s *deploy.Spec) {
+		for _, cell := range s.Logs[0].Cells {
+			for _, replica := range cell.Replicas {
+				replica.Overflow = folders[replica.Name]
+			}
+		}
+	}))
+}
+
+// startOnce runs a node that stops as soon as it has started.
+func (r *rig) startOnce(name string) error {
+	stopped, stop := context.WithCancel(r.Context())
+	stop()
+	return node.Run(stopped, deploy.Bundle(r.Dir, name), node.Options{})
+}
+
+func TestAReplicaRunsOnlyWithItsOwnSecondFolder(t *testing.T) {
 	t.Parallel()
 	r, volume := stoppedCluster(t), t.TempDir()
-	stopped, stop := context.WithCancel(t.Context())
-	stop()
-	run := func(name string) error { return node.Run(stopped, deploy.Bundle(r.Dir, name), node.Options{}) }
-	for name, folder := range map[string]string{"old-a-1": volume, "old-b-1": volume, "old-a-2": filepath.Join(volume, "absent")} {
-		r.must(os.Symlink(folder, filepath.Join(r.data(r.Layout().Node(name)), store.OverflowFolder)))
-	}
-	r.must(run("old-a-1"))
-	r.must(os.WriteFile(filepath.Join(volume, "tree-0000.999.hot"), []byte("a shard of the first replica"), 0o600))
-	before := r.contents(volume)
-	for name, refusal := range map[string]string{"old-b-1": "it belongs to the replica old-a-1", "old-a-2": "second volume"} {
-		err := run(name)
-		if kept := maps.Equal(before, r.contents(volume)); err == nil || !strings.Contains(err.Error(), refusal) || !kept {
-			t.Errorf("%s gave %v, and left the volume as it was: %v", name, err, kept)
+	own, other, aside := filepath.Join(volume, "own"), filepath.Join(volume, "other"), filepath.Join(volume, "aside")
+	data := r.Data("old-a-1")
+	link := filepath.Join(data, store.OverflowFolder)
+	refused := func(name, why string) {
+		t.Helper()
+		before := r.contents(volume)
+		if err := r.startOnce(name); err == nil || !strings.Contains(err.Error(), why) || !maps.Equal(before, r.contents(volume)) {
+			t.Fatalf("%s gave %v and not %q, or changed the volume", name, err, why)
 		}
 	}
-	r.must(run("old-a-1"))
+	links := func(folder string) {
+		t.Helper()
+		r.must(r.startOnce("old-a-1"))
+		if target, _ := os.Readlink(link); target != folder {
+			t.Fatalf("the link leads to %q, and not to %q", target, folder)
+		}
+	}
+	// These are the locks of fsck and of recover.
+	commandsGet := func(want error) {
+		t.Helper()
+		for _, lock := range []func(string) (io.Closer, error){node.LockToRead, node.LockStore} {
+			if held, err := lock(data); !errors.Is(err, want) {
+				t.Fatalf("got %v, and not %v", err, want)
+			} else if err == nil {
+				r.must(held.Close())
+			}
+		}
+	}
+	unpaired := func() {
+		t.Helper()
+		refused("old-a-1", store.ErrWrongOverflow.Error())
+		commandsGet(store.ErrWrongOverflow)
+	}
+
+	r.must(errors.Join(os.Mkdir(own, 0o700), os.Mkdir(other, 0o700)))
+	r.giveOverflows(map[string]string{"old-a-1": own, "old-b-1": own, "old-b-2": other, "old-a-2": aside})
+	links(own)
+	commandsGet(nil)
+	r.must(r.startOnce("old-b-2"))
+	r.must(os.WriteFile(filepath.Join(own, "tree-0000.999.hot"), []byte("a shard of the first replica"), 0o600))
+	refused("old-b-1", "it belongs to the replica old-a-1")
+	refused("old-a-2", "mount its volume")
+
+	// Another replica's volume is mounted there, and then none.
+	r.must(errors.Join(os.Rename(own, aside), os.Rename(other, own)))
+	unpaired()
+	r.must(errors.Join(os.RemoveAll(own), os.Mkdir(own, 0o700)))
+	unpaired()
+
+	// The replica is told to use the bare mount point, and its earlier volume is later mounted over that.
+	r.must(os.Remove(link))
+	links(own)
+	r.must(errors.Join(os.Rename(own, other), os.Rename(aside, own)))
+	unpaired()
+
+	r.must(r.Wipe("old-a-1"))
+	links(own)
+
+	for _, changed := range []string{other, ""} {
+		r.giveOverflows(map[string]string{"old-a-1": changed})
+		refused("old-a-1", "no erasure would reach them")
+	}
+	r.must(os.Remove(link))
+	links("")
+}
+
+func TestACopyThatSharesARunningReplicasSecondFolderIsNotRead(t *testing.T) {
+	t.Parallel()
+	r, copied := stoppedCluster(t), t.TempDir()
+	r.giveOverflows(map[string]string{"old-a-1": t.TempDir()})
+	r.must(errors.Join(r.startOnce("old-a-1"), os.CopyFS(copied, os.DirFS(r.Data("old-a-1"))), r.Start(t.Context(), "old-a-1")))
+	r.eventually("the replica has its second folder", func() bool { return node.Holder(filepath.Join(copied, store.OverflowFolder)) != 0 })
+	if _, err := node.LockToRead(copied); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -78,7 +78,9 @@ func (r *Recovery) openCopies(log *layout.Log, vouched ...kt.Hash) *source {
 		s.lineage = append(s.lineage, l.ID())
 	}
 	for _, c := range r.Copies[log.Name] {
-		if c.Busy != nil {
+		if errors.Is(c.Busy, store.ErrWrongOverflow) {
+			s.problems = append(s.problems, c.Busy)
+		} else if c.Busy != nil {
 			s.busy = append(s.busy, c.Busy)
 		} else if err := s.open(r.Host, c); err != nil {
 			s.problems = append(s.problems, fmt.Errorf("%s: %w", c.Name, err))

@@ -73,6 +73,9 @@ func describe(f *deploy.Folder, n *layout.Node) (d Node, err error) {
 		return d, errors.New("its name must start with a letter, and have at most 52 characters")
 	}
 	resources := f.Resources(n.Name)
+	if resources.Overflow != "" {
+		return d, errors.New("a pod has one volume: remove overflow, and give it more storage")
+	}
 	d = Node{
 		Name: n.Name, Role: n.Role, Log: n.Log, Cores: resources.Cores,
 		Memory: fmt.Sprintf("%dMi", deploy.ContainerLimit(n.Role, resources.Memory)>>20),

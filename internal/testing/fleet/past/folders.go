@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -55,6 +56,14 @@ func (b *build) bundle(n *layout.Node) string { return deploy.Bundle(b.home(n).D
 
 func (b *build) data(n *layout.Node) string { return deploy.Data(b.bundle(n)) }
 
+// folders returns a node's data folder, and its overflow if it has one.
+func (b *build) folders(n *layout.Node) []string {
+	if overflow := b.home(n).Resources(n.Name).Overflow; overflow != "" {
+		return []string{b.data(n), overflow}
+	}
+	return []string{b.data(n)}
+}
+
 // store returns a replica's disk.
 func (b *build) store(n *layout.Node) host.Disk { return store.Folder(b.data(n)) }
 
@@ -68,7 +77,7 @@ func (b *build) occupy(fill func() error) error {
 		}
 	}
 	for _, n := range b.nodes() {
-		folders = append(folders, b.data(n))
+		folders = append(folders, b.folders(n)...)
 	}
 	for _, folder := range folders {
 		lock, err := node.Lock(folder)
@@ -84,6 +93,13 @@ func (b *build) occupy(fill func() error) error {
 			return fmt.Errorf("%w: %s is not empty: use a new deployment", errServed, folder)
 		}
 	}
+	for _, n := range b.replicas {
+		lock, err := node.TakeOverflow(b.data(n), b.home(n), n)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
 	if err := fill(); err != nil {
 		return errors.Join(fmt.Errorf("building the past: %w", err), b.undo())
 	}
@@ -91,13 +107,15 @@ func (b *build) occupy(fill func() error) error {
 }
 
 func (b *build) undo() (err error) {
+	folders := b.allLookupFolders()
 	for _, n := range b.replicas {
-		err = errors.Join(err, store.Wipe(b.store(n)))
+		err = errors.Join(err, store.Wipe(b.store(n)), os.RemoveAll(filepath.Join(b.data(n), store.OverflowFolder)))
+		folders = append(folders, b.folders(n)...)
 	}
 	for _, n := range b.sequencers {
 		err = errors.Join(err, sequencer.Wipe(host.Dir(b.data(n))))
 	}
-	for _, folder := range b.allLookupFolders() {
+	for _, folder := range folders {
 		names, listing := host.Dir(folder).List() // it was empty before the build
 		for _, name := range names {
 			err = errors.Join(err, host.Dir(folder).Remove(name))

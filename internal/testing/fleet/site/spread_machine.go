@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 )
 
@@ -89,7 +87,13 @@ func (s *Spec) write(dir string, placed *placement, nodes []string) (*local.Clus
 	if err := deploy.Prepare(dir, placed.Spec, options); err != nil {
 		return nil, err
 	}
-	return Open(dir)
+	cluster, err := Open(dir)
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		if overflow := cluster.Resources(nodes[i]).Overflow; overflow != "" {
+			err = os.MkdirAll(overflow, 0o700)
+		}
+	}
+	return cluster, err
 }
 
 // Close ends the machine's connections.
@@ -98,23 +102,6 @@ func (m *Machine) Close() {
 	if m.mirror != nil {
 		m.mirror.Close()
 	}
-}
-
-// Overflow gives each of the machine's replicas that has none an overflow folder under root, unless root is empty.
-func (m *Machine) Overflow(root string) error {
-	for _, name := range m.Nodes {
-		if root == "" || m.Node(name).Role != layout.Replica {
-			continue
-		}
-		folder, err := filepath.Abs(filepath.Join(root, name))
-		if err := errors.Join(err, os.MkdirAll(folder, 0o700), os.MkdirAll(m.Data(name), 0o700)); err != nil {
-			return err
-		}
-		if err := os.Symlink(folder, filepath.Join(m.Data(name), store.OverflowFolder)); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return nil
 }
 
 // builtCells is how many cells are given the past. The rest copy it down the tree when they start.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -73,6 +74,7 @@ type Group struct {
 	Memory     deploy.Bytes `toml:"memory"`
 	Cores      int          `toml:"cores"`
 	MirrorData string       `toml:"mirror_data"` // see deploy.NodeSpec
+	Overflow   string       `toml:"overflow"`    // on a second volume. Each replica gets its own folder there
 }
 
 const (
@@ -245,6 +247,9 @@ func (p *placement) deal(s *Spec, nodes []*deploy.NodeSpec, g Group, public bool
 		}
 		p.machines[n.Name] = machine
 		n.Address, n.Metrics, n.Memory, n.Cores, n.MirrorData = address(), address(), g.Memory, g.Cores, g.MirrorData
+		if g.Overflow != "" {
+			n.Overflow = filepath.Join(g.Overflow, n.Name)
+		}
 		if public {
 			n.Public = address()
 		}
