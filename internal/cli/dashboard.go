@@ -24,6 +24,7 @@ only on 127.0.0.1, and its address holds a secret that is new on every run. From
 port with ssh -L.`,
 	}
 	port := cmd.Flags().Uint16("port", 0, "the port to listen on (default any free one)")
+	direct := cmd.Flags().Bool("direct", false, directUsage)
 	cmd.RunE = a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port))
 		if err != nil {
@@ -31,6 +32,9 @@ port with ssh -L.`,
 		}
 		defer listener.Close()
 		page := status.NewPage(f.Net(), f.Layout)
+		if !*direct {
+			page.Probe = func(ctx context.Context, r *status.Report) { r.ProbeURLs(ctx, f) }
+		}
 		url := "http://" + listener.Addr().String() + page.Path()
 		if err := a.print(map[string]string{"url": url}, "The status page is at %s", url); err != nil {
 			return err

@@ -132,7 +132,8 @@ func resumeMove(ctx context.Context, f *deploy.Folder, log string) error {
 
 // obstacle returns what keeps the move out of a log from going on, if anything does.
 func obstacle(ctx context.Context, f *deploy.Folder, log string) string {
-	return status.Collect(ctx, f.Net(), f.Layout()).HoldUp(f.Layout().Log(log), f.Layout().Successor(log))
+	report := status.Confirm(ctx, func() *status.Report { return status.Collect(ctx, f.Net(), f.Layout()) })
+	return report.HoldUp(f.Layout().Log(log), f.Layout().Successor(log))
 }
 
 // afterStep prints the move's state, unless the step failed.
@@ -156,7 +157,7 @@ func (a *app) afterStep(ctx context.Context, f *deploy.Folder, log string, err e
 	case p.Rate == 0:
 		note = fmt.Sprintf("\nAfter a start or a rest, the leases last up to %v. Follow the move with \"keyferry migrate wait\".", f.Layout().Log(log).IdleLease)
 	}
-	return a.print(p, "The move out of the %s log: %s.%s", log, describeMove(shown), note)
+	return a.print(p, "The move out of the %s log: %s.%s", log, status.DescribeMove(shown), note)
 }
 
 // stallTime is how long `migrate wait` lets a move stand still before it asks the nodes why.
@@ -177,14 +178,14 @@ func (a *app) awaitMove(ctx context.Context, f *deploy.Folder, log string) error
 			p.Obstacle = last.Obstacle
 		}
 		last = p
-		m.Say(describeMove(p))
+		m.Say(status.DescribeMove(p))
 	})
 	m.Done()
 	if err != nil {
 		return err
 	}
 	p.Obstacle = obstacle(ctx, f, log)
-	if err := a.print(p, "The move out of the %s log: %s.", log, describeMove(p)); err != nil {
+	if err := a.print(p, "The move out of the %s log: %s.", log, status.DescribeMove(p)); err != nil {
 		return err
 	}
 	return awaitReport(ctx, f, func(report *status.Report) error {
@@ -227,35 +228,4 @@ func (a *app) awaitLoading(ctx context.Context, o move.Operator, log string) err
 	return o.AwaitLoading(ctx, log, func(servers []string) {
 		m.Say("waiting for " + strings.Join(servers, ", ") + " to finish loading; their logs say why, and --now does not wait")
 	})
-}
-
-func describeMove(p move.Progress) string {
-	moved := fmt.Sprintf("%d of %d labels moved", p.Moved, p.Total)
-	if p.Frozen > 0 {
-		moved += fmt.Sprintf(", about %d frozen until they are copied", p.Frozen)
-	}
-	switch {
-	case p.Sealed:
-		return moved + ", and the log is sealed"
-	case !p.Declared:
-		return "not started"
-	case p.Done && p.Obstacle != "":
-		return fmt.Sprintf("%s, but the log cannot be sealed (%s)", moved, p.Obstacle)
-	case p.Done:
-		return moved + ", ready to seal"
-	case p.Paused && p.Obstacle != "":
-		return fmt.Sprintf("%s, paused, and held up (%s)", moved, p.Obstacle)
-	case p.Paused:
-		return moved + ", paused"
-	case p.Obstacle != "":
-		return fmt.Sprintf("%s, held up (%s), and will go on by itself once that is mended", moved, p.Obstacle)
-	case p.Resting:
-		return fmt.Sprintf("%s, stopped at %.4g%% as asked", moved, p.Until)
-	case p.Fenced == 0:
-		return moved + ", waiting for the replicas' leases to end"
-	case p.Left == 0:
-		return moved
-	default:
-		return fmt.Sprintf("%s, %.0f a second, about %v left", moved, p.Rate, p.Left.Round(time.Second))
-	}
 }

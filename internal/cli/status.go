@@ -18,6 +18,8 @@ import (
 	"keyferry.example/keyferry/internal/admin/status"
 )
 
+const directUsage = "ask only the nodes, as on a machine that cannot reach the URLs that phones are given"
+
 func (a *app) statusCommand() *cobra.Command {
 	var (
 		direct  bool
@@ -49,6 +51,7 @@ With --can-restart it says only whether those nodes can be stopped together now,
 					writeLog(text, l)
 				}
 			}
+			writeTroubles(text, report.Troubles)
 			missing, err := checklist(f)
 			seals := examineSeals(ctx, f, report)
 			risks := deploy.RegionRisks(f.Layout(), f.Edges())
@@ -62,7 +65,7 @@ With --can-restart it says only whether those nodes can be stopped together now,
 			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
 		}),
 	}
-	cmd.Flags().BoolVar(&direct, "direct", false, "ask only the nodes, as on a machine that cannot reach the URLs that phones are given")
+	cmd.Flags().BoolVar(&direct, "direct", false, directUsage)
 	cmd.Flags().Func("can-restart", "say whether the nodes with these `names`, between commas, can be restarted together now", func(names string) error {
 		restart = append(restart, strings.Split(names, ",")...) // so an empty list is an unknown name, and no consent
 		return nil
@@ -102,7 +105,7 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 	if slices.ContainsFunc(nodes, func(n *status.Node) bool { return n.Region != "" }) {
 		named = func(name, region string) string { return name + "\t" + cmp.Or(region, "-") }
 	}
-	fmt.Fprintln(table, named("NODE", "REGION")+"\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDISK FREE\tFULL IN\tDATA")
+	fmt.Fprintln(table, named("NODE", "REGION")+"\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDISK FREE\tFULL IN\tMEMORY\tDATA")
 	for _, n := range nodes {
 		state, pid, revision, free, fullIn := n.State, "-", "-", "-", "-"
 		if n.Leader {
@@ -118,15 +121,19 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 			pid = fmt.Sprint(n.PID)
 		}
 		if n.Usage != nil {
-			revision, free, fullIn = fmt.Sprint(n.Usage.Revision), fmt.Sprintf("%.1f GiB", float64(n.Usage.DiskFree)/(1<<30)), describeDays(n.Usage.DiskDays)
+			revision, free, fullIn = fmt.Sprint(n.Usage.Revision), status.DescribeBytes(n.Usage.DiskFree), status.DescribeDays(n.Usage.DiskDays)
 		}
-		fmt.Fprintln(table, strings.Join([]string{named(n.Name, n.Region), string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, free, fullIn, cmp.Or(n.Data, "-")}, "\t"))
+		fmt.Fprintln(table, strings.Join([]string{named(n.Name, n.Region), string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, free, fullIn, n.DescribeMemory(), cmp.Or(n.Data, "-")}, "\t"))
 	}
 	_ = table.Flush() // as with the other writes, the caller sees out fail
-	for _, n := range nodes {
-		if trouble := cmp.Or(n.Waits(), n.Memory.Trouble()); trouble != "" {
-			fmt.Fprintf(out, "\n%s is %s.\n", n.Name, strings.Map(harmless, trouble))
-		}
+}
+
+func writeTroubles(out io.Writer, troubles []status.Trouble) {
+	if len(troubles) > 0 {
+		fmt.Fprintln(out, "\nNeeds attention:")
+	}
+	for _, trouble := range troubles {
+		fmt.Fprintf(out, "  %s\n", strings.Map(harmless, trouble.Text))
 	}
 }
 
@@ -157,17 +164,6 @@ func writeRevisions(out io.Writer, f *deploy.Folder, nodes []*status.Node) (outd
 	return outdated
 }
 
-// describeDays takes nil for something that is not filling.
-func describeDays(days *float64) string {
-	switch {
-	case days == nil:
-		return "-"
-	case *days >= 1000:
-		return "years"
-	}
-	return fmt.Sprintf("%.1f days", *days)
-}
-
 func writeLog(out io.Writer, l *status.Log) {
 	if l.TreeSize == 0 {
 		fmt.Fprintf(out, "\nLog %s: no node reports a head.\n", l.Name)
@@ -176,29 +172,14 @@ func writeLog(out io.Writer, l *status.Log) {
 			l.Name, l.TreeSize, age(l.Timestamp), l.Census.Labels, l.Census.Versions, l.Root)
 	}
 	if l.Room != nil && l.Room.Days != nil {
-		fmt.Fprintf(out, "  Room: %d more versions, which at the recent rate last %s.\n", l.Room.Versions, describeDays(l.Room.Days))
+		fmt.Fprintf(out, "  Room: %d more versions, which at the recent rate last %s.\n", l.Room.Versions, status.DescribeDays(l.Room.Days))
 	} else if l.Room != nil {
 		fmt.Fprintf(out, "  Room: %d more versions.\n", l.Room.Versions)
 	}
-	for _, failure := range l.Unreachable {
-		fmt.Fprintf(out, "  UNREACHABLE: %s\n", strings.Map(harmless, failure))
-	}
 	if l.Move != nil {
-		fmt.Fprintf(out, "  Move: %s.\n", describeMove(*l.Move))
+		fmt.Fprintf(out, "  Move: %s.\n", status.DescribeMove(*l.Move))
 	}
-	if l.Unended {
-		fmt.Fprintf(out, "  UNFINISHED: %s\n", l.Outage)
-	}
-	if l.Halted != "" {
-		fmt.Fprintf(out, "  HALTED: %s\n", l.Halted)
-	}
-	for _, name := range l.Doubled {
-		fmt.Fprintf(out, "  DOUBLED: two processes have run as %s, and only the later counts. Turn the earlier one's machine off.\n", strings.Map(harmless, name))
-	}
-	if l.Waiting != "" {
-		fmt.Fprintf(out, "  WAITING: %s\n", l.Waiting)
-	}
-	for _, advice := range l.WitnessAdvice {
-		fmt.Fprintf(out, "  Witnesses: %s\n", advice)
+	for _, note := range l.Notes() {
+		fmt.Fprintf(out, "  %s\n", strings.Map(harmless, note))
 	}
 }

@@ -64,8 +64,14 @@ func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 	latest, voters := s.latest(log), log.VotingCells()
 	ready := func(server string) bool { return counts(s[server]) }
 	current := func(n *layout.Node) bool { return ready(n.Name) && s[n.Name].lag(latest) <= mostLag+log.Period }
-	switch {
-	case Fewest(log, log.Cells, ready) == 0:
+	unaudited := func(replica string) bool {
+		state := s[replica].State
+		return state != nil && state.Phase == protocol.Serving && state.Head.Size > 0 && state.Unaudited
+	}
+	switch copies := Fewest(log, log.Cells, ready); {
+	case copies == 0 && Fewest(log, log.Cells, func(replica string) bool { return ready(replica) || unaudited(replica) }) > 0:
+		return "its auditor is too far behind for phones to accept any answer"
+	case copies == 0:
 		return "some of its labels have no ready replica"
 	case len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, current):
 		return "none of its lookup servers is ready, and phones are sent to those"

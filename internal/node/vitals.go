@@ -30,7 +30,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &used); err != nil {
 		return nil, err
 	}
-	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(heap)
 	u := &deploy.Usage{
 		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: data, DiskFree: diskFree(data), Revision: n.folder.Revision(),
@@ -38,6 +38,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		DiskDays: n.latestForecast().disk[data], LogRoom: n.logRoom(),
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
+		LiveHeap: int64(heap[1].Value.Uint64()), Memory: n.folder.Resources(n.self.Name).Memory,
 		MachineCPUSeconds: machineCPUSeconds(),
 	}
 	for _, log := range n.folder.Layout().Logs {
@@ -90,12 +91,12 @@ func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	case gateway.AnswerSeconds:
 		t.Answered += metric.GetHistogram().GetSampleCount()
 		if hasLabel(metric, "op", string(api.OpSearch)) {
-			earlier := t.Waits
-			t.Waits, t.WaitBounds = waits(metric.GetHistogram())
-			for i, count := range earlier {
-				t.Waits[i] += count
-			}
+			t.Waits, t.WaitBounds = addWaits(t.Waits, metric.GetHistogram())
+		} else if hasLabel(metric, "op", string(api.OpUpdate)) {
+			t.UpdateWaits, _ = addWaits(t.UpdateWaits, metric.GetHistogram())
 		}
+	case gateway.MonitorSeconds:
+		t.MonitorWaits, _ = addWaits(t.MonitorWaits, metric.GetHistogram())
 	}
 }
 
@@ -103,12 +104,17 @@ func hasLabel(metric *dto.Metric, name, value string) bool {
 	return slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetName() == name && l.GetValue() == value })
 }
 
-func waits(h *dto.Histogram) (counts []uint64, bounds []time.Duration) {
+// addWaits returns the sum of earlier counts and a histogram's, which has the same bounds.
+func addWaits(earlier []uint64, h *dto.Histogram) (counts []uint64, bounds []time.Duration) {
 	var below uint64
 	for _, bucket := range h.GetBucket() {
 		counts = append(counts, bucket.GetCumulativeCount()-below)
 		bounds = append(bounds, time.Duration(bucket.GetUpperBound()*float64(time.Second)))
 		below = bucket.GetCumulativeCount()
 	}
-	return append(counts, h.GetSampleCount()-below), bounds
+	counts = append(counts, h.GetSampleCount()-below)
+	for i, count := range earlier {
+		counts[i] += count
+	}
+	return counts, bounds
 }

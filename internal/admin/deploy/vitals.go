@@ -37,6 +37,8 @@ type Usage struct {
 	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell
 	PeakRSS    int64   `json:"peak_rss"`
 	Heap       int64   `json:"heap"`
+	LiveHeap   int64   `json:"live_heap,omitempty"` // at the last collection
+	Memory     int64   `json:"memory,omitempty"`    // that the node is given; release 0.5.0 does not say
 	Goroutines int     `json:"goroutines"`
 	// MachineCPUSeconds counts every process and the kernel's own work, since boot. It is zero off Linux.
 	MachineCPUSeconds float64 `json:"machine_cpu_seconds"`
@@ -70,4 +72,7 @@ type Traffic struct {
 	// the bound before it. The last count is of those that took longer still.
 	Waits      []uint64        `json:"waits,omitempty"`
 	WaitBounds []time.Duration `json:"wait_bounds,omitempty"`
+	// UpdateWaits and MonitorWaits count updates and monitoring's requests by the same bounds.
+	UpdateWaits  []uint64 `json:"update_waits,omitempty"`
+	MonitorWaits []uint64 `json:"monitor_waits,omitempty"`
 }

@@ -35,13 +35,18 @@ type quantity struct {
 }
 
 func charts(logs []*Log, history []sample) []chart {
+	waits := func(title string, of func(load) wait) chart {
+		return newChart(title+" in the server, ms", logs, history,
+			quantity{"p99", func(l load) float64 { return of(l).Tail }}, quantity{"p50", func(l load) float64 { return of(l).Median }})
+	}
 	return []chart{
 		newChart("Requests a second", logs, history,
 			quantity{"answered", func(l load) float64 { return l.Answered }}, quantity{"refused", func(l load) float64 { return l.Refused }}),
-		newChart("Lookup time in the server, ms", logs, history,
-			quantity{"p99", func(l load) float64 { return l.Tail }}, quantity{"p50", func(l load) float64 { return l.Median }}),
 		newChart("Labels moved a second", logs, history, quantity{"", func(l load) float64 { return l.Moved }}),
 		newChart("Processor cores in use", logs, history, quantity{"", func(l load) float64 { return l.Cores }}),
+		waits("Lookup time", func(l load) wait { return l.Lookups }),
+		waits("Update time", func(l load) wait { return l.Updates }),
+		waits("Monitoring time", func(l load) wait { return l.Monitors }),
 	}
 }
 

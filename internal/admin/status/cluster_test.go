@@ -2,12 +2,14 @@ package status_test
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -37,6 +40,7 @@ func TestRealCluster(t *testing.T) {
 	defer c.Down(context.Background())
 	t.Run("has every metric that the docs name", func(t *testing.T) { testMetrics(t, c) })
 	t.Run("shows in a browser", func(t *testing.T) { testBrowser(t, c) })
+	t.Run("shows its faults", func(t *testing.T) { testFaults(t, c) })
 }
 
 func fetch(t *testing.T, url string) string {
@@ -98,12 +102,7 @@ func testBrowser(t *testing.T, c *local.Cluster) {
 	if _, err := operator.Enrol(t.Context(), "old", hostile, retire.Keys([]receipt.DeviceKey{{1}})); err != nil {
 		t.Fatal(err)
 	}
-	page := status.NewPage(c.Net(), c.Layout)
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	running.Go(func() { page.Run(ctx) })
+	page := runPage(t, c)
 
 	// The page stops answering after two refreshes, which the browser must then say.
 	var requests, limit atomic.Int64
@@ -128,6 +127,55 @@ func testBrowser(t *testing.T, c *local.Cluster) {
 			t.Errorf("the browser does not show %q in:\n%s", want, shown)
 		}
 	}
+}
+
+// testFaults finishes the move, and then kills one node after another. The report and the browser must say what each costs.
+func testFaults(t *testing.T, c *local.Cluster) {
+	await := func(read func() string, wanted ...string) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+			text := read()
+			if !slices.ContainsFunc(wanted, func(want string) bool { return !regexp.MustCompile(want).MatchString(text) }) {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("wanted %q in:\n%s", wanted, text)
+			}
+		}
+	}
+	report := func() string {
+		text, _ := json.Marshal(status.Collect(t.Context(), c.Net(), c.Layout()))
+		return string(text)
+	}
+	if err := (move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Start(t.Context(), "old", move.Pace{Percent: 100}); err != nil {
+		t.Fatal(err)
+	}
+	await(report, `"done":true`, `"update_waits":\[[0,]*[1-9]`, `"monitor_waits":`, `"live_heap":\d+,"memory":\d+`)
+	for _, step := range [][]string{
+		{"new-auditor", "The auditor of the new log is .* behind, which leaves 2[34]h", "new-auditor is down"},
+		{"new-seq-1", "The seal of the old log is held up: log new: ", "On the new log, lookups and updates fail"},
+		{"old-seq-1", "On the old log, lookups and updates of labels that have not moved fail"},
+		{"new-a-1", "some of its labels have no ready replica"},
+	} {
+		if err := c.Kill(step[0]); err != nil {
+			t.Fatal(err)
+		}
+		await(report, step[1:]...)
+	}
+	page := runPage(t, c)
+	server := httptest.NewServer(page)
+	defer server.Close()
+	await(func() string { return fetch(t, server.URL+page.Path()) }, "Needs attention")
+	await(func() string { return browse(t, server.URL+page.Path()) },
+		`"pill bad">seal held up<`, "lag not known", "new-auditor are down", `\d+% of \d`, "Update time", "Monitoring time")
+}
+
+// runPage returns a page that keeps up with a cluster until the test ends.
+func runPage(t *testing.T, c *local.Cluster) *status.Page {
+	page := status.NewPage(c.Net(), c.Layout)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { page.Run(t.Context()) })
+	return page
 }
 
 func TestPageChangesWhileTextIsSelected(t *testing.T) {

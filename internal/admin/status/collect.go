@@ -36,6 +36,8 @@ type Report struct {
 	Nodes []*Node   `json:"nodes"`
 	// Regions is empty if the cluster file names none.
 	Regions []*Region `json:"regions,omitempty"`
+	// Troubles is what needs attention, the worst first.
+	Troubles []Trouble `json:"troubles"`
 }
 
 // Log is one log's latest head, and the move out of it.
@@ -50,11 +52,13 @@ type Log struct {
 	Halted    string          `json:"halted,omitempty"`  // the reason
 	Waiting   string          `json:"waiting,omitempty"` // what its leader needs before it signs
 	Outage    string          `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
+	Failing   string          `json:"failing,omitempty"` // the calls of phones that the outage fails
 	Full      bool            `json:"full,omitempty"`    // it refuses values, but can be moved
 	Doubled   []string        `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
 	Census    epoch.Census    `json:"census"`
-	Move      *move.Progress  `json:"move,omitempty"` // nil without a successor, or nodes that can tell
-	Room      *deploy.LogRoom `json:"room,omitempty"` // nil once it is sealed, or if no replica can tell
+	Move      *move.Progress  `json:"move,omitempty"`  // nil without a successor, or nodes that can tell
+	Room      *deploy.LogRoom `json:"room,omitempty"`  // nil once it is sealed, or if no replica can tell
+	Audit     *Audit          `json:"audit,omitempty"` // nil unless it is in auditing mode
 	// Unreachable has a line for each URL at which phones cannot use the log. See ProbeURLs.
 	Unreachable []string `json:"unreachable,omitempty"`
 
@@ -63,7 +67,9 @@ type Log struct {
 	Witnesses     []protocol.WitnessStanding `json:"witnesses,omitempty"`
 	WitnessAdvice []string                   `json:"witness_advice,omitempty"` // what is left to do about them
 
-	moversTrouble string // which may be only their own network's
+	moversTrouble string    // which may be only their own network's
+	unreached     bool      // it answers at no URL that phones are given
+	watchedSince  time.Time // by the replica that made Room's forecast
 }
 
 // Node is one process, or one log's instance in a shared lookup server.
@@ -122,12 +128,13 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		switch p, next := l.Move, cluster.Successor(l.Name); {
 		case p == nil || !p.Declared || p.Sealed:
 		case p.Done:
-			p.Obstacle = r.filled(ctx, o, next)
+			p.Obstacle = cmp.Or(r.sealObstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next))
 		case !p.Resting:
 			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next), l.moversTrouble)
 		}
 	}
 	r.noteRegionsAndRisks(cluster)
+	r.diagnose(cluster)
 	return r
 }
 
@@ -153,12 +160,27 @@ func (r *Report) HoldUp(from, to *layout.Log) string {
 	return r.Obstacle(from, to)
 }
 
-// Obstacle says why no label can move from one log to the next, or is empty.
-func (r *Report) Obstacle(from, to *layout.Log) string {
+// outageOfEither says why one of a move's two logs cannot answer or save, or is empty.
+func (r *Report) outageOfEither(from, to *layout.Log) string {
 	for _, l := range []*Log{r.Log(to.Name), r.Log(from.Name)} {
 		if l.Outage != "" {
 			return fmt.Sprintf("log %s: %s", l.Name, l.Outage)
 		}
+	}
+	return ""
+}
+
+// sealObstacle says what `migrate seal` would wait for, or is empty.
+func (r *Report) sealObstacle(from, to *layout.Log) string {
+	audit := auditOf(from, r.byName())
+	unaudited := audit != nil && (audit.lags() || audit.Lag > staleAfter*max(from.Period, time.Second))
+	return cmp.Or(r.outageOfEither(from, to), onlyIf(unaudited, "its auditor is not following it, and must sign its final head"))
+}
+
+// Obstacle says why no label can move from one log to the next, or is empty.
+func (r *Report) Obstacle(from, to *layout.Log) string {
+	if outage := r.outageOfEither(from, to); outage != "" {
+		return outage
 	}
 	attended := false
 	for _, n := range r.Nodes {
@@ -249,6 +271,8 @@ func (n *Node) state() string {
 		return "ready"
 	case n.Replica != nil && n.Replica.Phase != protocol.Serving:
 		return string(n.Replica.Phase)
+	case n.Replica != nil && n.Replica.Unaudited:
+		return "unaudited"
 	case s != nil && s.Halted != "":
 		return "halted"
 	case s != nil && s.Waiting != "":
@@ -266,30 +290,30 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 	l := &Log{Name: of.Name}
 	plan := l.noteSequencers(of, nodes)
 	if freshest := l.noteReplicas(of, nodes); freshest != nil {
-		if plan == nil { // a sealed log needs no sequencers
-			plan = &protocol.Move{Plan: protocol.Plan{Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
+		if plan == nil { // a sealed log needs no sequencers, and the replicas alone can tell that a move is done
+			plan = &protocol.Move{Plan: protocol.Plan{Successor: freshest.Marks.Successor, Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
 		}
 		l.Census = freshest.Census
 		l.Full = !l.Sealed && l.Census.Live > 0 && move.Vacancies(of, l.Census) == 0
 		if !l.Sealed {
-			l.Room = &deploy.LogRoom{Versions: move.Vacancies(of, l.Census), Days: daysLeft(of, nodes)}
+			l.Room = &deploy.LogRoom{Versions: move.Vacancies(of, l.Census)}
+			l.Room.Days, l.watchedSince = daysLeft(of, nodes)
 		}
-		if moves && (l.Sealed || plan.Size > 0) {
-			l.Move = new(move.Describe(plan, freshest))
+		if p := move.Describe(plan, freshest); moves && (l.Sealed || plan.Size > 0 || p.Done) {
+			l.Move = &p
 		}
 	}
 	return l
 }
 
-// daysLeft takes the word of the replica that has watched the log for longest.
-func daysLeft(of *layout.Log, nodes map[string]*Node) (days *float64) {
-	var earliest time.Time
+// daysLeft takes the word of the replica that has watched the log for longest, and returns when that began.
+func daysLeft(of *layout.Log, nodes map[string]*Node) (days *float64, earliest time.Time) {
 	for _, n := range of.Replicas() {
 		if u := nodes[n.Name].Usage; u != nil && u.LogRoom != nil && (earliest.IsZero() || u.Started.Before(earliest)) {
 			earliest, days = u.Started, u.LogRoom.Days
 		}
 	}
-	return days
+	return days, earliest
 }
 
 // noteSequencers returns the state of the move, as the sequencer that is furthest on has it, or nil.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,11 +12,33 @@ import (
 
 // load is what one log's nodes did between two reports. Rates are per second.
 type load struct {
-	Answered, Refused, Moved float64
-	Cores                    float64
-	Stuck                    bool // its move was under way at both reports, and no label moved
-	// Median and Tail are searches' p50 and p99 inside the servers, in milliseconds, or zero if there were none.
-	Median, Tail float64
+	Answered, Refused, Moved   float64
+	Cores                      float64
+	Stuck                      bool // its move was under way at both reports, and no label moved
+	Lookups, Updates, Monitors wait
+}
+
+// wait is some requests' p50 and p99 inside the servers, in milliseconds, or zero if there were none.
+type wait struct{ Median, Tail float64 }
+
+// growth is what one log's nodes have counted between two reports.
+type growth struct {
+	answered, refused          uint64
+	cpuSeconds                 float64
+	lookups, updates, monitors histogram
+}
+
+// histogram counts requests by their buckets' upper bounds, which differ between releases.
+// Those past a node's last bound count as within it.
+type histogram map[time.Duration]uint64
+
+func (h histogram) add(bounds []time.Duration, before, now []uint64) {
+	if len(bounds) == 0 {
+		return
+	}
+	for i := range min(len(before), len(now)) {
+		h[bounds[min(i, len(bounds)-1)]] += now[i] - before[i]
+	}
 }
 
 // sample is the load of each log, by name.
@@ -26,9 +49,9 @@ type sample struct {
 
 // measure compares two reports. A node that restarted, or missed either, counts for nothing.
 func measure(before, now *Report) sample {
-	earlier, used := before.byName(), make(map[string]*deploy.Usage)
+	earlier, used := before.byName(), make(map[string]*growth)
 	for _, l := range now.Logs {
-		used[l.Name] = new(deploy.Usage)
+		used[l.Name] = &growth{lookups: histogram{}, updates: histogram{}, monitors: histogram{}}
 	}
 	steady := slices.DeleteFunc(slices.Clone(now.Nodes), func(n *Node) bool {
 		was := earlier[n.Name]
@@ -43,7 +66,7 @@ func measure(before, now *Report) sample {
 		weights[cmp.Or(n.Server, n.Name)] += weight(n)
 	}
 	for _, n := range steady {
-		addGrowth(used[n.Log], earlier[n.Name].Usage, n.Usage, weight(n)/weights[cmp.Or(n.Server, n.Name)])
+		used[n.Log].add(earlier[n.Name].Usage, n.Usage, weight(n)/weights[cmp.Or(n.Server, n.Name)])
 	}
 	s := sample{now.Time, make(map[string]load)}
 	for _, l := range now.Logs {
@@ -55,16 +78,14 @@ func measure(before, now *Report) sample {
 	return s
 }
 
-func addGrowth(sum, before, now *deploy.Usage, processorShare float64) {
-	sum.CPUSeconds += (now.CPUSeconds - before.CPUSeconds) * processorShare
-	sum.Traffic.Answered += now.Traffic.Answered - before.Traffic.Answered
-	sum.Traffic.Refused += now.Traffic.Refused - before.Traffic.Refused
-	if len(sum.Traffic.Waits) == 0 {
-		sum.Traffic.Waits, sum.Traffic.WaitBounds = make([]uint64, len(now.Traffic.Waits)), now.Traffic.WaitBounds
-	}
-	for i := range min(len(sum.Traffic.Waits), len(before.Traffic.Waits), len(now.Traffic.Waits)) {
-		sum.Traffic.Waits[i] += now.Traffic.Waits[i] - before.Traffic.Waits[i]
-	}
+func (g *growth) add(before, now *deploy.Usage, processorShare float64) {
+	was, is := &before.Traffic, &now.Traffic
+	g.cpuSeconds += (now.CPUSeconds - before.CPUSeconds) * processorShare
+	g.answered += is.Answered - was.Answered
+	g.refused += is.Refused - was.Refused
+	g.lookups.add(is.WaitBounds, was.Waits, is.Waits)
+	g.updates.add(is.WaitBounds, was.UpdateWaits, is.UpdateWaits)
+	g.monitors.add(is.WaitBounds, was.MonitorWaits, is.MonitorWaits)
 }
 
 func movedSince(before *Report, now *Log) (moved uint64, stuck bool) {
@@ -91,25 +112,30 @@ func stuckFor(history []sample, log string) time.Duration {
 	return history[len(history)-1].time.Sub(history[first].time)
 }
 
-func newLoad(used *deploy.Usage, moved uint64, seconds float64) load {
+func newLoad(used *growth, moved uint64, seconds float64) load {
 	return load{
-		Answered: float64(used.Traffic.Answered) / seconds, Refused: float64(used.Traffic.Refused) / seconds,
-		Moved: float64(moved) / seconds, Cores: used.CPUSeconds / seconds,
-		Median: quantile(used.Traffic, 0.5).Seconds() * 1000, Tail: quantile(used.Traffic, 0.99).Seconds() * 1000,
+		Answered: float64(used.answered) / seconds, Refused: float64(used.refused) / seconds,
+		Moved: float64(moved) / seconds, Cores: used.cpuSeconds / seconds,
+		Lookups: used.lookups.wait(), Updates: used.updates.wait(), Monitors: used.monitors.wait(),
 	}
 }
 
-// quantile interpolates within a bucket, as Prometheus does. Past the last bound it returns that bound.
-func quantile(t deploy.Traffic, q float64) (lower time.Duration) {
-	var rank float64
-	for _, count := range t.Waits {
-		rank += q * float64(count)
+func (h histogram) wait() wait {
+	return wait{h.quantile(0.5).Seconds() * 1000, h.quantile(0.99).Seconds() * 1000}
+}
+
+// quantile interpolates within a bucket, as Prometheus does.
+func (h histogram) quantile(q float64) (lower time.Duration) {
+	var total uint64
+	for _, count := range h {
+		total += count
 	}
-	if rank == 0 {
+	if total == 0 {
 		return 0
 	}
-	for i, upper := range t.WaitBounds[:min(len(t.WaitBounds), len(t.Waits))] {
-		count := float64(t.Waits[i])
+	rank := q * float64(total)
+	for _, upper := range slices.Sorted(maps.Keys(h)) {
+		count := float64(h[upper])
 		if rank <= count {
 			return lower + time.Duration(float64(upper-lower)*rank/count)
 		}

@@ -30,10 +30,14 @@ var web embed.FS
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
 	"count": count, "figure": figure, "span": span, "health": health, "movedPercent": movedPercent, "splitCommand": splitCommand,
+	"bytes": DescribeBytes, "days": DescribeDays,
 }).ParseFS(web, "web/page.html"))
 
 // Page is the status page. It is drawn once for each collection, so viewers cost the cluster nothing.
 type Page struct {
+	// Probe, if it is set before Run, adds to each report what the nodes cannot tell.
+	Probe func(context.Context, *Report)
+
 	operator retire.Operator
 	secret   string
 
@@ -65,6 +69,9 @@ func (p *Page) watchNodes(ctx context.Context) error {
 	for {
 		cluster := p.operator.Layout()
 		report := Collect(ctx, p.operator.Net, cluster)
+		if p.Probe != nil {
+			p.Probe(ctx, report)
+		}
 		if before != nil {
 			history = append(history[max(len(history)+1-maxSamples, 0):], measure(before, report))
 		}

@@ -73,7 +73,7 @@ func TestLargeClusterCostsTwoCallsANodeHoweverManyLook(t *testing.T) {
 	p := f.drawn(t)
 	for range 10 {
 		_, html := get(p, p.Path())
-		for _, want := range []string{"47,300,000", "Needs attention", "old-0-7 is down", "And 112 more", "cell 39"} {
+		for _, want := range []string{"47,300,000", "Needs attention", "old-0-7, old-0-17, old-0-27, old-1-7 and 116 more are down", "cell 39"} {
 			if !strings.Contains(html, want) {
 				t.Fatalf("the page lacks %q", want)
 			}
@@ -91,7 +91,7 @@ func TestPageSaysWhatStateALogIsIn(t *testing.T) {
 	replica := &layout.Node{Identity: layout.Identity{Name: "a"}}
 	replica.Partitions.End = 1
 	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "old", Cells: []*layout.Cell{{Replicas: []*layout.Node{replica}}}}, {Name: "new", Predecessor: "old"}}}
-	up := Node{State: "ready", Usage: new(deploy.Usage), Replica: &protocol.ReplicaState{Head: kt.SignedRoot{TreeHead: kt.TreeHead{Size: 5}}}}
+	up := Node{Role: layout.Replica, State: "ready", Usage: &deploy.Usage{DiskFree: 1 << 40}, Replica: &protocol.ReplicaState{Head: kt.SignedRoot{TreeHead: kt.TreeHead{Size: 5}}}}
 	moving := move.Progress{Declared: true, Fenced: 10, Frozen: 40, Rate: 7}
 	blocked, resting := moving, move.Progress{Declared: true, Fenced: 10, Resting: true}
 	blocked.Obstacle = "no mover runs"
@@ -105,10 +105,10 @@ func TestPageSaysWhatStateALogIsIn(t *testing.T) {
 		"no replica": {node: Node{State: "down"}, log: Log{Outage: "why"}, want: []string{"lookups and updates fail: why", "not known"}, not: []string{"retired<"}},
 		"no quorum":  {node: up, log: Log{Outage: "why"}, want: []string{"log, updates fail: why"}, not: []string{"not known"}},
 		"retired":    {node: Node{State: "down"}, log: Log{Outage: "why"}, retired: true, want: []string{">retired<", "nodes are ready"}, not: []string{"fail", "is down"}},
-		"moving":     {node: up, log: Log{Move: &moving}, step: 1, want: []string{">moving<", "about 40"}, not: []string{"stalled"}},
-		"stuck":      {node: up, log: Log{Move: &moving}, want: []string{">stalled<", "no label has moved for 16s"}, not: []string{"moving", "nodes are ready"}},
-		"blocked":    {node: up, log: Log{Move: &blocked}, step: 1, want: []string{"has stalled: no mover runs"}, not: []string{"moving"}},
-		"resting":    {node: up, log: Log{Move: &resting}, want: []string{"as asked"}, not: []string{"stalled"}},
+		"moving":     {node: up, log: Log{Move: &moving}, step: 1, want: []string{">moving<", "about 40"}, not: []string{"held up"}},
+		"stuck":      {node: up, log: Log{Move: &moving}, want: []string{">held up<", "no label has moved for 16s"}, not: []string{"moving", "nodes are ready"}},
+		"blocked":    {node: up, log: Log{Move: &blocked}, step: 1, want: []string{"is held up: no mover runs"}, not: []string{"moving"}},
+		"resting":    {node: up, log: Log{Move: &resting}, want: []string{"as asked"}, not: []string{"held up"}},
 	} {
 		var (
 			report  *Report
@@ -125,6 +125,7 @@ func TestPageSaysWhatStateALogIsIn(t *testing.T) {
 				history = append(history, measure(before, report))
 			}
 		}
+		report.diagnose(cluster)
 		p := NewPage(nil, nil)
 		if err := p.draw(newView(cluster, report, history, []retirement{{Log: "old", Status: &retire.Status{Retired: c.retired}}})); err != nil {
 			t.Fatal(err)
@@ -172,11 +173,12 @@ func TestLoadIsTheGrowthOfNodesThatKeptRunning(t *testing.T) {
 	usage := func(started time.Time, cpu float64, waits ...uint64) *deploy.Usage {
 		return &deploy.Usage{Started: started, CPUSeconds: cpu, Traffic: deploy.Traffic{
 			Answered: waits[0] + waits[1], Refused: waits[1], Waits: append(waits, 0), WaitBounds: []time.Duration{time.Millisecond, 5 * time.Millisecond},
+			UpdateWaits: []uint64{0, 0, waits[1]}, MonitorWaits: []uint64{waits[0], 0, 0},
 		}}
 	}
 	before := report(0, 10, usage(start, 1, 500, 0), usage(start, 9, 900, 9), nil, usage(start, 0, 0, 0))
 	now := report(2*time.Second, 70, usage(start, 4, 550, 50), usage(start.Add(1), 0, 1, 1), usage(start, 9, 9, 9), nil)
-	if got, want := measure(before, now).logs["old"], (load{Answered: 50, Refused: 25, Moved: 30, Cores: 1.5, Median: 1, Tail: 4.92}); got != want {
+	if got, want := measure(before, now).logs["old"], (load{Answered: 50, Refused: 25, Moved: 30, Cores: 1.5, Lookups: wait{1, 4.92}, Updates: wait{3, 4.96}, Monitors: wait{0.5, 0.99}}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

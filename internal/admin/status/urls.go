@@ -20,6 +20,7 @@ func (r *Report) ProbeURLs(ctx context.Context, f *deploy.Folder) {
 		}
 		return nil
 	})
+	r.diagnose(f.Layout())
 }
 
 func (l *Log) probeURLs(ctx context.Context, f *deploy.Folder, of *layout.Log) {
@@ -39,7 +40,7 @@ func (l *Log) probeURLs(ctx context.Context, f *deploy.Folder, of *layout.Log) {
 			l.Unreachable = append(l.Unreachable, api.AsError(failure).Message)
 		}
 	}
-	if !reached {
+	if l.unreached = !reached; l.unreached {
 		l.Outage = "its nodes work, but it answers at no URL that phones are given. If only this machine cannot reach those, add --direct"
 	}
 }

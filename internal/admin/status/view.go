@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,15 +11,10 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
-	"keyferry.example/keyferry/kt"
 )
 
 const (
 	colours = 3 // that the style sheet has for logs
-	// A head older than staleAfter periods, or a replica more than lagLimit heads behind, needs attention.
-	// Nodes are not asked at one instant, so a little of either is normal.
-	staleAfter = 10
-	lagLimit   = 3
 	// stuckLimit is longer than an election, and than a mover needs to take over from another.
 	stuckLimit = 10 * time.Second
 	// maxTroubles keeps the page readable when a tenth of a large cluster is cut off.
@@ -43,16 +39,30 @@ type logView struct {
 	Successor string
 	Groups    []group
 	Retired   bool
-	Counted   bool   // a replica has given the census
-	Failing   string // the calls that phones cannot make
-	Stalled   string // why the move out of it stands still
+	Counted   bool // a replica has given the census
+	// Move is the log's, with any hold-up that only its history shows.
+	Move  *move.Progress
+	Stage string
+	// The nodes with the least free disk and the fullest memory, or nil.
+	LeastDisk, MostMemory *Node
 }
 
 // group is one cell, or a log's other nodes of one role.
 type group struct {
 	Name  string
-	Lag   kt.Size // the greatest
 	Nodes []*Node
+	log   *Log
+}
+
+// Lag gives the most heads that a server of the group lacks. It is empty for the roles that hold no copy.
+func (g group) Lag() string {
+	switch role := g.Nodes[0].Role; {
+	case role != layout.Replica && role != layout.Lookup:
+		return ""
+	case g.log.TreeSize == 0, slices.ContainsFunc(g.Nodes, func(n *Node) bool { return n.Replica == nil }):
+		return "not known"
+	}
+	return count(slices.MaxFunc(g.Nodes, func(a, b *Node) int { return cmp.Compare(a.Lag, b.Lag) }).Lag)
 }
 
 // retirement is the state of one, or why it is not known.
@@ -65,32 +75,33 @@ type retirement struct {
 func newView(cluster *layout.Cluster, r *Report, history []sample, retirements []retirement) *view {
 	v := &view{Time: r.Time, Charts: charts(r.Logs, history)}
 	nodes, retired := r.byName(), map[string]bool{}
-	for _, l := range cluster.Logs {
-		retired[l.Name] = len(l.Cells) == 0 ||
+	for _, l := range r.Logs {
+		retired[l.Name] = len(cluster.Log(l.Name).Cells) == 0 && !l.Unended ||
 			slices.ContainsFunc(retirements, func(r retirement) bool { return r.Log == l.Name && r.Status != nil && r.Status.Retired })
 	}
 	v.Retirements = slices.DeleteFunc(slices.Clone(retirements), func(r retirement) bool { return retired[r.Log] })
+	for _, trouble := range r.Troubles {
+		if !retired[trouble.Log] {
+			v.Troubles = append(v.Troubles, trouble.Text)
+		}
+	}
 	for i, l := range r.Logs {
 		of := cluster.Log(l.Name)
-		lv := logView{Log: l, Colour: i % colours, Retired: retired[l.Name], Groups: groups(l.Name, r.Nodes)}
+		lv := logView{Log: l, Colour: i % colours, Retired: retired[l.Name], Groups: groups(l, r.Nodes)}
 		if next := cluster.Successor(l.Name); next != nil {
 			lv.Successor = next.Name
 		}
 		if !lv.Retired {
-			lv.Age = max(r.Time.Sub(time.UnixMilli(int64(l.Timestamp))), 0)
+			lv.Age = l.age(r.Time)
 			lv.Counted = slices.ContainsFunc(of.Replicas(), func(n *layout.Node) bool { return nodes[n.Name].Replica != nil && nodes[n.Name].Replica.Head.Size > 0 })
-			lv.Failing, lv.Stalled = l.failing(of, nodes), l.stall(history)
-			v.Troubles = append(v.Troubles, lv.troubles(of)...)
+			lv.noteRoom()
+			v.Troubles = append(lv.noteMove(history), v.Troubles...)
 		}
 		v.Logs = append(v.Logs, lv)
 	}
 	for _, n := range r.Nodes {
-		if retired[n.Log] {
-			continue
-		}
-		v.Nodes++
-		if trouble := n.trouble(); trouble != "" {
-			v.Troubles = append(v.Troubles, n.Name+" is "+trouble+".")
+		if !retired[n.Log] {
+			v.Nodes++
 		}
 	}
 	v.More = max(len(v.Troubles)-maxTroubles, 0)
@@ -98,69 +109,41 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 	return v
 }
 
-// failing names what an outage costs phones. They look up at a log's lookup servers if it has any.
-func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
-	replicas := move.Fewest(of, of.Cells, func(replica string) bool { return nodes[replica].State == "ready" }) > 0
-	lookups := slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" })
-	switch {
-	case l.Outage == "":
-		return ""
-	case l.Halted != "", len(of.Lookups) > 0 && !lookups, len(of.Lookups) == 0 && !replicas:
-		return "lookups and updates"
-	case !replicas:
-		return "monitoring, updates and some lookups"
-	default:
-		return "updates"
+// noteMove returns a trouble if the move stands still for no reason that a single report shows.
+func (l *logView) noteMove(history []sample) (troubles []string) {
+	if l.Log.Move == nil {
+		return nil
 	}
-}
-
-// stall says why the move out of the log stands still, if it does.
-func (l *Log) stall(history []sample) string {
-	switch stuck := stuckFor(history, l.Name); {
-	case l.Move == nil || !l.Move.Declared:
-		return ""
-	case l.Move.Obstacle != "":
-		return l.Move.Obstacle
-	case !l.Move.Resting && stuck >= stuckLimit:
-		return "no label has moved for " + span(stuck)
-	default:
-		return ""
+	l.Move = new(*l.Log.Move)
+	if stuck := stuckFor(history, l.Name); l.Move.Obstacle == "" && !l.Move.Resting && stuck >= stuckLimit {
+		l.Move.Obstacle = "no label has moved for " + span(stuck)
+		troubles = []string{describeHoldUp(l.Name, l.Move)}
 	}
-}
-
-func (l logView) troubles(of *layout.Log) (troubles []string) {
-	switch {
-	case l.Outage != "":
-		troubles = append(troubles, fmt.Sprintf("On the %s log, %s fail: %s.", l.Name, l.Failing, l.Outage))
-	case l.Full:
-		troubles = append(troubles, fmt.Sprintf("The %s log is full, so updates fail.", l.Name))
-	case l.Sealed || len(of.Sequencers) == 0:
-	case l.Leader == "":
-		troubles = append(troubles, fmt.Sprintf("The %s log has no leader.", l.Name))
-	case l.Age > staleAfter*of.Period:
-		troubles = append(troubles, fmt.Sprintf("The %s log has no recent head.", l.Name))
-	}
-	if l.Stalled != "" {
-		troubles = append(troubles, fmt.Sprintf("The move from %s to %s has stalled: %s.", l.Name, l.Successor, l.Stalled))
-	}
+	l.Stage, _ = stageOf(l.Move)
 	return troubles
 }
 
-func (n *Node) trouble() string {
-	if waits := n.Waits(); waits != "" {
-		return waits
-	} else if n.State != "ready" {
-		return n.State
-	} else if n.Lag > lagLimit {
-		return fmt.Sprintf("%d heads behind", n.Lag)
+// noteRoom looks at the nodes that grow with the log.
+func (l *logView) noteRoom() {
+	for _, g := range l.Groups {
+		for _, n := range g.Nodes {
+			if n.Usage == nil || n.Role != layout.Replica && n.Role != layout.Lookup {
+				continue
+			}
+			if l.LeastDisk == nil || n.Usage.DiskFree < l.LeastDisk.Usage.DiskFree {
+				l.LeastDisk = n
+			}
+			if l.MostMemory == nil || n.MemoryPercent() > l.MostMemory.MemoryPercent() {
+				l.MostMemory = n
+			}
+		}
 	}
-	return n.Memory.Trouble()
 }
 
 // groups relies on the layout's order, in which a group's nodes are neighbours.
-func groups(log string, nodes []*Node) (groups []group) {
+func groups(log *Log, nodes []*Node) (groups []group) {
 	for _, n := range nodes {
-		if n.Log != log {
+		if n.Log != log.Name {
 			continue
 		}
 		name := map[layout.Role]string{
@@ -168,10 +151,10 @@ func groups(log string, nodes []*Node) (groups []group) {
 			layout.Mover: "movers", layout.Witness: "witnesses", layout.Auditor: "auditor",
 		}[n.Role]
 		if len(groups) == 0 || groups[len(groups)-1].Name != name {
-			groups = append(groups, group{Name: name})
+			groups = append(groups, group{Name: name, log: log})
 		}
 		g := &groups[len(groups)-1]
-		g.Nodes, g.Lag = append(g.Nodes, n), max(g.Lag, n.Lag)
+		g.Nodes = append(g.Nodes, n)
 	}
 	return groups
 }
@@ -181,7 +164,7 @@ func health(n *Node) string {
 	switch {
 	case n.Usage == nil:
 		return "down"
-	case n.trouble() != "":
+	case cmp.Or(n.detail(), n.ailment(), n.refusedConfig(), n.lackOfDisk(time.Now()), n.lackOfMemory()) != "":
 		return "ailing"
 	case n.Leader:
 		return "leader"

@@ -81,7 +81,10 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
-		state.ReadsRevisions = true
+		state.ReadsRevisions, state.Unleased = true, !state.Sealed && !f.Leases.Current(state.Cursor.Heads)
+		if auditing := f.Audits.config.Auditor; auditing != nil {
+			state.AuditLag, state.MaxAuditLag = f.Audits.lag(), auditing.MaxLag
+		}
 		if v := f.view.Load(); v != nil {
 			state.Serves = new(v.Held())
 		}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -282,6 +284,11 @@ type ReplicaState struct {
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
 	// Unaudited says that it can answer no phone, for want of a head from the log's auditor.
 	Unaudited bool `json:"unaudited,omitempty"`
+	// AuditLag is how much older the auditor's last entry is than the log's. MaxAuditLag is zero unless the log is in auditing mode, and in release 0.5.0.
+	AuditLag    time.Duration `json:"audit_lag,omitempty"`
+	MaxAuditLag time.Duration `json:"max_audit_lag,omitempty"`
+	// Unleased says that it gives no value as current, although it is still ready if the whole log has no leader.
+	Unleased bool `json:"unleased,omitempty"`
 	// Unready says that phones should not be sent to it. An earlier release never says so.
 	Unready bool `json:"unready,omitempty"`
 	// Strained says that lookups or updates have lately waited long for its processors.
