@@ -35,7 +35,7 @@ import (
 // recovering is one run of the recover command.
 type recovering struct {
 	*app
-	to, archive         string
+	to, archive, backup string
 	copies, heads, lost []string
 	erasures            []string
 	stolen, revive, dry bool
@@ -43,6 +43,8 @@ type recovering struct {
 
 	folder  *deploy.Folder
 	cluster *local.Cluster // nil unless the nodes are on this machine
+
+	unpacked map[string][]recovery.Copy // from the backup, by log
 }
 
 func (a *app) recoverCommand() *cobra.Command {
@@ -62,7 +64,8 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&r.to, "to", "", "the `log` to fill (default the newest)")
-	flags.StringArrayVar(&r.copies, "copy", nil, "`LOG=FOLDER`: a stopped replica's data, or a backup of it; may be repeated (default those under D)")
+	flags.StringVar(&r.backup, "backup", "", "the `place` that \"keyferry backup\" wrote to")
+	flags.StringArrayVar(&r.copies, "copy", nil, "`LOG=FOLDER`: a stopped replica's data, or a snapshot of it; may be repeated (default those under D)")
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
 	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that the command has asked about, and that is to be applied, or \"all\"; may be repeated")
@@ -111,6 +114,11 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	logs, shown := r.folder.Layout().Logs, r.progress("")
 	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.Step
 	job.Trail = r.folder.Trail(job.Operator)
+	release, err := r.unpackBackup(ctx)
+	defer release()
+	if err != nil {
+		return err
+	}
 	if r.cancel {
 		shown.Done()
 		return r.reopen(ctx, job)
@@ -305,8 +313,9 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 		if log.Name == job.Target.Name {
 			break
 		}
-		if named := job.Copies[log.Name]; named != nil {
+		if named := job.Copies[log.Name]; named != nil || r.unpacked[log.Name] != nil {
 			locks = append(locks, lockNamed(named)...)
+			job.Copies[log.Name] = append(named, r.unpacked[log.Name]...)
 			continue
 		}
 		for _, n := range log.Replicas() {

@@ -70,7 +70,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.expectCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
 		{"As the operator", []*cobra.Command{
 			a.statusCommand(), a.dashboardCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
-			a.eraseCommand(), a.erasuresCommand(), a.tokenCommand(),
+			a.eraseCommand(), a.erasuresCommand(), a.backupCommand(), a.tokenCommand(),
 		}},
 		{"As the account service", []*cobra.Command{a.publishCommand(), a.publisherCommand(), a.diffCommand()}},
 		{"Deploying", []*cobra.Command{a.initCommand(), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.lookupServersCommand(), a.witnessCommand(), a.auditorCommand(), a.rotateCommand(), a.fsckCommand(), a.reseedCommand(), a.recoverCommand(), a.noticeCommand(), a.vouchCommand(), a.reserveCommand()}},

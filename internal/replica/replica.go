@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/serve/route"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -123,6 +124,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Leaves.Handle(mux, r.serveLeaves)
 	protocol.ListLabels.Handle(mux, r.serveListLabels)
 	protocol.HashLabels.Handle(mux, r.serveHashLabels)
+	store.ExportCall.Handle(mux, r.serveExport)
 	protocol.ConfirmErasures.Handle(mux, r.serveConfirmErasures)
 }
 

@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/erasures"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Progress is told how far a step has come. Its calls do not overlap.
+type Progress = func(step string, done, total uint64)
+
+// Backup says what to back up, and how.
+type Backup struct {
+	Folder *deploy.Folder // the operator's
+	Net    rpc.Network
+	// Full has everything copied afresh.
+	Full bool
+	// KeepErased is how long after a partition was copied whole it is not copied whole again for the sake of an erasure.
+	KeepErased time.Duration
+	Progress   Progress
+}
+
+// Summary describes a finished backup.
+type Summary struct {
+	Began time.Time    `json:"began"`
+	Logs  []LogSummary `json:"logs"`
+	Bytes int64        `json:"bytes"`
+	// Written is the part of Bytes that the command has just written.
+	Written int64 `json:"written_bytes,omitempty"`
+}
+
+// LogSummary describes one log in a backup.
+type LogSummary struct {
+	Name   string    `json:"log"`
+	Size   kt.Size   `json:"tree_size"`
+	Root   string    `json:"root"`
+	Time   time.Time `json:"time"`
+	Sealed bool      `json:"sealed"`
+	Labels uint64    `json:"labels"`
+	// HoldingErased counts the partitions in which Backup.KeepErased may have left erased values.
+	HoldingErased int `json:"partitions_holding_erased"`
+}
+
+func (m *manifest) summary() *Summary {
+	s := &Summary{Began: time.UnixMilli(int64(m.began)).UTC()}
+	for _, o := range m.objects() {
+		s.Bytes += o.Length
+	}
+	for _, l := range m.logs {
+		described := LogSummary{
+			Name: l.name, Size: l.head.Size(), Root: fmt.Sprintf("%x", l.head.Root), Time: time.UnixMilli(int64(l.head.Timestamp)).UTC(),
+			Sealed: l.head.Final, Labels: l.head.Census().Labels,
+		}
+		for _, p := range l.partitions {
+			if p.holdsErased {
+				described.HoldingErased++
+			}
+		}
+		s.Logs = append(s.Logs, described)
+	}
+	return s
+}
+
+// log returns the copy of a log, or nil. A log that was replaced may have left its name to another.
+func (m *manifest) log(log *layout.Log) *logCopy {
+	if i := slices.IndexFunc(m.logs, func(l logCopy) bool { return bytes.Equal(l.configuration, log.Configuration) }); i >= 0 {
+		return &m.logs[i]
+	}
+	return nil
+}
+
+// To brings the backup in a place up to date. Wherever it fails or is killed, the place holds the last backup or this one, whole.
+func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
+	unlock, err := place.Lock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	r, err := openRun(ctx, place)
+	if errors.Is(err, ErrDamaged) {
+		return nil, fmt.Errorf("%w. Back up to an empty place, and then delete this one", err)
+	} else if err != nil {
+		return nil, err
+	}
+	next := &manifest{began: kt.Timestamp(time.Now().UnixMilli()), first: b.Folder.Layout().Logs[0].ID(), revision: b.Folder.Revision()}
+	if err := next.mayFollow(&r.last); err != nil {
+		return nil, err
+	}
+	if err := r.begin(ctx); err != nil {
+		return nil, err
+	}
+	// An erasure is on record before any log takes it, so the record is read after the logs.
+	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles} {
+		if err := step(ctx, r, next); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.commit(ctx, next); err != nil {
+		return nil, err
+	}
+	summary := next.summary()
+	summary.Written = r.bytes.Load() - r.root.Manifest.Length
+	return summary, nil
+}
+
+var errOtherDirectory = errors.New("that place holds the backup of another directory")
+
+// mayFollow refuses a folder that would drop a log from the backup merely because it does not know that log.
+func (m *manifest) mayFollow(last *manifest) error {
+	switch {
+	case last.first == kt.Hash{}:
+		return nil
+	case m.first != last.first:
+		return errOtherDirectory
+	case m.revision < last.revision:
+		return fmt.Errorf("the operator's folder has revision %d, and the last backup was made from revision %d: use the latest folder", m.revision, last.revision)
+	}
+	return nil
+}
+
+func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
+	cluster := b.Folder.Layout()
+	for _, l := range r.last.logs {
+		known := slices.ContainsFunc(cluster.Logs, func(log *layout.Log) bool { return bytes.Equal(log.Configuration, l.configuration) })
+		if !known && l.head.Census().Labels > 0 {
+			return fmt.Errorf("the last backup has accounts in a log %q that the operator's folder lacks. If you replaced that log, back up to an empty place, and then delete this one", l.name)
+		}
+	}
+	sources, err := chooseHeads(ctx, store.Donors{Host: host.OS{}, Net: b.Net}, cluster)
+	for _, s := range sources {
+		c := &copier{Backup: b, source: s, run: r, began: next.began, last: r.last.log(s.log), sources: sources}
+		copied, err := c.copyLog(ctx)
+		if err != nil {
+			return fmt.Errorf("log %q: %w", s.log.Name, err)
+		}
+		next.logs = append(next.logs, copied)
+	}
+	return err
+}
+
+// copyErasures takes the union of the last backup's record and of those on the nodes that answer, so it never loses one.
+func (b *Backup) copyErasures(ctx context.Context, r *run, next *manifest) error {
+	var had recordList
+	var lost error
+	if r.last.erasures.Name != "" {
+		lost = r.last.erasures.parse(ctx, r.place, &had)
+	}
+	set, cluster := new(erasures.Set), b.Folder.Layout()
+	if err := set.Add(had...); err != nil {
+		return err
+	}
+	answers := erasures.Peers{Host: host.OS{}, Net: b.Net}.Pull(ctx, set, layout.Names(erasures.Keepers(cluster)))
+	switch {
+	case lost != nil && !errors.Is(lost, ErrDamaged):
+		return lost
+	case len(answers) == 0, lost != nil && !answers.Whole(cluster):
+		return cmp.Or[error](ctx.Err(), api.Errorf(api.Unavailable, "too few replicas and witnesses have given the record of erasures"))
+	}
+	content := wire.Append(nil, new(recordList(set.Records())))
+	if next.erasures = r.last.erasures; lost == nil && next.erasures.holds(content) {
+		return nil
+	}
+	var err error
+	next.erasures, err = r.putAndCheck(ctx, content)
+	return err
+}

@@ -1,0 +1,233 @@
+// Package backup copies a running directory to a folder or a bucket, and gives it back as folders that a recovery reads.
+//
+// A place holds one backup. Its root names a manifest, and the manifest names every other object with its SHA-256 hash.
+// Only the root is ever replaced. The README has the format, and says why no step loses the last backup.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strconv"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store/dump"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// format covers the root, the manifest and the chunks.
+	format   = "keyferry backup 1"
+	rootName = "backup.json"
+	lockName = "backup.lock"
+)
+
+// ErrDamaged reports that a place does not hold what a backup wrote to it.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// root is the one object that changes.
+type root struct {
+	Format string `json:"format"`
+	// Run numbers the last backup to have begun. It is in the name of each object that this backup writes.
+	Run uint64 `json:"run"`
+	// Manifest is that of the last backup to have finished, or zero.
+	Manifest object `json:"manifest,omitzero"`
+}
+
+func (r root) encode() []byte {
+	encoded, _ := json.MarshalIndent(r, "", " ") // it holds only plain values
+	return append(encoded, '\n')
+}
+
+// readRoot also returns the root's bytes, which are nil in a place that no backup has begun in.
+func readRoot(ctx context.Context, from Place) (r root, encoded []byte, err error) {
+	switch encoded, err = from.Get(ctx, rootName); {
+	case errors.Is(err, fs.ErrNotExist):
+		return root{Format: format}, nil, nil
+	case err != nil:
+	case json.Unmarshal(encoded, &r) != nil:
+		err = fmt.Errorf("%w: %s is malformed", ErrDamaged, rootName)
+	case r.Format != format:
+		err = fmt.Errorf("%s has the format %q, and this program reads %q", rootName, r.Format, format)
+	}
+	return r, encoded, err
+}
+
+// object names some bytes that never change.
+type object struct {
+	Name   string `json:"name"`
+	Length int64  `json:"length"`
+	SHA256 []byte `json:"sha256"`
+}
+
+func (o *object) Code(c *wire.Codec) {
+	wire.String(c, &o.Name)
+	wire.Uint(c, &o.Length)
+	c.Bytes(&o.SHA256)
+}
+
+func objectName(run, number uint64) string { return fmt.Sprintf("%08d-%08d.kfb", run, number) }
+
+// objectPattern also matches the draft that a Folder leaves if it is killed in Put.
+var objectPattern = regexp.MustCompile(`^(\d{8,})-\d{8,}\.kfb(\.new)?$`)
+
+// runOf returns the run that wrote an object. It reports false for a name that no backup gives.
+func runOf(name string) (uint64, bool) {
+	match := objectPattern.FindStringSubmatch(name)
+	if match == nil {
+		return 0, false
+	}
+	run, err := strconv.ParseUint(match[1], 10, 64)
+	return run, err == nil
+}
+
+func (o object) holds(content []byte) bool {
+	sum := sha256.Sum256(content)
+	return bytes.Equal(sum[:], o.SHA256)
+}
+
+func (o object) read(ctx context.Context, from Place) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	switch content, err := from.Get(ctx, o.Name); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, o.Name)
+	case err != nil:
+		return nil, fmt.Errorf("reading %s: %w", o.Name, err)
+	case !o.holds(content):
+		return nil, fmt.Errorf("%w: %s does not hold what was written", ErrDamaged, o.Name)
+	default:
+		return content, nil
+	}
+}
+
+func (o object) parse(ctx context.Context, from Place, into wire.Message) error {
+	content, err := o.read(ctx, from)
+	if err == nil && wire.Parse(content, into) != nil {
+		err = fmt.Errorf("%w: %s is malformed", ErrDamaged, o.Name)
+	}
+	return err
+}
+
+// manifest describes one finished backup.
+type manifest struct {
+	began    kt.Timestamp // by the clock of the machine that made it
+	first    kt.Hash      // the ID of the directory's first log, which never changes
+	revision uint64       // of the operator's folder
+	logs     []logCopy    // those that had cells, oldest first
+	erasures object       // the record of erasures, as a recordList
+	files    []file       // of the operator's folder, in order of path
+}
+
+func (m *manifest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.began)
+	c.Fixed(m.first[:])
+	wire.Uint(c, &m.revision)
+	wire.Slice(c, &m.logs, (*logCopy).Code)
+	m.erasures.Code(c)
+	wire.Slice(c, &m.files, func(f *file, c *wire.Codec) {
+		wire.String(c, &f.path)
+		f.object.Code(c)
+		c.Require(fs.ValidPath(f.path))
+	})
+}
+
+// objects returns all that the manifest names.
+func (m *manifest) objects() []object {
+	all := []object{m.erasures}
+	for _, l := range m.logs {
+		all = append(all, l.entries.objects()...)
+		for _, p := range l.partitions {
+			all = append(all, p.layers.objects()...)
+		}
+	}
+	for _, f := range m.files {
+		all = append(all, f.object)
+	}
+	return all
+}
+
+type file struct {
+	path   string // with slashes
+	object object
+}
+
+type recordList [][]byte
+
+func (l *recordList) Code(c *wire.Codec) {
+	wire.Slice(c, (*[][]byte)(l), func(record *[]byte, c *wire.Codec) { c.Bytes(record) })
+}
+
+// logCopy is one log as of a signed head.
+type logCopy struct {
+	name          string
+	configuration []byte
+	bits          epoch.Bits
+	head          epoch.Head
+	frontier      []kt.Hash // of the log tree, by which the next backup checks that its head extends this one
+	entries       layers
+	partitions    []partitionCopy
+}
+
+func (l *logCopy) Code(c *wire.Codec) {
+	wire.String(c, &l.name)
+	c.Bytes(&l.configuration)
+	wire.Uint(c, &l.bits)
+	l.head.Code(c)
+	wire.Slice(c, &l.frontier, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
+	l.entries.Code(c)
+	wire.Slice(c, &l.partitions, (*partitionCopy).Code)
+	c.Require(fs.ValidPath(l.name) && l.bits <= epoch.MaxBits && len(l.partitions) == l.bits.All().Len() && len(l.head.States) == len(l.partitions))
+}
+
+// partitionCopy is a whole copy of a partition, and a layer for each later backup that found it changed.
+type partitionCopy struct {
+	layers layers
+	// copied is when the backup that made the whole copy began, and erasures is the sum of those that this copy reflects.
+	copied   kt.Timestamp
+	erasures dump.Sum
+	// holdsErased says that a later backup found other erasures, and left their values in the layers.
+	holdsErased bool
+
+	balance            dump.Sum // of all the layers
+	leaves, valueBytes int64    // likewise
+}
+
+func (p *partitionCopy) Code(c *wire.Codec) {
+	p.layers.Code(c)
+	wire.Uint(c, &p.copied)
+	c.Fixed(p.erasures[:])
+	c.Bool(&p.holdsErased)
+	c.Fixed(p.balance[:])
+	wire.Uint(c, &p.leaves)
+	wire.Uint(c, &p.valueBytes)
+}
+
+// layers has, oldest first, the objects that each backup has added. Each object is a dump.Chunk.
+type layers [][]object
+
+func (l *layers) Code(c *wire.Codec) {
+	wire.Slice(c, (*[][]object)(l), func(layer *[]object, c *wire.Codec) { wire.Slice(c, layer, (*object).Code) })
+}
+
+func (l layers) objects() (all []object) {
+	for _, layer := range l {
+		all = append(all, layer...)
+	}
+	return all
+}
+
+// with returns the layers and one more, unless that is empty. It leaves l as it is.
+func (l layers) with(layer []object) layers {
+	if len(layer) == 0 {
+		return l
+	}
+	return append(l[:len(l):len(l)], layer)
+}

@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
+)
+
+// Place is a flat set of named objects. It is safe for concurrent use.
+type Place interface {
+	// Get fails with fs.ErrNotExist if there is no such object.
+	Get(ctx context.Context, name string) ([]byte, error)
+	// Put returns once the object is durable.
+	Put(ctx context.Context, name string, content []byte) error
+	// Swap atomically and durably replaces an object, if it holds old, or if old is nil and there is none. Otherwise it fails with ErrBusy.
+	// The caller must hold the lock.
+	Swap(ctx context.Context, name string, old, content []byte) error
+	// List returns the length of each object, by name.
+	List(ctx context.Context) (map[string]int64, error)
+	// Remove returns once the objects are gone for good.
+	Remove(ctx context.Context, names ...string) error
+	// Lock keeps other backups out until unlock is called or the process dies. It fails with ErrBusy.
+	Lock(ctx context.Context) (unlock func(), _ error)
+}
+
+// ErrBusy reports that two backups have met.
+var ErrBusy = api.Errorf(api.Unfinished, "another backup is writing to that place")
+
+// Folder is a Place on a file system.
+type Folder string
+
+// Get implements Place.
+func (f Folder) Get(_ context.Context, name string) ([]byte, error) {
+	return fs.ReadFile(os.DirFS(string(f)), name)
+}
+
+// Put implements Place.
+func (f Folder) Put(_ context.Context, name string, content []byte) error {
+	return durable.Replace(host.Dir(f), name, content)
+}
+
+// Swap implements Place. The lock lasts as long as its process, so nothing comes between the comparison and the write.
+func (f Folder) Swap(ctx context.Context, name string, old, content []byte) error {
+	held, err := f.Get(ctx, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if !bytes.Equal(held, old) {
+		return ErrBusy
+	}
+	return f.Put(ctx, name, content)
+}
+
+// List implements Place.
+func (f Folder) List(context.Context) (map[string]int64, error) {
+	entries, err := os.ReadDir(string(f))
+	lengths := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		lengths[entry.Name()] = info.Size()
+	}
+	return lengths, err
+}
+
+// Remove implements Place.
+func (f Folder) Remove(_ context.Context, names ...string) error {
+	for _, name := range names {
+		if err := host.Dir(f).Remove(name); err != nil {
+			return err
+		}
+	}
+	return host.Dir(f).Sync()
+}
+
+// Lock implements Place. It makes the folder if there is none.
+func (f Folder) Lock(context.Context) (unlock func(), _ error) {
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(string(f), lockName))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, ErrBusy
+	}
+	return func() { lock.Close() }, nil
+}

@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+const (
+	// RehearsalDir is the part of the operator's folder that holds the throwaway log while a rehearsal runs.
+	RehearsalDir = ".backup-check"
+	// sampledLabels is how many of each log's labels a phone looks up after a rehearsal.
+	sampledLabels = 32
+)
+
+// Rehearsal is what a rehearsed recovery came to.
+type Rehearsal struct {
+	Copied   uint64 `json:"copied"`
+	Erased   uint64 `json:"erased"` // those of the copied that are marks of erasure
+	LookedUp int    `json:"looked_up"`
+}
+
+// Rehearse recovers from the backup into a throwaway log on this machine, as if every node were lost, and has a phone follow the notice.
+// It cannot reach the live cluster: it calls only through a deployment that has an authority of its own, and no address of a live node.
+func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsal, err error) {
+	dir := filepath.Join(live.Dir, RehearsalDir)
+	lock := flock.New(dir + ".lock")
+	defer lock.Close()
+	if locked, err := lock.TryLock(); !locked {
+		return nil, errors.Join(err, api.Errorf(api.Unfinished, "another check may be running from this folder"))
+	}
+	if err := os.RemoveAll(dir); err != nil { // a rehearsal that was killed has left values there
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	copies, release, err := r.Copies(ctx, live.Layout(), live.Layout().Logs)
+	defer release()
+	namesNoNode := func(path string) bool {
+		return !strings.HasPrefix(path, "config/") && filepath.Base(path) != deploy.PublicFile && path != deploy.AddressesFile
+	}
+	if err := errors.Join(err, r.explain(ctx, r.unpackFiles(ctx, dir, namesNoNode))); err != nil {
+		return nil, err
+	}
+	r.progress("starting a throwaway log", 0, 0)
+	cluster, err := local.UpRehearsal(ctx, dir, live)
+	if err != nil {
+		return nil, fmt.Errorf("starting a throwaway log: %w", err)
+	}
+	defer func() { err = errors.Join(err, cluster.Discard()) }()
+	return r.recoverInto(ctx, cluster.Folder, live, copies)
+}
+
+func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*Rehearsal, error) {
+	shipped, err := deploy.ReadRecovery(live.Dir)
+	if err != nil {
+		return nil, err
+	}
+	logs, operator := throwaway.Layout().Logs, move.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
+	job := &recovery.Recovery{
+		Operator: operator, Target: logs[len(logs)-1], Copies: copies, Shipped: shipped.Notice, Earlier: shipped.Earlier,
+		Unwitnessed: true, Trail: throwaway.TrailOf(live, operator), Erasures: []string{recovery.AllErasures},
+		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
+		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },
+		State:     host.Dir(filepath.Join(throwaway.Dir, deploy.RecoveryDir)), Archive: filepath.Join(throwaway.Dir, deploy.ArchiveDir), Progress: r.progress,
+	}
+	outcome, err := job.Fill(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("a recovery from this backup alone would fail: %w", err)
+	}
+	keys, err := publishNotice(ctx, job, outcome.Notice)
+	if err != nil {
+		return nil, err
+	}
+	labels, err := sample(copies)
+	if err == nil {
+		err = lookUp(ctx, throwaway, keys, labels)
+	}
+	return &Rehearsal{outcome.Copied, outcome.Erased, len(labels)}, err
+}
+
+// publishNotice signs with a key that is drawn here and never stored, so no app accepts the notice.
+func publishNotice(ctx context.Context, job *recovery.Recovery, notice *chain.Notice) (chain.RecoveryKeys, error) {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err == nil {
+		err = notice.Sign(private)
+	}
+	if err == nil {
+		_, err = job.Publish(ctx, notice)
+	}
+	return chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{public}}, err
+}
+
+// sample returns some labels that live in each log.
+func sample(copies map[string][]recovery.Copy) (labels [][]byte, _ error) {
+	for _, copied := range copies {
+		v, err := store.OpenSurvivor(host.OS{}, copied[0].Disk, runtime.GOMAXPROCS(0))
+		if err != nil {
+			return nil, err
+		}
+		enough := len(labels) + sampledLabels
+		for p := v.Range().First; p < v.Range().End && len(labels) < enough && err == nil; p++ {
+			err = v.Scan(p, v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
+				if len(labels) < enough && !chain.IsReserved(label) && !record.Tombstoned() {
+					labels = append(labels, slices.Clone(label))
+				}
+			})
+		}
+		if err := errors.Join(err, v.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return labels, nil
+}
+
+// lookUp acts as a new phone, which knows only the first log and the recovery keys.
+func lookUp(ctx context.Context, throwaway *deploy.Folder, keys chain.RecoveryKeys, labels [][]byte) error {
+	options := throwaway.ClientOptions()
+	options.RecoveryKeys, options.Archive = keys, archive.FS(os.DirFS(filepath.Join(throwaway.Dir, deploy.ArchiveDir)))
+	phone, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	for _, label := range labels {
+		if found, err := phone.Lookup(ctx, label); err != nil {
+			return fmt.Errorf("a phone could not use the recovered log: %w", err)
+		} else if !found.Found && !found.Erased {
+			return errors.New("the recovered log lacks an account that the backup has")
+		}
+	}
+	return nil
+}

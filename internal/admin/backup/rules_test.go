@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/dump"
+	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+func TestGarbageIsOnlyWhatEarlierRunsLeft(t *testing.T) {
+	want := []string{objectName(1, 2), objectName(2, 1) + ".new"}
+	listed := map[string]int64{}
+	for _, name := range append([]string{objectName(1, 1), objectName(3, 1), objectName(4, 1), rootName, lockName, "notes.txt", "1-2.kfb"}, want...) {
+		listed[name] = 1
+	}
+	if got := garbage(listed, 3, []object{{Name: objectName(1, 1)}}); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestErasedValuesAreKeptNoLongerThanAllowed(t *testing.T) {
+	for _, c := range []struct {
+		holds bool
+		now   kt.Timestamp
+		keep  time.Duration
+		want  bool
+	}{
+		{false, 9000, 0, false}, {true, 5000, 0, true}, {true, 5999, time.Second, false}, {true, 6000, time.Second, true}, {true, 4999, time.Hour, true},
+	} {
+		if got := (&partitionCopy{copied: 5000, holdsErased: c.holds}).mustGo(c.now, c.keep); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestNoKeyIsBackedUp(t *testing.T) {
+	for name, want := range map[string]bool{
+		"recovery/public.json": true, "recovery/new.notice": true, "erasures/.notes/1.note": true, "archive/notice": true,
+		"recovery/local-1.key": false, "recovery/ada": false, "erasures/ada/erasures.key": false,
+	} {
+		if isBackedUp(name) != want {
+			t.Errorf("%s: want %v", name, want)
+		}
+	}
+}
+
+func TestOnlyTheLatestFolderOfTheSameDirectoryContinuesABackup(t *testing.T) {
+	last := &manifest{first: kt.Hash{1}, revision: 5}
+	for next, want := range map[*manifest]bool{last: true, {first: kt.Hash{1}, revision: 4}: false, {first: kt.Hash{2}, revision: 6}: false} {
+		if err := next.mayFollow(last); (err == nil) != want {
+			t.Errorf("revision %d: %v", next.revision, err)
+		}
+	}
+}
+
+func TestATombstoneNeedsItsCopyInTheBackup(t *testing.T) {
+	next := &source{log: &layout.Log{Name: "new"}, head: &epoch.Head{Header: epoch.Header{Position: 9}}}
+	for copiedBy, refused := range map[kt.Size]bool{10: false, 11: true} {
+		value := chain.Value{Kind: chain.KindTombstone, Tombstone: chain.Tombstone{Successor: next.log.ID(), CopiedBy: copiedBy}}.Encode()
+		label := record.Whole{Summary: record.Summary{Tombstoned: true}, Versions: []record.Version{{Value: value}}}
+		if err := (&copier{sources: []*source{next}}).checkTombstones(&dump.Chunk{Labels: []record.Part{{Whole: label}}}); api.Is(err, api.Behind) != refused {
+			t.Errorf("copied by size %d: %v", copiedBy, err)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store/dump"
+)
+
+// run is one backup's use of a place. Nothing else writes to a place, or removes anything from it.
+type run struct {
+	place   Place
+	root    root
+	encoded []byte           // the root, as the place has it
+	last    manifest         // of the backup that the root names, or zero
+	present map[string]int64 // the length of each object, when the run began
+
+	objects atomic.Uint64 // that it has written
+	bytes   atomic.Int64
+}
+
+// openRun reads the last backup, and changes nothing. The caller holds the place's lock.
+func openRun(ctx context.Context, place Place) (_ *run, err error) {
+	r := &run{place: place}
+	if r.present, err = place.List(ctx); err != nil {
+		return nil, err
+	}
+	if r.root, r.encoded, err = readRoot(ctx, place); err != nil {
+		return nil, err
+	}
+	for name := range r.present { // a run takes its number before it writes, so the root is lost or was put back
+		if wrote, ours := runOf(name); ours && wrote > r.root.Run {
+			return nil, fmt.Errorf("%w: %s is missing, or older than %s", ErrDamaged, rootName, name)
+		}
+	}
+	if r.root.Manifest.Name != "" {
+		err = r.root.Manifest.parse(ctx, place, &r.last)
+	}
+	return r, err
+}
+
+// begin takes the next number, after which no earlier run can commit. It removes what killed runs have left.
+func (r *run) begin(ctx context.Context) error {
+	return r.advance(ctx, root{format, r.root.Run + 1, r.root.Manifest}, &r.last)
+}
+
+// commit makes a manifest the place's backup, and then removes what only the last one needed.
+func (r *run) commit(ctx context.Context, m *manifest) error {
+	written, err := r.putAndCheck(ctx, wire.Append(nil, m))
+	if err != nil {
+		return err
+	}
+	return r.advance(ctx, root{format, r.root.Run, written}, m)
+}
+
+// advance replaces the root, and only if that succeeds removes the garbage. The manifest is the one that the new root names.
+func (r *run) advance(ctx context.Context, next root, m *manifest) error {
+	if err := r.place.Swap(ctx, rootName, r.encoded, next.encode()); err != nil {
+		return err
+	}
+	r.root, r.encoded = next, next.encode()
+	listed, err := r.place.List(ctx)
+	if err == nil {
+		err = r.place.Remove(ctx, garbage(listed, next.Run, append(m.objects(), next.Manifest))...)
+	}
+	if err != nil {
+		return fmt.Errorf("removing what earlier backups left, which may hold erased values: %w", err)
+	}
+	return nil
+}
+
+// garbage returns the objects of earlier runs that are not needed. A later manifest names only what the current one
+// does, and what later runs write. So garbage stays garbage, however long its removal is delayed.
+func garbage(listed map[string]int64, run uint64, needed []object) (names []string) {
+	keep := make(map[string]bool, len(needed))
+	for _, o := range needed {
+		keep[o.Name] = true
+	}
+	for name := range listed {
+		if wrote, ours := runOf(name); ours && wrote < run && !keep[name] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// has reports whether the place had some objects of the last backup, at their full lengths.
+func (r *run) has(objects ...object) bool {
+	return !slices.ContainsFunc(objects, func(o object) bool { length, listed := r.present[o.Name]; return !listed || length != o.Length })
+}
+
+// putAndCheck writes an object, and reads it back.
+func (r *run) putAndCheck(ctx context.Context, content []byte) (object, error) {
+	sum := sha256.Sum256(content)
+	o := object{objectName(r.root.Run, r.objects.Add(1)), int64(len(content)), sum[:]}
+	if err := r.place.Put(ctx, o.Name, content); err != nil {
+		return o, fmt.Errorf("writing %s: %w", o.Name, err)
+	}
+	r.bytes.Add(o.Length)
+	_, err := o.read(ctx, r.place)
+	return o, err
+}
+
+// chunkBytes is the length at which a layer's object takes no further page.
+const chunkBytes = 2 << 20
+
+// layerWriter gathers pages into the objects of one layer.
+type layerWriter struct {
+	run     *run
+	pending dump.Chunk
+	bytes   int
+	written []object
+}
+
+func (w *layerWriter) add(ctx context.Context, page *dump.Chunk) error {
+	w.pending.Append(page)
+	if w.bytes += len(wire.Append(nil, page)); w.bytes < chunkBytes {
+		return nil
+	}
+	return w.flush(ctx)
+}
+
+func (w *layerWriter) flush(ctx context.Context) error {
+	if w.pending.IsEmpty() {
+		return nil
+	}
+	o, err := w.run.putAndCheck(ctx, wire.Append(nil, &w.pending))
+	w.pending, w.bytes, w.written = dump.Chunk{}, 0, append(w.written, o)
+	return err
+}

@@ -1,0 +1,194 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/dump"
+	"keyferry.example/keyferry/kt"
+)
+
+// Reader reads the backup that a place held when it was opened. It takes no lock, and writes nothing there.
+type Reader struct {
+	place    Place
+	root     root
+	manifest manifest
+	progress Progress
+}
+
+// Open reads a backup's manifest.
+func Open(ctx context.Context, place Place, progress Progress) (_ *Reader, err error) {
+	r := &Reader{place: place, progress: progress}
+	if r.root, _, err = readRoot(ctx, place); err != nil {
+		return nil, err
+	} else if r.root.Manifest.Name == "" {
+		return nil, fmt.Errorf("that place holds no finished backup: %s is missing, or names none", rootName)
+	}
+	return r, r.explain(ctx, r.root.Manifest.parse(ctx, place, &r.manifest))
+}
+
+// Summary describes the backup.
+func (r *Reader) Summary() *Summary { return r.manifest.summary() }
+
+// explain keeps an object that a later backup has removed from passing for damage.
+func (r *Reader) explain(ctx context.Context, failure error) error {
+	if errors.Is(failure, ErrDamaged) {
+		if now, _, err := readRoot(ctx, r.place); err == nil && now.Manifest.Name != r.root.Manifest.Name {
+			return api.Errorf(api.Unfinished, "a later backup has replaced the one that was being read: run this again")
+		}
+	}
+	return failure
+}
+
+// Unpack writes the operator's files to dir/operator, and each log to dir/logs/NAME as the data of a replica with every partition.
+func (r *Reader) Unpack(ctx context.Context, dir string) error {
+	err := r.unpackFiles(ctx, filepath.Join(dir, "operator"), func(string) bool { return true })
+	for i := range r.manifest.logs {
+		folder := filepath.Join(dir, "logs", r.manifest.logs[i].name)
+		if err := os.MkdirAll(folder, 0o700); err != nil {
+			return err
+		}
+		err = errors.Join(err, r.unpackLog(ctx, &r.manifest.logs[i], host.Dir(folder)))
+	}
+	return r.explain(ctx, err)
+}
+
+// Copies unpacks those of some logs that the backup has, to temporary files that outlast neither release nor the process.
+// The caller must call release, even after an error.
+func (r *Reader) Copies(ctx context.Context, cluster *layout.Cluster, logs []*layout.Log) (copies map[string][]recovery.Copy, release func(), err error) {
+	var scratches []*host.Scratch
+	release = func() {
+		for _, s := range scratches {
+			s.Close()
+		}
+	}
+	if cluster.Logs[0].ID() != r.manifest.first {
+		return nil, release, errOtherDirectory
+	}
+	copies = map[string][]recovery.Copy{}
+	for _, log := range logs {
+		if l := r.manifest.log(log); l != nil {
+			disk := host.NewScratch()
+			scratches, copies[log.Name] = append(scratches, disk), []recovery.Copy{{Name: "the backup", Disk: disk}}
+			err = errors.Join(err, r.unpackLog(ctx, l, disk))
+		}
+	}
+	return copies, release, r.explain(ctx, err)
+}
+
+func (r *Reader) unpackFiles(ctx context.Context, dir string, wanted func(path string) bool) (damage error) {
+	for _, f := range r.manifest.files {
+		content, err := f.object.read(ctx, r.place)
+		if err == nil && wanted(f.path) {
+			err = deploy.Save(filepath.Join(dir, filepath.FromSlash(f.path)), content)
+		}
+		if errors.Is(err, ErrDamaged) {
+			damage = errors.Join(damage, fmt.Errorf("the file %s: %w", f.path, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return damage
+}
+
+// unpackLog makes a store on an empty disk. It names every damaged part, and then leaves no store.
+func (r *Reader) unpackLog(ctx context.Context, l *logCopy, disk host.Disk) error {
+	// Erasures and publications may be later than the head. No signature covers them, but a partition's digest does.
+	// So the store's head takes the digests of the new files.
+	head := l.head
+	head.States = slices.Clone(head.States)
+	balances, damage := make([]dump.Sum, len(l.partitions)), make([]error, len(l.partitions))
+	err := eachPartition(ctx, l, "unpacking", r.progress, func(ctx context.Context, p epoch.Partition) (err error) {
+		if head.States[p], balances[p], err = unpackPartition(ctx, r.place, l, p, disk); errors.Is(err, ErrDamaged) {
+			damage[p], err = fmt.Errorf("log %q, partition %d: %w", l.name, p, err), nil
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("log %q: %w", l.name, err)
+	}
+	if err := r.unpackEntries(ctx, l, disk); err != nil {
+		damage = append(damage, fmt.Errorf("log %q, its entries: %w", l.name, err))
+	}
+	var records recordList
+	if err := r.manifest.erasures.parse(ctx, r.place, &records); err != nil {
+		damage = append(damage, fmt.Errorf("log %q, the record of erasures: %w", l.name, err))
+	}
+	if err := errors.Join(damage...); err != nil {
+		return err
+	}
+	var balance dump.Sum
+	for _, b := range balances {
+		balance.Merge(b)
+	}
+	if balance != (dump.Sum{}) {
+		return fmt.Errorf("log %q: %w: its values are not those of its leaves", l.name, ErrDamaged)
+	}
+	if err := erasures.AddToFolder(disk, records); err != nil {
+		return err
+	}
+	return store.FinishBuild(disk, store.Config{Bits: l.bits, Range: l.bits.All()}, &head)
+}
+
+func (r *Reader) unpackEntries(ctx context.Context, l *logCopy, disk host.Disk) error {
+	tree, err := store.NewLogBuilder(disk)
+	if err != nil {
+		return err
+	}
+	for _, o := range l.entries.objects() {
+		var chunk dump.Chunk
+		err := o.parse(ctx, r.place, &chunk)
+		for i := 0; i < len(chunk.Entries) && err == nil; i++ {
+			err = tree.Append(chunk.Entries[i])
+		}
+		if err != nil {
+			return errors.Join(err, tree.Abort())
+		}
+	}
+	if config, err := kt.ParseConfiguration(l.configuration); err != nil || config.VerifyHead(l.head.Signed()) != nil || tree.Root() != l.head.Root {
+		return errors.Join(fmt.Errorf("%w: they do not add up to a signed head", ErrDamaged), tree.Abort())
+	}
+	_, err = tree.Finish()
+	return err
+}
+
+// unpackPartition writes a partition's files from its layers, and checks them against the head.
+func unpackPartition(ctx context.Context, from Place, l *logCopy, p epoch.Partition, disk host.Disk) (_ epoch.State, balance dump.Sum, _ error) {
+	held, want := &l.partitions[p], l.head.States[p]
+	if len(held.layers) == 0 && want == (epoch.State{}) { // an empty partition has no files
+		return want, balance, nil
+	}
+	var merged dump.Layers
+	for _, rest := range held.layers {
+		merged = append(merged, &dump.Layer{Next: func() (*dump.Chunk, error) {
+			if len(rest) == 0 {
+				return nil, nil
+			}
+			chunk := new(dump.Chunk)
+			err := rest[0].parse(ctx, from, chunk)
+			rest = rest[1:]
+			balance.Merge(chunk.Balance())
+			return chunk, err
+		}})
+	}
+	state, err := store.WritePartition(disk, l.bits, p, store.PartitionSource{
+		Size: l.head.Size(), Leaves: int(held.leaves), Labels: int(want.Census.Labels), Versions: int(want.Census.Versions), ValueBytes: held.valueBytes,
+		NextLeaf: merged.NextLeaf, NextLabel: merged.NextLabel,
+	})
+	if err == nil && (state.Root != want.Root || state.Census != want.Census || l.head.Final && state != want) {
+		err = fmt.Errorf("%w: its leaves and labels do not add up to the head", ErrDamaged)
+	}
+	return state, balance, err
+}

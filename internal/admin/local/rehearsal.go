@@ -1,0 +1,54 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+)
+
+// rehearsalPeriod is short, since each step of a recovery waits for a head.
+const rehearsalPeriod = 100 * time.Millisecond
+
+// UpRehearsal starts one sequencer and one replica, of a throwaway log that a live deployment's logs could be recovered to.
+// They end with this process. See deploy.InitRehearsal.
+func UpRehearsal(ctx context.Context, dir string, live *deploy.Folder) (*Cluster, error) {
+	logs := live.Layout().Logs
+	log := Shape{Sequencers: 1, Cells: 1, Unwitnessed: true, Period: rehearsalPeriod}.log(len(logs))
+	for live.Layout().Log(log.Name) != nil {
+		log.Name += "x"
+	}
+	for i, l := range logs { // a phone follows no log whose bounds are looser than those that it knows
+		config := l.Config()
+		if log.PartitionBits = max(log.PartitionBits, l.PartitionBits); i == len(logs)-1 {
+			log.Window, log.MaxAhead, log.MaxBehind = deploy.Duration(config.Window), deploy.Duration(config.MaxAhead), deploy.Duration(config.MaxBehind)
+			log.Period = min(log.Period, deploy.Duration(l.Period))
+		}
+	}
+	spec := &deploy.Spec{Logs: []*deploy.LogSpec{log}}
+	c, err := found(dir, Shape{Cluster: spec}, func(dir string, spec *deploy.Spec, _ deploy.Options) error {
+		return deploy.InitRehearsal(dir, spec, live)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err = os.MkdirAll(filepath.Join(dir, deploy.RecoveryDir), 0o700); err == nil {
+		err = c.Start(ctx)
+	}
+	if err == nil {
+		err = c.awaitLogs(ctx, true)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Discard())
+	}
+	return c, nil
+}
+
+// Discard kills the nodes of a cluster whose data is no longer wanted, and closes it.
+func (c *Cluster) Discard() error {
+	defer c.Close()
+	return c.each(c.names(), c.Kill)
+}

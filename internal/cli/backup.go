@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/admin/backup"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+func (a *app) backupCommand() *cobra.Command {
+	var to string
+	job := new(backup.Backup)
+	cmd := &cobra.Command{
+		Use: "backup --dir D --to PLACE", Short: "Copy the running cluster to a folder, for a recovery", Args: cobra.NoArgs,
+		Long: `Copy every log as of a signed head, with the record of erasures and the operator's files. No secret is copied.
+
+A place holds one backup, and each run adds what has changed. A run that is killed leaves the last backup whole.
+Values that were erased before a run began are gone from the place once it has succeeded.`,
+		RunE: a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
+			if job.KeepErased < 0 {
+				return usagef("--keep-erased cannot be negative")
+			}
+			place, err := openPlace(to)
+			if err != nil {
+				return err
+			}
+			shown := a.progress("")
+			job.Folder, job.Net, job.Progress = f, f.Net(), shown.Step
+			summary, err := job.To(ctx, place)
+			if shown.Done(); errors.Is(err, backup.ErrOtherHistory) {
+				return misbehaviour{err}
+			} else if err != nil {
+				return err
+			}
+			return a.print(summary, "%sThis run wrote %.1f MB of the backup's %.1f MB.", describeBackup(summary), float64(summary.Written)/1e6, float64(summary.Bytes)/1e6)
+		}),
+	}
+	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder")
+	cmd.Flags().BoolVar(&job.Full, "full", false, "copy everything afresh, as after a check that found damage")
+	cmd.Flags().DurationVar(&job.KeepErased, "keep-erased", 0, "let erased values stay in the backup this much longer, so that fewer partitions are copied afresh")
+	cobra.CheckErr(cmd.MarkFlagRequired("to"))
+	// The flag is not inherited, since unpacking is for when the folder is lost.
+	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`, made by up or init")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.AddCommand(a.backupCheckCommand(), a.backupUnpackCommand())
+	return cmd
+}
+
+func (a *app) backupCheckCommand() *cobra.Command {
+	return a.dirFlag(&cobra.Command{
+		Use: "check --dir D PLACE", Short: "Rehearse a recovery from a backup, without calling the cluster", Args: cobra.ExactArgs(1),
+		Long: `Verify every byte of a backup, recover from it into a throwaway log on this machine, sign the notice with a
+throwaway recovery key, and look accounts up as a phone that follows it. No node of the live cluster is called.
+
+The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.RehearsalDir + ` until the command ends.`,
+		// This does not go through app.with, which calls the live nodes.
+		RunE: func(cmd *cobra.Command, args []string) error {
+			f, err := deploy.Open(a.dir)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			if err := operatorsFolder(cmd.Context(), f); err != nil {
+				return err
+			}
+			var outcome *backup.Rehearsal
+			summary, err := a.readBackup(cmd.Context(), args[0], func(r *backup.Reader) (err error) {
+				outcome, err = r.Rehearse(cmd.Context(), f)
+				return err
+			})
+			if errors.Is(err, backup.ErrDamaged) {
+				return fmt.Errorf("%w\nWhile the cluster runs, replace it with `keyferry backup --full`", err)
+			} else if err != nil {
+				return err
+			}
+			return a.print(struct {
+				*backup.Summary
+				*backup.Rehearsal
+			}{summary, outcome}, "%sA throwaway log took over from it: %d labels copied (%d as erased), and %d looked up by a phone that followed the notice.",
+				describeBackup(summary), outcome.Copied, outcome.Erased, outcome.LookedUp)
+		},
+	})
+}
+
+func (a *app) backupUnpackCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "unpack PLACE FOLDER", Short: "Write out a backup's logs as replicas' data, and the operator's files", Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if held, err := os.ReadDir(args[1]); len(held) > 0 || args[1] == "" {
+				return usagef("unpack into a folder that is new or empty")
+			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			summary, err := a.readBackup(cmd.Context(), args[0], func(r *backup.Reader) error { return r.Unpack(cmd.Context(), args[1]) })
+			if err != nil {
+				return err
+			}
+			return a.print(summary, "%sThe logs are in %s/logs, and the operator's files in %[2]s/operator. No erasure reaches them there.", describeBackup(summary), args[1])
+		},
+	}
+}
+
+func openPlace(name string) (backup.Place, error) {
+	if name == "" || strings.Contains(name, "://") {
+		return nil, usagef("a backup's place is a folder")
+	}
+	return backup.Folder(name), nil
+}
+
+func (a *app) readBackup(ctx context.Context, name string, use func(*backup.Reader) error) (*backup.Summary, error) {
+	place, err := openPlace(name)
+	if err != nil {
+		return nil, err
+	}
+	shown := a.progress("")
+	defer shown.Done()
+	r, err := backup.Open(ctx, place, shown.Step)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return r.Summary(), use(r)
+}
+
+func describeBackup(s *backup.Summary) string {
+	out := new(strings.Builder)
+	for _, l := range s.Logs {
+		fmt.Fprintf(out, "The backup has the %s log as of %s, with %d labels, at head %d:%s.\n", l.Name, l.Time.Format(time.RFC3339), l.Labels, l.Size, l.Root)
+		if l.HoldingErased > 0 {
+			fmt.Fprintf(out, "  Erased values may remain in %d of its partitions, as --keep-erased allows.\n", l.HoldingErased)
+		}
+	}
+	return out.String()
+}
+
+// unpackBackup readies the copies that --backup gives, before anything is stopped. The caller must call release, even after an error.
+func (r *recovering) unpackBackup(ctx context.Context) (release func(), err error) {
+	release = func() {}
+	if r.backup == "" || r.cancel {
+		return release, nil
+	}
+	var logs []*layout.Log
+	for _, log := range r.folder.Layout().Logs {
+		if log.Name == r.to {
+			break
+		} else if !slices.Contains(r.lost, log.Name) {
+			logs = append(logs, log)
+		}
+	}
+	_, err = r.readBackup(ctx, r.backup, func(from *backup.Reader) (err error) {
+		r.unpacked, release, err = from.Copies(ctx, r.folder.Layout(), logs)
+		return err
+	})
+	return release, err
+}
