@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"

@@ -330,8 +330,7 @@ func damageEachObject(r *rig, place Folder) {
 	for i, o := range objects {
 		content, err := o.read(ctx, place)
 		r.must(err)
-		content[len(content)/2] ^= 1
-		if r.must(place.Put(ctx, o.Name, content)); i%2 == 0 {
+		if r.must(place.Put(ctx, o.Name, make([]byte, max(len(content), 1)))); i%2 == 0 {
 			r.must(place.Remove(ctx, o.Name))
 		}
 	}

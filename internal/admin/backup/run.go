@@ -73,7 +73,7 @@ func (r *run) advance(ctx context.Context, next root, m *manifest) error {
 	return nil
 }
 
-// garbage returns the objects of earlier runs that are not needed. A later manifest names only what the current one
+// garbage returns the objects of a run, and of earlier ones, that are not needed. A later manifest names only what the current one
 // does, and what later runs write. So garbage stays garbage, however long its removal is delayed.
 func garbage(listed map[string]int64, run uint64, needed []object) (names []string) {
 	keep := make(map[string]bool, len(needed))
@@ -81,7 +81,7 @@ func garbage(listed map[string]int64, run uint64, needed []object) (names []stri
 		keep[o.Name] = true
 	}
 	for name := range listed {
-		if wrote, ours := runOf(name); ours && wrote < run && !keep[name] {
+		if wrote, ours := runOf(name); ours && wrote <= run && !keep[name] {
 			names = append(names, name)
 		}
 	}

@@ -55,20 +55,28 @@ func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Clust
 	return sources, nil
 }
 
-// chooseHead takes the latest signed head that any of a log's replicas has.
+// chooseHead takes the latest signed head that any of a log's replicas has. It waits a while for most voters, since a few may be far behind.
 func chooseHead(ctx context.Context, donors store.Donors, log *layout.Log) (*source, error) {
-	return retry.Do(ctx, donors.Host, retry.Policy{Pause: retryPause, Patience: pageLimit}, func(int) (*source, error) {
-		s := &source{donors: donors, log: log, holders: donors.Holders(ctx, donorsOf(log))}
+	voters := layout.Names(layout.ReplicasOf(log.VotingCells()))
+	s, err := retry.Do(ctx, donors.Host, retry.Policy{Pause: retryPause, Patience: patience}, func(int) (*source, error) {
+		s, heard := &source{donors: donors, log: log, holders: donors.Holders(ctx, donorsOf(log))}, 0
 		for _, h := range s.holders {
 			if (s.head == nil || h.Head.Size() > s.head.Size()) && len(h.Head.States) == log.PartitionBits.All().Len() && log.Config().VerifyHead(h.Head.Signed()) == nil {
 				s.head = h.Head
 			}
+			if slices.Contains(voters, h.Name) {
+				heard++
+			}
 		}
-		if s.head == nil {
-			return nil, api.Errorf(api.Unavailable, "no replica of log %q answers with a signed head", log.Name)
+		if s.head == nil || 2*heard <= len(voters) {
+			return s, api.Errorf(api.Unavailable, "the replicas of log %q do not answer with a signed head", log.Name)
 		}
 		return s, nil
 	})
+	if s.head == nil {
+		return nil, err
+	}
+	return s, ctx.Err()
 }
 
 // donorsOf lists a log's replicas a cell at a time, followers first. So a backup reads from one cell, which no majority of voters needs.
