@@ -323,7 +323,7 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 			if empty, err := store.IsEmpty(host.Dir(data)); empty && err == nil || errors.Is(err, fs.ErrNotExist) {
 				continue
 			}
-			lock, err := node.Lock(data)
+			lock, err := node.LockStore(data)
 			if err == nil {
 				locks = append(locks, lock)
 			}
