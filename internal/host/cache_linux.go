@@ -42,13 +42,17 @@ func PreferHugePages(start unsafe.Pointer, length int64) {
 }
 
 // Prefetch advises the system to start reading part of a mapped file, and does not wait for it.
-// The caller keeps its processor, or it would queue for one again after each of thousands of calls.
+// For a short part the caller keeps its processor, or it would queue for one again after each of thousands of calls.
+// A long part may fill the disk's queue, so other tasks can run meanwhile.
 func Prefetch(mapped []byte) {
 	const most = 128 << 10 // Linux ignores what is beyond a disk's readahead, and this is the usual one
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
-	end := start + uintptr(len(mapped))
+	end, call := start+uintptr(len(mapped)), unix.RawSyscall
+	if len(mapped) > 8*most {
+		call = unix.Syscall
+	}
 	for from := start &^ uintptr(os.Getpagesize()-1); start < end && from < end; from += most {
-		_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, from, min(end-from, most), unix.MADV_WILLNEED) // only advice
+		_, _, _ = call(unix.SYS_MADVISE, from, min(end-from, most), unix.MADV_WILLNEED) // only advice
 	}
 }
 

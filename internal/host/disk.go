@@ -29,6 +29,7 @@ type File interface {
 	Sync() error
 	// Map returns a read-only view of the file's first length bytes, valid until Close.
 	// It may reach past the end of the file; those bytes can be read once they are written.
+	// A fault reads one page, where some disks would read megabytes around it. ExpectAll changes that.
 	Map(length int) ([]byte, error)
 	// Evict advises the system to drop synced bytes from its cache. The length must be positive.
 	Evict(offset, length int64)

@@ -136,6 +136,7 @@ func (f *osFile) Map(length int) ([]byte, error) {
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
+	_ = unix.Madvise(view, unix.MADV_RANDOM) // only advice
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.views = append(f.views, view)
@@ -153,6 +154,5 @@ func (f *osFile) Close() error {
 	return err
 }
 
-// ExpectRandom advises the system that a whole view is read here and there. A fault then reads one page, where
-// some disks would read megabytes around it.
-func ExpectRandom(view []byte) { _ = unix.Madvise(view, unix.MADV_RANDOM) } // only advice
+// ExpectAll advises the system that all of a view will be read, so that it reads around each fault.
+func ExpectAll(view []byte) { _ = unix.Madvise(view, unix.MADV_NORMAL) } // only advice

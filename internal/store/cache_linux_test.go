@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +14,11 @@ import (
 
 // uncached opens a partition of an 18-month log, with none of its pages cached but those that opening it reads.
 func uncached(t testing.TB, w *workload, versions int) *content {
+	return openIn(t, evicted(t, w, versions), 1)
+}
+
+// evicted writes such a partition, and takes its files out of the cache.
+func evicted(t testing.TB, w *workload, versions int) host.Dir {
 	disk := host.Dir(t.TempDir())
 	must(t, second(WritePartition(disk, benchBits, 0, sourceOf(benchSize, w.past(versions)))))
 	names, err := disk.List()
@@ -23,7 +29,7 @@ func uncached(t testing.TB, w *workload, versions int) *content {
 		file.Evict(0, 1<<32)
 		must(t, file.Close())
 	}
-	return openIn(t, disk, 1)
+	return disk
 }
 
 // BenchmarkColdApply applies epochs of a move to a partition whose files are not cached.
@@ -35,6 +41,37 @@ func BenchmarkColdApply(b *testing.B) {
 			yield(entry, w.moveEpoch(benchSize, entry))
 		}
 	})})
+}
+
+// cachedPages returns how many of the first pages of a file are in the cache.
+func cachedPages(t testing.TB, disk host.Disk, name string, pages int) (cached int) {
+	file, err := disk.Open(name)
+	must(t, err)
+	defer file.Close()
+	view, err := file.Map(pages * os.Getpagesize())
+	must(t, err)
+	states := make([]byte, pages)
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&view[0])), uintptr(len(view)), uintptr(unsafe.Pointer(&states[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	for _, state := range states {
+		cached += int(state & 1)
+	}
+	return cached
+}
+
+// A replica cannot know how much of the cache other processes leave it. If that is too little,
+// reading around each fault evicts more than it saves.
+func TestAReplicaNeverReadsAroundAFault(t *testing.T) {
+	const versions, leaves = 5000, "tree-0000.0.hot"
+	w := newWorkload()
+	disk, pages := evicted(t, w, versions), versions*64/os.Getpagesize()
+	before := cachedPages(t, disk, leaves, pages)
+	s := serving(openIn(t, disk, 1<<40), benchSize)
+	must(t, s.Paths(&kt.SearchKey{0, 100}, []kt.Position{benchSize.Last()}, make([]kt.Path, 1)))
+	if read := cachedPages(t, disk, leaves, pages) - before; read > 12 {
+		t.Errorf("opening the partition and reading one key brought %d pages of leaves into the cache", read)
+	}
 }
 
 // faults returns how many page faults the process has had that read the disk.

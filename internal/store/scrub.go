@@ -21,7 +21,31 @@ const (
 	scrubBurst = 2 * time.Millisecond
 )
 
+// warmRest is the pause after each stretch that warms the cache, which makes 200 MB a second.
+const warmRest = 10 * time.Millisecond
+
+// warm has the disk read what lookups and writes need, if the cache is thought to have room. Faults would bring it a page at a time.
+func (s *Store) warm(ctx context.Context) error {
+	unrested := 0
+	for _, c := range s.holding.Load().attached {
+		err := c.tree.Warm(func(bytes int) error {
+			if unrested += bytes; unrested < checked.Stretch {
+				return nil
+			}
+			unrested = 0
+			return host.Sleep(ctx, s.host, warmRest)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *Store) keepScrubbing(ctx context.Context) error {
+	if err := s.warm(ctx); err != nil {
+		return err
+	}
 	for {
 		if err := host.Sleep(ctx, s.host, scrubRest); err != nil {
 			return err

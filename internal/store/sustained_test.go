@@ -63,8 +63,8 @@ func buildPast(disk host.Disk, p epoch.Partition, w *workload) (epoch.State, err
 	return WritePartition(disk, benchBits, p, sourceOf(w.size, w.past(benchVersions())))
 }
 
-func newSustainedLoad(b *testing.B, disk host.Disk) *sustainedLoad {
-	n, size := *benchPartitions, benchsize.Of(benchSize, 1<<16)
+func newSustainedLoad(b *testing.B, disk host.Disk, size kt.Size) *sustainedLoad {
+	n, size := *benchPartitions, benchsize.Of(size, 1<<16)
 	r := &sustainedLoad{
 		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2},
 		loads:  make([]*workload, n),
@@ -119,7 +119,7 @@ func milliseconds(times []time.Duration, quantile float64) float64 {
 // BenchmarkReplica takes an open store through a whole move, sped up, while it sweeps and is read.
 func BenchmarkReplica(b *testing.B) {
 	disk := meter{host.Dir(b.TempDir()), new(atomic.Int64)}
-	r := newSustainedLoad(b, disk)
+	r := newSustainedLoad(b, disk, benchSize)
 	s, err := Open(host.OS{}, disk, r.config)
 	must(b, err)
 	disk.written.Store(0)

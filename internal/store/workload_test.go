@@ -50,6 +50,7 @@ type benchLabel struct {
 	hash    epoch.LabelHash
 	count   kt.Version
 	written kt.Size
+	name    []byte // unless it is named after its index
 }
 
 func newWorkload() *workload {
@@ -83,6 +84,9 @@ func (w *workload) add(s *epoch.Slice, i int, entry kt.Position) {
 	w.fill(leaf.Key[:])
 	w.rand.Read(w.filler[:])
 	label, value := fmt.Appendf(nil, "account-%012d", i), slices.Clone(w.filler[:])
+	if l.name != nil {
+		label = l.name
+	}
 	leaf.Commitment = kt.Commit(kt.Opening{}, label, l.count, value)
 	write := epoch.Write{
 		Hash: l.hash, First: l.count, Label: label,

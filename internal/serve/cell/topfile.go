@@ -153,7 +153,6 @@ func (f *topFile) open() error {
 	}
 	if err = f.disk.Remove(name); err == nil {
 		f.mapped, err = f.file.Map(max(int(min(free/8, mostTopFileBytes)), 1<<20))
-		host.ExpectRandom(f.mapped)
 	}
 	if f.runs = map[kt.Position]*topRun{}; err != nil {
 		_ = f.file.Close() // nothing was written

@@ -228,6 +228,7 @@ func (l *layer) open(disk host.Disk) error {
 	if l.mapped, err = file.Map(int(l.id.Length)); err != nil {
 		return err
 	}
+	host.ExpectAll(l.mapped)
 	end := len(l.mapped) - trailerSize
 	l.id.sum = le.Uint32(l.mapped[end+4:])
 	footer := checked.Open(bytes.Clone(checked.Cut(l.mapped, end-int(le.Uint32(l.mapped[end:])), end)), 0)

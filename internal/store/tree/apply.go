@@ -70,7 +70,7 @@ func (t *Tree) applyTo(p *partition, entry stamp, slice *epoch.Slice, h horizon)
 		h = p.pinned
 	}
 	return work(func(w *workspace) error {
-		w.cold = t.mayWait(p)
+		w.cold = t.sharesCache || t.mayWait(p)
 		if err := t.applyWrites(p, entry, slice.Writes, w); err != nil || len(leaves) == 0 {
 			return err
 		}
@@ -170,10 +170,11 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 		w.fresh = append(w.fresh, freshLeaf{Leaf: stamped.Leaf{Leaf: leaves[i], Added: entry}, bucket: uint8(bucket)})
 		w.spots = append(w.spots, spot{shard: s, page: page, bucket: bucket})
 		if i == 0 || page != w.spots[i-1].page {
-			if w.pages = append(w.pages, page); w.cold {
-				s.ask(page)
-			}
+			w.pages = append(w.pages, page)
 		}
+	}
+	if w.cold {
+		s.ask(w.pages...)
 	}
 	w.plan.Entries = append(w.plan.Entries[:0], entry)
 	for from := 0; from < len(leaves); {

@@ -60,7 +60,7 @@ func (c *comparison) Add(b []byte) {
 }
 
 func (s *shard) checkHot(pace checked.Pace) error {
-	host.Prefetch(s.coldMapped)
+	host.Prefetch(s.afterPages())
 	w := newHotWriter(s.identity, &comparison{file: s.mapped, pace: pace}, s.compareBlock)
 	if err := w.hash(s.source(s.entries.size())); err != nil {
 		return err
@@ -74,6 +74,9 @@ func (s *shard) checkHot(pace checked.Pace) error {
 
 // compareBlock is a blockSink that requires the blocks which the shard has.
 func (s *shard) compareBlock(tile, i int, block []byte) int {
+	if i%aheadBlocks == 0 {
+		s.askBlocks(tile, i)
+	}
 	stored, offset := s.fullBlock(tile, i)
 	checked.Require(bytes.Equal(stored, block), "a cold file does not follow from its leaves")
 	return offset
@@ -89,6 +92,7 @@ func (w *workspace) checkTail(s *shard, pace checked.Pace) error {
 		return err
 	}
 	size := s.entries.size()
+	w.cold = true
 	err := read.fresh.eachEntry(0, func(entry stamp, leaves []kt.Leaf) error {
 		for i := range leaves {
 			if kt.Size(entry) < size || nodeOf(&leaves[i].Key, s.depth()) != s.node || i > 0 && compareKeys(&leaves[i-1].Key, &leaves[i].Key) >= 0 {

@@ -82,11 +82,12 @@ func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *w
 		return nil
 	}
 	for i := range writes {
-		if hash := writes[i].Hash; t.config.Bits.OfLabel(hash) != p.index {
+		if t.config.Bits.OfLabel(writes[i].Hash) != p.index {
 			return ErrBadFront
-		} else if s := p.frontsOf(hash); w.cold {
-			host.Prefetch(s.pages(s.pageOf(hash), 1))
 		}
+	}
+	if w.cold {
+		p.askFronts(writes)
 	}
 	for i := range writes {
 		write, s := &writes[i], p.frontsOf(writes[i].Hash)
@@ -327,6 +328,9 @@ func (s *frontShard) check(pace checked.Pace) error {
 	host.Prefetch(s.versions.mapped)
 	paced := comparison{file: s.mapped, at: headerSize, pace: pace}
 	for page := 0; page < 1<<s.levels && paced.err == nil; page++ {
+		if page%scanAhead == 0 {
+			host.Prefetch(s.pages(page, min(scanAhead, 1<<s.levels-page)))
+		}
 		for items := s.items(page); len(items) > 0; {
 			var it item
 			it, items = cutItem(items)
@@ -365,7 +369,6 @@ func (s *frontShard) open(disk host.Disk, p epoch.Partition) (err error) {
 		if v.file, v.mapped, err = mapListed(disk, versionsName(p, l.number), l.header(versionsFormat), s.versionsLength); err != nil {
 			return err
 		}
-		host.ExpectRandom(v.mapped)
 	}
 	if s.tail, err = openListed(disk, tailName(p, s.number), s.header(frontTailFormat), s.tailLength); err != nil {
 		return err

@@ -195,13 +195,6 @@ func (h *hot) stored(ordinal int) series {
 	return inPlace[stamped.Change](h.verified(h.pages() + ordinal))
 }
 
-// ask has the disk start to read a page and its group.
-func (h *hot) ask(page int) {
-	below := h.levels - h.groupDepth()
-	host.Prefetch(h.pieces(page, 1))
-	host.Prefetch(h.pieces(h.pages()+h.ordinal((h.pages()+page)>>below), 2<<below-1))
-}
-
 // storedPage is a page of a hot file.
 type storedPage struct {
 	head    []byte // verified

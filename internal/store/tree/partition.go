@@ -213,11 +213,11 @@ func (t *Tree) count(s part, sign int64) {
 	t.advise(s)
 }
 
-// advise stops the system from reading ahead in a hot file, if the cache cannot hold them all. While it can, reading
-// ahead is what warms it after a restart.
+// advise lets the system read around each fault in a hot file, but only if the cache is sure to hold them all. That
+// warms it after a restart. In a cache that is too small, each fault would evict megabytes and so cause more.
 func (t *Tree) advise(s part) {
-	if t.outgrowsCache() {
-		host.ExpectRandom(s.hotView())
+	if allCounted := t.view.Load() != nil; allCounted && !t.sharesCache && !t.outgrowsCache() {
+		host.ExpectAll(s.hotView())
 	}
 }
 

@@ -275,7 +275,7 @@ func (s *shard) open(disk host.Disk, p epoch.Partition, l *listing) (err error) 
 		return err
 	}
 	s.cold, s.coldMapped, err = mapListed(disk, coldName(p, l.coldNumber), l.coldIdentity().header(coldFormat), l.coldLength)
-	if host.ExpectRandom(s.coldMapped); err != nil || l.table.length == 0 {
+	if err != nil || l.table.length == 0 {
 		return err
 	}
 	return s.table.open(disk, p, &l.identity, l.table)

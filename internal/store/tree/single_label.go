@@ -60,15 +60,7 @@ func (l *Label) Close() {
 
 // Prefetch has the disk start to read the fronts that some of the partition's writes follow.
 func (s *Single) Prefetch(writes []epoch.Write) error {
-	if !s.tree.outgrowsCache() {
-		return nil
-	}
-	return s.tree.read(s.partition.index, func(*branch) {
-		for i := range writes {
-			shard := s.partition.frontsOf(writes[i].Hash)
-			host.Prefetch(shard.pages(shard.pageOf(writes[i].Hash), 1))
-		}
-	})
+	return s.tree.read(s.partition.index, func(*branch) { s.partition.askFronts(writes) })
 }
 
 // Update is what one write does to a label.

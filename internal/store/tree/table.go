@@ -100,7 +100,6 @@ func (t *table) open(disk host.Disk, p epoch.Partition, shard *identity, l table
 	if t.file, t.mapped, err = mapListed(disk, tableName(p, l.number), id.header(tableFormat), l.length); err != nil {
 		return err
 	}
-	host.ExpectRandom(t.mapped)
 	t.offsets = checked.Cut(t.mapped, len(t.mapped)-4*2*shard.pages(), len(t.mapped))
 	host.Prefetch(t.offsets)
 	host.Prefetch(cutPieces(t.mapped, t.offsets, 0, 1))

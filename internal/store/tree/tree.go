@@ -89,6 +89,8 @@ type Tree struct {
 	config     Config
 	partitions []partition
 	trails     trails
+	// sharesCache says that other processes may take the room that Config.Cache counts on.
+	sharesCache bool
 
 	view       atomic.Pointer[view]
 	freshBytes atomic.Int64

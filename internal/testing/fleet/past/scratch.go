@@ -60,6 +60,7 @@ func (s *scratchFile) readWhole(buffer []byte) (_ []byte, err error) {
 func (s *scratchFile) mapWhole() (err error) {
 	if err = s.flush(); err == nil && s.file != nil {
 		s.view, err = s.file.Map(s.size)
+		host.ExpectAll(s.view)
 	}
 	return err
 }

@@ -1,0 +1,96 @@
+package tree
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+)
+
+// A fault in a mapped file reads one page, and holds up a processor meanwhile. So whoever will read several pages that
+// may not be cached first asks the disk for all of them. Nothing here affects a result.
+
+// asking joins the pieces of one mapped file that are asked for in turn, if they ascend and are close together.
+type asking struct {
+	file, offsets []byte
+	from, to      int // the bytes that have yet to be asked for
+}
+
+// askingGap is the most bytes between pieces that are joined. No page of the system's fits there, so none is read in vain.
+const askingGap = 4<<10 - 1
+
+func (a *asking) add(first, count int) {
+	a.addBytes(int(le.Uint32(a.offsets[4*first:])), int(le.Uint32(a.offsets[4*(first+count):])))
+}
+
+func (a *asking) addBytes(from, to int) {
+	if a.from == a.to || from < a.from || from > a.to+askingGap {
+		a.flush()
+		a.from = from
+	}
+	a.to = max(a.to, to)
+}
+
+func (a *asking) flush() {
+	host.Prefetch(checked.Cut(a.file, a.from, a.to))
+	a.from, a.to = 0, 0
+}
+
+// ask has the disk start to read some pages, which ascend, and their groups.
+func (h *hot) ask(pages ...int) {
+	a, below := asking{file: h.mapped, offsets: h.offsets}, h.levels-h.groupDepth()
+	for _, page := range pages {
+		a.add(page, 1)
+	}
+	for _, page := range pages {
+		a.add(h.pages()+h.ordinal((h.pages()+page)>>below), 2<<below-1)
+	}
+	a.flush()
+}
+
+// askFronts has the disk start to read the fronts that some of a partition's writes follow. Those of a move lie together.
+func (p *partition) askFronts(writes []epoch.Write) {
+	var a asking
+	var last *frontShard
+	for i := range writes {
+		s := p.frontsOf(writes[i].Hash)
+		if s != last {
+			a.flush()
+			a, last = asking{file: s.mapped, offsets: s.offsets}, s
+		}
+		a.add(s.pageOf(writes[i].Hash), 1)
+	}
+	a.flush()
+}
+
+// aheadBlocks is how many of a tile's blocks a check asks the disk for at a time.
+const aheadBlocks = 64
+
+// askBlocks has the disk start to read so many of a tile's full blocks, from one on.
+func (s *shard) askBlocks(tile, first int) {
+	a := asking{file: s.coldMapped}
+	for i := first; i < min(first+aheadBlocks, len(s.pieces(s.indexPiece(tile), 1))/indexSize); i++ {
+		block, offset := s.fullBlock(tile, i)
+		a.addBytes(offset, offset+len(block))
+	}
+	a.flush()
+}
+
+// Warm has the disk read the hot files, unless they outgrow the cache. It tells pace of each stretch.
+// It holds no file open, since advice about one that has been closed does no harm.
+func (s *Single) Warm(pace checked.Pace) error {
+	var views [][]byte
+	for shard := range s.partition.parts {
+		views = append(views, shard.hotView())
+	}
+	for i := 0; i < len(views) && !s.tree.outgrowsCache(); i++ {
+		for stretch := range slices.Chunk(views[i], checked.Stretch) {
+			host.Prefetch(stretch)
+			if err := pace(len(stretch)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
