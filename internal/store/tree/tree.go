@@ -52,7 +52,7 @@ type Config struct {
 	// Pace, if set, is told of each stretch of a file that is written, and of no bytes at each short step between.
 	// No lock is then held.
 	Pace checked.Pace
-	// Applied, if set, is told how long Apply took over each partition. It may wait, since no lock is then held.
+	// Applied, if set, is told how long Apply took over each partition that it changed. It may wait, since no lock is then held.
 	Applied func(used time.Duration)
 	// Follow appends the front that a write leaves, which must not be empty, given the label's last one or nil.
 	// A tree that has fronts needs it. Workers call it side by side.
