@@ -77,6 +77,9 @@ type Options struct {
 	Registrar string
 	// Runtime defaults to the system's clock and to goroutines.
 	Runtime Runtime
+	// Yield, if set, is called before each answer is verified, with no lock held. Where tasks are not preempted,
+	// as in WebAssembly, it can let others run, so that a large batch does not hold the thread.
+	Yield func()
 	// Memo remembers VRF and signature checks, and may be shared between clients. It is off because a phone seldom
 	// checks the same proof twice. Set it on an edge server: a repeated lookup took 48 µs, not 309. See journal/client-concurrency.md.
 	Memo *kt.Memo

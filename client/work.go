@@ -104,6 +104,7 @@ func (d *device) run(ctx context.Context, r *monitor.Round, via *delivery) error
 		r.Basis.Final = l.Final
 	}
 	if err == nil {
+		r.Yield = d.options.Yield
 		err = r.Check(results, d.options.Runtime.Now())
 	}
 	if err := via.blame(ctx, r, err); err != nil {

@@ -24,7 +24,7 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 	},
 	"sync": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		results, _ := c.Sync(ctx, convert(elements(args.Get("labels")), bytesOf)) // each result holds its own error
-		return convert(results, resultObject), ctx.Err()
+		return convert(results, func(r client.Result) any { yield(); return resultObject(r) }), ctx.Err()
 	},
 	"own": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		return answered(c.Own(ctx, bytesOf(args.Get("label"))))

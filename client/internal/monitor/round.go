@@ -54,6 +54,8 @@ type Round struct {
 	Crossing bool   // see api.Request
 	Owner    []byte // the label whose token is needed, or nil
 
+	Yield func() // if set, is called before each answer is checked
+
 	View     *kt.View   // the head of the answers
 	Deferred *api.Error // why some question has to be asked again
 
@@ -168,6 +170,9 @@ func (r *Round) checkAll(results []api.BatchResult, now time.Time) error {
 		r.precheck(results)
 	}
 	for i, q := range r.questions {
+		if r.Yield != nil {
+			r.Yield()
+		}
 		err := r.check(q, &results[i])
 		switch past, ranOn := errors.AsType[*kt.PastFinalError](err); {
 		case ranOn:

@@ -7,7 +7,9 @@ const quote = (bytes) => `“\u2068${text(bytes)}\u2069”`;
 const element = (name, properties) => Object.assign(document.createElement(name), properties);
 
 function say(textContent, className = "") {
-  document.querySelector("ol").append(element("li", { textContent, className }));
+  const line = element("li", { textContent, className });
+  document.querySelector("ol").append(line);
+  line.scrollIntoView({ block: "nearest" });
 }
 
 /** Shows something that the user must see, and resolves to the choice that they press. */
@@ -21,6 +23,7 @@ function ask(title, lines, choices) {
     const button = (choice) => element("button", { textContent: choice, onclick: () => resolve(choice) });
     buttons.replaceChildren(...choices.map(button));
     box.hidden = false;
+    box.scrollIntoView({ block: "nearest" });
   }).finally(() => {
     box.hidden = true;
   });
@@ -144,7 +147,7 @@ async function whileBusy(call) {
   await call.catch(complain);
   status.textContent = "";
   fields.disabled = false;
-  focused.focus();
+  focused.focus({ preventScroll: true });
 }
 
 async function start() {

@@ -60,12 +60,22 @@ export function loadBridge(source: Options["wasm"]): Promise<Bridge> {
 }
 
 async function start(source: NonNullable<Options["wasm"]>): Promise<Bridge> {
-  const scope = { Array, Date, Object, Uint8Array, TextDecoder, TextEncoder, crypto, performance, describe };
+  const scope = { Array, Date, Object, Uint8Array, TextDecoder, TextEncoder, crypto, performance, describe, nextTask };
   const go = install(scope);
   const bytes = typeof source === "string" || source instanceof URL ? await read(source) : source;
   const { instance } = await WebAssembly.instantiate(bytes, go.importObject);
   void go.run(instance); // runs main until it blocks, by when it has filled the scope
   return new Bridge(scope as unknown as Exports);
+}
+
+/** Resolves once the event loop has had a turn. A timer would not do, since a hidden tab gets one a second. */
+function nextTask(): Promise<unknown> {
+  return new Promise((resolve) => {
+    if (typeof setImmediate === "function") return void setImmediate(resolve); // Node drains a port's messages in one turn
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => resolve(port1.close());
+    port2.postMessage(null);
+  });
 }
 
 /** Names whatever was thrown, without throwing. */

@@ -115,6 +115,7 @@ test("an app type-checks against the package", () =>
 for (const chapter of ["beforeMove", "restarts", "overlaps", "expects", "mistakes", "reusedOptions", "badNetworks"]) {
   tellInJavaScript(chapter);
 }
+tellInJavaScript("yields");
 test("beforeMove, in Kotlin", needsJava, () => inKotlin("beforeMove"));
 
 test("the example page saves a value once, and keeps its state from a second tab", needsBrowser, () =>
@@ -124,6 +125,19 @@ test("the example page saves a value once, and keeps its state from a second tab
     assert.match(await press(page, "Look up"), /^Verified: “alice” is “my-public-key”, version 0/);
     assert.equal(await page.getByRole("listitem").count(), 2);
     assert.match(await onPage(origin, (tab) => plain(tab.getByRole("listitem"))), /open in another tab/);
+  }),
+);
+
+test("the example page takes no blank label, and shows its latest line on a small screen", needsBrowser, () =>
+  onPage(origin, async (page) => {
+    await page.setViewportSize({ width: 320, height: 400 });
+    await page.getByLabel("Label").fill(" ");
+    await button(page, "Save").click();
+    await page.getByLabel("Label").fill("contact-1");
+    for (let i = 0; i < 5; i++) assert.match(await press(page, "Look up"), /^Verified: “contact-1”/);
+    assert.equal(await page.getByRole("listitem").count(), 5);
+    const { y, height } = await page.getByRole("listitem").last().boundingBox();
+    assert.ok(y >= 0 && y + height <= 401, `the line is at ${y}`);
   }),
 );
 

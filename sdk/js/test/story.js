@@ -41,6 +41,34 @@ const chapters = {
     await phone.compare(await tablet.testify());
   },
 
+  // Turns are counted and not timed, and a slow machine only gets more of them.
+  async yields({ open }) {
+    let [turns, fetching] = [0, 0];
+    const buffered = async (url, init) => {
+      fetching++;
+      try {
+        const response = await fetch(url, init);
+        return new Response(await response.arrayBuffer(), response);
+      } finally {
+        fetching--;
+      }
+    };
+    const phone = await open({ fetch: buffered });
+    await phone.lookup(contacts[0]); // so that the token is at hand
+    const group = Array.from({ length: 500 }, (_, i) => `contact-${i}`);
+    let beside;
+    const timer = setInterval(() => {
+      if (fetching === 0 && ++turns === 10) beside = phone.lookup(contacts[1]);
+    }, 1);
+    const results = await phone.sync(group).finally(() => clearInterval(timer));
+    if (!beside) throw new Error(`the event loop had ${turns} turns while 500 answers were verified`);
+    expect(text((await beside).value), "key-1");
+    expect(
+      results.map(({ answer, error }) => error?.message ?? answer.found),
+      group.map((_, i) => i < contacts.length),
+    );
+  },
+
   async restarts({ user, open }) {
     const [label, storage] = [`${user}-3`, keyferry.memoryStorage()];
     await (await open({ storage })).update(label, "first");
