@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-func TestAnEpochGivesWayAfterEachPartition(t *testing.T) {
+func TestAnEpochGivesWayAfterEachPartitionThatItChanges(t *testing.T) {
 	m := newModel(t, 1, 4).grow(2, 10)
 	var steps atomic.Int64
 	config := m.config()
@@ -19,8 +19,14 @@ func TestAnEpochGivesWayAfterEachPartition(t *testing.T) {
 	if err := m.follow(s, e, head); err != nil {
 		t.Fatal(err)
 	}
-	if steps.Load() != 16 {
-		t.Errorf("it gave way %d times in 16 partitions", steps.Load())
+	var changed int64
+	for _, slice := range s.config.Share.Of(*e).Slices {
+		if len(slice.Leaves)+len(slice.Writes) > 0 {
+			changed++
+		}
+	}
+	if changed < 2 || steps.Load() != changed {
+		t.Errorf("it gave way %d times, and changed %d partitions", steps.Load(), changed)
 	}
 }
 
