@@ -35,6 +35,8 @@ type Cell struct {
 	topFile  *topFile                // nil unless KeepTops was called
 	serving  atomic.Pointer[serving] // nil until Watch has begun
 	batchers sync.Map                // a route to its *batcher
+
+	topRounds [lanes]*topRounds
 }
 
 // New returns a server's Cell, and starts answering its peers. It caches about budget bytes of tops.
@@ -44,6 +46,7 @@ func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget i
 	c.tops = newTopCache(budget, locator.Place().Log.PartitionBits.All().Len())
 	for lane := range lanes {
 		c.classes[lane].Calls, c.classes[lane].RetryAfter = lane.mostWaiting(env.Scheduler), lane.RetryAfter()
+		c.topRounds[lane] = host.NewRounds(env.Host, func(wanted []wantedTops) (struct{}, error) { return struct{}{}, c.joinWanted(lane, wanted) })
 	}
 	for _, lane := range []Lane{Urgent, Background} {
 		for cargo := range cargoes {

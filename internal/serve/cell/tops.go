@@ -18,31 +18,16 @@ func (c *Cell) Remember(head *epoch.Head) { c.tops.remember(head.Position, head.
 // startPaths takes every path through its entry's top, and sets r.ended.
 func (r *Reader) startPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	r.ended = slices.Grow(r.ended[:0], len(queries))[:len(queries)]
-	start := func(i int) (found bool) {
-		q := &queries[i]
-		if top := r.cell.tops.get(q.Entry); top != nil {
-			r.ended[i] = top.Descend(&q.Key, &paths[i])
-			return true
-		}
-		r.ended[i], found = r.cell.topFile.descend(q.Entry, &q.Key, &paths[i])
-		return found
-	}
-	var missing []int
+	g := gathering{Reader: r, queries: queries, paths: paths}
 	for i := range queries {
-		if !start(i) {
-			missing = append(missing, i)
+		if !g.start(i) {
+			g.waiting = append(g.waiting, i)
 		}
 	}
-	if len(missing) == 0 {
+	if len(g.waiting) == 0 {
 		return nil
 	}
-	slices.SortFunc(missing, func(a, b int) int { return cmp.Compare(queries[a].Entry, queries[b].Entry) })
-	g := gathering{Reader: r, queries: queries, paths: paths, waiting: missing}
-	if err := g.fileRuns(); err != nil {
-		return err
-	}
-	g.waiting = slices.DeleteFunc(missing, start)
-	return g.run()
+	return new(g).run() // a copy, so that a proof whose tops are all cached allocates nothing
 }
 
 // gathering starts the paths whose tops are not cached, with the help of the whole cell.
@@ -51,6 +36,17 @@ type gathering struct {
 	queries []kt.PathQuery
 	paths   []kt.Path
 	waiting []int // indexes of queries, in order of entry
+}
+
+// start starts a query's path, and reports whether it could: its top must be in the cache or the file.
+func (g *gathering) start(i int) (found bool) {
+	q := &g.queries[i]
+	if top := g.cell.tops.get(q.Entry); top != nil {
+		g.ended[i] = top.Descend(&q.Key, &g.paths[i])
+		return true
+	}
+	g.ended[i], found = g.cell.topFile.descend(q.Entry, &q.Key, &g.paths[i])
+	return found
 }
 
 const (
@@ -87,20 +83,25 @@ func (g *gathering) fileRuns() error {
 // run gathers in full only the tops that are worth keeping. Catching up on an update needs some
 // twenty that no other phone wants, and of those a few hashes will do.
 func (g *gathering) run() error {
-	var kept, passing []kt.Position
-	for i, query := range g.waiting {
-		switch entry := g.queries[query].Entry; {
-		case i > 0 && entry == g.queries[g.waiting[i-1]].Entry:
-		case g.cell.tops.admit(entry):
-			kept = append(kept, entry)
-		default:
-			passing = append(passing, entry)
-		}
-	}
-	if err := g.gather(kept, nil); err != nil {
+	slices.SortFunc(g.waiting, func(a, b int) int { return cmp.Compare(g.queries[a].Entry, g.queries[b].Entry) })
+	if err := g.fileRuns(); err != nil {
 		return err
 	}
-	return g.gather(passing, g.searched())
+	g.waiting = slices.DeleteFunc(g.waiting, g.start)
+	if err := g.cacheTops(slices.DeleteFunc(g.awaited(), func(entry kt.Position) bool { return !g.cell.tops.admit(entry) })); err != nil {
+		return err
+	}
+	g.waiting = slices.DeleteFunc(g.waiting, g.start)
+	return g.gather(g.awaited(), g.searched())
+}
+
+// awaited returns the entries of the waiting queries, once each.
+func (g *gathering) awaited() []kt.Position {
+	entries := make([]kt.Position, len(g.waiting))
+	for i, query := range g.waiting {
+		entries[i] = g.queries[query].Entry
+	}
+	return slices.Compact(entries)
 }
 
 func (g *gathering) searched() []epoch.Partition {
