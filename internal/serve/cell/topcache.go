@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 )
@@ -13,41 +15,40 @@ type topCache struct {
 	// levels has one row for each level of the implicit binary search tree. No two frontier
 	// entries share a level, and the distinguished entries of a level are consecutive in it,
 	// so neither kind evicts its own.
-	levels [][]levelSlot
-	// recent has those of the last hour's entries that were asked for after they left their row.
-	// Every phone that wakes after a move needs the ones around its tombstone.
-	recent []topSlot
-	// high has a year's entries from highLevel up. A quarter of any past entry's ancestors are there.
-	high   []topSlot
+	levels [][]topSlot
+	// used has the gathered tops that are in demand, of any age. Every phone that wakes after a move needs
+	// the ones around its copy, however long ago the move was.
+	used *lru.TwoQueueCache[kt.Position, *epoch.Top]
+	room int // in used
+	// missed has the sizes at some entries that were wanted, and not admitted. Its length is odd, since the entries
+	// of one level are a power of two apart.
+	missed []atomic.Uint64
 	latest atomic.Uint64 // the last entry remembered
 }
 
 const (
+	// A quarter of any past entry's ancestors are at highLevel or above, and a year has 2,000 such entries.
 	highLevel = 14
 	// levelCount is that of the largest log.
 	levelCount = 32
-	// With mostTops the cache has the spans that its fields state, and with less memory shorter ones.
-	// fewestTops gives each level room for two.
+	// mostTops hold a move of an hour and a half. fewestTops gives each level room for two.
 	fewestTops, mostTops = 8 * levelCount, 8192
 	topBytesPerPartition = 68
 )
 
 // newTopCache returns a cache of as many tops as fit in a budget.
 func newTopCache(budget int64, partitions int) *topCache {
-	tops := min(max(budget/int64(partitions*topBytesPerPartition), fewestTops), mostTops)
-	t := &topCache{levels: make([][]levelSlot, levelCount), recent: make([]topSlot, tops/2), high: make([]topSlot, tops/4)}
+	tops := int(min(max(budget/int64(partitions*topBytesPerPartition), fewestTops), mostTops))
+	t := &topCache{levels: make([][]topSlot, levelCount), room: tops * 3 / 4}
+	t.missed = make([]atomic.Uint64, t.room|1)
+	t.used, _ = lru.New2Q[kt.Position, *epoch.Top](t.room) // which fails only for a size below 1
 	for level := range t.levels {
-		t.levels[level] = make([]levelSlot, tops/4/levelCount)
+		t.levels[level] = make([]topSlot, tops/4/levelCount)
 	}
 	return t
 }
 
 type topSlot = atomic.Pointer[entryTop]
-
-type levelSlot struct {
-	topSlot
-	missed atomic.Uint64 // the size at the last entry that was wanted here, and not admitted
-}
 
 type entryTop struct {
 	entry kt.Position
@@ -56,32 +57,24 @@ type entryTop struct {
 
 func levelOf(entry kt.Position) int { return bits.TrailingZeros64(^uint64(entry)) }
 
-func (t *topCache) levelSlot(entry kt.Position) *levelSlot {
+func (t *topCache) levelSlot(entry kt.Position) *topSlot {
 	level := levelOf(entry)
 	row := t.levels[level%len(t.levels)]
 	return &row[uint64(entry)>>(level+1)%uint64(len(row))]
 }
 
-func (t *topCache) recentSlot(entry kt.Position) *topSlot {
-	return &t.recent[uint64(entry)%uint64(len(t.recent))]
-}
-
-func (t *topCache) highSlot(entry kt.Position) *topSlot {
-	return &t.high[uint64(entry)>>highLevel%uint64(len(t.high))]
-}
-
+// isRecent reports whether an entry is from about the last hour, or less in a small cache.
 func (t *topCache) isRecent(entry kt.Position) bool {
-	return t.latest.Load()-uint64(entry) < uint64(len(t.recent))
+	return t.latest.Load()-uint64(entry) < uint64(t.room*2/3)
 }
 
 // get returns an entry's top, or nil.
 func (t *topCache) get(entry kt.Position) *epoch.Top {
-	for _, slot := range [...]*topSlot{&t.levelSlot(entry).topSlot, t.recentSlot(entry), t.highSlot(entry)} {
-		if held := slot.Load(); held != nil && held.entry == entry {
-			return held.top
-		}
+	if held := t.levelSlot(entry).Load(); held != nil && held.entry == entry {
+		return held.top
 	}
-	return nil
+	top, _ := t.used.Get(entry)
+	return top
 }
 
 // remember keeps the top of the log's new last entry.
@@ -93,18 +86,13 @@ func (t *topCache) remember(entry kt.Position, top *epoch.Top) {
 // admit reports whether a top that is missing is worth keeping. Most are not until they are wanted twice.
 func (t *topCache) admit(entry kt.Position) bool {
 	size := uint64(entry.Size())
-	return t.isRecent(entry) || levelOf(entry) >= highLevel || t.levelSlot(entry).missed.Swap(size) == size
+	return t.isRecent(entry) || levelOf(entry) >= highLevel || t.missed[size%uint64(len(t.missed))].Swap(size) == size
 }
 
 // add keeps a top that had to be gathered.
 func (t *topCache) add(entry kt.Position, top *epoch.Top) {
-	held := &entryTop{entry, top}
-	if levelOf(entry) >= highLevel {
-		t.highSlot(entry).Store(held)
-	}
-	if t.isRecent(entry) {
-		t.recentSlot(entry).Store(held)
-	} else {
-		t.levelSlot(entry).Store(held)
+	t.used.Add(entry, top)
+	if !t.isRecent(entry) {
+		t.levelSlot(entry).Store(&entryTop{entry, top})
 	}
 }

@@ -60,13 +60,13 @@ func (c *Cell) joinWanted(lane Lane, wanted []wantedTops) error {
 	return g.gather(c.tops.lacking(wanted), nil)
 }
 
-// lacking returns the wanted entries that are not cached, in order and once each. It stops at half of the cache, which
-// must still have the first of them when the round ends.
+// lacking returns the wanted entries that are not cached, in order and once each. It stops at a quarter of the cache,
+// which is the room that a full one has for tops that have not been used yet.
 func (t *topCache) lacking(wanted []wantedTops) []kt.Position {
 	lacked := map[kt.Position]bool{}
 	for _, w := range wanted {
 		for _, entry := range w.entries {
-			if len(lacked) < len(t.recent)/2 && t.get(entry) == nil {
+			if len(lacked) < t.room/4 && t.get(entry) == nil {
 				lacked[entry] = true
 			}
 		}

@@ -11,19 +11,42 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-func TestOldTopsDoNotEvictThoseOfTheLastHour(t *testing.T) {
-	const last, hour = 1_000_000, 3600
-	cache, tops := newTopCache(mostTops*topBytesPerPartition, 1), map[kt.Position]*epoch.Top{}
-	cache.remember(last, new(epoch.Top))
-	for _, first := range []kt.Position{last - hour, 0} {
+// want does to the cache what a proof does, and reports whether it had the top.
+func (t *topCache) want(entry kt.Position) (hit bool) {
+	if hit = t.get(entry) != nil; !hit && t.admit(entry) {
+		t.add(entry, new(epoch.Top))
+		t.get(entry)
+	}
+	return hit
+}
+
+func TestTheTopsOfAMoveStayCachedHoweverLongAgoItWas(t *testing.T) {
+	const last, hour = 10_000_000, 3600
+	for _, first := range []kt.Position{last - hour, last - 7*24*hour} {
+		cache := newTopCache(mostTops*topBytesPerPartition, 1)
+		cache.remember(last, new(epoch.Top))
+		for i := range kt.Position(2 * hour) {
+			cache.want(first + i%hour)
+		}
+		for entry := range kt.Position(10 * mostTops) { // which are each wanted once
+			cache.want(entry)
+		}
 		for entry := first; entry < first+hour; entry++ {
-			tops[entry] = new(epoch.Top)
-			cache.add(entry, tops[entry])
+			if !cache.want(entry) {
+				t.Fatalf("the top of entry %d is not cached", entry)
+			}
 		}
 	}
-	for entry, want := range tops {
-		if got := cache.get(entry); got != want && (got != nil || entry >= last-hour) {
-			t.Fatalf("entry %d has the top %p, not %p", entry, got, want)
+}
+
+func TestACachedTopIsItsOwnEntrys(t *testing.T) {
+	cache, tops := newTopCache(0, 1), make([]epoch.Top, 10*fewestTops)
+	for entry := range tops {
+		cache.add(kt.Position(entry), &tops[entry])
+	}
+	for entry := range tops {
+		if got := cache.get(kt.Position(entry)); got != nil && got != &tops[entry] {
+			t.Fatalf("entry %d has another's top", entry)
 		}
 	}
 }
