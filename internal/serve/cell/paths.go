@@ -102,48 +102,58 @@ func codeEnd(c *wire.Codec, path, before *kt.Path) {
 
 // workbench is the memory in which a peer's searches are answered, one after another.
 type workbench struct {
-	search
-	bottom  bottom
-	buffer  []kt.Path
-	encoded []byte
+	searches [searchesPerPrefetch]search
+	held     [searchesPerPrefetch]Holdings
+	bottom   bottom
+	buffer   []kt.Path
+	encoded  []byte
 }
 
 var workbenches = sync.Pool{New: func() any { return new(workbench) }}
 
 // A search may wait for the disk. If a long call's searches took turns at that, the next call
-// would be longer still, so they are shared among a few tasks.
+// would be longer still, so they are shared among a few tasks. A lookup server's task prefetches, and so takes more.
 const (
-	searchesPerTask = 6
-	tasksPerCall    = 4
+	searchesPerTask, searchesPerPrefetch = 6, 24
+	tasksPerCall                         = 4
 )
 
 func (c *Cell) servePaths(ctx context.Context, lane Lane, searches *blobs) (*blobs, error) {
-	shares := slices.Collect(slices.Chunk(*searches, searchesPerTask))
-	return searches, c.each(ctx, lane, len(shares), tasksPerCall, func(i int, _ *admission.Turn) error {
-		return c.replaceByBottoms(ctx, shares[i])
+	perTask := searchesPerTask
+	if c.sharing != nil {
+		perTask = searchesPerPrefetch
+	}
+	shares := slices.Collect(slices.Chunk(*searches, perTask))
+	return searches, c.each(ctx, lane, len(shares), tasksPerCall, func(i int, turn *admission.Turn) error {
+		return c.replaceByBottoms(ctx, shares[i], turn)
 	})
 }
 
-func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {
+func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs, turn *admission.Turn) (err error) {
 	bits := c.Place().Log.PartitionBits
 	w := workbenches.Get().(*workbench)
 	defer workbenches.Put(w)
-	s := &w.search
+	defer clear(w.held[:]) // or an idle workbench would keep a store that has been replaced
 	for i, encoded := range searches {
+		s := &w.searches[i]
 		if err := wire.Parse(encoded, s); err != nil {
 			return err
 		}
-		held, err := c.local(ctx, bits.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size())
-		if err != nil {
+		if w.held[i], err = c.local(ctx, bits.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size()); err != nil {
 			return err
 		}
-		s.paths = emptyPaths(&w.buffer, len(s.entries))
-		if err := held.Paths(&s.key, s.entries, s.paths); err != nil {
+		s.prefetch(w.held[i])
+		turn.Yield()
+	}
+	for i := range searches {
+		s := &w.searches[i]
+		w.bottom = bottom{paths: emptyPaths(&w.buffer, len(s.entries)), known: s.known}
+		if err := w.held[i].Paths(&s.key, s.entries, w.bottom.paths); err != nil {
 			return err
 		}
-		w.bottom.paths, w.bottom.known = s.paths, s.known
 		w.encoded = wire.Append(w.encoded[:0], &w.bottom)
 		searches[i] = bytes.Clone(w.encoded)
+		turn.Yield()
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package cell
 
 import (
 	"context"
+	"slices"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -24,7 +26,8 @@ type Reader struct {
 	entries  []kt.Position
 	ended    []bool // by query: its path ends in the top
 	searches []search
-	remote   []int
+
+	local, remote []int // indexes of searches
 }
 
 // Reset prepares r for a request whose entries are all in log and held.
@@ -62,19 +65,40 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		return err
 	}
 	bits := r.cell.Place().Log.PartitionBits
-	r.remote = r.remote[:0]
+	r.local = r.local[:0]
 	for i := range r.searches {
-		r.turn.Yield()
-		if s := &r.searches[i]; !r.cell.holds(bits.OfKey(&s.key)) {
-			r.remote = append(r.remote, i)
-		} else if err := r.held.Paths(&s.key, s.entries, s.paths); err != nil {
+		r.local = append(r.local, i)
+	}
+	r.pickRemote(bits)
+	for _, i := range r.local {
+		r.searches[i].prefetch(r.held)
+	}
+	// Peers come first, so that the disk reads while the proof has no turn. The server may give up a partition meanwhile.
+	for ; len(r.remote) > 0; r.pickRemote(bits) {
+		if err := r.aside(func() error { return r.fetch(bits) }); err != nil {
 			return err
 		}
 	}
-	if len(r.remote) == 0 {
-		return nil
+	for _, i := range r.local {
+		r.turn.Yield()
+		s := &r.searches[i]
+		if err := r.held.Paths(&s.key, s.entries, s.paths); err != nil {
+			return err
+		}
 	}
-	return r.aside(func() error { return r.fetch(bits) })
+	return nil
+}
+
+// pickRemote sets r.remote to the searches in r.local whose partitions the server lacks, and takes them out of r.local.
+func (r *Reader) pickRemote(bits epoch.Bits) {
+	r.remote = r.remote[:0]
+	r.local = slices.DeleteFunc(r.local, func(i int) bool {
+		lacked := !r.cell.holds(bits.OfKey(&r.searches[i].key))
+		if lacked {
+			r.remote = append(r.remote, i)
+		}
+		return lacked
+	})
 }
 
 // descendTops starts every path, and lists in r.searches those that go on into a partition.

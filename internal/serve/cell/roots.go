@@ -20,7 +20,8 @@ const (
 	// rootsPerStep is how many are read between two chances for lookups to go first.
 	rootsPerStep = 64
 	gatherLimit  = 128 // entries in one request
-	rootsAtATime = 16  // requests of one call, each of which may wait for the disk
+	rootsPerJob  = 256
+	rootsAtATime = 16 // jobs of one call, each of which may wait for the disk
 )
 
 // rootsRequest asks for a replica's share of the tops of some entries.
@@ -67,16 +68,43 @@ func (n *topNode) Code(c *wire.Codec) {
 	n.Root.Code(c)
 }
 
-func (c *Cell) serveRoots(ctx context.Context, lane Lane, requests *blobs) (*blobs, error) {
-	return requests, c.each(ctx, lane, len(*requests), rootsAtATime, func(i int, turn *admission.Turn) error {
-		var q rootsRequest
-		if err := wire.Parse((*requests)[i], &q); err != nil {
-			return err
+func (c *Cell) serveRoots(ctx context.Context, lane Lane, encoded *blobs) (*blobs, error) {
+	requests := make([]rootsRequest, len(*encoded))
+	for i := range requests {
+		if err := wire.Parse((*encoded)[i], &requests[i]); err != nil {
+			return nil, err
 		}
-		answer, err := c.answerRoots(ctx, &q, turn)
-		(*requests)[i] = wire.Append(nil, &answer)
-		return err
+	}
+	return encoded, c.answerAllRoots(ctx, lane, requests, func(i int, answer rootsAnswer) { (*encoded)[i] = wire.Append(nil, &answer) })
+}
+
+// answerAllRoots shows use the answer to each request, concurrently.
+func (c *Cell) answerAllRoots(ctx context.Context, lane Lane, requests []rootsRequest, use func(int, rootsAnswer)) error {
+	bounds := cutJobs(requests)
+	return c.each(ctx, lane, len(bounds)-1, rootsAtATime, func(job int, turn *admission.Turn) error {
+		some := requests[bounds[job]:bounds[job+1]]
+		c.prefetchRoots(ctx, some, turn)
+		for i := range some {
+			answer, err := c.answerRoots(ctx, &some[i], turn)
+			if err != nil {
+				return err
+			}
+			use(bounds[job]+i, answer)
+		}
+		return nil
 	})
+}
+
+// cutJobs returns the index at which each job starts, and then the end of the last. A lookup server's partitions are
+// scattered, so most of its requests are for one, and take less time than a turn of their own would.
+func cutJobs(requests []rootsRequest) []int {
+	bounds, roots := []int{0}, 0
+	for i, q := range requests {
+		if roots += len(q.entries) * q.partitions.Len(); roots >= rootsPerJob || i+1 == len(requests) {
+			bounds, roots = append(bounds, i+1), 0
+		}
+	}
+	return bounds
 }
 
 func (c *Cell) answerRoots(ctx context.Context, q *rootsRequest, turn *admission.Turn) (rootsAnswer, error) {

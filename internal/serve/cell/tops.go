@@ -8,7 +8,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
-	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -131,6 +130,7 @@ func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error 
 // askCell returns one answer for each run of partitions that one server holds.
 func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 	if g.cell.holdsAll() { // nothing is waited for, so the request keeps its turn
+		g.cell.prefetchRoots(g.ctx, []rootsRequest{q}, g.turn)
 		share, err := g.cell.answerRoots(g.ctx, &q, g.turn)
 		return []rootsAnswer{share}, err
 	}
@@ -168,17 +168,16 @@ func runsOf(partitions []int) (runs []epoch.Range) {
 // ask has one server answer q for each of some runs.
 func (g *gathering) ask(holder string, q rootsRequest, runs []epoch.Range, limit time.Duration) ([]rootsAnswer, error) {
 	c, shares := g.cell, make([]rootsAnswer, len(runs))
+	requests := make([]rootsRequest, len(runs))
+	for i, run := range runs {
+		requests[i] = rootsRequest{q.entries, run, q.searched}
+	}
 	if holder == c.env.Self.Name {
-		return shares, c.each(g.ctx, g.lane, 1, 1, func(_ int, turn *admission.Turn) (err error) {
-			for i := 0; err == nil && i < len(runs); i++ {
-				shares[i], err = c.answerRoots(g.ctx, &rootsRequest{q.entries, runs[i], q.searched}, turn)
-			}
-			return err
-		})
+		return shares, c.answerAllRoots(g.ctx, g.lane, requests, func(i int, answer rootsAnswer) { shares[i] = answer })
 	}
 	asked := make(blobs, len(runs))
-	for i, run := range runs {
-		asked[i] = wire.Append(nil, &rootsRequest{q.entries, run, q.searched})
+	for i := range requests {
+		asked[i] = wire.Append(nil, &requests[i])
 	}
 	answers, index, err := c.batcher(route{holder, g.lane, forTops}).Join(g.ctx, asked, limit)
 	if err != nil {

@@ -97,6 +97,23 @@ func TestOnlyTopsThatAreLikelyToBeWantedAgainAreAdmitted(t *testing.T) {
 	}
 }
 
+func TestSmallRequestsForRootsShareAJob(t *testing.T) {
+	for _, c := range []struct{ roots, bounds []int }{
+		{nil, []int{0}},
+		{[]int{1, 2, 1}, []int{0, 3}},
+		{[]int{rootsPerJob, 1}, []int{0, 1, 2}},
+		{[]int{1, rootsPerJob - 1, 1, rootsPerJob}, []int{0, 2, 4}},
+	} {
+		var requests []rootsRequest
+		for _, n := range c.roots {
+			requests = append(requests, rootsRequest{entries: []kt.Position{0}, partitions: epoch.Range{End: epoch.Partition(n)}})
+		}
+		if got := cutJobs(requests); !slices.Equal(got, c.bounds) {
+			t.Errorf("requests for %v roots are cut at %v, not %v", c.roots, got, c.bounds)
+		}
+	}
+}
+
 // pastRoots is the roots of all partitions, by entry.
 type pastRoots struct {
 	Holdings

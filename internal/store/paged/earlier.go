@@ -18,6 +18,7 @@ var treeReaders = sync.Pool{New: func() any { return new(tree.Reader) }}
 func (s *Store) readEarlier(read func(*tree.Reader) error) error {
 	r := treeReaders.Get().(*tree.Reader)
 	r.Reset(s.tree)
+	r.Prefetched = true
 	err := read(r)
 	r.Reset(nil)
 	if treeReaders.Put(r); errors.Is(err, tree.ErrNotKept) {
@@ -34,6 +35,16 @@ func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path)
 // Roots implements cell.Holdings, for confirmed entries.
 func (s *Store) Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error {
 	return s.readEarlier(func(r *tree.Reader) error { return r.Roots(p, entries, visit) })
+}
+
+// PrefetchPaths implements cell.Prefetcher.
+func (s *Store) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
+	s.tree.PrefetchPaths(key, entries)
+}
+
+// PrefetchRoots implements cell.Prefetcher.
+func (s *Store) PrefetchRoots(p epoch.Partition, entries []kt.Position) {
+	s.tree.PrefetchRoots(p, entries)
 }
 
 // Level implements cell.LevelHoldings, for confirmed entries.

@@ -291,17 +291,11 @@ func (r *Reader) walk(b *branch, w *walker, entry stamp) {
 func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) {
 	s := root.find(nodeOf(key, deepestPage)).shard
 	page, _ := s.place(key)
-	asks := r.tree.historyOutgrowsCache()
-	if asks {
-		host.Prefetch(s.pieces(page, 1))
-		s.askTile(upperTile, r.entries)
-		s.askTile(firstLowerTile+page/s.slots(firstLowerTile), r.entries)
+	if !r.Prefetched && r.tree.historyOutgrowsCache() {
+		s.askWay(page, r.entries)
 	}
 	way := &r.past.way
 	if first := slices.IndexFunc(r.entries, s.table.has); first >= 0 {
-		if asks {
-			s.askTable(page)
-		}
 		way.read(s, page, r.entries[first], r.entries[len(r.entries)-1], &r.plan)
 	}
 	ended := 0 // trees only grow, so the searches that end above the page are the first
@@ -330,6 +324,54 @@ func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) 
 // historyOutgrowsCache reports whether history may well be on the disk alone. It takes about twice what hot files do.
 func (t *Tree) historyOutgrowsCache() bool { return 3*t.hotBytes.Load() > t.config.Cache }
 
+// PrefetchPaths has the disk start to read what Reader.Paths will need of history, if that may not be cached.
+func (t *Tree) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
+	t.prefetch(t.config.Bits.OfKey(key), entries, func(root *branch, entries []stamp) {
+		s := root.find(nodeOf(key, deepestPage)).shard
+		page, _ := s.place(key)
+		s.askWay(page, entries)
+		if root.shard == nil { // the way down to the shard has the other shards' roots
+			root.askRoots(entries)
+		}
+	})
+}
+
+// PrefetchRoots is PrefetchPaths for Reader.Roots.
+func (t *Tree) PrefetchRoots(p epoch.Partition, entries []kt.Position) {
+	t.prefetch(p, entries, (*branch).askRoots)
+}
+
+func (t *Tree) prefetch(p epoch.Partition, entries []kt.Position, ask func(root *branch, entries []stamp)) {
+	if !t.historyOutgrowsCache() || t.holds(p) != nil || t.view.Load().admit(entries) != nil {
+		return
+	}
+	stamps := make([]stamp, len(entries))
+	for i, entry := range entries {
+		stamps[i] = stamp(entry)
+	}
+	_ = t.read(p, func(root *branch) { // the read that follows will meet any failure again
+		if root.hasHistory() {
+			ask(root, stamps)
+		}
+	})
+}
+
+func (b *branch) askRoots(entries []stamp) {
+	for s := range b.shards {
+		s.askTile(rootTile, entries)
+	}
+}
+
+// askWay has the disk start to read a page, and the way down to it at some entries.
+func (s *shard) askWay(page int, entries []stamp) {
+	host.Prefetch(s.pieces(page, 1))
+	if slices.ContainsFunc(entries, s.table.has) {
+		s.askTable(page)
+	}
+	s.askTile(upperTile, entries)
+	s.askTile(firstLowerTile+page/s.slots(firstLowerTile), entries)
+}
+
 // askTile has the disk start to read a tile's blocks for those of some entries that the table lacks.
 func (s *shard) askTile(tile int, entries []stamp) {
 	var asked *byte
@@ -340,6 +382,9 @@ func (s *shard) askTile(tile int, entries []stamp) {
 		if block, _ := s.locate(tile, entry); len(block) > 0 && &block[0] != asked {
 			asked = &block[0]
 			host.Prefetch(block)
+			if last, _ := s.locate(tile, entries[len(entries)-1]); len(last) > 0 && &last[0] == asked {
+				return
+			}
 		}
 	}
 }

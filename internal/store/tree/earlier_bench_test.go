@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/stamped"
@@ -19,6 +21,7 @@ import (
 var (
 	benchPartitions = flag.Int("partitions", 4, "how many of a full-size tree's 256 partitions BenchmarkEarlier builds")
 	benchTables     = flag.Bool("tables", true, "whether BenchmarkEarlier's tree has tables")
+	benchPrefetch   = flag.Bool("prefetch", true, "whether BenchmarkEarlier asks the disk for all of a phone's reads first")
 )
 
 // A log of 200 million versions and 18 months, whose 40 million labels then move. Every 2^19th entry is distinguished.
@@ -76,6 +79,7 @@ func BenchmarkEarlier(b *testing.B) {
 	}
 	tree, r := movedTree(b, tabled), rand.New(rand.NewPCG(1, 2))
 	reader, paths := tree.NewReader(), make([]kt.Path, 64)
+	reader.Prefetched = *benchPrefetch
 	for _, shape := range []struct {
 		name    string
 		keys    int
@@ -88,37 +92,53 @@ func BenchmarkEarlier(b *testing.B) {
 			return slices.DeleteFunc(kt.Frontier(kt.Size(movedSize-r.IntN(1300))), func(e kt.Position) bool { return e < movedFrom })
 		}},
 	} {
-		for _, cache := range []string{"warm", "cold"} {
-			b.Run(shape.name+"/"+cache, func(b *testing.B) {
-				tree.cacheHistory()
-				for b.Loop() {
-					if cache == "cold" {
-						b.StopTimer()
-						tree.evictHistory()
-						b.StartTimer()
-					}
-					entries := shape.entries()
-					for range shape.keys {
-						key := randomKey(r)
-						key[0] = byte(r.IntN(*benchPartitions))
-						for i := range paths {
-							paths[i].Siblings = paths[i].Siblings[:0]
-						}
-						must(b, reader.Paths(&key, entries, paths[:len(entries)]))
-					}
+		inEachCache(b, shape.name, tree, func() {
+			entries, keys := shape.entries(), make([]kt.SearchKey, shape.keys)
+			for i := range keys {
+				keys[i] = randomKey(r)
+				if keys[i][0] = byte(r.IntN(*benchPartitions)); *benchPrefetch {
+					tree.PrefetchPaths(&keys[i], entries)
 				}
-			})
-		}
+			}
+			for _, key := range keys {
+				for i := range paths {
+					paths[i].Siblings = paths[i].Siblings[:0]
+				}
+				must(b, reader.Paths(&key, entries, paths[:len(entries)]))
+			}
+		})
 	}
-	b.Run("top", func(b *testing.B) {
-		tree.cacheHistory()
-		for b.Loop() {
-			entries := []kt.Position{kt.Position(r.IntN(movedSize))}
-			for p := range 256 {
-				must(b, reader.Roots(epoch.Partition(p%*benchPartitions), entries, func(int, epoch.Root) {}))
+	inEachCache(b, "top", tree, func() {
+		var entries [256]kt.Position // a few partitions at many entries stand for many at one
+		for p := range entries {
+			if entries[p] = kt.Position(r.IntN(movedSize)); *benchPrefetch {
+				tree.PrefetchRoots(epoch.Partition(p%*benchPartitions), entries[p:p+1])
 			}
 		}
+		for p := range entries {
+			must(b, reader.Roots(epoch.Partition(p%*benchPartitions), entries[p:p+1], func(int, epoch.Root) {}))
+		}
 	})
+}
+
+func inEachCache(b *testing.B, name string, tree *Tree, read func()) {
+	for _, cache := range []string{"warm", "cold"} {
+		b.Run(name+"/"+cache, func(b *testing.B) {
+			tree.cacheHistory()
+			var before, after unix.Rusage
+			must(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+			for b.Loop() {
+				if cache == "cold" {
+					b.StopTimer()
+					tree.evictHistory()
+					b.StartTimer()
+				}
+				read()
+			}
+			must(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+			b.ReportMetric(float64(after.Inblock-before.Inblock)/8/float64(b.N), "pages/op")
+		})
+	}
 }
 
 func (t *Tree) cacheHistory() {

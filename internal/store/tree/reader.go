@@ -12,6 +12,9 @@ import (
 
 // Reader reads a tree for one request at a time, and keeps its buffers for the next.
 type Reader struct {
+	// Prefetched says that Tree.PrefetchPaths comes before each call of Paths, which then need not ask the disk again.
+	Prefetched bool
+
 	tree *Tree
 	view *view // while it descends
 
