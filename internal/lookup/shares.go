@@ -31,6 +31,7 @@ type shares struct {
 	served     map[string][]epoch.Partition // by each server's last answer
 	peers      [][]*layout.Node             // the other servers to ask about each partition
 	others     [][]string                   // their names
+	keepers    [][]string                   // the same, in the order in which to ask them for history
 	everyOther []string                     // all the other lookup servers, starting with this one's neighbour
 }
 
@@ -44,14 +45,28 @@ func newShares(place *cell.Place, holders [][]*layout.Node, served map[string][]
 			}
 		}
 	}
-	for p := range holders {
+	for p, first := range firstKeepers(place.Self.Region, holders) {
 		if len(s.peers[p]) == 0 {
 			s.peers[p] = after(place.Self, holders[p])
 		}
 		s.others = append(s.others, layout.Names(s.peers[p]))
+		s.keepers = append(s.keepers, layout.Names(layout.HomeFirst(s.peers[p], func(n *layout.Node) bool { return n == first })))
 	}
 	s.everyOther = layout.Names(everyOther)
 	return s
+}
+
+// firstKeepers returns the holder that all of a region's servers ask first for each partition's history, so that each page of
+// it takes room in only one server's cache. Every server is first for about as many partitions.
+func firstKeepers(region string, holders [][]*layout.Node) []*layout.Node {
+	firsts, loads := make([]*layout.Node, len(holders)), map[*layout.Node]int{}
+	for p := range holders {
+		if near := layout.In(region, holders[p]); len(near) > 0 {
+			firsts[p] = slices.MinFunc(near, func(a, b *layout.Node) int { return loads[a] - loads[b] })
+			loads[firsts[p]]++
+		}
+	}
+	return firsts
 }
 
 // after returns some nodes without one, starting with its neighbour.

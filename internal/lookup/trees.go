@@ -95,7 +95,7 @@ func (h *holdings) KeepsAll() bool {
 }
 
 // Keepers implements cell.Sharing.
-func (h *holdings) Keepers(p epoch.Partition) []string { return h.current().others[p] }
+func (h *holdings) Keepers(p epoch.Partition) []string { return h.current().keepers[p] }
 
 // history implements cell.Local. The store itself refuses a partition whose history it lacks.
 func (h *holdings) history(ctx context.Context, _ epoch.Range, size kt.Size) (cell.Holdings, error) {

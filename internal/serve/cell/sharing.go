@@ -15,7 +15,7 @@ type Sharing interface {
 	Keeps(epoch.Partition) bool
 	// KeepsAll reports whether it has every partition's.
 	KeepsAll() bool
-	// Keepers names the other servers that should have it.
+	// Keepers names the other servers that should have it, the preferred first.
 	Keepers(epoch.Partition) []string
 }
 
