@@ -34,15 +34,25 @@ type search struct {
 	key     kt.SearchKey
 	entries []kt.Position
 	paths   []kt.Path
-	known   int // how many of the paths, from the first, the asker has: none, unless it runs 0.3.0
+	// known is empty, or has for each entry the number of siblings, from the partition's root down, that the asker has no use for.
+	// Only lookup servers set it, since a replica of 0.5.0 would refuse it.
+	known []uint8
 }
 
 // Code is the format of what is asked.
 func (s *search) Code(c *wire.Codec) {
 	c.Fixed(s.key[:])
 	wire.Slice(c, &s.entries, func(e *kt.Position, c *wire.Codec) { wire.Uint(c, e) })
-	wire.Uint(c, &s.known)
-	c.Require(s.known < len(s.entries))
+	wire.Slice(c, &s.known, func(n *uint8, c *wire.Codec) { wire.Uint(c, n) })
+	c.Require(len(s.entries) > 0 && (len(s.known) == 0 || len(s.known) == len(s.entries)))
+}
+
+// omitKnown repeats the path before in each sibling that the asker has no use for, so that a bottom leaves it out.
+func (s *search) omitKnown() {
+	for i := 1; i < len(s.known); i++ {
+		siblings := s.paths[i].Siblings
+		copy(siblings[:min(int(s.known[i]), len(siblings))], s.paths[i-1].Siblings)
+	}
 }
 
 // bottom is the format of a search's paths below a depth. The path in one entry is sent as its
@@ -50,15 +60,11 @@ func (s *search) Code(c *wire.Codec) {
 type bottom struct {
 	paths []kt.Path
 	depth int
-	known int // paths that are not sent
 }
 
 func (b *bottom) Code(c *wire.Codec) {
 	before := &kt.Path{}
-	if b.known > 0 {
-		before = &b.paths[b.known-1]
-	}
-	for i := b.known; i < len(b.paths); i++ {
+	for i := range b.paths {
 		b.codeSiblings(c, &b.paths[i].Siblings, before.Siblings[min(b.depth, len(before.Siblings)):])
 		codeEnd(c, &b.paths[i], before)
 		before = &b.paths[i]
@@ -147,10 +153,12 @@ func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs, turn *admis
 	}
 	for i := range searches {
 		s := &w.searches[i]
-		w.bottom = bottom{paths: emptyPaths(&w.buffer, len(s.entries)), known: s.known}
-		if err := w.held[i].Paths(&s.key, s.entries, w.bottom.paths); err != nil {
+		s.paths = emptyPaths(&w.buffer, len(s.entries))
+		if err := w.held[i].Paths(&s.key, s.entries, s.paths); err != nil {
 			return err
 		}
+		s.omitKnown()
+		w.bottom.paths = s.paths
 		w.encoded = wire.Append(w.encoded[:0], &w.bottom)
 		searches[i] = bytes.Clone(w.encoded)
 		turn.Yield()

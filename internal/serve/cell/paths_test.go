@@ -44,28 +44,37 @@ func TestBottomsContinueTheTopsOfPaths(t *testing.T) {
 	}
 }
 
-// versioned returns a search whose paths follow from its key and entries, as a real tree's do.
-func versioned(key byte, entries ...kt.Position) *search {
-	s := &search{key: kt.SearchKey{15: key}, entries: entries}
-	for _, entry := range entries {
-		s.paths = append(s.paths, growing(rand.New(rand.NewPCG(uint64(key), 0)), int(entry)+1)[entry])
+func TestSiblingsThatTheAskerKnowsAreNotSent(t *testing.T) {
+	r, saved := rand.New(rand.NewPCG(1, 3)), 0
+	for seed := range uint64(500) {
+		const count = 12
+		want, got := growing(rand.New(rand.NewPCG(seed, 0)), count), make([]kt.Path, count)
+		s := search{paths: growing(rand.New(rand.NewPCG(seed, 0)), count)}
+		for range count {
+			s.known = append(s.known, uint8(r.IntN(3)*6))
+		}
+		s.omitKnown()
+		answer := wire.Append(nil, &bottom{paths: s.paths})
+		if err := wire.Parse(answer, &bottom{paths: got}); err != nil {
+			t.Fatal(err)
+		}
+		for i := range want {
+			from := min(int(s.known[i]), len(want[i].Siblings))
+			if !slices.Equal(got[i].Siblings[from:], want[i].Siblings[from:]) || got[i].Leaf != want[i].Leaf || got[i].HasLeaf != want[i].HasLeaf {
+				t.Fatalf("from depth %d, path %d is %v, not %v", from, i, got[i], want[i])
+			}
+		}
+		saved += len(wire.Append(nil, &bottom{paths: want})) - len(answer)
 	}
-	return s
+	if saved <= 0 {
+		t.Errorf("that saved %d bytes", saved)
+	}
 }
 
-func samePaths(a, b []kt.Path) bool {
-	return slices.EqualFunc(a, b, func(a, b kt.Path) bool {
-		return slices.Equal(a.Siblings, b.Siblings) && a.Leaf == b.Leaf && a.HasLeaf == b.HasLeaf
-	})
-}
-
-// A replica of 0.3.0 names the last path that it has cached, and gets the others as differences from it.
-func TestPathsThatTheAskerKnowsAreNotSent(t *testing.T) {
-	want := versioned(1, 3, 5, 6)
-	got := []kt.Path{want.paths[0], {}, {}}
-	answer, whole := wire.Append(nil, &bottom{paths: want.paths, known: 1}), wire.Append(nil, &bottom{paths: want.paths})
-	if err := wire.Parse(answer, &bottom{paths: got, known: 1}); err != nil || !samePaths(got, want.paths) || len(answer) >= len(whole) {
-		t.Errorf("%d bytes of %d gave %v: %v", len(answer), len(whole), got, err)
+func TestASearchWithNothingKnownHasTheFormatOfRelease050(t *testing.T) {
+	key := kt.SearchKey{1, 2, 3}
+	if got := wire.Append(nil, &search{key: key, entries: []kt.Position{3, 5}}); !slices.Equal(got, append(key[:], 2, 3, 5, 0)) {
+		t.Errorf("the search is encoded as %x", got)
 	}
 }
 
@@ -74,8 +83,8 @@ func FuzzPaths(f *testing.F) {
 	f.Add(wire.Append(nil, &search{entries: []kt.Position{1}}))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		var s search
-		if wire.Parse(in, &s) == nil && len(s.entries) <= s.known {
-			t.Error("a search asks for nothing")
+		if wire.Parse(in, &s) == nil && len(s.entries) < max(len(s.known), 1) {
+			t.Error("a search asks for nothing, or knows of more paths than it asks for")
 		}
 		if b := (bottom{paths: make([]kt.Path, 3)}); wire.Parse(in, &b) == nil && len(b.paths[2].Siblings) > 255 {
 			t.Error("a path is longer than a key")

@@ -24,7 +24,8 @@ type Reader struct {
 	called bool
 
 	entries  []kt.Position
-	ended    []bool // by query: its path ends in the top
+	known    []uint8 // by query: see search.known
+	ended    []bool  // by query: its path ends in the top
 	searches []search
 
 	local, remote []int // indexes of searches
@@ -103,9 +104,10 @@ func (r *Reader) pickRemote(bits epoch.Bits) {
 
 // descendTops starts every path, and lists in r.searches those that go on into a partition.
 func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
-	r.entries, r.searches = r.entries[:0], r.searches[:0]
+	bits := int(r.cell.Place().Log.PartitionBits)
+	r.entries, r.known, r.searches = r.entries[:0], r.known[:0], r.searches[:0]
 	for i := range queries {
-		r.entries = append(r.entries, queries[i].Entry)
+		r.entries, r.known = append(r.entries, queries[i].Entry), append(r.known, uint8(max(queries[i].Known-bits, 0)))
 	}
 	if err := r.startPaths(queries, paths); err != nil {
 		return err
@@ -117,8 +119,11 @@ func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
 		if r.ended[i] {
 			from = i + 1
 		} else if i+1 == len(queries) || queries[i+1].Key != q.Key {
-			r.searches = append(r.searches, search{key: q.Key, entries: r.entries[from : i+1], paths: paths[from : i+1]})
-			from = i + 1
+			s := search{key: q.Key, entries: r.entries[from : i+1], paths: paths[from : i+1]}
+			if known := r.known[from : i+1]; r.cell.sharing != nil && slices.Max(known) > 0 {
+				s.known = known
+			}
+			r.searches, from = append(r.searches, s), i+1
 		}
 	}
 	return nil
