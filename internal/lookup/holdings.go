@@ -25,8 +25,9 @@ type holdings struct {
 	vrf     *kt.VRFKey
 	// reserved has the labels about this log and those before it. Every phone asks for them, so
 	// every server holds them, with the one step that shows each to be absent.
-	reserved map[epoch.LabelHash]kt.Step
-	shares   atomic.Pointer[shares]
+	reserved    map[epoch.LabelHash]kt.Step
+	commonPaths *pathCache
+	shares      atomic.Pointer[shares]
 
 	follower *follow.Follower
 	cell     *cell.Cell
@@ -36,7 +37,7 @@ type holdings struct {
 }
 
 func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {
-	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}}
+	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}, commonPaths: newPathCache()}
 	h.shares.Store(new(shares))
 	place := locator.Place()
 	for _, log := range place.Cluster.Logs[:slices.Index(place.Cluster.Logs, place.Log)+1] {

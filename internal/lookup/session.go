@@ -37,7 +37,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	if err := s.openPresent(store, store.Head().Size()); err != nil {
 		return read.Readers{}, err
 	}
-	s.trees.open(ctx, s.holdings.cell, store, &s.present, q)
+	s.trees.open(ctx, s.holdings, store, &s.present, q)
 	s.label.Open(&s.present, paged.LabelQuery{
 		Label: q.Label, Hash: q.Hash, Size: size, ShowsEarlier: showsEarlier, Evaluate: s.step, Yield: q.Turn.Yield,
 	})

@@ -20,15 +20,19 @@ type anyTree struct {
 	present *paged.Reader
 	store   *paged.Store
 	history cell.Reader
+	common  *pathCache // nil unless the query is about a reserved label
 
 	earlier []bool // by query
 	queries []kt.PathQuery
 	paths   []kt.Path
 }
 
-func (t *anyTree) open(ctx context.Context, c *cell.Cell, store *paged.Store, present *paged.Reader, q *query.Query) {
+func (t *anyTree) open(ctx context.Context, h *holdings, store *paged.Store, present *paged.Reader, q *query.Query) {
 	t.present, t.store, t.history.Size = present, store, store.Head().Size()
-	t.history.Reset(ctx, c, store.Log(), store, max(q.Lane, cell.Owner), &q.Turn) // history may have to come from the disk
+	t.history.Reset(ctx, h.cell, store.Log(), store, max(q.Lane, cell.Owner), &q.Turn) // history may have to come from the disk
+	if t.common = nil; q.Labelled && !q.NeedsHolder() {
+		t.common = h.commonPaths
+	}
 }
 
 // close drops what t holds of the store, and reports whether the request has needed a peer.
@@ -48,7 +52,9 @@ func (t *anyTree) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if errors.Is(err, paged.ErrPassed) { // one of those entries has just become an earlier one
 		return t.ReadPaths(queries, paths)
 	}
-	if err == nil {
+	if err == nil && t.common != nil {
+		err = t.readSome(commonPaths{t.common, t.store.Log(), &t.history}, true, queries, paths)
+	} else if err == nil {
 		err = t.readSome(&t.history, true, queries, paths)
 	}
 	if errors.Is(err, cell.ErrNoKeeper) {
