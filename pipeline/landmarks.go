@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// One top is fetched for every landmarkUses answers that name any, which is about how many it takes to save its bytes.
-	// A top costs the server as much as a hundred of those answers, and the first of a crowd name dozens together.
+	// A top is fetched once landmarkUses answers have named it, which is about how many it takes to save its bytes.
 	landmarkUses = 512
+	// The first answers to a crowd name dozens together, and a top is as long as five of them. So landmarkGap answers come between two fetches.
+	landmarkGap = 64
 	// The list of so many goes with every batch, in under 2 kB.
 	mostLandmarks = 160
 	landmarkBytes = nodeBytes << kt.LandmarkDepth
@@ -65,7 +66,7 @@ func (l *landmarks) use(names []kt.TopName) (wanted []*namedTop) {
 		}
 		l.used = time.Now()
 	}
-	if l.answers += min(len(names), 1); best == nil || l.fetching || l.answers < landmarkUses {
+	if l.answers += min(len(names), 1); best == nil || l.fetching || l.answers < landmarkGap {
 		return nil
 	}
 	l.fetching, l.answers = true, 0

@@ -13,7 +13,7 @@ func TestLandmarksAreFetchedOneByOneAndTheMostUsedFirst(t *testing.T) {
 	marks.offer()
 	rare, usual, always := kt.TopName{1}, kt.TopName{2}, kt.TopName{3}
 	var fetched []kt.TopName
-	for answer := range 2 * landmarkUses {
+	for answer := range landmarkUses + 2*landmarkGap - 1 {
 		names := []kt.TopName{rare, usual, always}
 		if answer%10 == 1 {
 			names = names[2:]
