@@ -27,8 +27,6 @@ type topCache struct {
 }
 
 const (
-	// A quarter of any past entry's ancestors are at highLevel or above, and a year has 2,000 such entries.
-	highLevel = 14
 	// levelCount is that of the largest log.
 	levelCount = 32
 	// mostTops hold a move of an hour and a half. fewestTops gives each level room for two.
@@ -68,6 +66,11 @@ func (t *topCache) isRecent(entry kt.Position) bool {
 	return t.latest.Load()-uint64(entry) < uint64(t.room*2/3)
 }
 
+// isHigh reports whether the cache has room for all the entries at an entry's level and above, in the later half of the log.
+func (t *topCache) isHigh(entry kt.Position) bool {
+	return t.latest.Load()/2>>levelOf(entry) < uint64(t.room)
+}
+
 // get returns an entry's top, or nil.
 func (t *topCache) get(entry kt.Position) *epoch.Top {
 	if held := t.levelSlot(entry).Load(); held != nil && held.entry == entry {
@@ -86,7 +89,7 @@ func (t *topCache) remember(entry kt.Position, top *epoch.Top) {
 // admit reports whether a top that is missing is worth keeping. Most are not until they are wanted twice.
 func (t *topCache) admit(entry kt.Position) bool {
 	size := uint64(entry.Size())
-	return t.isRecent(entry) || levelOf(entry) >= highLevel || t.missed[size%uint64(len(t.missed))].Swap(size) == size
+	return t.isRecent(entry) || t.isHigh(entry) || t.missed[size%uint64(len(t.missed))].Swap(size) == size
 }
 
 // add keeps a top that had to be gathered.

@@ -83,6 +83,7 @@ func FuzzRoots(f *testing.F) {
 }
 
 func TestOnlyTopsThatAreLikelyToBeWantedAgainAreAdmitted(t *testing.T) {
+	const highLevel = 12
 	const last, old, high = 10_000_000, 1_000_000, 5<<highLevel - 1
 	cache := newTopCache(mostTops*topBytesPerPartition, 1)
 	cache.remember(last, new(epoch.Top))
