@@ -22,6 +22,7 @@ type call struct {
 	traits  traits
 	hash    *epoch.LabelHash // of the label that it is routed by, or nil
 	popular bool             // it is a lookup, and the edge has just had another of that label
+	held    kt.Size          // of the head that the phone proves from, if it searches or asks for a head
 	// vouched says that the edge has checked all that the phone's token limits, so that its own token may stand in.
 	vouched bool
 
@@ -95,6 +96,7 @@ func (c *call) include(q *query.Query) {
 	t.writes, t.monitors, t.fixed = t.writes || q.Writes(), t.monitors || q.Monitors(), q.Search.Version.Set
 	t.owner = t.owner || q.Op == api.OpOwnerInit || q.Op == api.OpUpdate
 	t.ahead = t.ahead || uint64(max(q.Least, c.request.MinSize)) > c.latest.Load() || q.Closing && c.kept.final.Load() == 0
+	c.held = max(q.Search.Last, q.Head.Last)
 	if q.NeedsHolder() && (c.hash == nil || owners) {
 		c.hash = new(q.Hash)
 	}
@@ -129,7 +131,7 @@ func (c *call) peers() *rpc.Peers {
 
 // choose implements rpc.Job.Split.
 func (c *call) choose(_ []int, tried []string) []rpc.Share {
-	tiers := c.tiers(c.hash, c.popular, &c.classes[c.class], new([2]rpc.Tier))
+	tiers := c.tiers(c.hash, c.held, c.popular, &c.classes[c.class], new([2]rpc.Tier))
 	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead or hung
 		const hung = 500 * time.Millisecond
 		for _, url := range tiers[len(tiers)-1].Nodes {

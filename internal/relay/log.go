@@ -106,15 +106,25 @@ func newTable(s *Shares) *table {
 	return t
 }
 
+// anyServer chooses the server for a request that all can answer. The proof from an old head reads the log tree's file
+// near that head. So every edge sends a stretch of old heads to the same server, and the others need not cache that stretch.
+func (l *log) anyServer(held kt.Size) uint32 {
+	const stretch = 1 << 16 // entries, which take 3 MB
+	if held > 0 && uint64(held)+2*stretch < l.latest.Load() {
+		return uint32(held / stretch)
+	}
+	return l.turn.Add(1)
+}
+
 // tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further hop, and any
 // other server passes it on. The hash is nil for a request that every server can answer.
 //
 // Every edge prefers the same holder for a run of neighbouring labels, whose records share pages on disk. So each page is
 // cached by one server, and one server checks an owner's token. Only for a popular label do edges prefer different holders.
-func (l *log) tiers(hash *epoch.LabelHash, popular bool, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
+func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
-		return append(room[:0], rpc.Tier{Nodes: t.all.from(l.turn.Add(1)), Class: class})
+		return append(room[:0], rpc.Tier{Nodes: t.all.from(l.anyServer(held)), Class: class})
 	}
 	const runs = 64 // in a partition
 	run := uint32(t.bits.Rank(*hash) / (epoch.EndRank / runs))
