@@ -18,6 +18,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	life := cmd.Flags().Duration("life", 10*time.Minute, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", 0, "a lookup token's requests a second at each replica (default the cluster file's)")
 	only := cmd.Flags().StringArray("only", nil, "let it look up this `label`, and no other but its own; repeat for more")
+	latest := cmd.Flags().Bool("latest", false, "let it read no earlier value, except those of its own label")
 	bytesOf := base64Flag(cmd)
 	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate >= 0) || math.IsInf(*rate, 0) || *rate > 0 && len(args) > 0 {
@@ -26,6 +27,9 @@ func (a *app) tokenCommand() *cobra.Command {
 		minter, err := limitedTo(f.Minter(), *only, bytesOf)
 		if err != nil {
 			return err
+		}
+		if *latest {
+			minter = minter.LatestOnly()
 		}
 		token := minter.Lookup(*life, *rate)
 		if len(args) > 0 {

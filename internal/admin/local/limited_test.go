@@ -89,6 +89,66 @@ func (r *rig) moveEveryLabel() move.Operator {
 	return operator
 }
 
+func TestATokenForLatestValuesIsShownNoEarlierOne(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1, Lookups: 1, Edges: 1})
+	alice, bea, latest := []byte("alice"), []byte("bea"), r.Minter().LatestOnly()
+	must := func(_ any, err error) { r.Helper(); r.must(err) }
+	for _, label := range [][]byte{alice, bea} {
+		owner := r.phone()
+		must(owner.Update(t.Context(), label, []byte("earlier")))
+		must(owner.Update(t.Context(), label, []byte("latest")))
+	}
+	log := r.Layout().Logs[0]
+	var phone *client.Client
+	for _, url := range []string{log.PhoneURLs()[0], log.Lookups[0].URL(), log.Replicas()[0].URL()} { // the first is the edge's
+		phone = r.limitedPhone(nil, func(o *client.Options) {
+			locate := o.Locate
+			o.Locate = func(l client.Log) []string {
+				if l.Index > 0 {
+					return locate(l)
+				}
+				return []string{url}
+			}
+			o.Tokens = func(_ context.Context, label []byte) (string, error) {
+				if label != nil {
+					return latest.Owner(label, time.Hour), nil
+				}
+				return latest.Lookup(time.Hour, 0), nil
+			}
+		})
+		r.eventually("the latest value is shown", func() bool {
+			answer, err := phone.Lookup(t.Context(), bea)
+			return err == nil && string(answer.Value) == "latest"
+		})
+		ask := func(token string, label []byte) (alone, batched error) {
+			search := api.Request{Op: api.OpSearch, Token: token, Body: kt.SearchRequest{Label: label, Version: kt.Some[kt.Version](0)}.Encode()}
+			r.eventually("the server answers or forbids", func() bool {
+				via := r.ClientOptions().Transport
+				_, alone = via.RoundTrip(t.Context(), url, &search)
+				var reply *api.Reply
+				if reply, batched = via.RoundTrip(t.Context(), url, &api.Request{Op: api.OpBatch, Token: token, Body: api.EncodeBatch([]api.Request{search})}); batched == nil {
+					results, err := api.ParseBatchResults(reply.Body)
+					if r.must(err); results[0].Err != nil {
+						batched = results[0].Err
+					}
+				}
+				return (alone == nil || api.Is(alone, api.Forbidden)) && (batched == nil || api.Is(batched, api.Forbidden))
+			})
+			return alone, batched
+		}
+		for i, token := range []string{latest.Lookup(time.Hour, 0), latest.Owner(alice, time.Hour), latest.Owner(bea, time.Hour)} {
+			if alone, batched := ask(token, bea); (alone == nil) != (i == 2) || (batched == nil) != (i == 2) {
+				t.Errorf("at %s, token %d got %v alone and %v in a batch", url, i, alone, batched)
+			}
+		}
+	}
+	must(phone.Own(t.Context(), alice))
+	must(phone.Monitor(t.Context()))
+	r.moveEveryLabel()
+	must(phone.Lookup(t.Context(), bea))
+	must(phone.Monitor(t.Context()))
+}
+
 func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1, Replicas: 2, Lookups: 1})
 	labels, limit := r.users(6), token.Labels{}

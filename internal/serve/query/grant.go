@@ -11,7 +11,10 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-var errUnlisted = api.Errorf(api.Forbidden, "that label is not among the token's lookup_labels")
+var (
+	errUnlisted   = api.Errorf(api.Forbidden, "that label is not among the token's lookup_labels")
+	errLatestOnly = api.Errorf(api.Forbidden, "this token may look up only a label's latest value")
+)
 
 // Grant is what a request's token allows.
 type Grant struct {
@@ -36,6 +39,8 @@ func (q *Query) authorise(grant *Grant) error {
 		return nil
 	case owners:
 		return api.Errorf(api.Forbidden, "%s needs a token for that label", q.Op)
+	case q.Search.Version.Set && !grant.Lookups.AllowVersions():
+		return errLatestOnly
 	case !q.Labelled, grant.Lookups.Allow(q.Label):
 		return nil
 	}

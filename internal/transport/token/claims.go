@@ -14,6 +14,9 @@ const (
 	scopeLookup = "lookup"
 	scopeOwner  = "owner"
 	scopeEdge   = "edge"
+	// scopeLatest allows lookups of latest values only, whatever other scopes the token has. It is a scope and
+	// not a claim so that release 0.5.0 refuses a token that has no other, where it would ignore a claim.
+	scopeLatest = "lookup-latest"
 )
 
 type claims struct {

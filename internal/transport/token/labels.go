@@ -6,15 +6,16 @@ import (
 	"slices"
 )
 
-// Labels says which labels a token may look up. The zero value allows all.
+// Labels says which labels a token may look up, and which of their versions. The zero value allows all.
 type Labels struct {
-	limited bool
-	sorted  []Base64URL
+	limited    bool
+	latestOnly bool // which the scope says, and not the claim
+	sorted     []Base64URL
 }
 
 // Only returns the limit to some labels, or to none.
 func Only(labels ...Base64URL) Labels {
-	return Labels{true, slices.SortedFunc(slices.Values(labels), compareLabels)}
+	return Labels{limited: true, sorted: slices.SortedFunc(slices.Values(labels), compareLabels)}
 }
 
 // Allow reports whether the token may look a label up.
@@ -22,6 +23,9 @@ func (l Labels) Allow(label []byte) bool {
 	_, listed := slices.BinarySearchFunc(l.sorted, Base64URL(label), compareLabels)
 	return listed || !l.limited
 }
+
+// AllowVersions reports whether the token may ask for a version by its number.
+func (l Labels) AllowVersions() bool { return !l.latestOnly }
 
 func compareLabels(a, b Base64URL) int { return bytes.Compare(a, b) }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -21,10 +22,11 @@ type Policy struct {
 
 // Minter signs tokens, as an account service would.
 type Minter struct {
-	private ed25519.PrivateKey
-	public  Key
-	policy  Policy
-	lookups Labels
+	private    ed25519.PrivateKey
+	public     Key
+	policy     Policy
+	lookups    Labels
+	latestOnly bool
 }
 
 // NewMinter returns a minter whose tokens suit the policy, once that lists its key.
@@ -32,7 +34,7 @@ func NewMinter(seed [32]byte, policy Policy) *Minter {
 	private := ed25519.NewKeyFromSeed(seed[:])
 	x := Base64URL(private.Public().(ed25519.PublicKey))
 	id := sha256.Sum256(x)
-	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy, Labels{}}
+	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy, Labels{}, false}
 }
 
 // Key returns the public key that checks the minter's tokens.
@@ -41,6 +43,12 @@ func (m *Minter) Key() Key { return m.public }
 // Limited returns a minter whose tokens may look up only some labels, and an owner's its own.
 func (m Minter) Limited(lookups Labels) *Minter {
 	m.lookups = lookups
+	return &m
+}
+
+// LatestOnly returns a minter whose tokens may read no earlier value, except an owner's of its own label.
+func (m Minter) LatestOnly() *Minter {
+	m.latestOnly = true
 	return &m
 }
 
@@ -71,6 +79,9 @@ func (m *Minter) Owner(label []byte, life time.Duration) string {
 func (m *Minter) mint(c claims, life time.Duration) string {
 	c.Issuer, c.Audience = m.policy.Issuer, jwt.ClaimStrings{m.policy.Audience}
 	c.Lookups, c.ExpiresAt = m.lookups, jwt.NewNumericDate(time.Now().Add(life))
+	if m.latestOnly {
+		c.Scope = append(slices.DeleteFunc(c.Scope, func(scope string) bool { return scope == scopeLookup }), scopeLatest)
+	}
 	t := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
 	t.Header["kid"] = m.public.ID
 	signed, err := t.SignedString(m.private)

@@ -176,10 +176,11 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 				pass.Unwritable = errKeysStale
 			}
 		}
-	case !c.grants(scopeLookup):
-		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s or %s", scopeLookup, scopeOwner)
+	case !c.grants(scopeLookup) && !c.grants(scopeLatest):
+		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s, %s or %s", scopeLookup, scopeLatest, scopeOwner)
 	}
-	pass.Edge = c.grants(scopeEdge) && !c.Lookups.limited
+	pass.Lookups.latestOnly = c.grants(scopeLatest)
+	pass.Edge = c.grants(scopeEdge) && !pass.Lookups.limited && !pass.Lookups.latestOnly
 	pass.verified, pass.account = now, admission.NewAccount(cmp.Or(max(c.Rate, 0), v.policy.Rate), burst)
 	return pass, nil
 }
