@@ -16,6 +16,8 @@ type chart struct {
 	Top   float64 // the value at the upper edge
 	Span  time.Duration
 	Lines []line
+	// Sparse says that a zero stands for no measurement. A log that answers nothing must not seem to be quick.
+	Sparse bool
 }
 
 type line struct {
@@ -36,14 +38,14 @@ type quantity struct {
 
 func charts(logs []*Log, history []sample) []chart {
 	waits := func(title string, of func(load) wait) chart {
-		return newChart(title+" in the server, ms", logs, history,
+		return newChart(chart{Title: title + " in the server, ms", Sparse: true}, logs, history,
 			quantity{"p99", func(l load) float64 { return of(l).Tail }}, quantity{"p50", func(l load) float64 { return of(l).Median }})
 	}
 	return []chart{
-		newChart("Requests a second", logs, history,
+		newChart(chart{Title: "Requests a second"}, logs, history,
 			quantity{"answered", func(l load) float64 { return l.Answered }}, quantity{"refused", func(l load) float64 { return l.Refused }}),
-		newChart("Labels moved a second", logs, history, quantity{"", func(l load) float64 { return l.Moved }}),
-		newChart("Processor cores in use", logs, history, quantity{"", func(l load) float64 { return l.Cores }}),
+		newChart(chart{Title: "Labels moved a second"}, logs, history, quantity{"", func(l load) float64 { return l.Moved }}),
+		newChart(chart{Title: "Processor cores in use"}, logs, history, quantity{"", func(l load) float64 { return l.Cores }}),
 		waits("Lookup time", func(l load) wait { return l.Lookups }),
 		waits("Update time", func(l load) wait { return l.Updates }),
 		waits("Monitoring time", func(l load) wait { return l.Monitors }),
@@ -51,8 +53,7 @@ func charts(logs []*Log, history []sample) []chart {
 }
 
 // newChart leaves out the lines that never rise above zero.
-func newChart(title string, logs []*Log, history []sample, quantities ...quantity) chart {
-	c := chart{Title: title}
+func newChart(c chart, logs []*Log, history []sample, quantities ...quantity) chart {
 	for i, log := range logs {
 		for j, q := range quantities {
 			l, peak := line{Name: strings.TrimSpace(log.Name + " " + q.name), Colour: i % colours, Dashed: j > 0}, 0.0
@@ -77,6 +78,9 @@ func (c *chart) plot(history []sample) {
 	for i := range c.Lines {
 		var points strings.Builder
 		for j, value := range c.Lines[i].values {
+			if value == 0 && c.Sparse {
+				continue
+			}
 			x := history[j].time.Sub(history[0].time).Seconds() / span.Seconds()
 			fmt.Fprintf(&points, "%.1f,%.1f ", chartWidth*x, chartHeight*(1-value/c.Top))
 		}

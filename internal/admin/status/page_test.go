@@ -193,6 +193,17 @@ func TestChartScalesToItsPeakAndOmitsIdleLines(t *testing.T) {
 	}
 }
 
+func TestAWaitIsNotDrawnWhileNothingIsAnswered(t *testing.T) {
+	history := []sample{{time.Unix(0, 0), map[string]load{"old": {Updates: wait{Tail: 1000}}}}, {time: time.Unix(2, 0)}}
+	p := NewPage(nil, nil)
+	if err := p.draw(&view{Charts: charts([]*Log{{Name: "old"}}, history)}); err != nil {
+		t.Fatal(err)
+	}
+	if _, html := get(p, p.Path()); !strings.Contains(html, `points="0.0,0.0 "`) || !strings.Contains(html, "old p99 <b>none answered") {
+		t.Errorf("got %s", html)
+	}
+}
+
 func BenchmarkCollectAndDraw1200Nodes(b *testing.B) {
 	for f := newFleet(); b.Loop(); {
 		f.drawn(b)
