@@ -168,9 +168,6 @@ func (t *Tree) open(disks Disks) (err error) {
 		if saved := t.partitions[i].saved; saved.size() > v.horizon.size() {
 			v.horizon = saved
 		}
-		for s := range t.partitions[i].parts {
-			t.advise(s) // now that all are counted
-		}
 	}
 	for i := range t.partitions {
 		if p := &t.partitions[i]; !p.saved.keepsAll(v.horizon) {
@@ -183,6 +180,11 @@ func (t *Tree) open(disks Disks) (err error) {
 		}
 	}
 	t.view.Store(v)
+	for i := range t.partitions {
+		for s := range t.partitions[i].parts {
+			t.advise(s) // now that all are counted
+		}
+	}
 	return nil
 }
 
