@@ -172,7 +172,8 @@ func (s *strike) afflict(ctx context.Context, names []string, harm, mend func(na
 	return err
 }
 
-// restartLookups kills the lookup servers of both logs. They load again under their shares, and the trigger ends when all are ready.
+// restartLookups kills the lookup servers of both logs, and empties their disks.
+// They load from the replicas under their shares, and the trigger ends when all are ready.
 func (s *strike) restartLookups(ctx context.Context) error {
 	withRole := func(role layout.Role) []*layout.Node {
 		return slices.DeleteFunc(s.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Role != role })
@@ -180,7 +181,7 @@ func (s *strike) restartLookups(ctx context.Context) error {
 	servers, replicas := withRole(layout.Lookup), withRole(layout.Replica)
 	s.outage.from = time.Now()
 	defer func() { s.outage.to = time.Now() }()
-	err := host.Each(host.OS{}, len(servers), len(servers), func(i int) error { return s.Site.Kill(servers[i].Name) })
+	err := host.Each(host.OS{}, len(servers), len(servers), func(i int) error { return s.Site.Wipe(servers[i].Name) })
 	if err = errors.Join(err, s.nodes.start(ctx, servers)); err != nil {
 		return err
 	}
