@@ -14,7 +14,10 @@ const leastLag = time.Second
 
 // strain says why a move should slow down for a log's sake, or is empty. Every server must apply every epoch of a
 // move, so only the fence can give relief. But some machine is always slow, and requests go round it. So the move
-// slows only for most of the lookup servers, or for a voter that some partition's majority cannot do without.
+// slows only if most of the lookup servers lag, or for a voter that some partition's majority cannot do without.
+//
+// A lookup server that keeps up with its log holds nothing, however short of processors it is. Epochs are a small part
+// of its work, and its lookups get cheaper only when the move has ended.
 func (s Survey) strain(log *layout.Log) string {
 	latest := s.latest(log)
 	trouble := func(n *layout.Node) string { return s[n.Name].trouble(latest) }
@@ -26,8 +29,9 @@ func (s Survey) strain(log *layout.Log) string {
 	if len(lookups) == 0 && len(log.Lookups) > 0 { // they load from the disks that a move keeps busy
 		return fmt.Sprintf("the lookup servers of the %s log have yet to load", log.Name)
 	}
-	if slow := slices.DeleteFunc(slices.Clone(lookups), fit); 2*len(slow) > len(lookups) {
-		return fmt.Sprintf("%s %s, like most lookup servers", slow[0].Name, trouble(slow[0]))
+	keepsUp := func(n *layout.Node) bool { return !s[n.Name].lags(latest) }
+	if slow := slices.DeleteFunc(slices.Clone(lookups), keepsUp); 2*len(slow) > len(lookups) {
+		return slow[0].Name + " cannot keep up with its log, like most lookup servers"
 	}
 	cells := log.VotingCells()
 	for all := log.PartitionBits.All(); all.First < all.End; all.First++ {

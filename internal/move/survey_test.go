@@ -68,8 +68,8 @@ func TestWhichServersSlowAMove(t *testing.T) {
 		strain string
 	}{
 		"one lookup server short of processors": {func(s Survey) { s["old-2"].State.Strained = true }, ""},
-		"both":                                  {func(s Survey) { s["old-1"].State.Strained, s["old-2"].State.Strained = true, true }, "old-1 is short"},
-		"the only one that is up":               {func(s Survey) { s["old-1"], s["old-2"].State.Strained = Server{}, true }, "old-2 is short"},
+		"both":                                  {func(s Survey) { s["old-1"].State.Strained, s["old-2"].State.Strained = true, true }, ""},
+		"the only one that is up lags":          {func(s Survey) { s["old-1"] = Server{}; lags(9, 9000, "old-2")(s) }, "old-2 cannot keep up"},
 		"one that lags":                         {lags(9, 9000, "old-1"), ""},
 		"both lag":                              {lags(9, 9000, "old-1", "old-2"), "old-1 cannot keep up"},
 		"one cut off":                           {lags(12, 12000, "old-1"), ""},
