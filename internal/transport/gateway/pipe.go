@@ -25,6 +25,8 @@ const (
 	queuedCost = 1 << 10
 	// One pipeline's requests with unverified tokens may hold one part in guestPart of the memory for requests.
 	guestPart = 16
+	// One in guestSample of those requests is verified as it is read. It is prime, so that no short pattern of tokens hides one.
+	guestSample = 17
 	// strangersRate, for each core, gives the requests with no token a quarter of the server before they fall behind others.
 	strangersRate = 2500
 )
@@ -130,6 +132,29 @@ type payers struct {
 	guests *admission.Account
 	// unverified counts those requests. Pipelines may share a token, so one may hold only a part of its guests' memory.
 	unverified atomic.Int64
+	// unknown counts all the requests that have come with a token that the verifier did not recall.
+	unknown uint64
+}
+
+// identify returns what a request's token allows, or nil if the request is to wait as a guest.
+//
+// A signature costs more than a lookup, so checking each here would let a crowd's new tokens hold up every request behind them.
+// Checking a sample costs little, and soon finds a token that sends many requests, such as an edge's own after a restart.
+func (p *payers) identify(verifier *token.Verifier, credential []byte, now time.Time) (*token.Pass, error) {
+	if p.guests == nil {
+		pass, err := verifier.Verify(credential, now)
+		if err == nil {
+			p.guests = pass.Account().Guests()
+		}
+		return pass, err
+	}
+	pass := verifier.Recall(credential, now)
+	if pass == nil {
+		if p.unknown++; p.unknown%guestSample == 0 {
+			return verifier.Verify(credential, now)
+		}
+	}
+	return pass, nil
 }
 
 var errGuests = &api.Error{Code: api.Overloaded, Message: "too many of this pipeline's new tokens wait to be verified", RetryAfter: 100 * time.Millisecond}
@@ -162,14 +187,10 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 	case q.Op.Public():
 		// One connection can ask for thousands of heads. So together these count as one token's lookups.
 		p.class = max(p.class, admission.Lookup)
-	case payer.guests == nil:
-		if p.pass, err = p.config.Verifier().Verify(q.Token, p.began); err != nil {
+	default:
+		if p.pass, err = payer.identify(p.config.Verifier(), q.Token, p.began); err != nil {
 			return err
 		}
-		payer.guests = p.pass.Account().Guests()
-	default:
-		// A signature costs more than a lookup. Checked here, a crowd's new tokens would hold up every request behind them.
-		p.pass = p.config.Verifier().Recall(q.Token, p.began)
 	}
 	if p.pass != nil {
 		payer.latest = p.pass.Account()

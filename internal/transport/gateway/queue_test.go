@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -79,4 +80,28 @@ func refusals(metrics *prometheus.Registry, class admission.Class) float64 {
 		}
 	}
 	return 0
+}
+
+// A restarted server knows no token. An owner's opens the pipeline, and other owners' take all the guests' places.
+func TestAnEdgesTokenIsSoonVerifiedOnAPipelineFullOfGuests(t *testing.T) {
+	h := engrossed{freed: make(chan struct{})}
+	defer close(h.freed)
+	r := newRigOf(t, h, 1, 32<<20, mirror)
+	read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
+	search := func(token string) error {
+		_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))
+		return err
+	}
+	for life := time.Hour; search(r.minter.Lookup(life, 0)) == nil; {
+		life += time.Minute
+	}
+	own, refused := r.greedyToken(), 0
+	for range 100 {
+		if search(own) != nil {
+			refused++
+		}
+	}
+	if refused >= guestSample {
+		t.Errorf("%d of the edge's 100 lookups were refused", refused)
+	}
 }
