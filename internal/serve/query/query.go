@@ -169,6 +169,8 @@ func (q *Query) Class() admission.Class {
 		return admission.Monitor
 	case q.Lane == cell.Owner, q.Op == api.OpSearch && q.ThenSearch: // one head ends a whole epoch's updates at once
 		return admission.Owner
+	case q.Op == api.OpTop && !q.Closing:
+		return admission.Top
 	case q.Lane == cell.Bulk, q.Closing:
 		return admission.Sync
 	case q.Op == api.OpSearch:

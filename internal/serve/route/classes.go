@@ -78,7 +78,7 @@ func (c *readClasses) of(q *query.Query) *rpc.Class {
 	switch q.Class() {
 	case admission.Lookup:
 		return &c[cell.Urgent]
-	case admission.Sync:
+	case admission.Sync, admission.Top:
 		return &c[cell.Bulk]
 	case admission.Monitor:
 		return &c[cell.Background]

@@ -18,27 +18,41 @@ var ctx = context.Background()
 
 const lookupCost = 50 * time.Microsecond
 
-// core is a simulated machine with one processor, which does work in the order that it is started.
+// core is a simulated machine, usually of one processor, which does work in the order that it is started.
 type core struct {
 	host.Host
 	*admission.Scheduler
-	idleAt time.Duration
+	idleAt []time.Duration // of each processor
 }
 
-func newCore(t *testing.T) *core {
-	c := &core{Host: sim.New(t, 1).Operator.Host}
-	c.Scheduler = admission.New(c, 1, admission.Unlimited)
+func newCore(t *testing.T) *core { return newCores(t, 1) }
+
+func newCores(t *testing.T, n int) *core {
+	c := &core{Host: sim.New(t, 1).Operator.Host, idleAt: make([]time.Duration, n)}
+	c.Scheduler = admission.New(c, n, admission.Unlimited)
 	return c
 }
 
 func (c *core) sleep(d time.Duration) { _ = host.Sleep(ctx, c.Host, d) }
 
 func (c *core) compute(d time.Duration) {
-	c.idleAt = max(c.idleAt, c.Uptime()) + d
-	c.sleep(c.idleAt - c.Uptime())
+	c.sleep(c.book(d) - c.Uptime())
 }
 
-// Yield returns once the processor has done what was started before, and whatever that starts at once.
+// preempt is compute for a task that is already on a processor, so that its turn is not charged for a wait.
+func (c *core) preempt(d time.Duration) {
+	c.book(d)
+	c.sleep(d)
+}
+
+// book gives work to the processor that is idle first, and returns when that is idle again.
+func (c *core) book(d time.Duration) time.Duration {
+	first := &c.idleAt[slices.Index(c.idleAt, slices.Min(c.idleAt))]
+	*first = max(*first, c.Uptime()) + d
+	return *first
+}
+
+// Yield returns once a processor has done what was started before, and whatever that starts at once.
 func (c *core) Yield() {
 	c.sleep(time.Microsecond)
 	c.compute(0)
@@ -708,7 +722,7 @@ func (s *stalled) Go(task func()) {
 	})
 }
 
-func TestWhileLookupsWaitAllBulkWorkHasAQuarterOfOneCore(t *testing.T) {
+func TestWhileLookupsWaitAllBulkWorkHasAQuarterOfTheCores(t *testing.T) {
 	const cores, step, stall = 8, 500 * time.Microsecond, 400 * time.Millisecond
 	base, resume := sim.New(t, 1).Operator.Host, make(chan struct{})
 	s := admission.New(&stalled{base, resume}, cores, admission.Unlimited)
@@ -727,7 +741,7 @@ func TestWhileLookupsWaitAllBulkWorkHasAQuarterOfOneCore(t *testing.T) {
 	})
 	waiting := over(stall)
 	close(resume)
-	if after := over(stall / 10); waiting < 0.2 || waiting > 0.3 || after < cores*0.8 {
+	if after := over(stall / 10); waiting < 0.2*cores || waiting > 0.3*cores || after < cores*0.8 {
 		t.Errorf("bulk work had %.2f cores while lookups waited, and %.2f once they had started", waiting, after)
 	}
 }

@@ -43,7 +43,12 @@ const lanes = Sync + 1
 // laneOrder puts handshakes before updates. Most carry a lookup, and refusing one again and again costs more than serving it.
 var laneOrder = [lanes]Class{Urgent, Lookup, Handshake, Update, Sync}
 
-func (c Class) lane() Class { return min(c, Sync) }
+func (c Class) lane() Class {
+	if c == Top { // it must not wait behind the lookups that it would make cheaper
+		return Urgent
+	}
+	return min(c, Sync)
+}
 
 // awaited returns the cost of the work at the gate that somebody is waiting for.
 func (g *gate) awaited() int64 {
@@ -126,7 +131,7 @@ func (s *Scheduler) joinGate(w *waiter, now time.Duration) *fairQueue {
 }
 
 func (s *Scheduler) leaveGate(w *waiter) {
-	if s.gate.count(w, -1); w.class <= Handshake && s.gate.awaited() == 0 {
+	if s.gate.count(w, -1); w.class.lane() <= Handshake && s.gate.awaited() == 0 {
 		s.gate.cleared.Fire()
 	}
 }

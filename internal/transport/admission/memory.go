@@ -42,7 +42,7 @@ func (c Class) mostParts() int64 {
 	switch {
 	case c == Update:
 		return 9
-	case c == Sync:
+	case c == Sync, c == Top:
 		return 8
 	case c.bulk():
 		return 5

@@ -32,6 +32,7 @@ const (
 // Bulk work runs in turns, on the processors that short work leaves idle.
 const (
 	Sync       Class = iota + Handshake + 1 // a batch of searches
+	Top                                     // the upper hashes that an edge keeps, without which each of its lookups costs several times as much
 	Owner                                   // an update, and the reads of the past that go with it
 	Write                                   // the operator's writes: the move's, and imports
 	Peer                                    // a peer's bulk work that is under way, such as its monitoring or its copy of the store
@@ -51,7 +52,9 @@ func Classify(op api.Op, closing bool) Class {
 		return Lookup
 	case op.Monitors(), closing:
 		return Monitor
-	case op == api.OpBatch, op == api.OpTop:
+	case op == api.OpTop:
+		return Top
+	case op == api.OpBatch:
 		return Sync
 	default:
 		return Lookup
@@ -79,6 +82,7 @@ var classes = [classCount]struct {
 	Update:     {name: "update", patience: 2 * time.Second, cost: 150 * time.Microsecond, refusal: errBusy},
 	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
 	Sync:       {name: "sync", patience: 400 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
+	Top:        {name: "top", patience: time.Second, refusal: errBusy},
 	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},
 	Write:      {name: "write", patience: 5 * time.Second, lag: time.Second / 2, refusal: errNoSpare},
 	Peer:       {name: "peer", patience: 2500 * time.Millisecond, refusal: errNoSpare},

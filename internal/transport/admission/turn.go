@@ -14,8 +14,8 @@ const (
 	// A slice is how long bulk work computes between two polls of the network, and so about the longest
 	// that it holds up a lookup. A poll costs some tens of microseconds.
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
-	// While lookups wait, bulk work has one part in keptPart of one core, and an epoch one in epochPart of each of its own.
-	keptPart, epochPart = 4, 3
+	// While lookups wait, a store's upkeep has one part in upkeepPart of one core, and an epoch one in epochPart of each of its own.
+	upkeepPart, epochPart = 4, 3
 	// epochLeisure is less than voters take over a large epoch.
 	epochLeisure = 250 * time.Millisecond
 	// A server counts as answering lookups for this long after one.
@@ -29,13 +29,13 @@ type turns struct {
 	queue
 	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
 	running, overdrawn int
-	owners             int  // those of them that are of class Owner; likewise
-	applying           bool // likewise
-	sinceMonitor       int  // turns handed out since monitoring had one; likewise
+	byGroup            [groups]int // the turns that are held; likewise
+	applying           bool        // likewise
+	sinceMonitor       int         // turns handed out since monitoring had one; likewise
 
 	ticketless [classCount]atomic.Int64 // the waiters that have no Ticket
 
-	sharing      atomic.Int64 // a copy of running: the turns that share what bulk work keeps in a flood
+	shares       [groups]share
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
 	lookupsUntil atomic.Int64 // an uptime
@@ -138,9 +138,8 @@ func (t *Turn) take() error {
 	}
 	s.turns.Lock()
 	w := s.turns.add(t.class, t.account, max(t.arrived, t.account.overdrawn(t.class, t.since))+class.lag)
-	if s.dispatch(t.since); t.class == Owner {
-		s.turns.admitOwner(t.since)
-	}
+	s.dispatch(t.since)
+	s.turns.admitReserved(t.class, t.since)
 	queued := w.index >= 0
 	s.turns.Unlock()
 	if queued {
@@ -183,33 +182,39 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	parts := keptPart * max(s.cores, int(s.turns.sharing.Load()))
-	if t.class != Owner { // the gate has already paced the updates
-		parts *= s.gate.surgeCut(t.since)
+	polled, awaited := s.poll(used, slice), s.gate.awaited() > 0
+	if awaited {
+		s.keepToShare(t.class, used)
 	}
-	if s.giveWay(used, slice, parts) {
+	if polled || awaited {
 		t.since = s.host.Uptime()
 	}
 }
 
-// giveWay ends a step of long work, and reports whether it has waited. It polls the network once in each slice,
-// and sleeps while any lookup waits at the gate. So that a flood stops nothing for good, it keeps one part in some of the time.
+// giveWay ends a step of long work that holds no turn. It sleeps while any lookup waits at the gate.
+// So that a flood stops nothing for good, it keeps one part in some of the time.
+func (s *Scheduler) giveWay(used, slice time.Duration, parts int) {
+	s.poll(used, slice)
+	s.standBack(min(used, longestCharge) * time.Duration(parts-1))
+}
+
+// poll looks at the network once in each slice of long work, unless short work is known to wait. It reports whether it has.
+func (s *Scheduler) poll(used, slice time.Duration) bool {
+	if s.gate.awaited() > 0 || time.Duration(s.turns.unpolled.Add(int64(used))) < slice {
+		return false
+	}
+	s.turns.unpolled.Store(0)
+	s.host.Yield()
+	return true
+}
+
+// standBack sleeps until no short work waits, or up to a limit, and reports whether the gate has cleared.
 //
 // To yield and not sleep would keep the processor. The runtime takes tasks from a busy one's queue only if
 // the network has none for it, and a task that yields is always there.
-func (s *Scheduler) giveWay(used, slice time.Duration, parts int) (waited bool) {
+func (s *Scheduler) standBack(limit time.Duration) (cleared bool) {
 	unawaited := func() bool { return s.gate.awaited() == 0 }
-	if unawaited() && time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
-		s.turns.unpolled.Store(0)
-		s.host.Yield()
-		waited = true
-	}
-	if unawaited() {
-		return waited
-	}
-	limit := min(used, longestCharge) * time.Duration(parts-1)
-	_ = s.gate.cleared.Until(context.Background(), s.host, limit, unawaited) // either way it goes on
-	return true
+	return unawaited() || s.gate.cleared.Until(context.Background(), s.host, limit, unawaited) == nil
 }
 
 // End lets another task compute. It does nothing to a turn that has not begun.
@@ -219,9 +224,8 @@ func (t *Turn) End() {
 		t.Yield()
 		s.turns.Lock()
 		s.turns.count(t.held, -1)
-		if s.dispatch(t.since); t.class == Owner {
-			s.turns.admitOwner(t.since)
-		}
+		s.dispatch(t.since)
+		s.turns.admitReserved(t.class, t.since)
 		s.turns.Unlock()
 	case t.timed:
 		t.charge()
@@ -296,13 +300,13 @@ func (s *Scheduler) dispatch(now time.Duration) {
 	}
 }
 
-// admitOwner gives updates one turn beyond the limit, unless they have one. A turn is never taken back, and a long
+// admitReserved gives updates, or tops, one turn beyond the limit, unless they have one. A turn is never taken back, and a long
 // request keeps its place for all its turns. So each step of an update would otherwise wait for a sleeper's whole batch.
-func (q *turns) admitOwner(now time.Duration) {
-	if q.owners > 0 {
+func (q *turns) admitReserved(class Class, now time.Duration) {
+	if class.group() == commonGroup || q.byGroup[class.group()] > 0 {
 		return
 	}
-	if q.promote(func(w *waiter) bool { return w.class == Owner && w.account.overdrawn(Owner, now) == 0 }) {
+	if q.promote(func(w *waiter) bool { return w.class == class && w.account.overdrawn(class, now) == 0 }) {
 		q.waiters[0].overdrawn = false
 		w := q.pop()
 		q.count(w, 1)
@@ -338,10 +342,7 @@ func (q *turns) favourMonitoring(now time.Duration) {
 
 func (q *turns) count(w *waiter, change int) {
 	q.running += change
-	q.sharing.Store(int64(q.running))
-	if w.class == Owner {
-		q.owners += change
-	}
+	q.byGroup[w.class.group()] += change
 	if w.overdrawn {
 		q.overdrawn += change
 	}

@@ -14,7 +14,7 @@ func (s *Scheduler) GiveWay(used time.Duration, urgent bool) {
 	if urgent {
 		s.giveWay(used, longSlice, epochPart)
 	} else {
-		s.giveWay(used, shortSlice, keptPart*s.cores*s.gate.surgeCut(s.host.Uptime()))
+		s.giveWay(used, shortSlice, upkeepPart*s.cores*s.gate.surgeCut(s.host.Uptime()))
 	}
 }
 

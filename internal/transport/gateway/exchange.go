@@ -292,7 +292,7 @@ func (x *exchange) refusable(reply api.Reply) bool {
 // holdReply sets the request's memory to what it takes until the caller has read the reply.
 func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
 	needed := admission.RequestCost + len(x.request.Body) + cap(reply.Body) + min(len(reply.Body), writeBuffer)
-	if len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 {
+	if x.request.Op != api.OpTop && len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 { // a top is never encoded
 		needed += len(reply.Body)
 	}
 	more := needed - x.ticket.Held()

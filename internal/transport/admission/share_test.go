@@ -1,0 +1,81 @@
+package admission_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/admission"
+)
+
+// besideDearLookups runs tasks while a steady edge's lookups, which once fitted, need a tenth more than all the processors.
+// That is a server late in a move, or one whose edges have lost their tops.
+func (c *core) besideDearLookups(t *testing.T, d time.Duration, tasks ...func(context.Context) error) (lookups outcome) {
+	t.Helper()
+	const cost = 2 * time.Millisecond
+	edge, rate := edgeToken(), c.Cores()*int(time.Second/cost)*11/10
+	c.run(t, c.offer(rate, time.Second+time.Second/10, new(outcome), c.lookups(edge)))
+	c.SpendRespites()
+	waiting := 0 // an edge bounds its calls
+	c.run(t, append(tasks, c.offer(rate, d, &lookups, func() error {
+		if waiting >= 60*c.Cores() {
+			return api.Errorf(api.Overloaded, "too many calls")
+		}
+		waiting++
+		defer func() { waiting-- }()
+		return c.serve(admission.Lookup, edge, 1, cost)
+	}))...)
+	return lookups
+}
+
+// inTurn does the bulk work of a request that has passed the gate.
+func (c *core) inTurn(class admission.Class, cost time.Duration) func() error {
+	return func() error {
+		return c.Each(ctx, class, 1, func(int, *admission.Turn) error { c.preempt(cost); return nil })
+	}
+}
+
+// The three classes together need a twelfth of the server, as they do at full size.
+func TestTheUsualBulkWorkKeepsUpWhileLookupsAreInArrears(t *testing.T) {
+	const cores, d, cost = 8, 3 * time.Second, 4 * time.Millisecond
+	c := newCores(t, cores)
+	var monitoring, peers, syncs outcome
+	c.besideDearLookups(t, d,
+		c.offer(45, d, &monitoring, c.inTurn(admission.Monitor, cost)),
+		c.offer(60, d, &peers, c.inTurn(admission.Peer, cost)),
+		c.offer(60, d, &syncs, c.inTurn(admission.Sync, cost)))
+	if monitoring.refused+peers.refused+syncs.refused > 0 || monitoring.longest > time.Second {
+		t.Errorf("monitoring came to %+v, peers' calls to %+v, and syncs to %+v", monitoring, peers, syncs)
+	}
+}
+
+func TestAWaveGetsAnEighthOfAServerWhoseLookupsAreInArrears(t *testing.T) {
+	const cores, d, cost = 8, 2 * time.Second, 4 * time.Millisecond
+	c := newCores(t, cores)
+	var wave outcome
+	var share float64
+	c.besideDearLookups(t, d, c.offer(cores/2*int(time.Second/cost), d, &wave, c.inTurn(admission.Monitor, cost)), func(context.Context) error {
+		c.sleep(d / 2)
+		before := wave.answered
+		c.sleep(d / 2)
+		share = float64(wave.answered-before) * cost.Seconds() / (d / 2 * cores).Seconds()
+		return nil
+	})
+	if share < 0.1 || share > 0.16 {
+		t.Errorf("the wave got %.3f of the server", share)
+	}
+}
+
+// Syncs fill the last lane of the gate, and every turn.
+func TestTopsWaitNeitherForLookupsNorForOtherBulkWork(t *testing.T) {
+	const d, cost = 2 * time.Second, 5 * time.Millisecond
+	c, edge := newCore(t), edgeToken()
+	var tops outcome
+	c.besideDearLookups(t, d,
+		c.offer(50, d, new(outcome), func() error { return c.serve(admission.Sync, edge, 20, cost) }),
+		c.offer(5, d, &tops, func() error { return c.serve(admission.Classify(api.OpTop, false), edge, 1, cost) }))
+	if tops.refused > 0 || tops.longest > 400*time.Millisecond {
+		t.Errorf("the tops came to %+v", tops)
+	}
+}
