@@ -722,7 +722,7 @@ func (s *stalled) Go(task func()) {
 	})
 }
 
-func TestWhileLookupsWaitAllBulkWorkHasAQuarterOfTheCores(t *testing.T) {
+func TestWhileLookupsWaitAllBulkWorkHasATenthOfTheCores(t *testing.T) {
 	const cores, step, stall = 8, 500 * time.Microsecond, 400 * time.Millisecond
 	base, resume := sim.New(t, 1).Operator.Host, make(chan struct{})
 	s := admission.New(&stalled{base, resume}, cores, admission.Unlimited)
@@ -739,9 +739,13 @@ func TestWhileLookupsWaitAllBulkWorkHasAQuarterOfTheCores(t *testing.T) {
 	base.Go(func() {
 		_ = s.Each(ctx, admission.Monitor, 4000, func(int, *admission.Turn) error { computed += step; return host.Sleep(ctx, base, step) })
 	})
-	waiting := over(stall)
+	if fresh := over(stall / 5); fresh > 0.01*cores {
+		t.Errorf("a new request had %.2f cores while lookups waited", fresh)
+	}
+	over(stall / 5)
+	waiting := over(stall * 3 / 5)
 	close(resume)
-	if after := over(stall / 10); waiting < 0.2*cores || waiting > 0.3*cores || after < cores*0.8 {
+	if after := over(stall / 10); waiting < 0.09*cores || waiting > 0.11*cores || after < cores*0.8 {
 		t.Errorf("bulk work had %.2f cores while lookups waited, and %.2f once they had started", waiting, after)
 	}
 }

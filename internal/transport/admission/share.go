@@ -5,31 +5,18 @@ import (
 	"time"
 )
 
-// shareSlack is how long bulk work may save its share up. A task that sleeps on a busy server wakes a few rounds late,
-// and without the slack that delay would come out of its share.
-const shareSlack = 10 * time.Millisecond
-
-// pressure says how short of time a server's lookups are.
-type pressure int
+// Bulk work runs on the processors that lookups leave idle. A share is the least that it gets when those are too few.
 
 const (
-	queueing  pressure = iota // some wait at the gate, and not for long
-	inArrears                 // a steady token's lookups are behind their usual rate
-	inBurst                   // they are, and the server is in a respite, which cannot last
+	// courtesy is how long a new request gives way wholly, and the longest that idle time counts against a share.
+	// A server that has time for everything clears its gate sooner, so its lookups never wait for a share.
+	courtesy = 100 * time.Millisecond
+	// shareSlack is how long bulk work may save its share up. A task that sleeps on a busy server wakes a few rounds late,
+	// and without the slack that delay would come out of its share.
+	shareSlack = 10 * time.Millisecond
 )
 
-func (s *Scheduler) pressure(now time.Duration) pressure {
-	switch {
-	case s.gate.surgeCut(now) == 1:
-		return queueing
-	case s.respite.lasts(now):
-		return inBurst
-	default:
-		return inArrears
-	}
-}
-
-// group is the classes of bulk work that have one share of the processors between them.
+// group is the classes of bulk work that have one share between them.
 type group int
 
 const (
@@ -50,43 +37,52 @@ func (c Class) group() group {
 	}
 }
 
-// keptParts says what a group keeps while lookups wait: one part in so many of all the cores. An eighth carries a day's usual
-// monitoring, syncs and peers' calls, so only a burst may cut deeper. The gate has already paced the updates, and tops relieve lookups.
-var keptParts = [groups][inBurst + 1]time.Duration{
-	commonGroup: {queueing: 4, inArrears: 8, inBurst: 32},
-	ownerGroup:  {queueing: 4, inArrears: 8, inBurst: 8},
-	topGroup:    {queueing: 4, inArrears: 4, inBurst: 4},
+// shareParts gives each group one part in so many of all the cores. A tenth carries the usual monitoring, syncs and
+// peers' calls, so only a burst may cut deeper. The gate has already paced the updates, and tops relieve lookups.
+var shareParts = [groups]struct{ usual, inBurst time.Duration }{
+	commonGroup: {10, 32},
+	ownerGroup:  {8, 8},
+	topGroup:    {4, 4},
 }
 
-// share meters the time that one group takes while lookups wait.
+// share meters the time that one group takes.
 type share struct {
 	spentUntil atomic.Int64 // an uptime
 }
 
-// spend counts work that uses the share up for some time, and returns how long its task must wait to stay within the share.
-func (s *share) spend(now, lasts time.Duration) (wait time.Duration) {
+// spend counts a step that began at one uptime and uses the share up for some time. It returns when the next is due.
+func (s *share) spend(began, lasts time.Duration) (due time.Duration) {
 	for {
 		before := s.spentUntil.Load()
-		after := max(time.Duration(before), now-shareSlack) + lasts
-		if s.spentUntil.CompareAndSwap(before, int64(after)) {
-			return after - now
+		due = max(time.Duration(before), began-shareSlack) + lasts
+		if s.spentUntil.CompareAndSwap(before, int64(due)) {
+			return due
 		}
 	}
 }
 
-// forgive drops a debt. Once no lookup waits, the time that the group took has cost them nothing.
-func (s *share) forgive(now time.Duration) {
-	if before := s.spentUntil.Load(); before > int64(now) {
-		s.spentUntil.CompareAndSwap(before, int64(now))
+// forgive drops any debt beyond an uptime.
+func (s *share) forgive(beyond time.Duration) {
+	if before := s.spentUntil.Load(); before > int64(beyond) {
+		s.spentUntil.CompareAndSwap(before, int64(beyond))
 	}
 }
 
-// keepToShare ends a step of bulk work. It sleeps while lookups wait and the class's group is beyond its share.
-func (s *Scheduler) keepToShare(class Class, used time.Duration) {
-	share, now := &s.turns.shares[class.group()], s.host.Uptime()
-	used = min(used, longestCharge)
-	lasts := used * keptParts[class.group()][s.pressure(now)] / time.Duration(s.cores)
-	if wait := share.spend(now-used, lasts) - used; wait > 0 && s.standBack(wait) {
-		share.forgive(s.host.Uptime())
+// keepToShare ends a step of bulk work, and reports whether it may have slept.
+// It sleeps while short work waits, unless the request is no longer new and its group has had less than its share.
+func (t *Turn) keepToShare(used time.Duration) (slept bool) {
+	s, now := t.scheduler, t.since
+	share, parts := &s.turns.shares[t.class.group()], shareParts[t.class.group()].usual
+	if s.respite.lasts(now) && s.gate.surgeCut(now) > 1 {
+		parts = shareParts[t.class.group()].inBurst
 	}
+	used = min(used, longestCharge)
+	due := max(share.spend(now-used, used*parts/time.Duration(s.cores)), t.arrived+courtesy)
+	if due <= now {
+		return false
+	}
+	if slept = s.gate.awaited() > 0; s.standBack(due - now) {
+		share.forgive(now + courtesy)
+	}
+	return slept
 }

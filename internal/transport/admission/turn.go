@@ -182,11 +182,7 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	polled, awaited := s.poll(used, slice), s.gate.awaited() > 0
-	if awaited {
-		s.keepToShare(t.class, used)
-	}
-	if polled || awaited {
+	if polled := s.poll(used, slice); t.keepToShare(used) || polled {
 		t.since = s.host.Uptime()
 	}
 }
