@@ -151,3 +151,19 @@ func TestASteadyEdgeServerKeepsItsLookupsBesideACrowdThatRepeatsItself(t *testin
 		t.Errorf("%s: they came to %+v, and the crowd to %+v", missedBystanders, bystanders, crowd)
 	}
 }
+
+// The server has slowed by half, so its usual work no longer fits. An update can wait for seconds, and a lookup cannot.
+func TestUsualLookupsGoBeforeUsualUpdatesInABurst(t *testing.T) {
+	const calm, d, lookup = 2 * time.Second, 5 * time.Second, slowness * lookupCost
+	c, edge, capacity := newCore(t), edgeToken(), int(time.Second/lookup)
+	usualWork := func(d, cost time.Duration) (lookups, updates outcome) {
+		c.run(t,
+			c.offer(capacity/2, d, &lookups, func() error { return c.serve(admission.Lookup, edge, 1, cost) }),
+			c.offer(capacity/8, d, &updates, func() error { return c.serve(admission.Update, nil, 1, 3*cost) }))
+		return lookups, updates
+	}
+	usualWork(calm, lookup)
+	if lookups, updates := usualWork(d, lookup*3/2); lookups.refused > 0 || updates.answered == 0 {
+		t.Errorf("%s: they came to %+v, and the updates to %+v", missedBystanders, lookups, updates)
+	}
+}

@@ -70,11 +70,11 @@ func (q *fairQueue) join(w *waiter, now time.Duration) {
 }
 
 // releaseShare gives the lane its allowance of a round, and returns how much of that it has used.
-// A lane that is behind its usual rate may take up to a whole round.
-func (q *fairQueue) releaseShare(allowance, round, now time.Duration) (used time.Duration) {
+// A lane that is behind its usual rate may take up to most.
+func (q *fairQueue) releaseShare(allowance, most, now time.Duration) (used time.Duration) {
 	q.Lock()
 	defer q.Unlock()
-	for used < round && len(q.waiters) > 0 && q.habit.behind(now) {
+	for used < most && len(q.waiters) > 0 && q.habit.behind(now) {
 		used += q.releaseFirst(now)
 	}
 	q.owed = max(q.owed, min(used, allowance))

@@ -17,7 +17,8 @@ const (
 	// token's lookup, is held up by a flood.
 	roundPerCore = 500 * time.Microsecond
 	// A round is longRound times as long while lookups are in arrears, so that more of them share each poll and each write.
-	longRound = 4
+	// That would gain nothing after a round that has taken slowRound.
+	longRound, slowRound = 4, 40 * time.Millisecond
 	// leastAllowance is a lane's part of each round, whatever those before it have taken.
 	leastAllowance = 100 * time.Microsecond
 	// promptHandshakes are about as many as a core does in a third of the time after which a client tries again.
@@ -157,7 +158,7 @@ func (s *Scheduler) pace() {
 	for unqueued, prompt := last, last; ; { // when a round last left no lookup waiting, and little short work
 		s.host.Yield()
 		last = s.countWaits(last)
-		s.gate.release(roundPerCore*time.Duration(s.cores), last)
+		s.gate.release(roundPerCore*time.Duration(s.cores), last, s.inBurst(last))
 		if s.gate.queues[Lookup].length() == 0 {
 			unqueued = last
 		}
@@ -190,18 +191,20 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 
 // release lets a round's worth of waiters go on. A class is first allowed three quarters of what those before it
 // left, so a flood of one cannot shut out the rest. On one core two floods leave nothing, so each has a little regardless.
-func (g *gate) release(round, now time.Duration) {
+func (g *gate) release(round, now time.Duration, burst bool) {
 	least, cut := leastAllowance, time.Duration(g.surgeCut(now))
-	if cut > 1 {
+	if g.surgeCut(now+arrearsMemory-slowRound) > 1 { // arrears were seen within the last slowRound
 		round, least = longRound*round, longRound*least
 	}
 	left := round
 	for _, class := range laneOrder {
-		allowance := max(left*3/4, least)
+		allowance, usual := max(left*3/4, least), round
 		if class > Lookup && class != Handshake { // a bystander's handshake looks like the surge's
-			allowance /= cut
+			if allowance /= cut; burst { // these requests can outlast it, and a lookup cannot
+				usual /= cut
+			}
 		}
-		left -= g.queues[class].releaseShare(allowance, round, now)
+		left -= g.queues[class].releaseShare(allowance, usual, now)
 	}
 	for _, class := range laneOrder {
 		left -= g.queues[class].releaseUpTo(left, now)
@@ -215,6 +218,11 @@ func (g *gate) surgeCut(now time.Duration) int {
 		return usualFavour
 	}
 	return 1
+}
+
+// inBurst reports whether lookups are in arrears during a respite. That cannot last, so other work may then get less than it usually needs.
+func (s *Scheduler) inBurst(now time.Duration) bool {
+	return s.respite.lasts(now) && s.gate.surgeCut(now) > 1
 }
 
 func (g *gate) empty() bool {

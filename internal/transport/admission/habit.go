@@ -16,7 +16,8 @@ const (
 	// steadyRate is the least usual rate that favours an account. One update's few searches must not, since a surge has thousands of those.
 	steadyRate = 16
 	// A favoured account is in arrears once its line has stood for overdueLine, and for arrearsMemory after that.
-	overdueLine, arrearsMemory = 10 * time.Millisecond, 40 * time.Millisecond
+	// Only a round of the gate renews that state, so the memory must outlast a long round on a slow machine.
+	overdueLine, arrearsMemory = 10 * time.Millisecond, 250 * time.Millisecond
 	// rateUnit keeps a low rate from being rounded away as it decays.
 	rateUnit = 1 << 10
 )

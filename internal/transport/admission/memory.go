@@ -2,19 +2,22 @@ package admission
 
 import "sync/atomic"
 
-// pool is a part of the memory for requests. Lookups, updates and bulk work each have one, so that
+// pool is a part of the memory for requests. Lookups, updates, tops and other bulk work each have one, so that
 // a backlog of one kind cannot get another refused, even within one token.
 type pool int
 
 const (
 	lookupPool pool = iota
 	updatePool
+	topPool
 	bulkPool
 	pools
 )
 
 func (c Class) pool() pool {
 	switch {
+	case c == Top:
+		return topPool
 	case c.bulk():
 		return bulkPool
 	case c == Update:
@@ -30,10 +33,14 @@ const sixteenths = 16
 
 // kept returns the bytes of a pool that the others cannot take, given those of a sixteenth.
 func (p pool) kept(part int64) int64 {
-	if p == lookupPool {
+	switch p {
+	case lookupPool:
 		return 4 * part
+	case topPool: // see fits
+		return 0
+	default:
+		return part / 2
 	}
-	return part / 2
 }
 
 // mostParts returns how many sixteenths a pool may hold when it takes a request of this class. Monitoring stops
@@ -58,13 +65,16 @@ type memory struct {
 }
 
 func (m *memory) total() int64 {
-	return m.held[lookupPool].Load() + m.held[updatePool].Load() + m.held[bulkPool].Load()
+	return m.held[lookupPool].Load() + m.held[updatePool].Load() + m.held[topPool].Load() + m.held[bulkPool].Load()
 }
 
 // fits reports whether what is now held may stay, for a class of which the asking account holds own bytes. Those
 // count twice, so an account may hold no more than remains free, and there is always some for the next.
 func (m *memory) fits(class Class, own int64, underWay bool) bool {
 	part := m.capacity / sixteenths
+	if class == Top && m.held[topPool].Load() <= part/2 { // tops are few, so they borrow from the requests that are under way
+		return true
+	}
 	claimed := m.held[class.pool()].Load() + own
 	if !underWay {
 		claimed += part

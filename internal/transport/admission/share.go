@@ -68,12 +68,12 @@ func (s *share) forgive(beyond time.Duration) {
 	}
 }
 
-// keepToShare ends a step of bulk work, and reports whether it may have slept.
-// It sleeps while short work waits, unless the request is no longer new and its group has had less than its share.
-func (t *Turn) keepToShare(used time.Duration) (slept bool) {
+// keepToShare ends a step of bulk work, and reports whether it may have waited.
+// It gives way to short work, unless the request is no longer new and its group has had less than its share.
+func (t *Turn) keepToShare(used, slice time.Duration) bool {
 	s, now := t.scheduler, t.since
 	share, parts := &s.turns.shares[t.class.group()], shareParts[t.class.group()].usual
-	if s.respite.lasts(now) && s.gate.surgeCut(now) > 1 {
+	if s.inBurst(now) {
 		parts = shareParts[t.class.group()].inBurst
 	}
 	used = min(used, longestCharge)
@@ -81,8 +81,9 @@ func (t *Turn) keepToShare(used time.Duration) (slept bool) {
 	if due <= now {
 		return false
 	}
-	if slept = s.gate.awaited() > 0; s.standBack(due - now) {
+	s.poll(used, slice)
+	if s.standBack(due - now) {
 		share.forgive(now + courtesy)
 	}
-	return slept
+	return true
 }

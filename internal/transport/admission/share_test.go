@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
@@ -77,5 +78,20 @@ func TestTopsWaitNeitherForLookupsNorForOtherBulkWork(t *testing.T) {
 		c.offer(5, d, &tops, func() error { return c.serve(admission.Classify(api.OpTop, false), edge, 1, cost) }))
 	if tops.refused > 0 || tops.longest > 400*time.Millisecond {
 		t.Errorf("the tops came to %+v", tops)
+	}
+}
+
+func TestATopHasMemoryBesideBacklogsOfEveryOtherKind(t *testing.T) {
+	const memory, piece = 1 << 20, 1 << 10
+	s := admission.New(host.OS{}, 1, memory)
+	for _, class := range []admission.Class{admission.Update, admission.Sync, admission.Lookup} {
+		for s.Open(class, nil).Hold(piece) == nil {
+			continue
+		}
+		if top := s.Open(admission.Classify(api.OpTop, false), nil); top.Hold(piece) != nil || top.Grow(memory/64) != nil {
+			t.Errorf("a top was refused once %v had filled its pool", class)
+		} else {
+			top.Close()
+		}
 	}
 }

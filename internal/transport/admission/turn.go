@@ -182,7 +182,7 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	if polled := s.poll(used, slice); t.keepToShare(used) || polled {
+	if t.keepToShare(used, slice) {
 		t.since = s.host.Uptime()
 	}
 }
@@ -194,14 +194,12 @@ func (s *Scheduler) giveWay(used, slice time.Duration, parts int) {
 	s.standBack(min(used, longestCharge) * time.Duration(parts-1))
 }
 
-// poll looks at the network once in each slice of long work, unless short work is known to wait. It reports whether it has.
-func (s *Scheduler) poll(used, slice time.Duration) bool {
-	if s.gate.awaited() > 0 || time.Duration(s.turns.unpolled.Add(int64(used))) < slice {
-		return false
+// poll looks at the network once in each slice of long work, unless short work is known to wait.
+func (s *Scheduler) poll(used, slice time.Duration) {
+	if s.gate.awaited() == 0 && time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
+		s.turns.unpolled.Store(0)
+		s.host.Yield()
 	}
-	s.turns.unpolled.Store(0)
-	s.host.Yield()
-	return true
 }
 
 // standBack sleeps until no short work waits, or up to a limit, and reports whether the gate has cleared.

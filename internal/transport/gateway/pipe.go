@@ -26,7 +26,7 @@ const (
 	// One pipeline's requests with unverified tokens may hold one part in guestPart of the memory for requests.
 	guestPart = 16
 	// One in guestSample of those requests is verified as it is read. It is prime, so that no short pattern of tokens hides one.
-	guestSample = 17
+	guestSample = 61
 	// strangersRate, for each core, gives the requests with no token a quarter of the server before they fall behind others.
 	strangersRate = 2500
 )

@@ -96,12 +96,12 @@ func TestAnEdgesTokenIsSoonVerifiedOnAPipelineFullOfGuests(t *testing.T) {
 		life += time.Minute
 	}
 	own, refused := r.greedyToken(), 0
-	for range 100 {
+	for range 200 {
 		if search(own) != nil {
 			refused++
 		}
 	}
 	if refused >= guestSample {
-		t.Errorf("%d of the edge's 100 lookups were refused", refused)
+		t.Errorf("%d of the edge's 200 lookups were refused", refused)
 	}
 }
