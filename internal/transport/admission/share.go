@@ -39,7 +39,7 @@ func (c Class) group() group {
 
 // shareParts gives each group one part in so many of all the cores. A tenth carries the usual monitoring, syncs and
 // peers' calls, so only a burst may cut deeper. The gate has already paced the updates, and tops relieve lookups.
-var shareParts = [groups]struct{ usual, inBurst time.Duration }{
+var shareParts = [groups]struct{ usual, inBurst int }{
 	commonGroup: {10, 32},
 	ownerGroup:  {8, 8},
 	topGroup:    {4, 4},
@@ -77,7 +77,7 @@ func (t *Turn) keepToShare(used, slice time.Duration) bool {
 		parts = shareParts[t.class.group()].inBurst
 	}
 	used = min(used, longestCharge)
-	due := max(share.spend(now-used, used*parts/time.Duration(s.cores)), t.arrived+courtesy)
+	due := max(share.spend(now-used, used*time.Duration(parts)/time.Duration(s.cores)), t.arrived+courtesy)
 	if due <= now {
 		return false
 	}
