@@ -20,6 +20,7 @@ import (
 type movedLogs struct {
 	full    string // a lookup server, or none
 	queries int    // of the move's progress that are answered. Sealing starts with one.
+	loading int    // how many more times that server says that it is loading, before it is full
 }
 
 const sealingBegan = "sealing has begun"
@@ -30,7 +31,11 @@ func (m *movedLogs) Call(ctx context.Context, node, method string, request []byt
 		return &protocol.ReplicaState{Phase: protocol.Serving}, nil
 	})
 	protocol.ReadRoom.Handle(&mux, func(context.Context, *rpc.None) (*protocol.Room, error) {
-		return &protocol.Room{Full: node == m.full, Loaded: node != m.full, Partitions: 1}, nil
+		if node != m.full {
+			return &protocol.Room{Loaded: true, Partitions: 1}, nil
+		}
+		m.loading--
+		return &protocol.Room{Full: m.loading < 0, Partitions: 1}, nil
 	})
 	protocol.Sweep.Handle(&mux, func(context.Context, *protocol.Swept) (*protocol.Move, error) {
 		if m.queries--; m.queries < 0 {
@@ -59,10 +64,11 @@ func TestASealRefusesAFullLookupServer(t *testing.T) {
 		now     bool
 		want    string
 	}{
-		"of the old log":   {movedLogs{"old-lookup", 1}, false, "the disk of old-lookup is full"},
-		"of the new log":   {movedLogs{"new-lookup", 1}, false, "the disk of new-lookup is full"},
-		"but for --now":    {movedLogs{"new-lookup", 0}, true, sealingBegan},
-		"and no other one": {movedLogs{"", 1}, false, sealingBegan},
+		"of the old log":   {movedLogs{"old-lookup", 1, 0}, false, "the disk of old-lookup is full"},
+		"of the new log":   {movedLogs{"new-lookup", 1, 0}, false, "the disk of new-lookup is full"},
+		"in the wait":      {movedLogs{"new-lookup", 1, 3}, false, "the disk of new-lookup is full"},
+		"but for --now":    {movedLogs{"new-lookup", 0, 0}, true, sealingBegan},
+		"and no other one": {movedLogs{"", 1, 0}, false, sealingBegan},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := &app{out: io.Discard, log: io.Discard}

@@ -107,7 +107,9 @@ func (s *Session) awaitLoading(ctx context.Context) error {
 			s.Say("waiting for %v to finish loading", servers)
 		}
 	})
-	if err != nil {
+	if api.Is(err, api.Unavailable) { // a drill goes on, to show what a full server costs
+		s.Say("%v", err)
+	} else if err != nil {
 		return fmt.Errorf("waiting for the lookup servers to finish loading: %w", err)
 	}
 	return nil
