@@ -48,12 +48,17 @@ func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *
 	return host.Dir(path), cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
 }
 
-func (n *node) takeOverflow(held *closers) error {
-	lock, err := TakeOverflow(n.Data, n.folder, n.self)
-	if err == nil {
-		held.add(func() { lock.Close() })
+// prepareStore takes a replica's second folder, and refuses a conversion that would not fit before anything else is written.
+func (n *node) prepareStore(held *closers) error {
+	if n.self.Role != layout.Replica {
+		return nil
 	}
-	return err
+	lock, err := TakeOverflow(n.Data, n.folder, n.self)
+	if err != nil {
+		return err
+	}
+	held.add(func() { lock.Close() })
+	return store.CheckRoomToConvert(n.disk())
 }
 
 // disk returns the node's data folder. A replica's may continue on a second volume.

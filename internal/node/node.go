@@ -96,6 +96,11 @@ func Run(ctx context.Context, bundle string, o Options) error {
 	if err := refuseSuperseded(n.Data); err != nil {
 		return err
 	}
+	held := new(closers)
+	defer held.close()
+	if err := n.prepareStore(held); err != nil {
+		return err
+	}
 	if err := deploy.Flush(n.Data); err != nil { // a new log's first files were copied here, not written
 		return err
 	}
@@ -104,8 +109,6 @@ func Run(ctx context.Context, bundle string, o Options) error {
 		n.Logger.Warn("this machine's clock is outside the life of the node's certificate: set the clock, or rotate the certificates")
 	}
 	n.limitRuntime()
-	held := new(closers)
-	defer held.close()
 	if err := n.assemble(held); err != nil {
 		return err
 	}
@@ -134,9 +137,6 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 }
 
 func (n *node) assemble(held *closers) (err error) {
-	if err := n.takeOverflow(held); err != nil {
-		return err
-	}
 	var mirror host.Disk
 	if !n.self.IsShared() { // each instance takes its own
 		if mirror, err = takeFolder(n.mirrorOf(n.self), n.folder.Layout(), n.self, held); err != nil {

@@ -32,7 +32,39 @@ var ErrNoStore = errors.New("the folder holds no replica's store")
 // recomputes every stored hash from the leaves, every commitment from its value, the digests from
 // the records and the log tree from its entries, and compares them with the last head.
 func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
-	s, err := openReadOnly(h, disk, workers, nil)
+	return checkInRuns(h, disk, workers, needsOfScratch(disk).runs(scratchRoom()/2))
+}
+
+// checkInRuns opens one run of partitions at a time, so that TMPDIR never has the others' converted files.
+func checkInRuns(h host.Host, disk host.Disk, workers int, runs []epoch.Range) (all Report, _ error) {
+	for _, run := range runs {
+		part := &run
+		if len(runs) == 1 { // as when the manifest could not be read
+			part = nil
+		}
+		r, err := checkPart(h, disk, workers, part)
+		if err != nil {
+			return r, err
+		}
+		all = r.after(all)
+	}
+	if len(all.Blanks) > 0 {
+		return all, ErrBlanks
+	}
+	return all, nil
+}
+
+// after adds to a report that of the same store's earlier partitions.
+func (r Report) after(earlier Report) Report {
+	both := epoch.Head{States: []epoch.State{{Census: earlier.Census}, {Census: r.Census}}}
+	r.Range, r.Census = earlier.Range.Span(r.Range), both.Census()
+	r.Withheld, r.Blanks = slices.Concat(earlier.Withheld, r.Withheld), slices.Concat(earlier.Blanks, r.Blanks)
+	r.usage.held, r.usage.files, r.usage.changes = r.Range, earlier.usage.files+r.usage.files, earlier.usage.changes+r.usage.changes
+	return r
+}
+
+func checkPart(h host.Host, disk host.Disk, workers int, part *epoch.Range) (Report, error) {
+	s, err := openReadOnly(h, disk, workers, part)
 	if err != nil {
 		return Report{}, err
 	}
@@ -49,10 +81,7 @@ func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
 			r.Withheld = append(r.Withheld, found[i].Withheld...)
 		}
 	}
-	if len(r.Blanks) > 0 {
-		err = ErrBlanks
-	}
-	return r, err
+	return r, nil
 }
 
 // openReadOnly opens a part of the store in a folder, or all if that is nil.

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -78,7 +80,7 @@ func (c *conversion) run(ctx context.Context, names []string) error {
 	if names, err = c.removeLitter(names, earlier); err != nil {
 		return err
 	}
-	pending, workers, err := c.plan(names)
+	pending, workers, err := c.plan(m.held, earlier, names)
 	if err == nil && earlier {
 		err = writeManifest(c.disk, Config{Bits: m.bits, Range: m.held})
 	}
@@ -129,38 +131,18 @@ func (c *conversion) removeLitter(names []string, earlier bool) ([]string, error
 	return ownFiles(c.disk)
 }
 
-const (
-	// conversionMemory is about the heap that writing or checking one full shard takes.
-	conversionMemory = 256 << 20
-	// partitionOverhead is how much more disk a small partition may take in the new form, which has more files.
-	partitionOverhead = 32 << 10
-)
-
-// roomToConvert returns the most disk that a partition's new files take, given the length of its old ones.
-func roomToConvert(length int64) int64 { return length*5/4 + 1 }
+// conversionMemory is about the heap that writing or checking one full shard takes.
+const conversionMemory = 256 << 20
 
 // plan returns the partitions to convert, and how many of them fit the cores, the memory and the disk at once.
-func (c *conversion) plan(names []string) (pending []epoch.Partition, workers int, _ error) {
-	var largest int64
-	for p := range c.config.Bits.All().End {
-		if !isUnconverted(p, names) {
-			continue
-		}
-		length, err := lengthOf(c.disk, legacy.Files(p, names))
-		if err != nil {
-			return nil, 0, err
-		}
-		pending, largest = append(pending, p), max(largest, length)
-	}
-	if len(pending) == 0 {
-		return nil, 0, nil
+func (c *conversion) plan(held epoch.Range, earlier bool, names []string) (pending []epoch.Partition, workers int, _ error) {
+	needs, err := needsToConvert(c.disk, manifest{c.config.Bits, held}, earlier, names)
+	if err != nil || needs.growth == 0 {
+		return nil, 0, err
 	}
 	free, err := c.disk.Free()
-	passing, growth := roomToConvert(largest), int64(len(pending))*partitionOverhead
-	if err == nil && free < growth+passing {
-		err = fmt.Errorf("converting the files of an earlier release needs %d MiB of free disk, and there are %d: make room, and start the node again", (growth+passing)>>20+1, free>>20)
-	}
-	return pending, int(max(min(int64(c.config.Workers), c.config.Budget/conversionMemory, (free-growth)/passing), 1)), err
+	fit := min(int64(c.config.Workers), c.config.Budget/conversionMemory, (free-needs.growth)/max(needs.passing, 1))
+	return slices.Sorted(maps.Keys(needs.lengths)), int(max(fit, 1)), cmp.Or(err, needs.check(free))
 }
 
 func (c *conversion) convert(p epoch.Partition, names []string) error {

@@ -23,6 +23,9 @@ type Survivor struct {
 // OpenSurvivor opens a store that no process has open, and checks its log tree against its last head.
 // That head's signature is the caller's to check. A partition whose files will not open spoils no other: Verify reports it.
 func OpenSurvivor(h host.Host, disk host.Disk, workers int) (*Survivor, error) {
+	if err := needsOfScratch(disk).check(scratchRoom()); err != nil {
+		return nil, err
+	}
 	v := &Survivor{lost: map[epoch.Partition]error{}}
 	if s, err := openReadOnly(h, disk, workers, nil); err == nil {
 		v.parts, v.held = []*Store{s}, s.config.Range

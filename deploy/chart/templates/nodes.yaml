@@ -84,6 +84,10 @@ spec:
           env:
             - name: MEMORY_LIMIT
               valueFrom: {resourceFieldRef: {resource: limits.memory}}
+            {{- if eq .role "replica" }}
+            # fsck converts an earlier release's files there, and nothing else in the pod can be written.
+            - {name: TMPDIR, value: /volume}
+            {{- end }}
           resources: *resources
           ports:
             {{- range $name, $port := .ports }}

@@ -43,8 +43,8 @@ type container struct {
 	Image string
 	Args  []string
 	Env   []struct {
-		Name      string
-		ValueFrom struct{ ResourceFieldRef struct{ Resource string } }
+		Name, Value string
+		ValueFrom   struct{ ResourceFieldRef struct{ Resource string } }
 	}
 	Resources struct{ Limits map[string]string }
 	Ports     []struct {
@@ -163,13 +163,21 @@ func (k *kubelet) command(ctx context.Context, p *pod, c *container, name string
 		}
 	}
 	replacements := []string{"=/", "=" + root + "/"}
+	temporary := "/tmp"
 	for _, variable := range c.Env {
+		if variable.Name == "TMPDIR" {
+			temporary = variable.Value
+			continue
+		}
 		var limit deploy.Bytes
 		resource := strings.TrimPrefix(variable.ValueFrom.ResourceFieldRef.Resource, "limits.")
 		if err := limit.UnmarshalText([]byte(c.Resources.Limits[resource] + "B")); err != nil {
 			k.Error(err)
 		}
 		replacements = append(replacements, "$("+variable.Name+")", fmt.Sprint(int64(limit)))
+	}
+	if _, err := os.Lstat(root + temporary); err != nil && c.Args[0] == "node" && p.Metadata.Labels["keyferry/role"] == "replica" {
+		k.Errorf("fsck would have no temporary folder in %s: %v", p.Metadata.Name, err)
 	}
 	cmd := exec.CommandContext(ctx, k.program)
 	for _, arg := range c.Args {
