@@ -218,11 +218,6 @@ func (a *app) awaitLoading(ctx context.Context, o move.Operator, log string) err
 	if p, err := o.Progress(ctx, log); err != nil || !p.Done || p.Sealed {
 		return err
 	}
-	for name, server := range o.Survey(ctx, o.Layout().Log(log), o.Layout().Successor(log)) {
-		if server.Room != nil && server.Room.Full { // it would pass every closing phone on to the replicas
-			return api.Errorf(api.Unavailable, "the disk of %s is full, so it cannot answer monitoring: add room, or add lookup servers", name)
-		}
-	}
 	m := a.progress("preparing")
 	defer m.Done()
 	return o.AwaitLoading(ctx, log, func(servers []string) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/metrics"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/serve/route"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -41,6 +43,10 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		LiveHeap: int64(heap[1].Value.Uint64()), Memory: n.folder.Resources(n.self.Name).Memory,
 		MachineCPUSeconds: machineCPUSeconds(),
 	}
+	var folder unix.Stat_t
+	_ = unix.Stat(data, &folder)  // an instance that has never run has none
+	u.Volume = uint64(folder.Dev) //nolint:unconvert // the field's type differs between systems
+	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
 	for _, log := range n.folder.Layout().Logs {
 		u.Logs = append(u.Logs, log.Name)
 	}

@@ -25,6 +25,12 @@ type Usage struct {
 	Digest   string   `json:"digest,omitempty"`      // of that revision
 	Bare     string   `json:"bare_digest,omitempty"` // see Revision
 	Logs     []string `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
+	// OverflowFree is the free bytes on a replica's second volume.
+	OverflowFree uint64 `json:"overflow_free,omitempty"`
+	// Volume is the device number of the folder, or zero if that is not known.
+	Volume uint64 `json:"volume,omitempty"`
+	// HasMirrorData says that a lookup server has a second folder, and so keeps no history outside its share.
+	HasMirrorData bool `json:"has_mirror_data,omitempty"`
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
 	// KnowsSharing says that its release can read a revision that has shared lookup servers.

@@ -1,9 +1,11 @@
 package status
 
 import (
+	"cmp"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 )
@@ -66,7 +68,7 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	if p.Fenced == 0 {
 		f.Least += from.IdleLease
 	}
-	nodes, grown := r.byName(), map[string]int64{} // by process, since a shared lookup server's logs may fill one disk
+	nodes, grown := r.byName(), map[volume]int64{}
 	f.addDisks(from, nodes, tombstoneBytes)
 	f.addLookups(from, nodes, 0, grown)
 	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
@@ -78,17 +80,27 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	return f
 }
 
+// volume is a disk that several logs of a shared lookup server may fill together.
+type volume struct {
+	process string
+	device  uint64
+}
+
 // addLookups gives each server a version for every label that moves, and a record of some bytes for those in its share.
-func (f *Forecast) addLookups(log *layout.Log, nodes map[string]*Node, record int64, grown map[string]int64) {
+func (f *Forecast) addLookups(log *layout.Log, nodes map[string]*Node, record int64, grown map[volume]int64) {
 	for _, server := range log.Lookups {
 		room := nodes[server.Name].Memory
 		if room == nil {
 			f.Silent = append(f.Silent, server.Name)
 			continue
 		}
-		growth, free := room.Growth(int64(f.Labels), int64(f.Labels), record), max(room.Usable()-room.Held, 0)
-		growth += grown[server.Process()]
-		grown[server.Process()] = growth
+		usage := cmp.Or(nodes[server.Name].Usage, new(deploy.Usage))
+		on := volume{process: server.Process()}
+		if !usage.HasMirrorData { // which all its logs share, wherever their own folders are
+			on.device = usage.Volume
+		}
+		grown[on] += room.Growth(int64(f.Labels), int64(f.Labels), record, !usage.HasMirrorData)
+		growth, free := grown[on], max(room.Usable()-room.Held, 0)
 		f.Disks = append(f.Disks, Disk{server.Name, log.Name, uint64(growth), uint64(free), room.Trouble()})
 	}
 }
@@ -111,7 +123,7 @@ func (f *Forecast) addDisks(log *layout.Log, nodes map[string]*Node, bytesPerLab
 			continue
 		}
 		growth := float64(f.Labels) * share(log, replica) * bytesPerLabel * deadAllowance
-		f.Disks = append(f.Disks, Disk{replica.Name, log.Name, uint64(growth), usage.DiskFree, ""})
+		f.Disks = append(f.Disks, Disk{replica.Name, log.Name, uint64(growth), usage.DiskFree + usage.OverflowFree, ""})
 	}
 }
 

@@ -111,3 +111,27 @@ func TestAMoveIsHeldUpThoughItsLogDidNotTellItsProgress(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestTheForecastGoesByAServersFolders(t *testing.T) {
+	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new")
+	from.Lookups = []*layout.Node{{Identity: layout.Identity{Name: "lookup.old"}, Server: "lookup"}}
+	to.Lookups = []*layout.Node{{Identity: layout.Identity{Name: "lookup.new"}, Server: "lookup"}}
+	room := &protocol.Room{Records: 1, RecordBytes: 500, Share: 1, Partitions: 10}
+	for name, c := range map[string]struct {
+		old, new deploy.Usage
+		perLabel uint64 // on the new log's disk
+	}{
+		"one volume":  {deploy.Usage{Volume: 1}, deploy.Usage{Volume: 1}, 2*190 + 50},
+		"two volumes": {deploy.Usage{Volume: 1}, deploy.Usage{Volume: 2}, 190 + 50},
+		"mirror_data": {deploy.Usage{Volume: 1, HasMirrorData: true}, deploy.Usage{Volume: 2, HasMirrorData: true}, 2*(90+10) + 50},
+	} {
+		report := &Report{Nodes: []*Node{
+			{Name: "old", Usage: &deploy.Usage{DiskFree: 1, OverflowFree: 2}}, {Name: "new"},
+			{Name: "lookup.old", Usage: &c.old, Memory: room}, {Name: "lookup.new", Usage: &c.new, Memory: room},
+		}}
+		disks := report.Forecast(from, to, move.Progress{Total: 1000, Until: 100}).Disks
+		if disks[0].Free != 3 || disks[2].Growth != 1000*c.perLabel {
+			t.Errorf("%s: got %+v", name, disks)
+		}
+	}
+}

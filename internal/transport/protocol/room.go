@@ -42,16 +42,23 @@ func (r *Room) Code(c *wire.Codec) {
 	c.Require(r.Partitions > 0)
 }
 
-// leafBytes is the disk that a leaf takes, with its part of the hashes at every entry.
-const leafBytes = 190
+// leafBytes is the disk that a leaf takes, and historyBytes its part of the hashes at every earlier entry.
+const leafBytes, historyBytes = 90, 100
 
 // MeanRecord returns the bytes that a label's record takes on average.
 func (r *Room) MeanRecord() int64 { return r.RecordBytes / max(r.Records, 1) }
 
 // Growth returns how much the server's files grow while its log gains some versions.
 // Some of those are the first of new labels, whose records take recordBytes each.
-func (r *Room) Growth(versions, labels, recordBytes int64) int64 {
-	return versions*leafBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
+// Unless the server mirrors, it keeps history only for its share.
+func (r *Room) Growth(versions, labels, recordBytes int64, mirrors bool) int64 {
+	everywhere, inShare := versions*leafBytes, labels*recordBytes
+	if mirrors {
+		everywhere += versions * historyBytes
+	} else {
+		inShare += versions * historyBytes
+	}
+	return everywhere + inShare*int64(r.Share)/int64(r.Partitions)
 }
 
 // Trouble says why the server passes some monitoring on, if it does. A nil Room has none.
