@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
 )
@@ -106,10 +107,10 @@ func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) erro
 		return err
 	}
 	if own := roleFiles[node.Role]; own != nil { // a replica and a lookup server have some names in common
-		names = slices.DeleteFunc(names, own.MatchString)
+		names = slices.DeleteFunc(names, own)
 	}
 	for _, role := range slices.Backward(slices.Sorted(maps.Keys(roleFiles))) { // so those count as a replica's
-		if i := slices.IndexFunc(names, roleFiles[role].MatchString); i >= 0 {
+		if i := slices.IndexFunc(names, roleFiles[role]); i >= 0 {
 			return errForeign(data, node, fmt.Sprintf("it holds a %s's file %q", role, names[i]))
 		}
 	}
@@ -123,13 +124,13 @@ func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) erro
 }
 
 // roleFiles matches the names of the files that each role keeps.
-var roleFiles = map[layout.Role]*regexp.Regexp{
-	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`),
-	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|tree-\d{4}.*|journal-.*)$`),
-	layout.Lookup:    regexp.MustCompile(`^(log-tree|tree-\d{4}.*|journal-\d{10}.*)$`),
-	layout.Witness:   regexp.MustCompile(`^witnessed$`),
-	layout.Auditor:   regexp.MustCompile(`^audit$`),
-	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`),
+var roleFiles = map[layout.Role]func(name string) bool{
+	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`).MatchString,
+	layout.Replica:   store.IsFile,
+	layout.Lookup:    paged.IsFile,
+	layout.Witness:   regexp.MustCompile(`^witnessed$`).MatchString,
+	layout.Auditor:   regexp.MustCompile(`^audit$`).MatchString,
+	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`).MatchString,
 }
 
 // bundleOwner returns the node whose bundle has this folder as its data, if there is one.

@@ -46,11 +46,14 @@ func PartitionFiles(p epoch.Partition, names []string) []string {
 // ownFiles lists, in order, those of a folder's files that a store may have written.
 func ownFiles(disk host.Disk) ([]string, error) {
 	names, err := disk.List()
-	return slices.DeleteFunc(names, func(name string) bool {
-		name = finishedName(name)
-		_, ofTree := tree.PartitionOf(name)
-		return !ofTree && name != manifestFile && name != LogFile && !isLegacy(name) && !journal.IsSegment(name)
-	}), err
+	return slices.DeleteFunc(names, func(name string) bool { return !IsFile(name) }), err
+}
+
+// IsFile reports whether a name is one that a store of any release writes.
+func IsFile(name string) bool {
+	name = finishedName(name)
+	_, ofTree := tree.PartitionOf(name)
+	return ofTree || name == manifestFile || name == LogFile || isLegacy(name) || journal.IsSegment(name)
 }
 
 // finishedName returns the name that a file will have once it is finished and off the stage.

@@ -25,7 +25,7 @@ A restart replays the journal through the same function, so it finds both again.
 **Nothing that is needed goes.** A partition leaves only epochs before one that already lacks it. No replay could have brought it across that epoch, so an attached partition's files are from after it.
 A peer that asks for those epochs is told that they are trimmed, as it would have been had the purge come a few seconds sooner. No format changes.
 
-With the fix alone, seed 5 passes on the old commit, and so do the four fresh seeds. `TestARegainedPartitionLeavesNoErasedValueInTheJournal` fails without it, and cuts the power at each operation of the purge.
+With the fix alone, seed 5 passes on the old commit, and so do 2,400 fresh seeds, those four among them. `TestARegainedPartitionLeavesNoErasedValueInTheJournal` fails without it, and cuts the power at each operation of the purge.
 
 ## A second case, found by reading
 
