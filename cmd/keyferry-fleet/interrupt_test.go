@@ -25,6 +25,7 @@ func (w tripwire) Write(line []byte) (int, error) {
 }
 
 func TestAnInterruptedWaveChecksItsLabelsAndHasNoTime(t *testing.T) {
+	t.Parallel()
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	var (

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,22 +15,47 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
+// programVariable makes the tests' program act as keyferry-fleet.
+const programVariable = "KEYFERRY_TEST_FLEET"
+
 func TestMain(m *testing.M) {
 	local.RunIfNode()
 	drill.RunIfSleepers()
+	if os.Getenv(programVariable) != "" {
+		main()
+	}
 	os.Exit(m.Run())
 }
 
 // fleet runs a command with --json, and decodes all that it prints as one report.
 func fleet(t *testing.T, wantCode int, line string) *measure.Report {
 	t.Helper()
-	var (
-		out    bytes.Buffer
-		report measure.Report
-	)
-	code := run(t.Context(), append(strings.Fields(line), "--json"), &out, t.Output())
-	if err := json.Unmarshal(out.Bytes(), &report); err != nil || code != wantCode {
-		t.Fatalf("%s: exit code %d, %v\n%s", line, code, err, &out)
+	var out bytes.Buffer
+	if code := run(t.Context(), append(strings.Fields(line), "--json"), &out, t.Output()); code != wantCode {
+		t.Fatalf("%s: exit code %d\n%s", line, code, &out)
+	}
+	return decodeReport(t, line, out.Bytes())
+}
+
+// fleetInParallel is fleet for a command that must succeed, and makes the test a parallel one.
+// The command gets its own process, because a drill changes the settings of the garbage collector.
+func fleetInParallel(t *testing.T, line string) *measure.Report {
+	t.Helper()
+	t.Parallel()
+	cmd := exec.Command(os.Args[0], append(strings.Fields(line), "--json")...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), programVariable+"=1"), t.Output()
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", line, err, out)
+	}
+	return decodeReport(t, line, out)
+}
+
+func decodeReport(t *testing.T, line string, out []byte) *measure.Report {
+	t.Helper()
+	var report measure.Report
+	if err := json.Unmarshal(out, &report); err != nil {
+		t.Fatalf("%s: %v\n%s", line, err, out)
 	}
 	return &report
 }
@@ -37,7 +63,7 @@ func fleet(t *testing.T, wantCode int, line string) *measure.Report {
 const small = " --sequencers 1 --cells 1 --period 250ms --cores 2"
 
 func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
-	r := fleet(t, 0, "drill move --scale 0.000001 --lookups 50 --updates 3 --monitors 6 --monitor-turn 2s --aim --calm 1s --move-rate 50"+small)
+	r := fleetInParallel(t, "drill move --scale 0.000001 --lookups 50 --updates 3 --monitors 6 --monitor-turn 2s --aim --calm 1s --move-rate 50"+small)
 	if r.LabelsChecked < 40 || r.Lookups == r.LookupsMissed || r.Updates == r.UpdatesMissed || r.Move == 0 || r.ServerCPU == 0 || r.BytesPerLookup == 0 || r.TwoLogShare == 0 || r.TwoLogShare == 1 || len(r.Machines) != 1 ||
 		r.MonitorsMoved == 0 || r.MonitorsMoved == r.Monitors || r.VoterUpdates == 0 || r.LookupQuestions == 0 || r.InMove == nil || r.InWave != nil {
 		t.Errorf("report:\n%v", r)
@@ -46,7 +72,7 @@ func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
 
 func TestAReplayRecordsEachCallAndThePast(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl")
-	r := fleet(t, 0, "replay testdata/story.jsonl --speed 2 --replicas 1 --history "+path+small)
+	r := fleetInParallel(t, "replay testdata/story.jsonl --speed 2 --replicas 1 --history "+path+small)
 	text, _ := os.ReadFile(path)
 	var before, live int
 	for record, err := range check.ReadHistory(bytes.NewReader(text)) {
@@ -89,7 +115,7 @@ func TestMistakesStartNothing(t *testing.T) {
 }
 
 func TestEachStageOfAGrownLogIsReportedApart(t *testing.T) {
-	r := fleet(t, 0, "drill stages --grown --scale 0.000001 --lookups 20 --monitors 0 --lookup-servers 0 --stages 3000:1s,5e6:2s"+small)
+	r := fleetInParallel(t, "drill stages --grown --scale 0.000001 --lookups 20 --monitors 0 --lookup-servers 0 --stages 3000:1s,5e6:2s"+small)
 	if len(r.Stages) != 2 || r.Stages[1].At != 1 || r.Stages[1].Offered != 5 || r.Stages[0].Lookups == 0 || r.Stages[0].Updates > 2 || r.Updates < 10 || r.LabelsChecked < 40 {
 		t.Errorf("report:\n%v", r)
 	}

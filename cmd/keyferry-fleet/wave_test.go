@@ -4,7 +4,7 @@ import "testing"
 
 // It has enough heads that most are too old for their tops to be gathered whole.
 func TestAWaveEndsWithEverySleeperClosed(t *testing.T) {
-	r := fleet(t, 0, "drill wave --scale 0.000001 --heads 60000 --sleepers 6 --per-head 2 --contacts 2 --lookups 2 --updates 2 --monitors 2 --monitor-turn 3s --calm 0s --move-rate 100"+small)
+	r := fleetInParallel(t, "drill wave --scale 0.000001 --heads 60000 --sleepers 6 --per-head 2 --contacts 2 --lookups 2 --updates 2 --monitors 2 --monitor-turn 3s --calm 0s --move-rate 100"+small)
 	if w := r.Wave; w == nil || w.Sleepers != 6 || w.Closed != 6 || r.SleeperBytes == 0 || w.ServerCPU == 0 || r.WaveProof == 0 || r.WaveClosed < r.WaveProof || r.InWave == nil {
 		t.Errorf("report:\n%v", r)
 	}
