@@ -7,71 +7,78 @@ LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 export GOEXPERIMENT := simd
 PORTABLE := GOEXPERIMENT=nosimd
 
-# These packages' tests compute for many minutes under the race detector, and spend nearly all of that on
-# one goroutine. So `make test` runs them without it, and `make test-long` with it.
-SIM   := ./internal/testing/simtest
-STORE := ./internal/store
-HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... $(SIM) ./client/internal/update
-OTHERS = $(filter-out $(shell go list $(HEAVY) ./client),$(shell go list ./...))
+# The tests of HEAVY and SIMULATED mostly compute, and keep simulated time or none. HEAVY's take many minutes under
+# the race detector, so `make test` runs them without it, and `make test-long` with it. The TIMED tests are all
+# the others, among which are those with real sockets, real clusters and real time-outs.
+SIM       := ./internal/testing/simtest
+HEAVY     := $(SIM) ./internal/store/... ./internal/sequencer/... ./kt/... ./internal/retire/... ./client/internal/update
+SIMULATED := ./client ./internal/relay ./internal/lookup/shared ./internal/transport/admission ./internal/transport/peer ./internal/model/seal
+CLUSTERS  := ./internal/cli ./cmd/keyferry-fleet ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest
+TIMED      = $(CLUSTERS) $(filter-out $(shell go list $(HEAVY) $(SIMULATED) $(CLUSTERS)),$(shell go list ./...))
 
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
-.PHONY: build check check-packages test test-others test-client test-heavy test-sim test-long race-heavy race-sim race-store test-sdk test-outbox test-chart test-upgrade lint sim-long model
+# `make check` and `make lint` run all of go vet, so the tests do not repeat a part of it for each kind of build.
+TEST = go test -vet=off -timeout 60m $(TESTFLAGS)
+
+.PHONY: build check check-packages test test-computing test-timed test-portable test-long test-long-computing test-long-timed last-release test-sdk test-outbox test-chart test-upgrade lint sim-long model
 
 build:
 	go build -tags release -o bin/ ./cmd/...
 
 # For use before each commit: the tests of `make test`, with no race detector and without the packages that start clusters.
-CLUSTERS := ./cmd/keyferry-fleet ./internal/cli ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest
 check:
 	for m in $(MODULES); do go -C $$m vet ./... || exit; done
-	@$(MAKE) --no-print-directory -j 2 check-packages test-sim
+	@$(call compile,$(SIM))
+	@$(SIDE_BY_SIDE) check-packages $(call shards,plain,$(SIM))
 
 check-packages:
-	go test -short $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERS) $(SIM)),$(shell go list ./...))
+	@$(TEST) -short $(filter-out $(shell go list $(CLUSTERS) $(SIM)),$(shell go list ./...))
 
-# Real clusters mostly wait, so the heavy packages take the processors that those leave idle. Those clusters have real
-# time-outs, so their code is compiled before any starts, and whatever mostly computes has the lowest priority.
+# The two halves never run at once. Beside tests that fill every core, even at the lowest priority, a real node can
+# wait seconds for a processor and miss a time-out. See journal/test-schedule.md.
 test:
-	go list -race -export -test -deps $(OTHERS) >/dev/null
-	@$(MAKE) --no-print-directory -j 4 test-others test-client test-heavy test-sim
+	@$(MAKE) --no-print-directory --keep-going -j 1 test-timed test-computing
 
-test-client:
-	nice -n 19 go test -race -short -timeout 40m $(TESTFLAGS) ./client
+# A cluster works at every period, even when idle, so only a few run at once, and only once the compiler has finished.
+test-timed:
+	@$(call compile,-race $(TIMED))
+	@$(TEST) -race -short -p $$((($(JOBS) + 7) / 6)) -parallel $$((($(JOBS) + 9) / 6)) $(TIMED)
+	for m in $(filter-out .,$(MODULES)); do (cd $$m && $(TEST) -race ./...) || exit; done
 
-# A cluster works at every period, even when idle. With one for each core, they would all miss their time-outs.
-test-others:
-	go test -race -short -p $$((($(JOBS) + 7) / 4)) -parallel $$((($(JOBS) + 10) / 6)) -timeout 40m $(TESTFLAGS) $(OTHERS)
-	for m in $(filter-out .,$(MODULES)); do go -C $$m test -race $(TESTFLAGS) ./... || exit; done
+test-computing:
+	@$(call compile,-race $(SIMULATED)) & $(call compile,$(HEAVY)) && wait $$!
+	@$(SIDE_BY_SIDE) test-portable $(call shards,short,$(SIMULATED)) $(call shards,plain,$(HEAVY))
 
-test-heavy:
-	nice -n 19 go test -timeout 40m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))
-	$(PORTABLE) nice -n 19 go test -timeout 40m $(TESTFLAGS) ./kt/...
+test-portable:
+	$(PORTABLE) $(TEST) $(PORTABLEFLAGS) ./kt/...
 
-# A process runs one simulated world at a time, so the tests are dealt out to one process for every four cores.
-test-sim:
-	names=$$(go test -list '^Test' $(SIM)) && echo "$$names" | \
-		awk -v n=$$((($(JOBS) + 3) / 4)) '/^Test/ { hand[NR % n] = hand[NR % n] "|" $$0 } END { for (i in hand) print substr(hand[i], 2) }' | \
-		xargs -n 1 -P $(JOBS) sh -c 'nice -n 19 go test -timeout 40m $(TESTFLAGS) -run "^($$0)$$" $(SIM)'
-
-# The last lines have the only tests that -short leaves out of `make test`.
+# Admission and the command have the only tests that -short leaves out of `make test`.
 test-long:
-	@$(MAKE) --no-print-directory -j 3 race-heavy race-sim race-store
-	go test $(TESTFLAGS) ./internal/transport/admission
-	go test $(TESTFLAGS) ./internal/cli -run InterruptedAtEachFile
+	@$(MAKE) --no-print-directory --keep-going -j 1 test-long-timed test-long-computing
 
-race-heavy:
-	go test -race -timeout 60m $(TESTFLAGS) $(filter-out $(shell go list $(SIM) $(STORE)),$(shell go list $(HEAVY)))
-	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...
+test-long-timed:
+	$(TEST) ./internal/cli -run InterruptedAtEachFile
 
-# A process runs one simulated world at a time, so each test gets a process.
-race-sim: PACKAGE := $(SIM)
-race-store: PACKAGE := $(STORE)
-race-sim race-store:
-	go test -race -c -o bin/$@.test $(PACKAGE)
-	cd $(PACKAGE) && names=$$($(CURDIR)/bin/$@.test -test.list '^Test') && echo "$$names" | \
-		xargs -P $(JOBS) -I NAME $(CURDIR)/bin/$@.test -test.timeout 60m -test.run '^NAME$$'
+test-long-computing:
+	@$(call compile,-race $(HEAVY))
+	@$(SIDE_BY_SIDE) test-portable PORTABLEFLAGS=-race $(call shards,race,$(HEAVY)) $(call shards,plain,./internal/transport/admission)
+
+# A process runs one simulated world at a time, and most other computing tests use one core too. So a package's tests
+# are dealt out to one process for every six, and to 32 at most. The target shard/MODE/I/N/PACKAGE runs the Ith of N such shards.
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going -j $(JOBS)
+compile = go list -export -test -deps $(1) >/dev/null
+testsIn = sed -nE 's/^func ((Test|Fuzz|Example)[^(]*)\(.*/\1/p' $(1)/*_test.go
+shards = $(shell go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.Dir}}{{end}}' $(2) | while read -r package dir; do \
+	$(call testsIn,"$$dir") | awk -v p=$$package 'END { n = NR > 192 ? 32 : int((NR + 5) / 6); for (i = 0; i < n; i++) print "shard/$(1)/" i "/" n "/" p }'; done)
+
+shard/short/%: MODE := -race -short
+shard/race/%: MODE := -race
+shard/%:
+	@echo $* | { IFS=/ read -r mode i n package; \
+		names=$$($(call testsIn,"$$(go list -f '{{.Dir}}' $$package)") | awk "NR % $$n == $$i" | paste -sd '|' -) && test -n "$$names" && \
+		GOMAXPROCS=4 $(TEST) $(MODE) -run "^($$names)$$" $$package; }
 
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
@@ -92,6 +99,7 @@ test-chart:
 
 # The last release, built from its commit.
 RELEASE := 6f6d00a
+last-release: bin/keyferry-$(RELEASE)
 bin/keyferry-$(RELEASE):
 	rm -rf bin/release && mkdir -p bin/release && git archive $(RELEASE) | tar -x -C bin/release
 	go -C bin/release build -trimpath -buildvcs=false -o ../$(@F) ./cmd/keyferry && rm -r bin/release

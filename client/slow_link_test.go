@@ -110,7 +110,7 @@ func TestProgressIsReportedWhileAReplyArrivesOverHTTP(t *testing.T) {
 	}))
 	defer server.Close()
 	request := &api.Request{Op: api.OpBatch, Progress: func() { progress <- struct{}{} }}
-	check(t, second(api.NewHTTPTransport(api.HTTPOptions{}).RoundTrip(ctx, server.URL, request)))
+	check(t, second(api.NewHTTPTransport(api.HTTPOptions{Timeout: time.Minute}).RoundTrip(ctx, server.URL, request)))
 }
 
 // A server answers only so many bytes of a batch, and each of its answers takes most of a round trip's patience.
