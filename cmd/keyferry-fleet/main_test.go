@@ -60,7 +60,8 @@ func decodeReport(t *testing.T, line string, out []byte) *measure.Report {
 	return &report
 }
 
-const small = " --sequencers 1 --cells 1 --period 250ms --cores 2"
+// small is a cluster for some fifty labels. Under the race detector, 256 partitions would cost more than all else that a drill does.
+const small = " --sequencers 1 --cells 1 --period 250ms --cores 2 --partition-bits 3"
 
 func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
 	r := fleetInParallel(t, "drill move --scale 0.000001 --lookups 50 --updates 3 --monitors 6 --monitor-turn 2s --aim --calm 1s --move-rate 50"+small)

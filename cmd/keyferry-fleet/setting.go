@@ -28,6 +28,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 
 	flags.IntVar(&s.Shape.Sequencers, "sequencers", 3, "own cluster: sequencers in each log")
 	flags.IntVar(&s.Shape.Cells, "cells", 3, "own cluster: voting cells in each log")
+	flags.Uint8Var((*uint8)(&s.Shape.PartitionBits), "partition-bits", 8, "own cluster: each log has 2 to this power of partitions")
 	flags.IntVar(&s.Shape.Followers, "followers", 0, "own cluster: further cells that follow them")
 	flags.IntVar(&s.Shape.Replicas, "replicas", 2, "own cluster: replicas in each cell")
 	flags.IntVar(&s.Shape.Lookups, "lookup-servers", 3, "own cluster: lookup servers, or 0 for none")
