@@ -80,6 +80,19 @@ func TestAnUpdateDoesNotWaitForALongTurnOfMonitoring(t *testing.T) {
 	}
 }
 
+// An owner with thousands of versions keeps the server's one turn for longer than a sync may wait.
+func TestASyncDoesNotWaitForALongTurnOfMonitoring(t *testing.T) {
+	const d, step = 2 * time.Second, time.Millisecond
+	c := newCore(t)
+	var veterans, syncs outcome
+	c.run(t,
+		c.offer(1, d, &veterans, func() error { return c.serve(admission.Monitor, nil, 800, step) }),
+		c.offer(5, d, &syncs, func() error { return c.serve(admission.Sync, nil, 10, step) }))
+	if syncs.refused+veterans.refused > 0 || syncs.longest > 50*time.Millisecond {
+		t.Errorf("syncs came to %+v, and the monitoring to %+v", syncs, veterans)
+	}
+}
+
 // Each kind of work keeps a part of the server in any flood. Those parts together would leave the edge's lookups too little.
 func TestASteadyEdgeServerKeepsItsLookupsInASurgeOfEveryKind(t *testing.T) {
 	const calm, d, lookup = 2 * time.Second, 4 * time.Second, 10 * lookupCost

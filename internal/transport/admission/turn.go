@@ -29,9 +29,9 @@ type turns struct {
 	queue
 	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
 	running, overdrawn int
-	byGroup            [groups]int // the turns that are held; likewise
-	applying           bool        // likewise
-	sinceMonitor       int         // turns handed out since monitoring had one; likewise
+	byClass            [classCount]int // the turns that are held; likewise
+	applying           bool            // likewise
+	sinceMonitor       int             // turns handed out since monitoring had one; likewise
 
 	ticketless [classCount]atomic.Int64 // the waiters that have no Ticket
 
@@ -294,10 +294,10 @@ func (s *Scheduler) dispatch(now time.Duration) {
 	}
 }
 
-// admitReserved gives updates, or tops, one turn beyond the limit, unless they have one. A turn is never taken back, and a long
+// admitReserved gives syncs, tops or updates one turn beyond the limit, unless they have one. A turn is never taken back, and a long
 // request keeps its place for all its turns. So each step of an update would otherwise wait for a sleeper's whole batch.
 func (q *turns) admitReserved(class Class, now time.Duration) {
-	if class.group() == commonGroup || q.byGroup[class.group()] > 0 {
+	if class < Sync || class > Owner || q.byClass[class] > 0 {
 		return
 	}
 	if q.promote(func(w *waiter) bool { return w.class == class && w.account.overdrawn(class, now) == 0 }) {
@@ -336,7 +336,7 @@ func (q *turns) favourMonitoring(now time.Duration) {
 
 func (q *turns) count(w *waiter, change int) {
 	q.running += change
-	q.byGroup[w.class.group()] += change
+	q.byClass[w.class] += change
 	if w.overdrawn {
 		q.overdrawn += change
 	}
