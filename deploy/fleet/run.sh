@@ -26,6 +26,24 @@ begin() {
 # await waits until the other machines have finished this step too, and prints the time when the last one did.
 await() { "$fleet" barrier await "$step" "${self[@]}" --settings "${drill[*]}" "$@"; }
 
+# build makes this machine's files. Phones hold the last day's heads, so the past must end now.
+build() {
+	sed "s/^past_end *=.*/past_end = $now/" "$given" >"$results/spec.toml"
+	machine build >/dev/null
+	if [[ ${KEYFERRY_NEW_DATA-} ]]; then # a second volume takes the new log's files, and the old one's log tree
+		for logs in "$data"/cluster/nodes/lookup-*/data/logs; do
+			[[ -d $logs ]] || continue
+			to=$(realpath -m "$KEYFERRY_NEW_DATA")/$(basename "${logs%/data/logs}")
+			mkdir -p "$logs/new" "$KEYFERRY_NEW_DATA"
+			mv -T "$logs/new" "$to"
+			ln -s "$to" "$logs/new"
+			mv "$logs/old/log-tree" "$to.log-tree"
+			ln -s "$to.log-tree" "$logs/old/log-tree"
+		done
+	fi
+	cp "$results/spec.toml" "$data/built.toml"
+}
+
 # prepare starts this generator's shard of a load, and returns once the shard asks for its start time.
 prepare() {
 	mkfifo "$data/$1.start"
@@ -92,11 +110,16 @@ leave() {
 	exit "$status"
 }
 
-if [[ -e $data/cluster || -e $results/spec.toml ]]; then
-	echo "$data or $results holds an earlier run: remove both, or name other folders" >&2
+if [[ -e $results/spec.toml ]]; then
+	echo "$results holds an earlier run: remove it, or name another folder" >&2
+	exit 1
+fi
+if [[ -e $data/cluster || -e $data/built.toml ]] && ! diff -qI '^past_end' "$given" "$data/built.toml" &>/dev/null; then
+	echo "$data holds an unfinished build, or that of another spec: remove it, or name another folder" >&2
 	exit 1
 fi
 shard=$("$fleet" barrier shard "${self[@]}")
+rm -rf "$data"/*.start "$data/reports"
 mkdir -p "$data/reports" "$results"
 if [[ $shard == 0/* ]]; then
 	"$fleet" barrier serve "$data/reports" "${self[@]}" &
@@ -106,24 +129,12 @@ trap leave EXIT
 trap 'exit 1' INT TERM
 trap '' HUP
 "$fleet" drill "${drill[@]}" --help | grep -- --shard >/dev/null || { echo "there is no such drill or flag: ${drill[*]}" >&2 && exit 2; }
-# Phones hold the last day's heads, so the past must end now.
 now=$(await --patience 5m)
-sed "s/^past_end *=.*/past_end = $now/" "$given" >"$results/spec.toml"
 
 begin build
 linger=15m
-machine build >/dev/null
-if [[ ${KEYFERRY_NEW_DATA-} ]]; then # a second volume takes the new log's files, and the old one's log tree
-	for logs in "$data"/cluster/nodes/lookup-*/data/logs; do
-		[[ -d $logs ]] || continue
-		to=$(realpath -m "$KEYFERRY_NEW_DATA")/$(basename "${logs%/data/logs}")
-		mkdir -p "$logs/new" "$KEYFERRY_NEW_DATA"
-		mv -T "$logs/new" "$to"
-		ln -s "$to" "$logs/new"
-		mv "$logs/old/log-tree" "$to.log-tree"
-		ln -s "$to.log-tree" "$logs/old/log-tree"
-	done
-fi
+[[ -e $data/built.toml ]] || build
+cp "$data/built.toml" "$results/spec.toml"
 await >/dev/null
 
 begin start
