@@ -76,12 +76,16 @@ const (
 )
 
 // batcher answers each of several lists of searches with as many bottoms.
-type batcher = host.Rounds[blobs, []blobs]
+type batcher struct {
+	*host.Rounds[blobs, []blobs]
+	intake intake
+}
 
 func (c *Cell) batcher(to route) *batcher {
 	s, ok := c.batchers.Load(to)
 	if !ok {
-		fresh := host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
+		fresh := &batcher{intake: intake{patience: patience[to.lane][1]}}
+		fresh.Rounds = host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
 		fresh.Rest = func(took time.Duration) time.Duration { return c.rest(to.lane, took) }
 		s, _ = c.batchers.LoadOrStore(to, fresh)
 	}

@@ -69,7 +69,12 @@ func (c *Cell) Peers() *rpc.Peers { return c.peers }
 // each runs a peer's jobs on some tasks. Those that read the past wait for processors that lookups leave idle.
 func (c *Cell) each(ctx context.Context, lane Lane, jobs, tasks int, job func(int, *admission.Turn) error) error {
 	if !lane.ReadsPast() {
-		return host.Each(c.env.Host, jobs, tasks, func(i int) error { return job(i, nil) })
+		return host.Each(c.env.Host, jobs, tasks, func(i int) error {
+			if err := ctx.Err(); err != nil { // the caller has gone
+				return err
+			}
+			return job(i, nil)
+		})
 	}
 	return c.env.Scheduler.Each(ctx, admission.Peer, jobs, job)
 }

@@ -23,18 +23,37 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 		r.probe(n, bits)
 		return true
 	}
+	first := c.share(&s, r.remote, nil, avoid)
+	if slices.ContainsFunc(first, func(share rpc.Share) bool { return r.intake(share.Node).full() }) {
+		return s.class.Refuse()
+	}
 	return c.peers.Scatter(r.ctx, rpc.Job{
 		Pieces: r.remote, Patience: limits,
-		Split: func(pieces []int, tried []string) []rpc.Share { return c.share(&s, pieces, tried, avoid) },
+		Split: func(pieces []int, tried []string) []rpc.Share {
+			if len(tried) == 0 {
+				return first
+			}
+			return c.share(&s, pieces, tried, avoid)
+		},
 		Send: func(share *rpc.Share) func(time.Duration) error {
 			var least time.Duration
 			if slow(share.Node) { // there is no quicker peer, so giving up early would gain nothing
 				least = limits[1]
 			}
+			in, entered := r.intake(share.Node), c.env.Host.Uptime()
+			in.enter(entered)
 			ticket := r.send(share.Node, share.Pieces)
-			return func(limit time.Duration) error { return r.receive(ticket, share.Pieces, bits, max(limit, least)) }
+			return func(limit time.Duration) error {
+				err := r.receive(ticket, share.Pieces, bits, max(limit, least))
+				in.leave(entered, c.env.Host.Uptime(), err != nil)
+				return err
+			}
 		},
 	})
+}
+
+func (r *Reader) intake(peer string) *intake {
+	return &r.cell.batcher(route{peer: peer, lane: r.lane}).intake
 }
 
 // probe asks a peer that has failed or is slow, one call at a time, and waits for no answer.

@@ -51,13 +51,16 @@ func (c *Class) enter(ctx context.Context, w *window) error {
 	w.taken.Add(1)
 	if w.places.Take(ctx, c.Wait) != nil {
 		w.taken.Add(-1)
-		c.Refused.Add(1)
-		return cmp.Or[error](ctx.Err(), &api.Error{
-			Code: api.Overloaded, Message: "too many requests wait for the server that this one needs", RetryAfter: c.RetryAfter,
-		})
+		return cmp.Or(ctx.Err(), c.Refuse())
 	}
 	c.Made.Add(1)
 	return nil
+}
+
+// Refuse counts a call for which there is no place, and returns its error.
+func (c *Class) Refuse() error {
+	c.Refused.Add(1)
+	return &api.Error{Code: api.Overloaded, Message: "too many requests wait for the server that this one needs", RetryAfter: c.RetryAfter}
 }
 
 func (w *window) leave() {
