@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/admin/backup"
+	"keyferry.example/keyferry/internal/admin/backup/bucket"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 )
@@ -21,11 +22,13 @@ func (a *app) backupCommand() *cobra.Command {
 	var to string
 	job := new(backup.Backup)
 	cmd := &cobra.Command{
-		Use: "backup --dir D --to PLACE", Short: "Copy the running cluster to a folder, for a recovery", Args: cobra.NoArgs,
+		Use: "backup --dir D --to PLACE", Short: "Copy the running cluster to a folder or a bucket, for a recovery", Args: cobra.NoArgs,
 		Long: `Copy every log as of a signed head, with the record of erasures and the operator's files. No secret is copied.
 
 A place holds one backup, and each run adds what has changed. A run that is killed leaves the last backup whole.
-Values that were erased before a run began are gone from the place once it has succeeded.`,
+Values that were erased before a run began are gone from the place once it has succeeded.
+
+A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and may need AWS_REGION and AWS_SESSION_TOKEN.`,
 		RunE: a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			if job.KeepErased < 0 {
 				return usagef("--keep-erased cannot be negative")
@@ -45,7 +48,7 @@ Values that were erased before a run began are gone from the place once it has s
 			return a.print(summary, "%sThis run wrote %.1f MB of the backup's %.1f MB.", describeBackup(summary), float64(summary.Written)/1e6, float64(summary.Bytes)/1e6)
 		}),
 	}
-	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder")
+	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder, or s3://BUCKET/PREFIX")
 	cmd.Flags().BoolVar(&job.Full, "full", false, "copy everything afresh, as after a check that found damage")
 	cmd.Flags().DurationVar(&job.KeepErased, "keep-erased", 0, "let erased values stay in the backup this much longer, so that fewer partitions are copied afresh")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
@@ -111,8 +114,15 @@ func (a *app) backupUnpackCommand() *cobra.Command {
 }
 
 func openPlace(name string) (backup.Place, error) {
+	if strings.HasPrefix(name, bucket.Scheme) {
+		place, err := bucket.Open(name, os.Getenv)
+		if err != nil {
+			return nil, usageError{err}
+		}
+		return place, nil
+	}
 	if name == "" || strings.Contains(name, "://") {
-		return nil, usagef("a backup's place is a folder")
+		return nil, usagef("a backup's place is a folder, or s3://BUCKET/PREFIX")
 	}
 	return backup.Folder(name), nil
 }

@@ -25,7 +25,8 @@ const (
 	// format covers the root, the manifest and the chunks.
 	format   = "keyferry backup 1"
 	rootName = "backup.json"
-	lockName = "backup.lock"
+	// LockName is the object that a Place may use for its lock.
+	LockName = "backup.lock"
 )
 
 // ErrDamaged reports that a place does not hold what a backup wrote to it.

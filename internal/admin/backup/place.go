@@ -88,7 +88,7 @@ func (f Folder) Lock(context.Context) (unlock func(), _ error) {
 	if err := os.MkdirAll(string(f), 0o700); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(string(f), lockName))
+	lock := flock.New(filepath.Join(string(f), LockName))
 	if locked, err := lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {

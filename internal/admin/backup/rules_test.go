@@ -17,7 +17,7 @@ import (
 func TestGarbageIsNeverALaterRunsOrAStrangers(t *testing.T) {
 	want := []string{objectName(1, 2), objectName(2, 1) + ".new", objectName(3, 1)}
 	listed := map[string]int64{}
-	for _, name := range append([]string{objectName(1, 1), objectName(4, 1), rootName, lockName, "notes.txt", "1-2.kfb"}, want...) {
+	for _, name := range append([]string{objectName(1, 1), objectName(4, 1), rootName, LockName, "notes.txt", "1-2.kfb"}, want...) {
 		listed[name] = 1
 	}
 	if got := garbage(listed, 3, []object{{Name: objectName(1, 1)}}); !slices.Equal(got, want) {

@@ -1,0 +1,150 @@
+// Package bucket keeps a backup in S3, or in any store that has its API and its conditional writes.
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
+
+	"keyferry.example/keyferry/internal/admin/backup"
+)
+
+// Scheme starts the name of a place in a bucket: s3://BUCKET/PREFIX.
+const Scheme = "s3://"
+
+const (
+	requestLimit   = 2 * time.Minute
+	removalsAtOnce = 8
+)
+
+// Place is a backup.Place under one prefix of a bucket.
+type Place struct {
+	client         *s3.Client
+	bucket, prefix string
+}
+
+// Open makes no call. The endpoint and the credentials come from the settings alone: the library's search for them, which
+// would call a machine's metadata address, is not linked.
+func Open(name string, setting func(string) string) (*Place, error) {
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(name, Scheme), "/")
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	credentials := aws.Credentials{AccessKeyID: setting("AWS_ACCESS_KEY_ID"), SecretAccessKey: setting("AWS_SECRET_ACCESS_KEY"), SessionToken: setting("AWS_SESSION_TOKEN")}
+	switch endpoint, err := url.Parse(setting("AWS_ENDPOINT_URL")); {
+	case bucket == "":
+		return nil, errors.New("a place in a bucket is s3://BUCKET/PREFIX")
+	case err != nil || endpoint.Host == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http":
+		return nil, errors.New("a bucket needs AWS_ENDPOINT_URL, such as https://s3.eu-west-1.amazonaws.com")
+	case !credentials.HasKeys():
+		return nil, errors.New("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	client := s3.New(s3.Options{
+		BaseEndpoint: new(setting("AWS_ENDPOINT_URL")), Region: cmp.Or(setting("AWS_REGION"), "us-east-1"), UsePathStyle: true,
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
+		HTTPClient:  awshttp.NewBuildableClient().WithTimeout(requestLimit), RetryMaxAttempts: 5,
+	})
+	return &Place{client, bucket, prefix}, nil
+}
+
+func statusOf(err error) int {
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+// Get implements backup.Place.
+func (p *Place) Get(ctx context.Context, name string) ([]byte, error) {
+	content, _, err := p.get(ctx, name)
+	return content, err
+}
+
+func (p *Place) get(ctx context.Context, name string) (content []byte, tag *string, _ error) {
+	out, err := p.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)})
+	if statusOf(err) == http.StatusNotFound {
+		return nil, nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	defer out.Body.Close()
+	content, err = io.ReadAll(out.Body)
+	return content, out.ETag, err
+}
+
+// Put implements backup.Place.
+func (p *Place) Put(ctx context.Context, name string, content []byte) error {
+	return p.put(ctx, name, content, s3.PutObjectInput{})
+}
+
+// ErrVersioned reports a bucket in which a removed object would remain as an earlier version.
+var ErrVersioned = errors.New("that bucket keeps versions, so erased values would never leave it: use one without versioning")
+
+// put fails with backup.ErrBusy if a condition in the request does not hold.
+func (p *Place) put(ctx context.Context, name string, content []byte, request s3.PutObjectInput) error {
+	request.Bucket, request.Key, request.Body = &p.bucket, new(p.prefix+name), bytes.NewReader(content)
+	switch out, err := p.client.PutObject(ctx, &request); {
+	case statusOf(err) == http.StatusPreconditionFailed, statusOf(err) == http.StatusConflict:
+		return backup.ErrBusy
+	case err == nil && cmp.Or(aws.ToString(out.VersionId), "null") != "null":
+		return ErrVersioned
+	default:
+		return err
+	}
+}
+
+// Swap implements backup.Place. It is safe even without the lock.
+func (p *Place) Swap(ctx context.Context, name string, old, content []byte) error {
+	held, tag, err := p.get(ctx, name)
+	condition := s3.PutObjectInput{IfMatch: tag}
+	if errors.Is(err, fs.ErrNotExist) {
+		condition.IfNoneMatch = new("*")
+	} else if err != nil {
+		return err
+	}
+	if !bytes.Equal(held, old) {
+		return backup.ErrBusy
+	}
+	return p.put(ctx, name, content, condition)
+}
+
+// List implements backup.Place. It leaves out what is under longer prefixes.
+func (p *Place) List(ctx context.Context) (map[string]int64, error) {
+	lengths := map[string]int64{}
+	for pages := s3.NewListObjectsV2Paginator(p.client, &s3.ListObjectsV2Input{Bucket: &p.bucket, Prefix: &p.prefix, Delimiter: new("/")}); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range page.Contents {
+			lengths[strings.TrimPrefix(aws.ToString(o.Key), p.prefix)] = aws.ToInt64(o.Size)
+		}
+	}
+	return lengths, nil
+}
+
+// Remove implements backup.Place.
+func (p *Place) Remove(ctx context.Context, names ...string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(removalsAtOnce)
+	for _, name := range names {
+		group.Go(func() error {
+			_, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)})
+			return err
+		})
+	}
+	return group.Wait()
+}

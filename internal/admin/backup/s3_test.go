@@ -1,0 +1,134 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"keyferry.example/keyferry/internal/admin/backup"
+	"keyferry.example/keyferry/internal/admin/backup/bucket"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/retry"
+)
+
+var weed = flag.String("weed", "", "SeaweedFS's program, with which to run TestS3")
+
+// startS3 runs SeaweedFS on this machine, and returns the settings that reach it.
+func startS3(t *testing.T) map[string]string {
+	dir, settings := t.TempDir(), map[string]string{"AWS_ACCESS_KEY_ID": "keyferry", "AWS_SECRET_ACCESS_KEY": "only-for-this-test"}
+	identities := fmt.Appendf(nil, `{"identities": [{"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`,
+		settings["AWS_ACCESS_KEY_ID"], settings["AWS_SECRET_ACCESS_KEY"])
+	server := exec.CommandContext(t.Context(), *weed, "server", "-ip=127.0.0.1", "-dir=.", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64",
+		"-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0")
+	var reserved []net.Listener
+	for _, port := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		reserved, server.Args = append(reserved, l), append(server.Args, fmt.Sprintf("-%s=%d", port, l.Addr().(*net.TCPAddr).Port))
+	}
+	for _, l := range reserved {
+		l.Close()
+	}
+	log := new(bytes.Buffer)
+	server.Dir, server.Env, server.Stdout, server.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, log, log
+	if err := errors.Join(os.WriteFile(filepath.Join(dir, "s3.json"), identities, 0o600), server.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if server.Wait(); t.Failed() {
+			t.Log(log)
+		}
+	})
+	settings["AWS_ENDPOINT_URL"] = "http://" + reserved[0].Addr().String()
+	return settings
+}
+
+// makeBuckets waits for the server, and makes the buckets "plain" and "versioned".
+func makeBuckets(ctx context.Context, settings map[string]string) error {
+	client := s3.New(s3.Options{
+		BaseEndpoint: new(settings["AWS_ENDPOINT_URL"]), Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{AccessKeyID: settings["AWS_ACCESS_KEY_ID"], SecretAccessKey: settings["AWS_SECRET_ACCESS_KEY"]}, nil
+		}),
+	})
+	for _, name := range []string{"plain", "versioned"} {
+		err := retry.Run(ctx, host.OS{}, retry.Policy{Pause: 200 * time.Millisecond, Patience: 2 * time.Minute}, func(int) error {
+			_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &name})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	_, err := client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: new("versioned"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	return err
+}
+
+func TestS3(t *testing.T) {
+	if *weed == "" {
+		t.Skip("run `make test-s3`")
+	}
+	settings := startS3(t)
+	if err := makeBuckets(t.Context(), settings); err != nil {
+		t.Fatal(err)
+	}
+	run := func(name string, story func(*testing.T, backup.Place)) {
+		place, err := bucket.Open(bucket.Scheme+name, func(name string) string { return settings[name] })
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Run(name, func(t *testing.T) { story(t, place) })
+	}
+	for name, story := range backup.Stories {
+		run("plain/"+name, story)
+	}
+	run("plain/race", swapAtOnce)
+	run("plain", listManyObjects) // and none of those under the prefixes above
+	run("versioned", func(t *testing.T, place backup.Place) {
+		if _, err := place.Lock(t.Context()); !errors.Is(err, bucket.ErrVersioned) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func swapAtOnce(t *testing.T, place backup.Place) {
+	for round := range 2 { // SeaweedFS takes seconds for each write that meets another
+		var winners atomic.Int64
+		old, _ := place.Get(t.Context(), "root")
+		err := host.Each(host.OS{}, 3, 3, func(i int) error {
+			err := place.Swap(t.Context(), "root", old, fmt.Append(nil, round, i))
+			if err == nil {
+				winners.Add(1)
+			}
+			return err
+		})
+		if !errors.Is(err, backup.ErrBusy) || winners.Load() != 1 {
+			t.Errorf("round %d: %d swaps succeeded, and another got %v", round, winners.Load(), err)
+		}
+	}
+}
+
+func listManyObjects(t *testing.T, place backup.Place) {
+	const moreThanAPage = 1001
+	errPut := host.Each(host.OS{}, moreThanAPage, 8, func(i int) error { return place.Put(t.Context(), fmt.Sprint(i), []byte("x")) })
+	if listed, err := place.List(t.Context()); errPut != nil || err != nil || len(listed) != moreThanAPage || listed["7"] != 1 {
+		t.Errorf("%d objects are listed: %v, %v", len(listed), errPut, err)
+	}
+}
