@@ -52,7 +52,28 @@ operator's key can erase values, and the next run then removes them from the bac
 The check runs the real recovery against real node processes. Its safety is by construction and not by a flag: the throwaway deployment has its own authority,
 and its layout has the live logs' configurations with no node. It takes one secret from the operator's folder, in memory: the key of the record of erasures.
 
+## What it costs
+
+One run each, with 297,000 accounts of about 120 bytes in three cells, all on a few cores of a crowded machine.
+
+| Run | Wrote | Wall time | The command's processor | The donor's, beyond the other cells' |
+| --- | ---: | ---: | ---: | ---: |
+| The first | 138 MB, where a replica has 247 | 6.7 s | 7.6 s | 2.0 s |
+| After 3,000 sign-ups | 1.4 MB | 0.8 s | 0.3 s | 0.7 s |
+| With no change | Under 0.1 MB | 0.2 s | 0.1 s | Not measured |
+
+During the first run, six updates took 0.65 to 0.92 s with a period of one second, as before it. Six `lookup` commands took 70 to 165 ms, against 45 to 74 ms,
+while sharing their cores with the backup itself. That is a probe and no load test. An incremental run costs the donor about 2 µs for each label of a changed partition, since it has no index by time.
+
+## Buckets
+
+The S3 client of Amazon's SDK is used alone, without its `config` and `credentials` modules, so the code that asks a metadata address is not in the program.
+It adds about 9 MB to the program's 45. SeaweedFS 4.18 honours conditional writes under a race, but takes seconds for each write that meets another.
+
 ## What went wrong
+
+The manual first said that a sealed log's replicas could start from an unpacked folder. A replica refuses a folder with other partitions than its own, so
+that held only for cells of one. `unpack --replica` came from trying it.
 
 The first rule for garbage spared the run's own objects. A run writes a layer before it learns that the partition has a new erasure, and then drops
 that layer, which stayed until the next run. The test that kills a run at each step found it by counting objects.

@@ -96,13 +96,17 @@ The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.Reh
 }
 
 func (a *app) backupUnpackCommand() *cobra.Command {
-	return &cobra.Command{
+	var bundle string
+	cmd := &cobra.Command{
 		Use: "unpack PLACE FOLDER", Short: "Write out a backup's logs as replicas' data, and the operator's files", Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if held, err := os.ReadDir(args[1]); len(held) > 0 || args[1] == "" {
 				return usagef("unpack into a folder that is new or empty")
 			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
+			}
+			if bundle != "" {
+				return a.unpackReplica(cmd.Context(), args[0], bundle, args[1])
 			}
 			summary, err := a.readBackup(cmd.Context(), args[0], func(r *backup.Reader) error { return r.Unpack(cmd.Context(), args[1]) })
 			if err != nil {
@@ -111,6 +115,25 @@ func (a *app) backupUnpackCommand() *cobra.Command {
 			return a.print(summary, "%sThe logs are in %s/logs, and the operator's files in %[2]s/operator. No erasure reaches them there.", describeBackup(summary), args[1])
 		},
 	}
+	cmd.Flags().StringVar(&bundle, "replica", "", "the `bundle` of a sealed log's replica: write only that replica's data")
+	return cmd
+}
+
+func (a *app) unpackReplica(ctx context.Context, place, bundle, data string) error {
+	f, err := deploy.Open(bundle)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	replica := f.Node(f.Credentials().Identity.Name)
+	if replica == nil || replica.Role != layout.Replica {
+		return usagef("%s is not a replica's bundle", bundle)
+	}
+	summary, err := a.readBackup(ctx, place, func(r *backup.Reader) error { return r.UnpackReplica(ctx, f.Layout().Log(replica.Log), replica, data) })
+	if err != nil {
+		return err
+	}
+	return a.print(summary, "%s has the data of %s.", data, replica.Name)
 }
 
 func openPlace(name string) (backup.Place, error) {

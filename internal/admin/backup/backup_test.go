@@ -173,6 +173,19 @@ func (n tappedNet) Call(ctx context.Context, node, method string, request []byte
 	return n.Network.Call(ctx, node, method, request, limit)
 }
 
+// The backup in testdata has three runs: of two accounts, of an update and an erasure, and of their move.
+func TestTheFirstFormatIsRead(t *testing.T) {
+	r, dir := &rig{T: t}, t.TempDir()
+	r.must(r.open(Folder("testdata/format-1")).Unpack(t.Context(), dir))
+	for _, log := range []string{"old", "new"} {
+		data := filepath.Join(dir, "logs", log)
+		report, err := store.Check(host.OS{}, host.Dir(data), 1)
+		if r.must(err); report.Census.Labels != 2 || !r.holds(Folder(data), "second-key") || r.holds(Folder(data), "key-of-bob") {
+			t.Errorf("log %s has %+v, or other values", log, report.Census)
+		}
+	}
+}
+
 func TestAFolderFollowsTheDirectoryThroughAMove(t *testing.T) {
 	t.Parallel()
 	followAMove(t, Folder(filepath.Join(t.TempDir(), "new")))
@@ -186,6 +199,9 @@ func followAMove(t *testing.T, place Place) {
 		t.Errorf("the first backup wrote %d bytes, and one with two more accounts %d", first.Written, next.Written)
 	}
 	r.eraseAndBackUp("user1", place)
+	if old := r.cluster.Layout().Logs[0]; r.open(place).UnpackReplica(ctx, old, old.Replicas()[0], t.TempDir()) == nil {
+		t.Error("a running log's replica was restored")
+	}
 
 	r.must(r.insist(func() error { return r.operator.Start(ctx, "old", move.Pace{Rate: 100}) }))
 	for moved := uint64(0); moved < uint64(len(r.want)); {
@@ -198,6 +214,8 @@ func followAMove(t *testing.T, place Place) {
 		t.Error("the backup lacks the seal")
 	}
 	r.eraseAndBackUp("user3", place)
+
+	r.restoreSealedLog(place)
 
 	lenient := r.job()
 	lenient.KeepErased = time.Hour
@@ -223,6 +241,16 @@ func followAMove(t *testing.T, place Place) {
 	if r.must(err); r.holds(place, "PRIVATE KEY") || r.holds(place, `"seed"`) || r.holds(place, fmt.Sprintf("%x", keys.VRF)) || r.holds(place, "keyferry keys") {
 		t.Error("the backup holds a secret")
 	}
+}
+
+// restoreSealedLog replaces the data of the first log's replicas with the backup's.
+func (r *rig) restoreSealedLog(place Place) {
+	log := r.cluster.Layout().Logs[0]
+	for _, n := range log.Replicas() {
+		r.must(errors.Join(r.cluster.Kill(n.Name), os.RemoveAll(r.cluster.Data(n.Name))))
+		r.must(r.open(place).UnpackReplica(r.Context(), log, n, r.cluster.Data(n.Name)))
+	}
+	r.must(errors.Join(r.cluster.Start(r.Context()), r.cluster.WaitReady(r.Context())))
 }
 
 var errKilled = errors.New("killed")

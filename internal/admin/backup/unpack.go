@@ -55,14 +55,26 @@ func (r *Reader) explain(ctx context.Context, failure error) error {
 // Unpack writes the operator's files to dir/operator, and each log to dir/logs/NAME as the data of a replica with every partition.
 func (r *Reader) Unpack(ctx context.Context, dir string) error {
 	err := r.unpackFiles(ctx, filepath.Join(dir, "operator"), func(string) bool { return true })
-	for i := range r.manifest.logs {
-		folder := filepath.Join(dir, "logs", r.manifest.logs[i].name)
+	for _, l := range r.manifest.logs {
+		folder := filepath.Join(dir, "logs", l.name)
 		if err := os.MkdirAll(folder, 0o700); err != nil {
 			return err
 		}
-		err = errors.Join(err, r.unpackLog(ctx, &r.manifest.logs[i], host.Dir(folder)))
+		err = errors.Join(err, r.unpackLog(ctx, &l, l.bits.All(), host.Dir(folder)))
 	}
 	return r.explain(ctx, err)
+}
+
+// UnpackReplica writes the data of one replica of a sealed log to a folder.
+func (r *Reader) UnpackReplica(ctx context.Context, log *layout.Log, replica *layout.Node, dir string) error {
+	l := r.manifest.log(log)
+	if l == nil || !l.head.Final {
+		return fmt.Errorf("the backup does not have log %q as sealed, and a running log cannot be restored: start the replica empty, or use `keyferry recover`", log.Name)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return r.explain(ctx, r.unpackLog(ctx, l, replica.Partitions, host.Dir(dir)))
 }
 
 // Copies unpacks those of some logs that the backup has, to temporary files that outlast neither release nor the process.
@@ -82,7 +94,7 @@ func (r *Reader) Copies(ctx context.Context, cluster *layout.Cluster, logs []*la
 		if l := r.manifest.log(log); l != nil {
 			disk := host.NewScratch()
 			scratches, copies[log.Name] = append(scratches, disk), []recovery.Copy{{Name: "the backup", Disk: disk}}
-			err = errors.Join(err, r.unpackLog(ctx, l, disk))
+			err = errors.Join(err, r.unpackLog(ctx, l, l.bits.All(), disk))
 		}
 	}
 	return copies, release, r.explain(ctx, err)
@@ -103,14 +115,18 @@ func (r *Reader) unpackFiles(ctx context.Context, dir string, wanted func(path s
 	return damage
 }
 
-// unpackLog makes a store on an empty disk. It names every damaged part, and then leaves no store.
-func (r *Reader) unpackLog(ctx context.Context, l *logCopy, disk host.Disk) error {
+// unpackLog makes a store of some partitions on an empty disk. It names every damaged part, and then leaves no store.
+func (r *Reader) unpackLog(ctx context.Context, l *logCopy, part epoch.Range, disk host.Disk) error {
 	// Erasures and publications may be later than the head. No signature covers them, but a partition's digest does.
 	// So the store's head takes the digests of the new files.
 	head := l.head
 	head.States = slices.Clone(head.States)
 	balances, damage := make([]dump.Sum, len(l.partitions)), make([]error, len(l.partitions))
 	err := eachPartition(ctx, l, "unpacking", r.progress, func(ctx context.Context, p epoch.Partition) (err error) {
+		if !part.Contains(p) {
+			balances[p] = l.partitions[p].balance
+			return nil
+		}
 		if head.States[p], balances[p], err = unpackPartition(ctx, r.place, l, p, disk); errors.Is(err, ErrDamaged) {
 			damage[p], err = fmt.Errorf("log %q, partition %d: %w", l.name, p, err), nil
 		}
@@ -139,7 +155,7 @@ func (r *Reader) unpackLog(ctx context.Context, l *logCopy, disk host.Disk) erro
 	if err := erasures.AddToFolder(disk, records); err != nil {
 		return err
 	}
-	return store.FinishBuild(disk, store.Config{Bits: l.bits, Range: l.bits.All()}, &head)
+	return store.FinishBuild(disk, store.Config{Bits: l.bits, Range: part}, &head)
 }
 
 func (r *Reader) unpackEntries(ctx context.Context, l *logCopy, disk host.Disk) error {
