@@ -95,11 +95,12 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 			m.feed.noteErasure(after.Cursor().Epochs)
 		}
 		m.noteMove()
-	case outcome.Head != nil:
-		head := outcome.Head
-		head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature
+	case outcome.Heads != nil:
+		for _, head := range outcome.Heads {
+			head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature
+		}
 		m.latest.Store(after)
-		m.feed.addHead(head)
+		m.feed.addHead(outcome.Heads[0], outcome.Heads[1:]...)
 	default:
 		m.latest.Store(after)
 		m.state.HandOver(m.encoder.add)

@@ -21,8 +21,9 @@ type Outcome struct {
 	Refusal  error
 	Verdicts *protocol.Verdicts
 	Epoch    *epoch.Epoch
-	// Head lacks its signature. The caller must add it before the state is read or changed again.
-	Head *epoch.Head
+	// Heads are the pending epoch's head, and then those of the padding after it, whose epochs are empty.
+	// They lack their signatures, which the caller must add before the state is read or changed again.
+	Heads []*epoch.Head
 }
 
 func refuse(code api.Code, format string, args ...any) Outcome {
