@@ -221,7 +221,7 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 			} else {
 				s.call(ctx, &second, limit-delay)
 			}
-			if second.err == nil {
+			if settles(second.err) {
 				cancel()
 			}
 		}
@@ -229,14 +229,18 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 	if s.call(ctx, first, limit); stop() {
 		return
 	}
-	if first.err == nil || !api.AsError(first.err).Code.Temporary() {
+	if settles(first.err) || !api.AsError(first.err).Code.Temporary() {
 		cancel()
 	}
 	_ = s.Host.Wait(context.Background(), ended, host.Forever) // it cannot fail
-	if first.hedgedTo = second.Node; first.hedgedTo != "" && second.err == nil {
-		first.err = nil
+	if first.hedgedTo = second.Node; first.hedgedTo != "" && (second.err == nil || settles(second.err) && !Answered(first.err)) {
+		first.err = second.err
 	}
 }
+
+// settles reports whether one call's result ends the wait for the other. A phone waits out an election only if
+// it hears of that in time, and the other call may have gone to the region that was lost with the leader.
+func settles(err error) bool { return err == nil || api.IsLeaderless(err) }
 
 // hedgeFor chooses a second node. A hedge never queues, and goes to a dearer tier only beside a probe of a silent node.
 func (s *scatter) hedgeFor(first *attempt, pieces []int, tried []string) (_ Share, ok bool) {
