@@ -19,6 +19,8 @@ const (
 	// pollsPerEpoch is how often a mover looks for a new fence.
 	pollsPerEpoch = 8
 	pollLimit     = 500 * time.Millisecond
+	// sweepLimit has room for four round trips between distant regions: one to the leader, and up to three of its own.
+	sweepLimit = 1200 * time.Millisecond
 	// maxPasses is how many passes may be under way in a lane. One takes about two epochs.
 	maxPasses = 16
 )
@@ -97,7 +99,7 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 			continue
 		}
 		var err error
-		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(m.guard.last(m.Host)), pollLimit)
+		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(m.guard.last(m.Host)), sweepLimit)
 		if err != nil {
 			return err
 		}

@@ -68,6 +68,7 @@ func (n *Node[Result]) step(m *pb.Message) {
 		}
 		n.silence.ticks = electionTicks
 	}
+	n.giveWayTo(m)
 	_ = n.raft.Step(m) // a message that Raft refuses is as good as lost
 	if status := n.raft.BasicStatus(); status.Lead == m.GetFrom() {
 		n.silence = silence{leader: status.Lead, term: status.GetTerm()}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -14,7 +15,7 @@ import (
 type Reign[Result any] struct {
 	node    *Node[Result]
 	term    uint64
-	reads   *host.Rounds[struct{}, uint64]
+	reads   *host.Rounds[struct{}, *waiter[Result]]
 	serials atomic.Uint64
 
 	// The node's mutex guards the rest.
@@ -39,7 +40,10 @@ type waiter[Result any] struct {
 // by any leader. Concurrent calls share one round of heartbeats.
 func (r *Reign[Result]) Barrier(ctx context.Context) error {
 	n := r.node
-	index, _, err := r.reads.Join(ctx, struct{}{}, host.Forever)
+	read, _, err := r.reads.Join(ctx, struct{}{}, host.Forever)
+	if err == nil {
+		err = r.await(ctx, read) // with no limit: a leader that cannot get its answer soon stands down
+	}
 	if err != nil {
 		return err
 	}
@@ -47,7 +51,7 @@ func (r *Reign[Result]) Barrier(ctx context.Context) error {
 	err = n.changed.Until(ctx, n.env.Host, host.Forever, func() bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		reached = r.applied >= index
+		reached = r.applied >= read.index
 		return reached || n.reign != r
 	})
 	if err == nil && !reached {
@@ -56,14 +60,16 @@ func (r *Reign[Result]) Barrier(ctx context.Context) error {
 	return err
 }
 
-// readIndex needs no limit: a leader that cannot get its answer soon stands down.
-func (r *Reign[Result]) readIndex([]struct{}) (uint64, error) {
+// readGap is how long a read that is under way holds up the next. Between regions reads thus overlap,
+// and a call that has just missed one does not wait for two round trips.
+const readGap = 10 * time.Millisecond
+
+// readIndex starts a read, and returns when the next may start.
+func (r *Reign[Result]) readIndex([]struct{}) (*waiter[Result], error) {
 	serial := r.serials.Add(1)
 	w := r.request(serial, func() { r.node.raft.ReadIndex(binary.AppendUvarint(nil, serial)) })
-	if err := r.await(context.Background(), w); err != nil {
-		return 0, err
-	}
-	return w.index, nil
+	_ = r.node.env.Host.Wait(context.Background(), w.done, readGap) // the callers wait for the rest
+	return w, nil
 }
 
 func (r *Reign[Result]) confirm(read raft.ReadState) {

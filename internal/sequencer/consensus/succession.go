@@ -1,6 +1,11 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keyferry.example/keyferry/internal/sequencer/wal"
+)
 
 // silence is for how many ticks a follower has not heard from the leader of a term.
 // It is zero on a node that has followed nobody since it started, or since it led.
@@ -22,6 +27,24 @@ func (n *Node[Result]) standIfDue() {
 	turn := electionTicks + (int(n.id)+n.size-int(s.leader))%n.size
 	if s.leader != raft.None && s.ticks >= turn && s.ticks < successionTicks && n.raft.BasicStatus().GetTerm() == s.term {
 		_ = n.raft.Campaign() // only a proposal or a stranger's message can fail
+	}
+}
+
+// rivalTicks outlasts the longest round trip between sequencers.
+const rivalTicks = 4
+
+// giveWayTo breaks the tie between nodes that stand at once, as they do when a message takes longer than a tick.
+// Each would win its pre-vote, and they would then split the vote. So a node ignores the answers to its
+// own pre-vote for a while, if a rival with a lower ID has as good a log. The caller holds mu.
+func (n *Node[Result]) giveWayTo(m *pb.Message) {
+	if m.GetType() != pb.MsgPreVote || m.GetFrom() > n.id {
+		return
+	}
+	index, _ := n.storage.LastIndex() // neither fails in memory
+	term, _ := n.storage.Term(index)
+	status, rivals := n.raft.BasicStatus(), wal.ID{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	if status.RaftState == raft.StatePreCandidate && m.GetTerm() > status.GetTerm() && rivals.Compare(wal.ID{Term: term, Index: index}) >= 0 {
+		n.abstaining = max(n.abstaining, rivalTicks)
 	}
 }
 

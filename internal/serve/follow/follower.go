@@ -266,5 +266,5 @@ func (f *Follower) until(ctx context.Context, limit time.Duration, ready func() 
 
 // ToLeader makes a call that only the leading sequencer answers.
 func ToLeader[Q, A any](ctx context.Context, f *Follower, m rpc.Method[Q, A], q *Q, limit time.Duration) (*A, error) {
-	return m.CallAny(ctx, f.env.Net, &f.leader, layout.Names(f.Place().Log.Sequencers), q, limit)
+	return m.CallAny(ctx, f.env.Net, &f.leader, layout.Names(f.Place().Log.Sequencers), q, max(limit, f.Leases.LeaderLimit()))
 }

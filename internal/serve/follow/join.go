@@ -64,13 +64,16 @@ func (f *Follower) tryJoin(ctx context.Context) bool {
 	return confirmed || legacy
 }
 
+// joinLimit has room for a distant leader's own round trip to its followers.
+const joinLimit = time.Second
+
 // confirmJoin asks every sequencer at once, since one of release 0.5.0 does not name the leader in its refusal.
 func (f *Follower) confirmJoin(ctx context.Context, sequencers []*layout.Node, id incarnation.ID) (confirmed, legacy bool) {
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
 	outcomes := make([]error, len(sequencers))
 	_ = host.Each(f.env.Host, len(sequencers), len(sequencers), func(i int) error { // outcomes has the errors
-		latest, err := protocol.JoinVoter.Call(ctx, f.env.Net, sequencers[i].Name, &id, callLimit)
+		latest, err := protocol.JoinVoter.Call(ctx, f.env.Net, sequencers[i].Name, &id, joinLimit)
 		if outcomes[i] = err; err == nil {
 			f.roster.Learn(incarnation.Table{f.env.Self.Name: *latest})
 			finish()

@@ -22,7 +22,7 @@ import (
 // A source that is silent for pullLimit is given up. One that is heard has longestPull, so that a large
 // epoch gets through a slow network.
 const (
-	pullLimit   = protocol.PullWait + 300*time.Millisecond
+	pullLimit   = protocol.PullWait + 400*time.Millisecond
 	longestPull = 32 * time.Second
 )
 

@@ -31,7 +31,7 @@ type Label struct {
 // refuses with api.ErrLeaderless while the phone still listens, and the phone then keeps asking.
 func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 	indexes := make([]Index, len(labels))
-	limit := min(max(2*k.RoundTrip(), leastNotice), AskLimit)
+	limit := k.Notice()
 	headStart := limit * 2 / 3
 	if k.Leaderless() {
 		headStart = 0

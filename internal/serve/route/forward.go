@@ -23,7 +23,10 @@ var (
 	updatePatience = rpc.Patience{protocol.WriteLimit + time.Second}
 )
 
-func patienceFor(q *query.Query, batch bool) rpc.Patience {
+// noticeRoom is what a holder gets beyond its own wait for the leader.
+const noticeRoom = 100 * time.Millisecond
+
+func (r *Router) patienceFor(q *query.Query, batch bool) rpc.Patience {
 	switch {
 	case q.Writes():
 		return updatePatience
@@ -31,15 +34,18 @@ func patienceFor(q *query.Query, batch bool) rpc.Patience {
 		return monitorPatience
 	case batch:
 		return syncPatience
-	default:
-		return lonePatience
 	}
+	// A holder that is far from the leader must have time to hear from it, or to say that it is lost.
+	if far := r.Follower.Leases.Notice() + noticeRoom; far > lonePatience[0] {
+		return rpc.Patience{far, far, time.Second}
+	}
+	return lonePatience
 }
 
 // forward has other servers answer some items, with one call to each server.
 func (x *request) forward(ctx context.Context, away []int) {
 	first := &x.items[away[0]]
-	job := rpc.Job{Pieces: away, Patience: patienceFor(&first.Query, x.isBatch()), Split: x.split, Call: x.delegate, Fail: x.fail}
+	job := rpc.Job{Pieces: away, Patience: x.patienceFor(&first.Query, x.isBatch()), Split: x.split, Call: x.delegate, Fail: x.fail}
 	if !x.isBatch() {
 		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
 			_, _ = x.Read.Pin(ctx, x.view, &x.question, &first.Query)
