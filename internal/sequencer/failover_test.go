@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -245,4 +246,25 @@ func TestALeaderThatIsALittleFastDatesNoHeadAheadWhileAFollowerIsDown(t *testing
 	if ahead := time.UnixMilli(int64(c.status(leader).Timestamp)).Sub(c.Now()); ahead > time.Second {
 		t.Errorf("the last head is dated %v ahead", ahead)
 	}
+}
+
+// The followers stand a tick apart, which is before either can have heard of the other.
+func TestDistantSequencersDoNotSplitTheVote(t *testing.T) {
+	seeds(t, 8, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		leader := c.leader()
+		term := c.status(leader).Term
+		c.Net.Delay = func(m sim.Message) time.Duration {
+			if m.From != m.To && m.From.Role == layout.Sequencer && m.To.Role == layout.Sequencer {
+				return 125 * time.Millisecond
+			}
+			return 0
+		}
+		c.Sleep(c.Between(time.Second, 2*time.Second))
+		leader.PowerCut()
+		c.Sleep(3 * time.Second)
+		if terms := c.status(c.leader()).Term - term; terms != 1 {
+			t.Errorf("the election took %d terms", terms)
+		}
+	})
 }

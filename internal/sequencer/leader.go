@@ -22,7 +22,7 @@ const (
 	// The writes that have waited for a run of padding are admitted in it.
 	paddingInterval = 4 * time.Millisecond
 	// paddingPace is the least time for each entry of a run, so that servers which have no vote keep up.
-	paddingPace = time.Millisecond
+	paddingPace = 1500 * time.Microsecond
 	// maxAmendments bounds the operators' changes to a plan that wait for their turn.
 	maxAmendments = 64
 )

@@ -2,8 +2,8 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"reflect"
 	"testing"
