@@ -1,6 +1,8 @@
 package simtest
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -181,5 +183,50 @@ func TestTheLeadersRegionIsCutOffInAMove(t *testing.T) {
 			c.oracle.checkHeads()
 			c.oracle.checkLabels()
 		})
+	}
+}
+
+// The lost machines come back with their old files, either still running or after a new start.
+func TestAReplacedRegionThatComesBackHarmsNobody(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		for _, sequencers := range []int{3, 5} {
+			t.Run(fmt.Sprint(rebooted, sequencers), func(t *testing.T) {
+				c := start(t, 1, shape{logs: 1, sequencers: sequencers, witnesses: 3, cells: []int{1, 1, 1}, bits: 1})
+				c.unattended = true
+				label, lost := c.accounts(3)[0], c.region("old", 0)
+				load, _ := c.traffic([]string{"busy"})
+				outdated := new(layout.Cluster)
+				encoded, err := json.Marshal(c.Layout)
+				c.must(cmp.Or(err, json.Unmarshal(encoded, outdated)))
+
+				replacements := c.clone(lost)
+				for i, m := range lost {
+					c.Net.Isolate(m)
+					c.Net.Cut(c.Machine("operator"), m)
+					m.Layout, c.Layout.Node(m.Name).Address = outdated, "elsewhere"
+					replacements[i].Disk.Wipe()
+					replacements[i].OnExit = func(err error) { c.fail("the replacement of %s has stopped: %v", m.Name, err) }
+				}
+				c.Net.Intercept = func(m sim.Message) bool { return m.Answer || !slices.Contains(lost, m.To) } // nobody has their addresses
+				restartAll(replacements)
+				c.awaitServing()
+				c.saveAndWait(label, 5*time.Second)
+
+				for _, m := range lost {
+					if rebooted {
+						m.PowerCut()
+						m.Restart()
+					}
+				}
+				c.Sleep(2 * time.Second)
+				c.Net.Heal()
+				c.Sleep(15 * time.Second)
+				c.scrap(c.region("old", 1)) // so that every majority needs the replacements
+				c.saveAndWait(label, 0)
+				c.reviveAll()
+				load.stop()
+				c.finish()
+			})
+		}
 	}
 }

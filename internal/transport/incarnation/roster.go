@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
@@ -31,6 +32,7 @@ type Roster struct {
 	writer    *host.Slots // one, for whoever writes the file
 	changed   host.Signal
 	contacted host.Signal // fired at each change to contacts
+	listed    atomic.Bool // whether checkAddress has succeeded
 
 	mu     sync.Mutex
 	own    ID
@@ -68,15 +70,20 @@ func Open(env *role.Env, name string) (*Roster, error) {
 	}
 	r.chooseID()
 	announce.HandleFrom(env.Mux, r.answer)
+	askAddress.HandleFrom(env.Mux, r.answerAddress)
 	hearSuccessor.HandleFrom(env.Mux, r.answerHearing)
 	return r, nil
 }
 
 // Claim gives a process that has not joined an ID above every other that is known of its node, and stores it.
 // The process sends an ID only after that, so the next start from this disk outranks it whoever has heard of it.
+// Claim fails unless most sequencers expect the node at this machine's address.
 func (r *Roster) Claim(ctx context.Context) error {
 	r.chooseID()
-	return r.Sync(ctx)
+	if err := r.Sync(ctx); err != nil {
+		return err
+	}
+	return r.checkAddress(ctx)
 }
 
 func (r *Roster) chooseID() {
