@@ -59,9 +59,8 @@ and the generator's own lag was 9 and 20 ms at p99. Both runs are from before mo
 
 ## Open
 
-- Most lookups that cross in a move take two round trips or more. The cause has not been traced.
-- In the base load's region, all 16 misses came within two seconds of the loss of the old leader's region, as "no replica answered in time".
-  A guess is that the wait for the lost leader, and then for its stand-ins, outlasts a phone's 750 ms.
+- Most lookups that cross in a move take two round trips: one to the leader, and one in which it confirms its office.
+- The misses at the loss of a region have since been [traced](distance.md).
 - Searches sent abroad at rest are probably hedges, on a machine that often stalls for over 10 ms. That was not checked.
 - A third run, seed 4711, met a load average of 300 and was interrupted after its first region's loss. Its check found no violation, and its waits mean nothing.
   So what movers gain by keeping to their own region has not been measured.

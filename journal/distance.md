@@ -1,0 +1,36 @@
+# Distant regions, and lost ones
+
+## Limits follow the distance to the leader
+
+In the simulation with voters 250 ms apart, no replica ever served. A lease or a voter's joining takes a round trip to the leader, and one or two from the leader to its followers. Their limit was 500 ms.
+
+A setting in the cluster file would have been simplest to reason about, but a cluster whose operator forgot it would serve nothing. One longer constant would slow every nearby cluster's escape from a silent leader. Neither was built.
+
+- A call to the leader now gets twice what the last lease took, if that is more than its own limit. A server that has never had a lease, or none for a second, allows 800 ms, since a new leader may be further away than the last.
+- The leader's reads overlap, 10 ms apart. A lease that had just missed a round of heartbeats waited for two, and from 350 ms away that was 850 ms, which is longer than a phone waits.
+- A server that passes a lookup on waits longer than the holder waits for the leader.
+- Joining, a mover's report and a pull have longer constants, since no phone waits for them.
+- Followers stand 100 ms apart, which is less than a message takes. Of two that stand at once, the one with the higher ID now gives way. Without that, 2 of 8 elections split the vote.
+
+After the loss of the leader's region the next head took 2.3 to 4.3 s in 100 seeds, with a median of 3.1. Without giving way it took up to 6.5 s in 12 seeds.
+
+**Why it is safe.** A lease is timed from before the server asked, so a longer wait only shortens what is left of it. Each caller of `Barrier` still gets a read that began after its call. Giving way only drops messages, which Raft bears at any time.
+
+## Lookups while the leader's region is lost
+
+The drill's other regions missed 38 of 22,687 lookups. We had guessed that the wait for the leader and its stand-ins outlasted the phone. A trace of the simulation showed two other causes.
+
+1. A server said in time that it had no leader, which makes a phone wait out the election. But the edge held that answer back until its hedge ended, and the hedge had gone to the lost region. Such an answer now ends the hedge.
+2. Servers that waited for the leader counted as slow, so edges and phones went abroad, where the lost region's servers looked quickest for never having been timed. Home is now left for 250 ms of silence, or for answers of over a second.
+
+`TestNoOtherRegionMissesALookupWhenTheLeadersIsLost` passes 100 fresh seeds. It fails 6 of 12 without the first change and without giving way, and 2 of 12 without the second.
+
+## A replaced region that comes back
+
+We expected incarnations to have settled this, and they had for machines that were only cut off. But a region that lost power boots again, and its processes are then the later starts.
+They superseded their replacements, which exited for good, while no other node had the old addresses. The log was left on two regions, with nothing to spare.
+
+A process now announces its ID only once most sequencers list its node at the address in its own files. A lost region has under half of the sequencers, so its old files convince no majority.
+Comparing revisions would have done too, but would also hold up a node whose files are old in some other respect. The check only delays a start, so it cannot affect which majorities overlap. Any start already needed most sequencers.
+
+It cannot tell two machines apart that have one host name. A sequencer of 0.5.0 is taken to agree, and so is one in the instant between listening and opening its log.
