@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func (d hangingDisk) linger() {
 	}
 }
 
-// group is three nodes in term 1. Whichever leads keeps proposing its own name.
+// group is three nodes that have recovered in term 1. Whichever leads keeps proposing its own name.
 type group struct {
 	*sim.World
 	hung      map[string]*bool
@@ -72,6 +73,7 @@ type group struct {
 func newGroup(t *testing.T) *group {
 	g, log := &group{World: sim.New(t, 1), hung: map[string]*bool{}}, &layout.Log{Name: "log"}
 	g.Layout = &layout.Cluster{Logs: []*layout.Log{log}}
+	var nodes []*Node[[]byte]
 	for _, name := range []string{"a", "b", "c"} {
 		self := layout.Identity{Name: name, Role: layout.Sequencer, Log: "log"}
 		log.Sequencers, g.hung[name] = append(log.Sequencers, &layout.Node{Identity: self}), new(false)
@@ -85,6 +87,7 @@ func newGroup(t *testing.T) *group {
 			if err != nil {
 				return err
 			}
+			nodes = append(nodes, n)
 			return n.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) {
 				for host.Sleep(ctx, env.Host, tick) == nil {
 					propose := func() {
@@ -100,6 +103,10 @@ func newGroup(t *testing.T) *group {
 				}
 			})
 		})
+	}
+	recovering := func(n *Node[[]byte]) bool { return n.Status().Recovering }
+	if !g.Until(3*tick, func() bool { return len(nodes) == 3 && !slices.ContainsFunc(nodes, recovering) }) {
+		t.Fatal("the nodes are still recovering")
 	}
 	return g
 }
