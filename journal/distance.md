@@ -25,6 +25,12 @@ The drill's other regions missed 38 of 22,687 lookups. We had guessed that the w
 
 `TestNoOtherRegionMissesALookupWhenTheLeadersIsLost` passes 100 fresh seeds. It fails 6 of 12 without the first change and without giving way, and 2 of 12 without the second.
 
+## A leader whose link stalls now and then
+
+In [the run on 127 cores](the-story-on-127-cores.md) a leader with many retransmissions kept its office for 29 s. We simulated three bad links. One that stalls heartbeats too cost the leader its office in a second, and one that is merely narrow in 5.5 to 7.3 s.
+But a leader whose entries stall for 2 s in every 2.4 stayed for the whole minute, since each quick round wiped out the count of slow ones. A quick round now takes only one tick off that count.
+The followers must still prove that they would do better, and the change still only drops messages. We have no trace of that run, so this is a likely cause and not a proven one.
+
 ## A replaced region that comes back
 
 We expected incarnations to have settled this, and they had for machines that were only cut off. But a region that lost power boots again, and its processes are then the later starts.

@@ -77,6 +77,20 @@ func TestALeaderOnASlowLinkStandsDown(t *testing.T) {
 	})
 }
 
+// Its link stalls for two seconds at a time, as in TCP's waits to retransmit, and is quick in between.
+func TestALeaderWhoseLinkKeepsStallingStandsDown(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		leader := c.leader()
+		c.slowEntries(2*time.Second, leader)
+		stall := c.Net.Delay
+		c.Net.Delay = func(m sim.Message) time.Duration { return max(stall(m)-c.Elapsed()%(2400*time.Millisecond), 0) }
+		began := c.Elapsed()
+		c.await("another leader", 15*time.Second, func() bool { return c.leader() != leader })
+		t.Log(c.Elapsed() - began)
+	})
+}
+
 func TestASlowLeaderStaysWhileNoOtherWouldBeQuicker(t *testing.T) {
 	for name, strike := range map[string]func(c *cluster){
 		"every link is slow":      func(c *cluster) { c.slowEntries(1200*time.Millisecond, c.sequencers...) },

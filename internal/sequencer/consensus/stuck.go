@@ -36,7 +36,7 @@ type lag struct {
 	commit       uint64 // at the last tick
 	end          uint64 // the round's last index, or zero if nothing waited
 	bytes, ticks int    // of the round
-	slow         int    // the ticks since the last quick round or trial, without those in which nothing waited
+	slow         int    // the ticks of slow rounds since the last trial, less one for each quick round
 	quick        int    // counts the quick rounds
 }
 
@@ -84,7 +84,8 @@ func (n *Node[Result]) timeRound(l *lag) {
 		return
 	}
 	if commit > l.commit && l.ticks < slowTicks { // most begin and end between two ticks
-		l.slow, l.quick = 0, l.quick+1
+		// A link that loses packets is quick between its stalls, so one quick round does not make up for them.
+		l.slow, l.quick = max(l.slow-l.ticks-1, 0), l.quick+1
 	}
 	l.commit, l.end, l.bytes, l.ticks = commit, 0, 0, 0
 	if last, _ := n.storage.LastIndex(); last > commit { // which never fails in memory
