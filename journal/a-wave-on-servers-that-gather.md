@@ -48,6 +48,11 @@ Three things multiplied it.
 | Edges fetch landmarks eight times sooner | 104 kB from the servers in place of 118, in this short wave. A full one gains about half of that. |
 | A server keeps the paths of the log's own records | The new log gathers for 2.0 proofs and 4 keys, in place of 2.6 and 5. The others had all gone to the same keepers. |
 
+Together they took the drill's figure for a sleeper from 10.9 to 8.9 ms, in one pair of runs in which the phones' own time also fell by an eighth. So on tmpfs the gain in processor time is within the noise.
+We expect it from the disk. That pair also took the move to be a day old, which showed nothing, since the model's move has only 88 entries.
+
+A third run paused one server for the wave's first 20 s, with daily devices too. Every sleeper closed in the same 75 s, with one call repeated, and four reads went to a voter.
+
 ## The floor
 
 From the benchmark, with everything cached, a sleeper's earlier paths take about 0.3 ms in the old log's tables, 0.1 in its tiles and 0.4 in the new log. Tops add 0.1 ms, two tokens 0.2, and the present trees and the sending about 0.3.
@@ -69,4 +74,5 @@ No stored format and no check of a phone has changed.
 
 - A top that one phone alone wants still costs 382 pages. Storing a middle level of every top would make that about 50, for 7 GB. That is a new format.
 - The two proofs about a sleeper's copy gather the same two keys side by side, so their pages are hashed twice.
+- A replica still waits for each page of a cold top. Its store is no `cell.Prefetcher`.
 - Nothing here has run with a short page cache under load, or at full size.
