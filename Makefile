@@ -13,7 +13,7 @@ PORTABLE := GOEXPERIMENT=nosimd
 SIM       := ./internal/testing/simtest
 HEAVY     := $(SIM) ./internal/store/... ./internal/sequencer/... ./kt/... ./internal/retire/... ./client/internal/update
 SIMULATED := ./client ./internal/relay ./internal/lookup/shared ./internal/transport/admission ./internal/transport/peer ./internal/model/seal
-CLUSTERS  := ./internal/cli ./cmd/keyferry-fleet ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest
+CLUSTERS  := ./internal/cli ./cmd/keyferry-fleet ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest ./internal/admin/backup
 TIMED      = $(CLUSTERS) $(filter-out $(shell go list $(HEAVY) $(SIMULATED) $(CLUSTERS)),$(shell go list ./...))
 
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
@@ -22,7 +22,7 @@ export GORACE ?= atexit_sleep_ms=0
 # `make check` and `make lint` run all of go vet, so the tests do not repeat a part of it for each kind of build.
 TEST = go test -vet=off -timeout 60m $(TESTFLAGS)
 
-.PHONY: build check check-packages test test-computing test-timed test-portable test-long test-long-computing test-long-timed last-release test-sdk test-outbox test-chart test-upgrade lint sim-long model
+.PHONY: build check check-packages test test-computing test-timed test-portable test-long test-long-computing test-long-timed last-release test-sdk test-outbox test-chart test-s3 test-upgrade lint sim-long model
 
 build:
 	go build -tags release -o bin/ ./cmd/...
@@ -92,6 +92,11 @@ test-sdk: build
 # Needs Node.js 20 and PostgreSQL's server.
 test-outbox: build
 	cd examples/outbox && npm install --no-audit --no-fund && npm run lint && npm test
+
+# Needs SeaweedFS, whose program WEED names.
+WEED ?= weed
+test-s3:
+	go test -count=1 ./internal/admin/backup -run S3 -weed '$(WEED)'
 
 # Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See deploy/chart/README.md.
 test-chart:
