@@ -21,14 +21,5 @@ func PreferHugePages(unsafe.Pointer, int64) {}
 // Prefetch does nothing on this system.
 func Prefetch([]byte) {}
 
-// Fetch does nothing on this system.
-type Fetch struct{}
-
-// Ask does nothing.
-func (*Fetch) Ask([]byte) {}
-
-// Wait does nothing.
-func (*Fetch) Wait() {}
-
 // InMemory reports false on this system.
 func (Dir) InMemory() bool { return false }

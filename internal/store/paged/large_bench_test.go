@@ -36,13 +36,10 @@ func (l *machineLog) flood() {
 	for range 6 {
 		var searches waits
 		end := time.Now().Add(benchsize.Of(15**machinePeriod, time.Millisecond))
-		tasks := 8 * runtime.GOMAXPROCS(0) // so that some can compute while others wait for the disk
-		_ = host.Each(host.OS{}, tasks, tasks, func(int) error {
+		inParallel(runtime.GOMAXPROCS(0), func(int) {
 			for s := new(searcher); time.Now().Before(end); { // with no cache of proofs, since the head never changes
 				searches.time(func() { s.search(l, popular.At(rand.Float64())) })
-				runtime.Gosched() // as the end of a request does
 			}
-			return nil
 		})
 		fmt.Printf("searches %s: %s\n", searches.take(), meter.read())
 	}

@@ -177,7 +177,7 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 		}
 	}
 	if w.cold {
-		s.ask(new(host.Fetch), w.pages...) // an epoch keeps its processor, since all other work can wait
+		s.ask(w.pages...)
 	}
 	w.plan.Entries = append(w.plan.Entries[:0], entry)
 	for from := 0; from < len(leaves); {

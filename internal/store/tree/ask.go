@@ -1,9 +1,7 @@
 package tree
 
 import (
-	"os"
 	"slices"
-	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -13,16 +11,8 @@ import (
 // A fault in a mapped file reads one page, and holds up a processor meanwhile. So whoever will read several pages that
 // may not be cached first asks the disk for all of them. Nothing here affects a result.
 
-// askWhole is for a piece that is read at once. Asking saves a wait only if it lies in several of the system's pages.
-func askWhole(piece []byte) {
-	if page := uintptr(os.Getpagesize()); uintptr(unsafe.Pointer(unsafe.SliceData(piece)))&(page-1)+uintptr(len(piece)) > page {
-		host.Prefetch(piece)
-	}
-}
-
 // asking joins the pieces of one mapped file that are asked for in turn, if they ascend and are close together.
 type asking struct {
-	fetch         *host.Fetch
 	file, offsets []byte
 	from, to      int // the bytes that have yet to be asked for
 }
@@ -43,15 +33,13 @@ func (a *asking) addBytes(from, to int) {
 }
 
 func (a *asking) flush() {
-	if a.from != a.to {
-		a.fetch.Ask(checked.Cut(a.file, a.from, a.to))
-	}
+	host.Prefetch(checked.Cut(a.file, a.from, a.to))
 	a.from, a.to = 0, 0
 }
 
 // ask has the disk start to read some pages, which ascend, and their groups.
-func (h *hot) ask(fetch *host.Fetch, pages ...int) {
-	a, below := asking{fetch: fetch, file: h.mapped, offsets: h.offsets}, h.levels-h.groupDepth()
+func (h *hot) ask(pages ...int) {
+	a, below := asking{file: h.mapped, offsets: h.offsets}, h.levels-h.groupDepth()
 	for _, page := range pages {
 		a.add(page, 1)
 	}
@@ -63,13 +51,13 @@ func (h *hot) ask(fetch *host.Fetch, pages ...int) {
 
 // askFronts has the disk start to read the fronts that some of a partition's writes follow. Those of a move lie together.
 func (p *partition) askFronts(writes []epoch.Write) {
-	a := asking{fetch: new(host.Fetch)}
+	var a asking
 	var last *frontShard
 	for i := range writes {
 		s := p.frontsOf(writes[i].Hash)
 		if s != last {
 			a.flush()
-			a.file, a.offsets, last = s.mapped, s.offsets, s
+			a, last = asking{file: s.mapped, offsets: s.offsets}, s
 		}
 		a.add(s.pageOf(writes[i].Hash), 1)
 	}
@@ -81,7 +69,7 @@ const aheadBlocks = 64
 
 // askBlocks has the disk start to read so many of a tile's full blocks, from one on.
 func (s *shard) askBlocks(tile, first int) {
-	a := asking{fetch: new(host.Fetch), file: s.coldMapped}
+	a := asking{file: s.coldMapped}
 	for i := first; i < min(first+aheadBlocks, len(s.pieces(s.indexPiece(tile), 1))/indexSize); i++ {
 		block, offset := s.fullBlock(tile, i)
 		a.addBytes(offset, offset+len(block))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
@@ -190,7 +189,6 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		clear(some) // or an idle reader would keep a swept shard's heap
 		clear(r.spots)
 	}()
-	var fetch host.Fetch
 	r.spots = r.spots[:0]
 	for i := range some {
 		d := &some[i]
@@ -200,7 +198,7 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		}
 		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
 		if at.page, at.bucket = at.shard.place(d.key); r.tree.mayWait(p) && !slices.Contains(r.asked[:], keyStart(d.key)) && !at.slot.has(d.key) {
-			at.shard.ask(&fetch, at.page)
+			at.shard.ask(at.page)
 			r.asked[r.asks%batch], r.asks = keyStart(d.key), r.asks+1
 		}
 		for k, known := range d.known {
@@ -210,7 +208,6 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		}
 		r.spots = append(r.spots, at)
 	}
-	fetch.Wait()
 	r.lines.touchBuckets(r.spots)
 	read(some)
 	return nil
