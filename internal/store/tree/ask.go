@@ -1,7 +1,9 @@
 package tree
 
 import (
+	"os"
 	"slices"
+	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -10,6 +12,13 @@ import (
 
 // A fault in a mapped file reads one page, and holds up a processor meanwhile. So whoever will read several pages that
 // may not be cached first asks the disk for all of them. Nothing here affects a result.
+
+// askWhole is for a piece that is read at once. Asking saves a wait only if it lies in several of the system's pages.
+func askWhole(piece []byte) {
+	if page := uintptr(os.Getpagesize()); uintptr(unsafe.Pointer(unsafe.SliceData(piece)))&(page-1)+uintptr(len(piece)) > page {
+		host.Prefetch(piece)
+	}
+}
 
 // asking joins the pieces of one mapped file that are asked for in turn, if they ascend and are close together.
 type asking struct {

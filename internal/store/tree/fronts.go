@@ -224,7 +224,7 @@ func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte
 		}
 	}
 	if cold {
-		host.Prefetch(s.pages(s.pageOf(hash), 1))
+		askWhole(s.pages(s.pageOf(hash), 1))
 	}
 	return s.stored(hash).front, nil
 }

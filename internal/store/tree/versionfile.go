@@ -84,7 +84,7 @@ func (f *versionFile) record(hash *epoch.LabelHash, index versionIndex, v kt.Ver
 		}
 		piece := checked.Cut(f.mapped, int(pointer>>lengthBits), int(pointer>>lengthBits+pointer%(1<<lengthBits)))
 		if !cached {
-			host.Prefetch(piece)
+			askWhole(piece)
 		}
 		if pointers = checked.Open(piece, versionTag(f.salt, hash, v, shift)); shift == 0 {
 			return pointers, true
