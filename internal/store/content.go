@@ -224,9 +224,10 @@ func (c *content) verifyButForBlanks() (found record.Findings, err error) {
 	if err := c.tree.Check(c.pace); err != nil {
 		return found, err
 	}
+	step := c.shortSteps()
 	err = c.tree.EachLeaf(firstKey(c.bits, c.partition), tree.MaxSize, func(l *stamped.Leaf) bool {
 		found.Tally.AddLeaf(&l.Key, kt.Position(l.Added))
-		c.giveWay()
+		step()
 		return true
 	})
 	if err != nil {
@@ -251,6 +252,16 @@ func (c *content) verifyButForBlanks() (found record.Findings, err error) {
 
 // giveWay lets requests go first, in work that cannot stop part way.
 func (c *content) giveWay() { _ = c.pace(0) }
+
+// shortSteps returns a giveWay for steps that take less time than its look at the clock, such as reading a leaf.
+func (c *content) shortSteps() (step func()) {
+	steps := 0
+	return func() {
+		if steps++; steps%16 == 0 {
+			c.giveWay()
+		}
+	}
+}
 
 // scan sets r to each label, with a hash from first to last, that had a version at a size, and calls visit until that returns false.
 func (c *content) scan(first, last epoch.LabelHash, size kt.Size, r *record.Record, visit func(epoch.LabelHash) bool) error {

@@ -26,6 +26,8 @@ var (
 // pageBytes is the length at which a page takes nothing more.
 const pageBytes = 2 << 20
 
+const leafBytes = len(kt.SearchKey{}) + len(kt.Hash{})
+
 var errReplaced = errors.New("the donor no longer has the partition as it was when the copy began")
 
 type pageRequest struct {
@@ -105,9 +107,9 @@ func (p *page) Code(c *wire.Codec) {
 func (c *content) page(from bookmark) (*page, error) {
 	e := c.tree.Extent()
 	p := &page{outline: outline{c.size, c.state(), int(e.Leaves), int(e.Fronts), e.FrontBytes - e.VersionBytes, e.VersionBytes, nil}}
-	room := pageBytes
+	room, step := pageBytes, c.shortSteps()
 	takes := func(at bookmark, bytes int) bool {
-		c.giveWay()
+		step()
 		p.more, p.next, room = room <= 0, at, room-bytes
 		return !p.more
 	}
@@ -119,8 +121,9 @@ func (c *content) page(from bookmark) (*page, error) {
 		return nil, errors.New("that place is in another partition")
 	}
 	if !from.inLabels {
+		p.someLeaves = make([]stamped.Leaf, 0, min(p.leaves, pageBytes/leafBytes))
 		err := c.tree.EachLeaf(&from.key, c.size, func(l *stamped.Leaf) bool {
-			if takes(bookmark{key: l.Key}, len(l.Key)+len(l.Commitment)) {
+			if takes(bookmark{key: l.Key}, leafBytes) {
 				p.someLeaves = append(p.someLeaves, *l)
 			}
 			return !p.more
