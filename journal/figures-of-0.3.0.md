@@ -192,7 +192,7 @@ a phone the new log takes 450 ms, and one of an absent label during a move 300 m
 3,000 updates a second is taken as a peak. Held for 18 months it would be
 [80 TB a copy](past-the-test.md).
 
-1. **A copy** is versions × (475 bytes + a value). Each replica also has 49 bytes for each head, its journal, and [room for deltas](../internal/store/README.md#memory-and-merging).
+1. **A copy** is versions × (475 bytes + a value). Each replica also has 49 bytes for each head, its journal, and [room for deltas](../internal/store/README.md).
    Forty million accounts with 200 million versions are 120 GB.
 2. **Voting cells:** three, each of as few machines as hold a copy. Their load is mostly owners who catch up before they write, about a core for every 40 updates a second
    during a move, and they want [the tree's nodes](../internal/store/README.md#the-page-cache) in their page caches.
