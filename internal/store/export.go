@@ -130,14 +130,20 @@ func (e *exporter) addLabel(hash epoch.LabelHash, r *record.Record) bool {
 		r.Stored.ExpectAllRecords()
 	}
 	first, emptied := r.CountAt(e.Since), r.Emptied(e.sealed)
+	// A page counts the lost values before each of its ends. Where two pages meet, the counts cancel only if both had the same erasures.
+	countLost := func(before kt.Version) {
+		if lost := min(emptied, before); lost > 0 {
+			e.page.Erasures.Toggle(hash[:], uint64(lost))
+		}
+	}
 	if hash == e.from.hash && e.from.item > 0 {
 		first = kt.Version(min(e.from.item, uint64(r.Count)))
-	} else if emptied > 0 {
-		e.page.Erasures.Toggle(hash[:], uint64(emptied))
+		countLost(first)
 	}
 	// The erasure of a label that has moved adds no version, so nothing says whether it is new.
 	undated := r.Tombstoned && r.Erased > 0 && e.Since < e.Size
 	if first == r.Count && r.PublishedAt <= e.Since && !undated {
+		countLost(r.Count)
 		return true
 	}
 	part, taken := r.CopyPart(hash, first, emptied, exportBytes-e.bytes)
@@ -146,6 +152,7 @@ func (e *exporter) addLabel(hash epoch.LabelHash, r *record.Record) bool {
 	}
 	e.page.Labels, e.bytes = append(e.page.Labels, *part), e.bytes+taken
 	next := uint64(first) + uint64(len(part.Versions))
+	countLost(kt.Version(next))
 	e.page.more, e.page.next = next < uint64(r.Count), bookmark{inLabels: true, hash: hash, item: next}
 	return !e.page.more
 }

@@ -147,3 +147,30 @@ func TestAnExportIsRefusedWithoutHarm(t *testing.T) {
 		}
 	}
 }
+
+// The backup turns to a replica that lacks an erasure, between two pages of the erased label.
+func TestAnExportThatHoldsErasedValuesDoesNotClaimTheirErasure(t *testing.T) {
+	m := newModel(1, 0)
+	l := m.newLabel()
+	for range 14 {
+		m.commit(m.write(l, epoch.Value, 200))
+	}
+	size := m.size()
+	m.commit(m.write(l, epoch.Erase, 1))
+	ahead, behind := open(t, sim.NewDisk(1), m.config(0)), open(t, sim.NewDisk(2), m.config(0))
+	must(t, errors.Join(m.feed(ahead, m.size()), m.feed(behind, size)))
+	var mixed dump.Sum
+	for s, q, more := ahead, (&ExportRequest{Size: size}), true; more; s = behind {
+		page, err := s.Export(q)
+		must(t, err)
+		mixed.Merge(page.Erasures)
+		more = q.Advance(page)
+	}
+	next := new(exported).add(t, ahead, size, m.size())
+	if mixed == next {
+		t.Error("the next backup would keep a copy that has erased values")
+	}
+	if new(exported).add(t, ahead, 0, size) != next {
+		t.Error("the next backup would replace a copy that has none")
+	}
+}
