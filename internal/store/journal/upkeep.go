@@ -2,6 +2,7 @@ package journal
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -54,6 +55,19 @@ func (j *Journal) BlankWithin(erasures Erasures, limits []Limit, end kt.Size) er
 		}
 		return erasures.blank(e) || narrowed
 	}, end)
+}
+
+// KeepShare leaves the epochs before a size only the writes of a share. Their segments must be closed.
+func (j *Journal) KeepShare(share *epoch.Share, before kt.Size) error {
+	return j.edit(func(e *epoch.Epoch) (narrowed bool) {
+		if kt.Size(e.Position) >= before {
+			return false
+		}
+		kept := share.Of(*e)
+		narrowed = !slices.EqualFunc(e.Slices, kept.Slices, func(a, b epoch.Slice) bool { return len(a.Writes) == len(b.Writes) })
+		*e = kept
+		return narrowed
+	}, before)
 }
 
 func (j *Journal) edit(change func(*epoch.Epoch) bool, end kt.Size) error {

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/tree"
+	"keyferry.example/keyferry/kt"
 )
 
 // A running store takes up another share a few partitions at a time. It builds each again from its own leaves, with
@@ -49,10 +50,39 @@ func (s *Store) currentConfig() *Config {
 // FeedShare returns the records whose writes the next epochs must have. Only the task that applies may call it, before each pull.
 func (s *Store) FeedShare() *epoch.Share {
 	wanted := cmp.Or(s.wanted.Load(), &s.config.Share)
-	if s.pulled.Swap(wanted) != wanted {
+	if before := s.pulled.Swap(wanted); before != wanted {
+		if before == nil || len(without(before.Partitions, wanted.Partitions)) > 0 { // a store that has just opened does not know its journal's share
+			s.noteNarrowing(wanted)
+		}
 		s.changed.Fire()
 	}
 	return wanted
+}
+
+// narrowing is the size from which the feed brings only a smaller share. The store sees no later erasure outside that
+// share, so the earlier epochs must lose their other writes, even if those partitions come back. No replay needs them:
+// the partitions' records have gone, and any that come back are copied at this size or a later one.
+type narrowing struct {
+	size  kt.Size
+	share *epoch.Share
+}
+
+func (s *Store) noteNarrowing(share *epoch.Share) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := s.Head().Size()
+	if s.pending.Load() != nil {
+		size++
+	}
+	s.narrowings = append(s.narrowings, narrowing{size, share})
+}
+
+// takeNarrowings returns those whose earlier epochs are all in closed segments. The caller holds mu.
+func (s *Store) takeNarrowings() (due []narrowing) {
+	for len(s.narrowings) > 0 && s.narrowings[0].size <= s.rotated {
+		due, s.narrowings = append(due, s.narrowings[0]), s.narrowings[1:]
+	}
+	return due
 }
 
 // Serves returns the partitions whose every version the store has, and those of them that it is not giving up.

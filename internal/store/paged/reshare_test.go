@@ -151,3 +151,37 @@ func TestALabelNeverPassesForAbsentWhileItsPartitionComesAndGoes(t *testing.T) {
 	}
 	m.compare(s, m.frontier.Size, 40)
 }
+
+// The erasure is in an epoch that the store gets without the partition's writes.
+func TestADroppedPartitionLeavesNoErasedValueInTheJournal(t *testing.T) {
+	for _, then := range []string{"nothing", "a restart", "its return"} {
+		t.Run(then, func(t *testing.T) {
+			s := newServer(t, 1, 2)
+			all, label := s.config.Share.Partitions, 0
+			given := all
+			s.reshares(&s.config, func() []epoch.Partition { return given }, new(error))
+			s.catchUp()
+			for s.bits.OfLabel(hashOf(label)) != all[0] || slices.Contains(s.config.Share.Labels, hashOf(label)) {
+				label++
+			}
+			secret := s.write(label, epoch.Value, 1)
+			s.commit(secret)
+			for given = all[1:]; s.store.Err() == nil && s.store.FeedShare().HasAll(all[0]); {
+				s.liveOpen(1)
+			}
+			s.commit(s.write(label, epoch.Erase, 1))
+			switch s.liveOpen(1); then {
+			case "a restart":
+				s.restartAfterPowerCut()
+			case "its return":
+				given = all
+			}
+			s.liveOpen(10)
+			if names := s.onDisk(secret.Values[0].Opening[:]); len(names) > 0 {
+				t.Errorf("%v still have an erased value's opening", names)
+			}
+			s.restartAfterPowerCut()
+			s.compare(s.store, s.frontier.Size, 40)
+		})
+	}
+}

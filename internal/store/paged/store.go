@@ -109,6 +109,7 @@ type Store struct {
 	given, leaving []epoch.Partition // see Serves
 	unrecorded     []signedEpoch     // in order, from the journal's end up to the confirmed head
 	blanking       journal.Erasures  // whose values may be in the journal's segments before rotated
+	narrowings     []narrowing       // in order, that keepTrimming has yet to carry out
 	rotated        kt.Size
 	changed        host.Signal // fires when unrecorded has changed, or the tree has been settled
 

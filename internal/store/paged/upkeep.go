@@ -115,17 +115,22 @@ func (s *Store) rotate(head *epoch.Head) error {
 	return nil
 }
 
-// keepTrimming drops the segments that no partition needs, and takes erased values out of the others.
+// keepTrimming drops the segments that no partition needs, and takes erased values and dropped partitions out of the others.
 // If a crash cuts that short, the journal still has the erasure, since it follows the values.
 func (s *Store) keepTrimming() error {
 	for host.Sleep(s.life, s.host, time.Second) == nil {
 		s.mu.Lock()
-		erasures, rotated := s.blanking, s.rotated
+		erasures, narrowings, rotated := s.blanking, s.takeNarrowings(), s.rotated
 		s.blanking = journal.Erasures{}
 		s.mu.Unlock()
 		for end, bytes := s.journal.Stale(0); bytes > 0 && end <= min(rotated, s.tree.Saved()); end, bytes = s.journal.Stale(0) {
 			if err := s.journal.DropFirst(); err != nil {
 				return err
+			}
+		}
+		for _, n := range narrowings {
+			if err := s.journal.KeepShare(n.share, n.size); err != nil {
+				return in(errJournal, err)
 			}
 		}
 		if len(erasures) > 0 {
