@@ -73,6 +73,14 @@ func (r *Resharding) step(ctx context.Context, from *copier) (done bool, err err
 		return false, err
 	}
 	surplus, lacking := slices.DeleteFunc(slices.Clone(present), r.given.Contains), copyOrder(h.held, r.given, h.has)
+	// No erasure reaches a copy that is not attached, and no vote or vouch has rested on it. So it needs no hand-over.
+	if r.copying.Len() > 0 && (len(lacking) == 0 || !r.copying.Contains(lacking[0])) {
+		abandoned := r.copying.First
+		r.copying = epoch.Range{}
+		return false, r.drop([]epoch.Partition{abandoned})
+	} else if len(lacking) > 0 && !slices.Contains(present, lacking[0]) {
+		r.copying = lacking[0].Range()
+	}
 	var gainWaits, dropWaits error
 	if len(lacking) > 0 && r.given.Contains(lacking[0]) {
 		if gainWaits = r.gain(ctx, from, lacking[0]); !isWait(gainWaits) {

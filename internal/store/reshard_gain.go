@@ -43,6 +43,9 @@ func (r *Resharding) gain(ctx context.Context, from *copier, p epoch.Partition) 
 	if err == nil {
 		err = r.attach(p)
 	}
+	if r.holding.Load().has(p) {
+		r.copying = epoch.Range{}
+	}
 	if _, listing := r.notePresent(); err == nil || listing != nil {
 		return listing
 	}

@@ -89,6 +89,8 @@ type Store struct {
 
 	holding atomic.Pointer[holding]
 	strays  atomic.Bool // see HasStrays
+	// copying is the partition that is being gained, if the folder had no file of it before. Only the task that reshards uses it.
+	copying epoch.Range
 	tip     atomic.Pointer[tip]
 	failure atomic.Pointer[error]
 	failed  host.Signal

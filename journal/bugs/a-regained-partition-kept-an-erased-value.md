@@ -32,7 +32,27 @@ With the fix alone, seed 5 passes on the old commit, and so do 2,400 fresh seeds
 A replica pulls a partition's epochs while it waits to copy it. If the log was then sealed, an erasure came in no epoch, and reached those in the journal only once the partition was attached. The replica confirmed it all the same,
 though the wait for a donor or for room has no limit. It now confirms nothing until it has attached the partition. Blanking at once would need the label's record, which alone says whether it has a tombstone.
 
+## A copy that was never attached
+
+A copy may be installed and then fail to attach, because the epoch that awaits its head came without the partition. If the layout then took the partition away,
+the files stayed until the new holder vouched, with any value that was erased during the copy. The store now removes them at its next step.
+
+**Why that loses nothing.** It does so only if the folder had no file of the partition when this process began the copy, and the partition has not been attached since. A replica votes on, lends
+and vouches for no such partition, so no other replica has dropped anything for its sake. The same bytes would have been cleared from the stage a moment earlier.
+Files that a store finds at its start may be the last of their partition, and still wait for the vouch. `TestACopyThatIsNoLongerWantedGoesWithoutAHandOver` has both cases.
+
+## A lookup server's journal
+
+A lookup server's feed has only its share's writes, so it had the same fault: a dropped partition's values stayed until the journal was trimmed, about 40 seconds later.
+Sending every erasure to every lookup server would have been simplest, but it changes the feed, which servers of 0.5.0 also read. So the store notes the size at which its feed narrows, or at which it starts,
+and takes the other writes out of the earlier epochs once their segment has closed.
+
+**Why that loses nothing.** The feed narrows only after the partition's records have left the disk. A partition that comes back is built at the store's size then, which is no earlier.
+`TestADroppedPartitionLeavesNoErasedValueInTheJournal` fails in all three of its cases without this.
+
 ## What remains
 
-- A copy that is under way at an erasure has the value until it is attached, cleared or dropped. If it is installed just as the layout takes the partition away again, that waits for the new holder's vouch. The replica confirms no further erasure meanwhile.
-- A lookup server's journal keeps a dropped partition's writes until it is trimmed, in about 40 seconds.
+Both need a crash as well.
+
+- A replica that restarts between installing a copy and attaching it, and is then no longer given the partition, keeps the files until the new holder vouches. It confirms no further erasure meanwhile.
+- A lookup server that drops a partition, misses an erasure, regains the partition and crashes, all within about six seconds, keeps the value until its journal is trimmed.
