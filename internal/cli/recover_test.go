@@ -46,7 +46,7 @@ func startRecoveryDrill(t *testing.T, flags ...string) *recoveryDrill {
 	work := t.TempDir()
 	t.Cleanup(func() { stopClusters(t, work, "cluster") })
 	d := &recoveryDrill{T: t, dir: filepath.Join(work, "cluster"), seen: map[kt.Hash]kt.Size{}}
-	d.run(0, append([]string{"up", "--sequencers=1", "--cells=1", "--replicas=2", "--period=100ms", "--lease=500ms"}, flags...)...)
+	d.run(0, append([]string{"up", "--sequencers=1", "--cells=1", "--replicas=2", "--partition-bits=4", "--period=100ms", "--lease=500ms"}, flags...)...)
 	var accounts bytes.Buffer
 	for i := range drillAccounts {
 		fmt.Fprintf(&accounts, "{\"label\": \"account-%d\", \"value\": %q}\n", i, base64.StdEncoding.EncodeToString(fmt.Append(nil, "imported key ", i)))

@@ -34,6 +34,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Cells, "cells", 3, "voting cells in each log")
 	flags.IntVar(&shape.Followers, "followers", 0, "cells that only follow, in each log")
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
+	flags.Uint8Var((*uint8)(&shape.PartitionBits), "partition-bits", 8, "each log has 2 to this power of partitions")
 	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "each of which answers lookups and monitoring for both logs")
 	flags.IntVar(&shape.Edges, "edges", 0, "to which public.json then sends phones")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")

@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestRealCluster(t *testing.T) {
-	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1, Lookups: 1, Edges: 1, Audited: true})
+	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1, Lookups: 1, Edges: 1, PartitionBits: 4, Audited: true})
 	if err != nil {
 		t.Fatal(err)
 	}
