@@ -102,12 +102,12 @@ test-s3:
 test-chart:
 	go test -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
-# The last release, built from its commit.
+# The last release, built from its commit. The underscore hides its source from any `go list ./...` that runs meanwhile.
 RELEASE := 6f6d00a
 last-release: bin/keyferry-$(RELEASE)
 bin/keyferry-$(RELEASE):
-	rm -rf bin/release && mkdir -p bin/release && git archive $(RELEASE) | tar -x -C bin/release
-	go -C bin/release build -trimpath -buildvcs=false -o ../$(@F) ./cmd/keyferry && rm -r bin/release
+	rm -rf bin/_release && mkdir -p bin/_release && git archive $(RELEASE) | tar -x -C bin/_release
+	go -C bin/_release build -trimpath -buildvcs=false -o ../$(@F) ./cmd/keyferry && rm -r bin/_release
 
 # Rolls this tree through a cluster of FROM under load. See internal/transport/protocol/README.md.
 FROM ?= bin/keyferry-$(RELEASE)
