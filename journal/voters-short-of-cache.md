@@ -45,7 +45,7 @@ We now make 1.5 reads, since the new log's leaves miss too. An epoch's read take
 | For each label | Before | After |
 | --- | ---: | ---: |
 | Read in 450 MiB, kB | 30 to 34 | 13 to 14 |
-| The same with only the first two changes, roughly | | 16 |
+| The same with the old code told that nothing fits, which is most of the first two changes | 16 | |
 | Read in 600 MiB, kB | 12 | 8.5 |
 | Written, kB | 6 | 6 |
 | Calls of `madvise`; of any kind | 5.2; 5.5 | 4.1; 4.4 |
