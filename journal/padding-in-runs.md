@@ -30,6 +30,7 @@ Reseeding needed two more changes, and `TestAReseededLogKeepsThePaddingThatFewSe
 And a lookup server may show the new leader a head of the run before that is signed again, which no longer halts the log. Such a head cannot be a rival's, unless the witnesses refuse this log's own.
 
 **What is weaker.** Say that every sequencer loses its disk in the instant when a run has reached a lookup server and no replica, and that so does every witness that reserved it. The reseeded log asks for `vouch`, and that word would be false.
+A review reproduced that fork, so `reseed` now also asks the lookup servers, and refuses if one holds a signed head beyond all that it would sign again. That only refuses, so it can cause no fork. It misses a server that is silent.
 A recovery from that instant likewise ends the log before heads that a phone may hold. No update is in those heads.
 
 ## Figures

@@ -11,7 +11,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -85,7 +84,6 @@ func TestAReseededLogKeepsThePaddingThatFewServersHave(t *testing.T) {
 
 // Every witness has lost its disk too, so only a lookup server knows of the run.
 func TestReseedingIsRefusedIfOnlyALookupServerKnowsOfARun(t *testing.T) {
-	knownbug.Expect(t, "was reseeded behind")
 	c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
 	c.loseSequencersInARun("old-lookup-1")
 	for _, m := range c.machines(c.Layout.Log("old").Witnesses) {
