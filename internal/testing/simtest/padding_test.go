@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -82,8 +83,8 @@ func TestAReseededLogKeepsThePaddingThatFewServersHave(t *testing.T) {
 	}
 }
 
-// Every witness has lost its disk too, so only a lookup server knows of the run.
-func TestReseedingIsRefusedIfOnlyALookupServerKnowsOfARun(t *testing.T) {
+// startWithAForgottenRun loses every witness's disk too, so that only a lookup server knows of the run.
+func startWithAForgottenRun(t *testing.T) *cluster {
 	c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
 	c.loseSequencersInARun("old-lookup-1")
 	for _, m := range c.machines(c.Layout.Log("old").Witnesses) {
@@ -92,6 +93,23 @@ func TestReseedingIsRefusedIfOnlyALookupServerKnowsOfARun(t *testing.T) {
 		c.revive(m)
 	}
 	c.Sleep(10 * time.Second)
+	return c
+}
+
+func TestAReseededLogDoesNotForkFromASilentLookupServer(t *testing.T) {
+	knownbug.Expect(t, "signed two roots")
+	c := startWithAForgottenRun(t)
+	c.machines(c.Layout.Log("old").Lookups)[0].Kill()
+	if c.reseed("old", c.machines(c.Layout.Log("old").Sequencers)) == nil {
+		for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+			c.revive(m)
+		}
+		c.Sleep(10 * time.Second) // in which the operator vouches, and the oracle checks each signature
+	}
+}
+
+func TestReseedingIsRefusedIfOnlyALookupServerKnowsOfARun(t *testing.T) {
+	c := startWithAForgottenRun(t)
 	if err := c.reseed("old", c.machines(c.Layout.Log("old").Sequencers)); err == nil {
 		t.Error("the log was reseeded behind a head that a lookup server has")
 	} else if !strings.Contains(err.Error(), "old-lookup-1") {
