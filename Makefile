@@ -41,10 +41,11 @@ check-packages:
 test:
 	@$(MAKE) --no-print-directory --keep-going -j 1 test-timed test-computing
 
-# A cluster works at every period, even when idle, so only a few run at once, and only once the compiler has finished.
+# Under the race detector even an idle cluster can take a core. So at most twelve run at once on 32 cores, which leaves room for a
+# machine of half the speed. None starts before the compiler has finished.
 test-timed:
 	@$(call compile,-race $(TIMED))
-	@$(TEST) -race -short -p $$((($(JOBS) + 7) / 6)) -parallel $$((($(JOBS) + 9) / 6)) $(TIMED)
+	@$(TEST) -race -short -p $$((($(JOBS) + 11) / 12)) -parallel $$((($(JOBS) + 7) / 8)) $(TIMED)
 	for m in $(filter-out .,$(MODULES)); do (cd $$m && $(TEST) -race ./...) || exit; done
 
 test-computing:

@@ -15,7 +15,7 @@ starves. We saw this by accident: beside four clusters on three cores, a compile
 
 ## What was chosen
 
-`make test` has two halves that never overlap. `test-timed` runs first, after all its code is compiled. `test-computing` then
+`make test` has two halves that never overlap. `test-timed` runs first, after all its code is compiled, with at most twelve clusters on 32 cores. That puts steadiness before the goal of five minutes. `test-computing` then
 fills the cores, with each package's tests dealt out to as many as 32 processes. Before, the store's tests ran one after another, and took
 350 s for 120 s of processor time. In CI the benchmarks and the one long test of a real cluster have left the busy step too, and lint has joined it.
 
