@@ -77,16 +77,29 @@ func TestPhonesGoThroughEdgesIntoALogThatIsAddedLater(t *testing.T) {
 	kept := func(kind string) bool {
 		return r.edgeMetric(fmt.Sprintf(`%s{kept="true",kind=%q}`, relay.SharedAnswers, kind)) > 0
 	}
-	r.eventually("the edge answers with the seal and the successor's closing", func() bool {
+	r.eventually("the edge answers with the seal", func() bool {
 		if answer := must(stranger.Clone().Lookup(ctx, labels[0])); !bytes.Equal(answer.Value, labels[0]) || answer.Log.Index != 1 {
 			t.Fatalf("got %q in %v", answer.Value, answer.Log)
 		}
+		return kept("seal")
+	})
+	wake := func() {
 		for _, sleeper := range sleepers {
 			if report := must(sleeper.Clone().Monitor(ctx)); !report.Closed(0) {
 				t.Fatalf("a sleeper was left at %+v", report.Logs[0])
 			}
 		}
-		return kept("seal") && kept("closing")
+	}
+	r.eventually("the edge answers with the successor's closing", func() bool {
+		// Two servers must give the same closing, and under half of all keys both sleepers' labels lead to one server.
+		for _, server := range []string{"lookup-1", "lookup-2"} {
+			r.must(r.Stop(ctx, server))
+			wake()
+			r.must(r.Start(ctx, server))
+			r.must(r.WaitReady(ctx, server))
+		}
+		wake()
+		return kept("closing")
 	})
 	for i := range 900 { // too many for a pipeline
 		labels = append(labels, fmt.Append(nil, "stranger ", i))
