@@ -40,3 +40,26 @@ A process now announces its ID only once most sequencers list its node at the ad
 Comparing revisions would have done too, but would also hold up a node whose files are old in some other respect. The check only delays a start, so it cannot affect which majorities overlap. Any start already needed most sequencers.
 
 It cannot tell two machines apart that have one host name. A sequencer of 0.5.0 is taken to agree, and so is one in the instant between listening and opening its log.
+
+On real processes we followed the manual's three regions, with loopback addresses for its host names, and then its steps for replacing one. The old region booted again, and a second region was then killed. All 32 updates made meanwhile were saved.
+
+## The drill
+
+`keyferry-fleet drill regions` ran at its default size, on three cores of a machine with a load average of about 170. The first column is from before these changes.
+
+| | Before, seed 21503003 | 21503003 | 21503002 | 21503001 | 21503004, at 250 ms |
+| --- | --- | --- | --- | --- | --- |
+| The generator's own lag, p99 in ms | 50 | 50 | 57 | 154 | 42 |
+| Violations | 0 | 0 | 0 | 0 | 0 |
+| Lookups of a round trip or more, at rest | 0.65% | 1.0% | 2.4% | 4.0% | 0.28% |
+| In the move, of one or more; of two or more | 25%; 14% | 25%; 12% | 29%; 17% | 39%; 23% | 19%; 9.5% |
+| Update p99 at rest; in the move, in s | 2.2; 4.5 | 2.3; 4.7 | 1.8; 7.9 | 2.1; 5.2 | 5.4; 12.8 |
+| Longest gap in writes, in s | 2.2 | 2.2 | 2.2 | 3.2 | 2.5 |
+| Other regions' lookups missed | 24 of 22,234 | 0 of 25,688 | 0 of 22,409 | 762 of 29,892 | 203 of 21,305 |
+| Bytes between regions for each label | 4,069 | 4,484 | 4,574 | 5,482 | 5,018 |
+
+In seed 21503001 the returning region's servers filled the cores that all regions share, and most of the base load's misses were refusals for overload.
+
+Three targets are missed. A lookup that asks the leader still takes two round trips, since the leader confirms its office for each. At 250 ms that costs 3% of a distant region's lookups in a move, with no fault.
+With three sequencers, the region's own and the leader are a majority, so one round trip could do. That changes what a lease rests on, and was not built.
+The bytes rose by a tenth in the one pair of runs. The overlapping reads send more heartbeats, which may be why. Neither the bytes nor the updates' wait in the move were broken down.
