@@ -83,9 +83,9 @@ func (a *app) migrateCommand() *cobra.Command {
 		}
 		return a.seal(ctx, operator(f), log, now)
 	})
-	// This saves the wait for the new log's lookup servers. It is off because the seal sends every phone to them at once. Use
+	// This skips every check of both logs' lookup servers. It is off because the seal sends every phone to them at once. Use
 	// it if one of them is down for good, or in a drill. See journal/no-key-on-an-unconfirmed-seal.md.
-	seal.Flags().BoolVar(&now, "now", false, "do not wait for the lookup servers")
+	seal.Flags().BoolVar(&now, "now", false, "seal even if lookup servers are loading, are down or have full disks")
 	return a.dirFlag(cmd)
 }
 
