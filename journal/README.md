@@ -155,7 +155,6 @@ Where a later entry changed part of a decision, the row says so.
 | [A move beside a slow machine](a-move-beside-a-slow-machine.md) | Whose trouble may hold the fence? |
 | [Large values in a move](large-values-in-a-move.md) | How is what is frozen bounded in bytes, and a mover that loses large packets found? |
 | [Announcing the successor](announcing-the-successor.md) | Should a seal pad the log, or wait for a distinguished entry? **Since then:** [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) removed the way to seal early. |
-| [A seal's padding is signed in runs](padding-in-runs.md) | How does a seal add 65,536 entries quickly across regions? |
 | [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) | What does a phone need before it trusts a successor? |
 
 ### Monitoring, closing and retirement
@@ -272,6 +271,7 @@ These entries are mainly about code that has gone. They remain as a record of wh
 | [Lookups in a sealed log](lookups-in-a-sealed-log.md) | Should the proof of the seal replace the search for a tombstone? | [Crossing a seal](crossing-a-seal.md) |
 | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? | [A move in twenty minutes](faster-move.md) |
 | [A review of saving first](review-of-leaps.md) | Does it hold against a dishonest log, and through a retirement? | [One slot](one-slot.md) |
+| [Signing a run of padding on one vote](padding-in-runs.md) | Can a seal add 65,536 entries quickly across regions? | A vote on each entry, as in [Witnesses are asked first](reserving-heads.md), since one vote admitted a fork |
 
 ## Measurements
 

@@ -63,3 +63,5 @@ In seed 21503001 the returning region's servers filled the cores that all region
 Three targets are missed. A lookup that asks the leader still takes two round trips, since the leader confirms its office for each. At 250 ms that costs 3% of a distant region's lookups in a move, with no fault.
 With three sequencers, the region's own and the leader are a majority, so one round trip could do. That changes what a lease rests on, and was not built.
 The bytes rose by a tenth in the one pair of runs. The overlapping reads send more heartbeats, which may be why. Neither the bytes nor the updates' wait in the move were broken down.
+
+A seal's padding misses its target too: the longest takes about six hours at 70 ms, against two minutes. All but the first column were measured while [one vote signed a run of padding](padding-in-runs.md), which has since been removed.

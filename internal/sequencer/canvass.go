@@ -12,7 +12,7 @@ import (
 
 // rememberedEntries bounds how far back the leader can prove a reservation. A witness that is further behind
 // first catches up from the replicas.
-const rememberedEntries = 4 * (protocol.MaxPadding + 1)
+const rememberedEntries = 2 * protocol.MaxPadding
 
 // canvass is a leader's calls to the witnesses: the head that it wants reserved, and what each witness last said.
 type canvass struct {
@@ -44,11 +44,6 @@ type witnessCall struct {
 func (c *canvass) aim(now *state.Snapshot, entry kt.LogEntry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for range c.padding { // which followed the last aim
-		next := c.recent[len(c.recent)-1]
-		next.before.Append(next.entry)
-		c.recent = append(c.recent, next)
-	}
 	if n := len(c.recent); n > 0 && c.recent[n-1].before.Size+1 != now.Frontier.Size {
 		c.recent = nil
 	}

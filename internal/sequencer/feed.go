@@ -15,12 +15,9 @@ import (
 
 const (
 	// A trim keeps this many epochs for the cells that are a little behind. It is due at twice as many.
-	// An epoch counts as one with the padding before it.
 	keptEpochs = 8
 	// pageBytes ends the answer to a Pull, which always has room for one epoch.
 	pageBytes = 4 << 20
-	// stateBytes is about what a head holds for each partition.
-	stateBytes = 48
 )
 
 // feed is the epochs and heads that the untrimmed Raft log holds, ready for replicas to pull.
@@ -40,8 +37,8 @@ type feed struct {
 
 type ended struct {
 	*encodedEpoch
-	bytes int         // in the Raft log
-	after *checkpoint // nil for padding, on which no cell votes
+	bytes int // in the Raft log
+	after *checkpoint
 }
 
 // checkpoint is the state just after an epoch ended. Once that epoch has its head, a majority of
@@ -70,19 +67,7 @@ func (f *feed) noteErasure(size kt.Size) { f.change(func() { f.erasedBy = size }
 
 func (f *feed) halt() { f.change(func() { f.halted = true }) }
 
-// addHead adds the last epoch's head, and then an empty epoch for each head of the padding after it.
-func (f *feed) addHead(head *epoch.Head, padding ...*epoch.Head) {
-	f.change(func() {
-		f.heads = append(append(f.heads, head), padding...)
-		var empty []encodedSlice // shared by the whole run
-		for _, padded := range padding {
-			if empty == nil {
-				empty = make([]encodedSlice, len(head.States))
-			}
-			f.ended = append(f.ended, ended{encodedEpoch: &encodedEpoch{padded.Header, epoch.Range{End: epoch.Partition(len(empty))}, empty}})
-		}
-	})
-}
+func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.heads, head) }) }
 
 // trim drops the start of the feed if that is due, and returns the checkpoint where it now begins.
 func (f *feed) trim() *checkpoint {
@@ -92,31 +77,20 @@ func (f *feed) trim() *checkpoint {
 	sealed := len(f.heads) > 0 && f.heads[len(f.heads)-1].Final
 	// Nor would one in a halted log, which keeps all that follows its last erasure for the cells that may lack it.
 	erases := func() bool { return f.halted && f.start.Epochs < f.erasedBy }
-	voted := countVoted(f.ended)
-	if !sealed && !erases() && voted < 2*keptEpochs && weigh(f.ended) < 2*f.keptBytes {
+	if !sealed && !erases() && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*f.keptBytes {
 		return nil
 	}
 	var cut *checkpoint
-	for ; (sealed || erases()) && voted > 0 || voted > keptEpochs || weigh(f.ended) > f.keptBytes; voted-- {
-		first := slices.IndexFunc(f.ended, func(e ended) bool { return e.after != nil })
-		if f.start.Epochs+kt.Size(first) >= f.start.Heads+kt.Size(len(f.heads)) {
-			break // that epoch awaits its head
+	for (sealed || erases()) && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > f.keptBytes {
+		if f.start.Epochs >= f.start.Heads+kt.Size(len(f.heads)) {
+			break // the first epoch awaits its head
 		}
-		cut = f.ended[first].after
+		cut = f.ended[0].after
 		next := cut.state.Cursor()
-		f.ended = slices.Delete(f.ended, 0, first+1)
+		f.ended = slices.Delete(f.ended, 0, 1)
 		f.start, f.heads = next, slices.Delete(f.heads, 0, int(next.Heads-f.start.Heads))
 	}
 	return cut
-}
-
-func countVoted(epochs []ended) (voted int) {
-	for _, e := range epochs {
-		if e.after != nil {
-			voted++
-		}
-	}
-	return voted
 }
 
 func weigh(epochs []ended) (bytes int) {
@@ -142,8 +116,7 @@ func (f *feed) read(q *protocol.PullRequest, yield func()) (*page, error) {
 	p := &page{yield: yield}
 	for _, e := range from(f.ended, q.After.Epochs-f.start.Epochs) {
 		part := e.part(q)
-		heads := len(p.epochs) * len(e.slices) * stateBytes // which outweigh the epochs in padding
-		if p.bytes > 0 && p.bytes+heads+part.size() > pageBytes {
+		if p.bytes > 0 && p.bytes+part.size() > pageBytes {
 			break
 		}
 		p.epochs, p.bytes = append(p.epochs, part), p.bytes+part.size()

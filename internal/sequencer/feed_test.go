@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -26,26 +25,6 @@ func TestAnEpochIsNotTrimmedBeforeItsHeadHoweverLarge(t *testing.T) {
 	}
 	if page, err := f.read(&protocol.PullRequest{After: epoch.Cursor{Epochs: 1}, Range: all}, nil); err != nil || len(page.heads) != 1 {
 		t.Errorf("a cell that holds the epoch cannot get its head: %+v, %v", page, err)
-	}
-}
-
-func TestPaddingIsNotTrimmedBeforeTheCellsVoteOnALaterEpoch(t *testing.T) {
-	f := feed{keptBytes: largestEpoch}
-	end := func(position kt.Position, bytes int) {
-		e := &epoch.Epoch{Header: epoch.Header{Position: position}, Range: epoch.Bits(0).All(), Slices: make([]epoch.Slice, 1)}
-		f.addEpoch(new(encoder).finish(e), bytes, &checkpoint{state: state.Snapshot{Pending: &e.Header, Frontier: kt.LogFrontier{Size: kt.Size(position)}}})
-	}
-	head := &epoch.Head{States: make([]epoch.State, 1)}
-	end(0, 1)
-	if f.addHead(head, slices.Repeat([]*epoch.Head{head}, protocol.MaxPadding)...); f.trim() != nil {
-		t.Fatal("trimmed a feed of one run")
-	}
-	end(1+protocol.MaxPadding, 3*f.keptBytes)
-	if f.trim(); f.start != (epoch.Cursor{Epochs: 1}) {
-		t.Fatalf("the feed starts at %v, though no cell may hold the padding", f.start)
-	}
-	if f.addHead(head); f.trim() == nil || len(f.ended) != 0 || len(f.heads) != 1 {
-		t.Errorf("after the next vote it keeps %d epochs and %d heads", len(f.ended), len(f.heads))
 	}
 }
 

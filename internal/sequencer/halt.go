@@ -29,10 +29,6 @@ func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, er
 	if awaited, err := l.foretell(ctx, head); awaited || err != nil {
 		return &rpc.None{}, err
 	}
-	// A reseeded log has yet to sign again the padding that its witnesses reserved, which may have reached a lookup server.
-	if now := l.machine.view(); now.Frontier.Size < head.Size && head.Size <= now.Padded {
-		return &rpc.None{}, nil
-	}
 	ruled, err := l.judge(ctx, *head)
 	if err != nil || ruled {
 		return &rpc.None{}, err

@@ -46,24 +46,10 @@ func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 	}
 	snapshot := state.Resume(q.log.ID(), q.log.PartitionBits, tip, state.Leases{Idle: q.log.IdleLease, Move: q.log.MoveLease})
 	witnesses, err := q.askWitnesses(ctx, tip.Head.Signed(), snapshot.Cursor().Epochs)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		snapshot.Reconvene(layout.Names(q.log.Witnesses), witnesses)
 	}
-	snapshot.Reconvene(layout.Names(q.log.Witnesses), witnesses)
-	return snapshot, q.askLookupServers(ctx, snapshot.Horizon())
-}
-
-// askLookupServers fails if one holds a signed head beyond a size. A run of padding may have reached only those,
-// and the witnesses that reserved it may have lost their disks. The log does not need them, so a silent one is passed over.
-func (q inquiry) askLookupServers(ctx context.Context, horizon kt.Size) error {
-	states, _ := askAll(ctx, q.host, q.net, protocol.ReplicaStatus, q.log.Lookups, reseedLimit) // a silent one stays nil
-	for i, held := range states {
-		if held != nil && held.Head.Size > horizon && q.log.Config().VerifyHead(held.Head) == nil {
-			return fmt.Errorf("%s holds a head of size %d that no replica or witness knows of, so continuing would fork the log: use \"keyferry recover\"",
-				q.log.Lookups[i].Name, held.Head.Size)
-		}
-	}
-	return ctx.Err()
+	return snapshot, err
 }
 
 // askReplicas gives the cells a little time to come to the same place.

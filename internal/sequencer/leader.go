@@ -18,11 +18,12 @@ const (
 	retryPause = 50 * time.Millisecond
 	// firstEpoch lets the writes that waited for an election into the new leader's first epoch.
 	firstEpoch = 200 * time.Millisecond
-	// paddingInterval is the least time between the votes that pad a log before its seal.
-	// The writes that have waited for a run of padding are admitted in it.
+	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
+	// waits for its votes.
 	paddingInterval = 4 * time.Millisecond
-	// paddingPace is the least time for each entry of a run, so that servers which have no vote keep up.
-	paddingPace = 1500 * time.Microsecond
+	// One reservation covers as much padding as takes paddingPerWait times its own wait, so that distant witnesses
+	// slow a seal little. Writes wait for the end of that padding, so it lasts at most longestPadding.
+	paddingPerWait, longestPadding = 8, 500 * time.Millisecond
 	// maxAmendments bounds the operators' changes to a plan that wait for their turn.
 	maxAmendments = 64
 )
@@ -47,6 +48,9 @@ type leader struct {
 	due     time.Duration // the uptime at which the open epoch is to end
 	ended   time.Duration // the uptime at which this leader last ended one, or took office
 	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
+	// reserveWait is how long the witnesses last took, and epochTime how long the last epoch did without them.
+	reserveWait, epochTime time.Duration
+	reserved               kt.Size // what the witnesses then reserved
 }
 
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
@@ -112,21 +116,21 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	}
 	place := slices.IndexFunc(l.env.Layout().Logs, func(other *layout.Log) bool { return other.Name == log.Name })
 	l.due, l.ended = uptime+untilPhase(timestamp, place, log.Period), uptime
-	if uint64(end.Position.Size()) < l.padTo.Load() {
+	if uint64(end.Position.Size()) < l.padTo.Load() || l.machine.view().Padding() {
 		l.due = uptime + min(log.Period, paddingInterval)
 	}
 	l.intake.ended(now.openBytes)
 	return nil
 }
 
-// withPadding adds a run of padding to the end of an epoch. A run is signed before any cell holds it, so only the
-// witnesses would know of it if the sequencers were then lost. A log that has none therefore votes on each entry.
+// withPadding adds to the end of an epoch the padding that its reservation is to cover.
 func (l *leader) withPadding(now *view, end *state.End) state.Command {
 	target := kt.Size(l.padTo.Load())
-	if len(now.Panel.Seats) == 0 || len(l.env.Log().Witnesses) == 0 || now.Padding() || target <= end.Position.Size() {
+	if !now.Panel.Reserving || now.Padding() || target <= end.Position.Size() {
 		return end
 	}
-	return &state.EndAndPad{End: *end, Padding: min(target-end.Position.Size(), protocol.MaxPadding)}
+	epochs := kt.Size(min(paddingPerWait*l.reserveWait, longestPadding) / max(l.epochTime, paddingInterval))
+	return &state.EndAndPad{End: *end, Padding: min(epochs, target-end.Position.Size(), protocol.MaxPadding)}
 }
 
 func (l *leader) commitRoots(ctx context.Context, now *view) error {
@@ -139,12 +143,14 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 	if err := l.checkForetold(ctx, now, roots.States); err != nil {
 		return err
 	}
+	voted := l.env.Host.Uptime()
 	if now.Panel.Reserving {
 		head, _ := now.NextHead(roots.States)
 		if err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}); err != nil {
 			return err
 		}
 	}
+	waited := l.env.Host.Uptime() - voted
 	if _, err := l.propose(ctx, roots); err != nil {
 		return err
 	}
@@ -152,8 +158,8 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 		return err
 	}
 	took := l.env.Host.Uptime() - l.ended
-	if run := now.Horizon() - now.Cursor().Epochs; run > 0 {
-		l.due = l.ended + max(time.Duration(run)*paddingPace, took+paddingInterval)
+	if l.epochTime = took - waited; l.reserved < now.Horizon() {
+		l.reserved, l.reserveWait = now.Horizon(), waited
 	}
 	l.metrics.headWait.Observe(took.Seconds())
 	l.intake.headed(took > l.env.Log().Period)

@@ -95,12 +95,11 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 			m.feed.noteErasure(after.Cursor().Epochs)
 		}
 		m.noteMove()
-	case outcome.Heads != nil:
-		for _, head := range outcome.Heads {
-			head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature
-		}
+	case outcome.Head != nil:
+		head := outcome.Head
+		head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature
 		m.latest.Store(after)
-		m.feed.addHead(outcome.Heads[0], outcome.Heads[1:]...)
+		m.feed.addHead(head)
 	default:
 		m.latest.Store(after)
 		m.state.HandOver(m.encoder.add)

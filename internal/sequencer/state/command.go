@@ -21,9 +21,8 @@ type Outcome struct {
 	Refusal  error
 	Verdicts *protocol.Verdicts
 	Epoch    *epoch.Epoch
-	// Heads are the pending epoch's head, and then those of the padding after it, whose epochs are empty.
-	// They lack their signatures, which the caller must add before the state is read or changed again.
-	Heads []*epoch.Head
+	// Head lacks its signature. The caller must add it before the state is read or changed again.
+	Head *epoch.Head
 }
 
 func refuse(code api.Code, format string, args ...any) Outcome {

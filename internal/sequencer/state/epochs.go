@@ -31,22 +31,13 @@ func (m *End) apply(s *State) Outcome {
 	if m.Position != s.Open() || s.Pending != nil || s.Sealed() {
 		return refuse(api.Invalid, "epoch %d cannot end now", m.Position)
 	}
-	ended := &epoch.Epoch{Range: s.Bits.All(), Slices: s.open.slices}
-	s.end(m)
-	s.openNext()
-	ended.Header = *s.Pending
-	return Outcome{Epoch: ended}
-}
-
-// end makes the open epoch the pending one. Unless that is empty, the caller must then open the next.
-func (s *State) end(m *End) {
-	ended := &epoch.Header{
+	ended := &epoch.Epoch{Range: s.Bits.All(), Slices: s.open.slices, Header: epoch.Header{
 		Position:  m.Position,
 		Timestamp: max(m.Timestamp, s.Last().Timestamp),
 		Writes:    kt.Hash(s.open.digest.Sum(nil)),
 		Marks:     s.nextMarks(m),
 		Final:     s.open.final,
-	}
+	}}
 	if s.Padding() {
 		ended.Timestamp, ended.Marks = s.Last().Timestamp, s.Last().Marks
 	}
@@ -55,11 +46,13 @@ func (s *State) end(m *End) {
 	}
 	s.Leases = Leases{max(s.Leases.Idle, m.Leases.Idle), max(s.Leases.Move, m.Leases.Move)}
 	s.slideWindow()
-	s.Pending = ended
+	s.Pending = new(ended.Header)
+	s.openNext()
+	return Outcome{Epoch: ended}
 }
 
 // EndAndPad is End, and commits the log to some empty epochs after it. Each repeats its entry, so their heads
-// are known as soon as its own is, and one vote and one reservation cover them all.
+// are known as soon as its own is, and one reservation covers them all.
 type EndAndPad struct {
 	End
 	Padding kt.Size
@@ -98,7 +91,6 @@ func (s *State) nextMarks(m *End) epoch.Marks {
 }
 
 // Roots gives the pending epoch its head, from the states that the voting cells agreed on.
-// It also ends the padding after that epoch, which changes no state and so needs no vote of its own.
 type Roots struct {
 	Chain  kt.Hash
 	States []epoch.State
@@ -114,21 +106,12 @@ func (m *Roots) apply(s *State) Outcome {
 	if s.Pending == nil || m.Chain != s.Pending.Chain() || len(m.States) != s.Bits.All().Len() {
 		return refuse(api.Invalid, "those roots are not of the epoch that awaits its head")
 	}
-	heads := []*epoch.Head{s.addHead(m.States)}
-	for s.Padding() {
-		s.end(&End{Position: s.Open()})
-		heads = append(heads, s.addHead(m.States))
-	}
-	return Outcome{Heads: heads}
-}
-
-func (s *State) addHead(states []epoch.State) *epoch.Head {
-	head, frontier := s.NextHead(states)
+	head, frontier := s.NextHead(m.States)
 	s.Head, s.Frontier, s.Pending, s.roots = head, frontier, nil, shift(s.roots, head.Root, rememberedRoots)
 	if head.Size() >= s.Panel.Until {
 		s.Panel.Outgoing = nil
 	}
-	return head
+	return Outcome{Head: head}
 }
 
 // NextHead returns the head that the pending epoch would have with some states, and the log's frontier then.

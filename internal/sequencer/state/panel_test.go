@@ -43,7 +43,11 @@ func TestNoEarlierStateIsClearedOnceTheLogHasSignedPastIt(t *testing.T) {
 			case 1:
 				s.Apply(&state.Appoint{Seats: reached[:3], Vouched: seed%2 == 1 && step%2 == 0})
 			case 2:
-				s.Apply(&state.EndAndPad{End: state.End{Position: s.Open()}, Padding: kt.Size(random.IntN(2))})
+				if end := (state.End{Position: s.Open()}); s.Padding() {
+					s.Apply(&end)
+				} else {
+					s.Apply(&state.EndAndPad{End: end, Padding: kt.Size(random.IntN(2))})
+				}
 			default:
 				if s.Pending == nil {
 					continue

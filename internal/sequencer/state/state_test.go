@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"reflect"
@@ -156,7 +155,7 @@ func TestOnlyThePendingEpochGetsAHead(t *testing.T) {
 		}
 	}
 	l.do(&Halt{"a reason"})
-	if l.Apply(&Roots{chain, make([]epoch.State, 1)}).Heads != nil {
+	if l.Apply(&Roots{chain, make([]epoch.State, 1)}).Head != nil {
 		t.Error("a halted log made a head")
 	}
 }
@@ -230,27 +229,18 @@ func TestPaddingRepeatsOneEntryAndLeavesWaitingWritesTheirVerdicts(t *testing.T)
 	checked := l.Frontier.Size
 	l.expect(write(epoch.Value, 1, checked), protocol.Admitted)
 	first := l.do(&EndAndPad{End{Position: l.Open(), Timestamp: 7}, protocol.MaxPadding}).Epoch
-	if refusal := l.Apply(&Submit{protocol.Writes{write(epoch.Value, 2, checked)}}).Refusal; !errors.Is(refusal, ErrPadding) {
-		t.Fatalf("a write in the padding gave %v", refusal)
-	}
-	restart := func() {
+	for l.head(); l.Padding(); l.head() {
+		if refusal := l.Apply(&Submit{protocol.Writes{write(epoch.Value, 2, checked)}}).Refusal; !errors.Is(refusal, ErrPadding) {
+			t.Fatalf("a write in the padding gave %v", refusal)
+		}
+		padded := l.do(&End{Position: l.Open(), Timestamp: 8, Announced: half}).Epoch
 		var snapshot Snapshot
-		if err := wire.Parse(wire.Append(nil, &l.Snapshot), &snapshot); err != nil {
-			t.Fatal(err)
+		if err := wire.Parse(wire.Append(nil, &l.Snapshot), &snapshot); err != nil || padded.Timestamp != first.Timestamp || padded.Marks != first.Marks {
+			t.Fatalf("an epoch of the padding is %+v: %v", padded.Header, err)
 		}
 		l.State = Restore(&snapshot)
 	}
-	restart()
-	want, frontier := first.Header, l.Frontier
-	for _, head := range l.do(&Roots{first.Chain(), make([]epoch.State, l.Bits.All().Len())}).Heads {
-		frontier.Append(kt.LogEntry{Timestamp: first.Timestamp, PrefixRoot: head.Top().Root()})
-		if head.Header != want || head.Root != frontier.Root() {
-			t.Fatalf("a head of the run is %+v, want %+v", head.Header, want)
-		}
-		want.Position, want.Previous, want.Writes = want.Position+1, want.Chain(), sha256.Sum256(nil)
-	}
-	restart()
-	if l.Frontier.Size != checked+1+protocol.MaxPadding || frontier.Size != l.Frontier.Size {
+	if l.Frontier.Size != checked+1+protocol.MaxPadding {
 		t.Errorf("the padding ended at size %d", l.Frontier.Size)
 	}
 	l.expect(write(epoch.Value, 1, checked), protocol.Conflict)

@@ -3,7 +3,6 @@ package follow
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -222,34 +221,21 @@ const stalledPeriods = 5
 
 // borrowHead asks one peer in its cell for the head that this replica awaits. Sequencers that died while
 // sending it may have reached only the holders of other partitions, which are no source.
-// The same goes for the padding after that head, whose epochs are the same in every partition.
 func (p *puller) borrowHead(ctx context.Context) error {
 	place, after := p.Place(), p.store.Cursor()
 	peers := place.Own().Replicas
-	if len(peers) == 1 || p.env.Host.Uptime()-p.progressed < stalledPeriods*place.Log.Period {
+	if after.Epochs == after.Heads || len(peers) == 1 || p.env.Host.Uptime()-p.progressed < stalledPeriods*place.Log.Period {
 		return nil
 	}
 	p.peer = p.peer%(len(peers)-1) + 1
 	peer := peers[(slices.Index(peers, place.Self)+p.peer)%len(peers)]
 	request := protocol.PullRequest{After: after, Range: peer.Partitions.First.Range()}
 	if feed, err := protocol.Pull.Call(ctx, p.env.Net, peer.Name, &request, pullLimit); err == nil {
-		if err := p.absorb(widen(feed, p.pulled)); !isSourcesFault(err) {
+		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !isSourcesFault(err) {
 			return err
 		}
 	}
 	return nil
-}
-
-// widen returns what a feed of other partitions implies for a range: its heads, and the signed epochs before any that has a write.
-func widen(feed *epoch.Feed, to epoch.Range) *epoch.Feed {
-	wide, noWrites := &epoch.Feed{Heads: feed.Heads}, kt.Hash(sha256.Sum256(nil))
-	for _, e := range feed.Epochs {
-		if e.Writes != noWrites || len(feed.Heads) == 0 || e.Position > feed.Heads[len(feed.Heads)-1].Position {
-			break
-		}
-		wide.Epochs = append(wide.Epochs, epoch.Epoch{Header: e.Header, Range: to, Slices: make([]epoch.Slice, to.Len())})
-	}
-	return wide
 }
 
 func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {

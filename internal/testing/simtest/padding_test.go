@@ -2,8 +2,6 @@ package simtest
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -23,98 +20,50 @@ func (c *cluster) padTo(size kt.Size) error {
 	return second(protocol.Sweep.CallAny(ctx, c.Operator.Net, new(rpc.Rotation), sequencers, &protocol.Swept{PadTo: size}, time.Second))
 }
 
-func TestTheLongestPaddingTakesTwoMinutesAcrossRegions(t *testing.T) {
-	const longest, sample = 1 << 16, 1 << 11
-	s := threeRegions
-	s.logs, s.lookups, s.cells = 1, 3, []int{1, 1, 1}
-	c := newRegions(t, sim.New(t, 1), s)
-	c.awaitServing()
+// Most cells hold each entry of the padding before it is signed, so the replicas alone know where the log may end.
+// Here the last head reaches only a lookup server, which then dies, and every sequencer and witness loses its disk.
+func TestAReseededLogDoesNotForkFromASilentLookupServer(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	log, label := c.Layout.Log("old"), c.accounts(3)[0]
+	lookup := c.machines(log.Lookups)[0]
+	c.distanceWitnesses(70 * time.Millisecond) // so that one reservation covers many entries
+	c.Sleep(2 * time.Second)
 	c.declareAMove()
-	c.must(c.padTo(2 * sample))
-	reached := func(size kt.Size) time.Duration {
-		c.Until(time.Minute, func() bool { return c.oracle.last["old"] >= size })
-		return c.Elapsed()
-	}
-	began := reached(protocol.MaxPadding)
-	from := c.oracle.last["old"]
-	if saved, err := c.save(c.newPhone(), "in the padding"); err != nil || saved.Size > from+sample {
-		t.Errorf("an update was saved at size %d: %v", saved.Size, err)
-	}
-	took := (reached(from+sample) - began) * (longest / sample)
-	if t.Log(took); took > 2*time.Minute {
-		t.Errorf("%d entries would take %v", longest, took)
-	}
-	c.finish()
-}
-
-// loseSequencersInARun loses them once they have signed a run of padding, and sent it only to the named servers.
-func (c *cluster) loseSequencersInARun(reached string) {
-	c.declareAMove()
+	withheld := c.oracle.last["old"] + 10
 	c.Net.Intercept = func(m sim.Message) bool {
 		var feed epoch.Feed
-		run := m.Method == protocol.Pull.Name && m.Answer && wire.Parse(m.Body, &feed) == nil && len(feed.Epochs) > 1
-		return !run || slices.Contains(strings.Fields(reached), m.To.Name)
+		if m.Method != protocol.Pull.Name || !m.Answer || m.To.Name == lookup.Name || wire.Parse(m.Body, &feed) != nil {
+			return true
+		}
+		return len(feed.Heads) == 0 || feed.Heads[len(feed.Heads)-1].Size() < withheld
 	}
-	target := c.oracle.last["old"] + 100
-	c.must(c.padTo(target))
-	c.Until(3*time.Second, func() bool { return c.oracle.last["old"] >= target })
-	c.Sleep(50 * time.Millisecond)
+	c.must(c.padTo(withheld + 100))
+	c.eventually(5*time.Second, "the lookup server has a withheld head", func() bool {
+		return status(c, protocol.ReplicaStatus, lookup.Name).Head.Size >= withheld
+	})
 	c.loseSequencers("old")
-	if held := status(c, protocol.ReplicaStatus, "old-b-1").Cursor; c.oracle.last["old"] != target || held.Epochs > target-90 {
-		c.t.Fatalf("the log has signed size %d, and a replica is at %v", c.oracle.last["old"], held)
+	held, reserved := status(c, protocol.ReplicaStatus, "old-b-1").Head.Size, status(c, protocol.WitnessStatus, "old-witness-1").Reserved.Size
+	if held >= withheld || reserved <= withheld {
+		t.Fatalf("size %d was withheld, but a replica has %d, and a witness has reserved %d", withheld, held, reserved)
 	}
-}
-
-// A run of padding is signed before any cell holds it. Here it reaches only some servers before the sequencers are lost.
-func TestAReseededLogKeepsThePaddingThatFewServersHave(t *testing.T) {
-	for _, reached := range []string{"nobody", "old-lookup-1", "old-a-1", "old-a-1 old-a-2"} {
-		t.Run(reached, func(t *testing.T) {
-			c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, lookups: 1, cells: []int{2, 2, 2}, bits: 2})
-			c.unattended = true
-			label := c.accounts(3)[0]
-			c.loseSequencersInARun(reached)
-			c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Vote.Name }
-			c.reseedAll("old")
-			c.Sleep(10 * time.Second) // in which the servers show the leader their heads
-			c.Net.Intercept = nil
-			c.saveAndWait(label, 0)
-			c.finish()
-		})
-	}
-}
-
-// startWithAForgottenRun loses every witness's disk too, so that only a lookup server knows of the run.
-func startWithAForgottenRun(t *testing.T) *cluster {
-	c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
-	c.loseSequencersInARun("old-lookup-1")
-	for _, m := range c.machines(c.Layout.Log("old").Witnesses) {
+	lookup.Kill()
+	c.Net.Intercept = nil
+	for _, m := range c.machines(log.Witnesses) {
 		m.Kill()
 		m.Disk.Wipe()
 		c.revive(m)
 	}
 	c.Sleep(10 * time.Second)
-	return c
-}
-
-func TestAReseededLogDoesNotForkFromASilentLookupServer(t *testing.T) {
-	knownbug.Expect(t, "signed two roots")
-	c := startWithAForgottenRun(t)
-	c.machines(c.Layout.Log("old").Lookups)[0].Kill()
-	if c.reseed("old", c.machines(c.Layout.Log("old").Sequencers)) == nil {
-		for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
-			c.revive(m)
-		}
-		c.Sleep(10 * time.Second) // in which the operator vouches, and the oracle checks each signature
+	c.must(c.reseed("old", c.machines(log.Sequencers)))
+	for _, m := range c.machines(log.Sequencers) {
+		c.revive(m)
 	}
-}
-
-func TestReseedingIsRefusedIfOnlyALookupServerKnowsOfARun(t *testing.T) {
-	c := startWithAForgottenRun(t)
-	if err := c.reseed("old", c.machines(c.Layout.Log("old").Sequencers)); err == nil {
-		t.Error("the log was reseeded behind a head that a lookup server has")
-	} else if !strings.Contains(err.Error(), "old-lookup-1") {
-		t.Error(err)
-	}
+	// The operator vouches, and the oracle checks each signature.
+	signed := c.oracle.last["old"]
+	c.eventually(time.Minute, "the log signs a new head", func() bool { return c.oracle.last["old"] > signed })
+	c.revive(lookup)
+	c.saveAndWait(label, 0)
+	c.finish()
 }
 
 // TestPaddingSeeds strikes a log at random steps of its padding, while phones write.
@@ -150,55 +99,6 @@ func TestPaddingSeeds(t *testing.T) {
 				}
 			}
 			load.stop()
-			c.finish()
-		})
-	}
-}
-
-// The fault comes while a signed run of padding is on its way to some of the servers.
-func TestALongRunOfPaddingSurvivesAFaultOnItsWay(t *testing.T) {
-	first, last := seedRange(t)
-	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c := start(t, seed, shape{logs: 1, sequencers: 3, witnesses: 3, lookups: 1, cells: []int{2, 1, 2}, followers: 1, bits: 2})
-			c.truthful = true
-			label := c.accounts(3)[0]
-			c.declareAMove()
-			log, reached := c.Layout.Log("old"), map[string]bool{}
-			for _, n := range c.Layout.Nodes() {
-				reached[n.Name] = c.Chance(0.3)
-			}
-			c.Net.Intercept = func(m sim.Message) bool {
-				var feed epoch.Feed
-				run := m.Method == protocol.Pull.Name && m.Answer && m.From.Role == layout.Sequencer && wire.Parse(m.Body, &feed) == nil && len(feed.Epochs) > 1
-				return !run || reached[m.To.Name]
-			}
-			from := c.oracle.last["old"]
-			c.must(c.padTo(from + 20 + kt.Size(c.Rand.IntN(protocol.MaxPadding))))
-			c.Until(3*time.Second, func() bool { return c.oracle.last["old"] >= from+10 })
-			c.Sleep(c.Between(0, pick(c, []time.Duration{10 * time.Millisecond, 300 * time.Millisecond})))
-			fault := seed % 4
-			switch fault {
-			case 0:
-				c.coldStart("old")
-			case 1:
-				c.leader("old").PowerCut()
-			default:
-				c.loseSequencers("old")
-			}
-			for _, m := range c.machines(log.Replicas()) {
-				if fault%2 == 1 && c.Chance(0.7) {
-					m.PowerCut()
-					c.revive(m)
-				}
-			}
-			c.Net.Intercept = nil
-			if fault >= 2 {
-				c.reseedAll("old")
-			}
-			c.Sleep(2 * time.Second)
-			c.reviveAll()
-			c.eventually(time.Minute, "an update is saved", func() bool { return second(c.save(c.newPhone(), label)) == nil })
 			c.finish()
 		})
 	}

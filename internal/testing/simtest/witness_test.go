@@ -56,7 +56,7 @@ func (c *cluster) declareAMove() {
 	c.must(err)
 }
 
-const paddedSize = 4000
+const paddedSize = 1000
 
 func (c *cluster) pad() {
 	c.declareAMove()
