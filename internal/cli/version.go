@@ -11,7 +11,7 @@ import (
 )
 
 // release is raised by the commit that gives it a heading in the changelog.
-const release = "0.5.0"
+const release = "0.6.0"
 
 // build is what `keyferry version` reports.
 type build struct {
