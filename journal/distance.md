@@ -31,6 +31,9 @@ In [the run on 127 cores](the-story-on-127-cores.md) a leader with many retransm
 But a leader whose entries stall for 2 s in every 2.4 stayed for the whole minute, since each quick round wiped out the count of slow ones. A quick round now takes only one tick off that count.
 The followers must still prove that they would do better, and the change still only drops messages. We have no trace of that run, so this is a likely cause and not a proven one.
 
+A review found that the old count's failure depends on how the stalls fall against the epochs: the first test, with a stall every 2.4 s, passed without the change. With one every 4 s the old leader stayed for all 40 s in 8 seeds of 8, and now goes in 8 or 9 s.
+The change has a cost. If every link stalls for 2 s in 2.4, a follower can pass its trial between two stalls, and the lead goes round in vain: 9 to 14 terms in two minutes, where there were 2 to 4. `TestALeaderStaysWhileEveryLinkKeepsStalling` shows it.
+
 ## A replaced region that comes back
 
 We expected incarnations to have settled this, and they had for machines that were only cut off. But a region that lost power boots again, and its processes are then the later starts.
@@ -40,6 +43,7 @@ A process now announces its ID only once most sequencers list its node at the ad
 Comparing revisions would have done too, but would also hold up a node whose files are old in some other respect. The check only delays a start, so it cannot affect which majorities overlap. Any start already needed most sequencers.
 
 It cannot tell two machines apart that have one host name. A sequencer of 0.5.0 is taken to agree, and so is one in the instant between listening and opening its log.
+A process also remembers that its check has passed. So one that is cut off between the check and joining, and stays running, still supersedes its replacement: see `TestAMachineThatWasReplacedWhileJoiningHarmsNobody`.
 
 On real processes we followed the manual's three regions, with loopback addresses for its host names, and then its steps for replacing one. The old region booted again, and a second region was then killed. All 32 updates made meanwhile were saved.
 

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -79,16 +80,35 @@ func TestALeaderOnASlowLinkStandsDown(t *testing.T) {
 
 // Its link stalls for two seconds at a time, as in TCP's waits to retransmit, and is quick in between.
 func TestALeaderWhoseLinkKeepsStallingStandsDown(t *testing.T) {
-	seeds(t, 4, func(t *testing.T, seed uint64) {
-		c := newCluster(t, seed, groupSize(seed))
-		leader := c.leader()
-		c.slowEntries(2*time.Second, leader)
-		stall := c.Net.Delay
-		c.Net.Delay = func(m sim.Message) time.Duration { return max(stall(m)-c.Elapsed()%(2400*time.Millisecond), 0) }
-		began := c.Elapsed()
-		c.await("another leader", 15*time.Second, func() bool { return c.leader() != leader })
-		t.Log(c.Elapsed() - began)
-	})
+	for _, every := range []time.Duration{2400 * time.Millisecond, 4 * time.Second} {
+		t.Run(every.String(), func(t *testing.T) {
+			seeds(t, 4, func(t *testing.T, seed uint64) {
+				c := newCluster(t, seed, groupSize(seed))
+				leader := c.leader()
+				c.stallEntries(every, leader)
+				c.await("another leader", 15*time.Second, func() bool { return c.leader() != leader })
+			})
+		})
+	}
+}
+
+// stallEntries holds up some sequencers' entries for the first two seconds of every interval.
+func (c *cluster) stallEntries(every time.Duration, from ...*sim.Machine) {
+	c.slowEntries(2*time.Second, from...)
+	stall := c.Net.Delay
+	c.Net.Delay = func(m sim.Message) time.Duration { return max(stall(m)-c.Elapsed()%every, 0) }
+}
+
+// A follower passes its trial if that falls between two of its own stalls.
+func TestALeaderStaysWhileEveryLinkKeepsStalling(t *testing.T) {
+	knownbug.Expect(t, "terms have passed")
+	c := newCluster(t, 1, 3)
+	leader := c.leader()
+	term := c.status(leader).Term
+	c.stallEntries(2400*time.Millisecond, c.sequencers...)
+	if c.Sleep(time.Minute); c.status(leader).Term != term {
+		t.Errorf("%d terms have passed", c.status(leader).Term-term)
+	}
 }
 
 func TestASlowLeaderStaysWhileNoOtherWouldBeQuicker(t *testing.T) {

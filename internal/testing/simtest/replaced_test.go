@@ -1,0 +1,38 @@
+package simtest
+
+import (
+	"cmp"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+)
+
+// A voter has checked its address, and is cut off before it announces its ID. It is still running when it comes back.
+func TestAMachineThatWasReplacedWhileJoiningHarmsNobody(t *testing.T) {
+	knownbug.Expect(t, "the replacement has stopped")
+	c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 1})
+	label, lost := c.accounts(3)[0], c.Machine("old-a-1")
+	c.Net.Intercept = func(m sim.Message) bool { return m.From != lost || m.Method != "announce-incarnation" }
+	lost.Restart()
+	c.Sleep(2 * time.Second)
+
+	replacement, outdated := c.clone([]*sim.Machine{lost})[0], new(layout.Cluster)
+	encoded, err := json.Marshal(c.Layout)
+	c.must(cmp.Or(err, json.Unmarshal(encoded, outdated)))
+	lost.Layout, c.Layout.Node(lost.Name).Address = outdated, "elsewhere"
+	c.Net.Isolate(lost)
+	c.Net.Intercept = func(m sim.Message) bool { return m.Answer || m.To != lost } // nobody has its address
+	replacement.Disk.Wipe()
+	replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
+	replacement.Restart()
+	c.awaitServing()
+	c.saveAndWait(label, 5*time.Second)
+
+	c.Net.Heal()
+	c.Sleep(15 * time.Second)
+	c.finish()
+}
