@@ -51,8 +51,10 @@ func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, 
 		if err := checkPairing(data, link); err != nil {
 			return nil, err
 		}
-	} else if _, err := os.Stat(folder); err != nil { // a folder that the node made could be under a mount point
+	} else if second, err := os.Stat(folder); err != nil { // a folder that the node made could be under a mount point
 		return nil, fmt.Errorf("the overflow of %s must exist: mount its volume, and make the folder there: %w", self.Name, err)
+	} else if first, _ := os.Stat(data); os.SameFile(first, second) { // the lock would not tell, since this process holds it
+		return nil, fmt.Errorf("the overflow of %s is its data folder: name a folder on another volume", self.Name)
 	}
 	lock, err := Lock(folder)
 	if err != nil {

@@ -99,6 +99,13 @@ func TestAReplicaRunsOnlyWithItsOwnSecondFolder(t *testing.T) {
 	}
 	r.must(os.Remove(link))
 	links("")
+
+	alias := filepath.Join(t.TempDir(), "alias")
+	r.must(os.Symlink(data, alias))
+	for _, same := range []string{data, alias} {
+		r.giveOverflows(map[string]string{"old-a-1": same})
+		refused("old-a-1", "is its data folder")
+	}
 }
 
 func TestACopyThatSharesARunningReplicasSecondFolderIsNotRead(t *testing.T) {
