@@ -81,7 +81,9 @@ The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.Reh
 				outcome, err = r.Rehearse(cmd.Context(), f)
 				return err
 			})
-			if errors.Is(err, backup.ErrDamaged) {
+			if errors.Is(err, backup.ErrDamaged) && summary == nil { // no run writes to a place that it cannot open
+				return fmt.Errorf("%w\nWhile the cluster runs, back up to an empty place, and then delete this one", err)
+			} else if errors.Is(err, backup.ErrDamaged) {
 				return fmt.Errorf("%w\nWhile the cluster runs, replace it with `keyferry backup --full`", err)
 			} else if err != nil {
 				return err
