@@ -65,6 +65,7 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 
 // LookupVersion returns one version of a label in one log. It says nothing of what is current.
 // The answer is not monitored afterwards if the client has closed that log.
+// The request carries the lookup token, even for a label that the device owns, so the scope lookup-latest forbids it.
 func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, version kt.Version) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
