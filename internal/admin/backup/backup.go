@@ -32,6 +32,8 @@ type Backup struct {
 	// KeepErased is how long after a partition was copied whole it is not copied whole again for the sake of an erasure.
 	KeepErased time.Duration
 	Progress   Progress
+
+	votersWait time.Duration // how long to wait for enough voters, or zero for patience
 }
 
 // Summary describes a finished backup.
@@ -84,6 +86,7 @@ func (m *manifest) log(log *layout.Log) *logCopy {
 }
 
 // To brings the backup in a place up to date. Wherever it fails or is killed, the place holds the last backup or this one, whole.
+// If a head may be old, or an operator's file is lost, To saves all the rest and then fails.
 func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 	unlock, err := place.Lock(ctx)
 	if err != nil {
@@ -112,10 +115,15 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 	if err := r.commit(ctx, next); err != nil {
 		return nil, err
 	}
+	if len(r.flaws) > 0 {
+		return nil, fmt.Errorf("the backup was saved, but %w", errors.Join(r.flaws...))
+	}
 	summary := next.summary()
 	summary.Written = r.bytes.Load() - r.root.Manifest.Length
 	return summary, nil
 }
+
+var errMayBeOld = api.Errorf(api.Unfinished, "too few voters answered, so it may lack updates and keep erased values")
 
 var errOtherDirectory = errors.New("that place holds the backup of another directory")
 
@@ -140,7 +148,7 @@ func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
 			return fmt.Errorf("the last backup has accounts in a log %q that the operator's folder lacks. If you replaced that log, back up to an empty place, and then delete this one", l.name)
 		}
 	}
-	sources, err := chooseHeads(ctx, store.Donors{Host: host.OS{}, Net: b.Net}, cluster)
+	sources, err := chooseHeads(ctx, store.Donors{Host: host.OS{}, Net: b.Net}, cluster, cmp.Or(b.votersWait, patience))
 	for _, s := range sources {
 		c := &copier{Backup: b, source: s, run: r, began: next.began, last: r.last.log(s.log), sources: sources}
 		copied, err := c.copyLog(ctx)
@@ -148,6 +156,10 @@ func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
 			return fmt.Errorf("log %q: %w", s.log.Name, err)
 		}
 		next.logs = append(next.logs, copied)
+		if s.mayBeOld {
+			signed := time.UnixMilli(int64(s.head.Timestamp)).UTC().Format(time.RFC3339)
+			r.flaws = append(r.flaws, fmt.Errorf("it has log %q as of %s: %w", s.log.Name, signed, errMayBeOld))
+		}
 	}
 	return err
 }

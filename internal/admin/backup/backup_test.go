@@ -296,6 +296,7 @@ func TestFaults(t *testing.T) {
 	for name, test := range map[string]func(*rig, Folder){
 		"killed at each step": killAtEachStep, "two at once": func(r *rig, f Folder) { runTwoAtOnce(r, f) }, "damage": damageEachObject,
 		"a replica fails": failAReplica, "an erasure meanwhile": eraseMeanwhile, "another history": offerAnotherHistory,
+		"the voter is silent": silenceTheVoter, "a file is lost": loseAnOperatorsFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, place := *shared, Folder(t.TempDir())
@@ -424,4 +425,67 @@ func offerAnotherHistory(r *rig, place Folder) {
 			r.Errorf("with Full %v, the backup was replaced, or got %v", job.Full, err)
 		}
 	}
+}
+
+// deafNet fails every call to a node for as long as deaf is set.
+type deafNet struct {
+	rpc.Network
+	node string
+	deaf *atomic.Bool
+}
+
+func (n deafNet) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if node == n.node && n.deaf.Load() {
+		return nil, errKilled
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+// The voter is silent until the head has been chosen, so that head is the follower's.
+func silenceTheVoter(r *rig, place Folder) {
+	job, before := r.job(), r.open(place).root.Manifest.Name
+	net := deafNet{job.Net, r.cluster.Layout().Logs[0].VotingCells()[0].Holder(0).Name, new(atomic.Bool)}
+	job.Full, job.votersWait, job.Net = true, retryPause, tappedNet{net, func(string) error { net.deaf.Store(false); return nil }}
+	r.must(r.insist(func() error {
+		net.deaf.Store(true)
+		_, err := job.To(r.Context(), place)
+		if err == nil {
+			r.Fatal("a backup that heard no voter has succeeded")
+		} else if errors.Is(err, errMayBeOld) && api.Is(err, api.Unfinished) {
+			return nil
+		}
+		return err
+	}))
+	if r.open(place).root.Manifest.Name == before || !maps.Equal(r.accounts(place), r.want) {
+		r.Error("the follower's copy was not saved")
+	}
+}
+
+func loseAnOperatorsFile(r *rig, place Folder) {
+	const name = "receipts/only-copy"
+	ctx, path, full := r.Context(), filepath.Join(r.cluster.Dir, name), r.job()
+	full.Full = true
+	leaveOnlyARottedCopy := func() (object string) {
+		r.must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("sound"), 0o600)))
+		r.backUp(full, place)
+		r.must(os.Remove(path))
+		r.backUp(full, place)
+		files := r.open(place).manifest.files
+		object = files[slices.IndexFunc(files, func(f file) bool { return f.path == name })].object.Name
+		r.must(place.Put(ctx, object, []byte("round")))
+		return object
+	}
+	savesAndSays := func(job *Backup, want string) {
+		r.add(1)
+		if _, err := job.To(ctx, place); err == nil || !strings.Contains(err.Error(), want) || !maps.Equal(r.accounts(place), r.want) {
+			r.Fatalf("the backup lacks an account, or got %v for %q", err, want)
+		}
+	}
+	leaveOnlyARottedCopy()
+	savesAndSays(full, name+" is damaged")
+	object := leaveOnlyARottedCopy() // which first mends the backup from the folder
+	savesAndSays(full, "delete "+object)
+	r.must(place.Remove(ctx, object))
+	savesAndSays(r.job(), name+" is gone")
+	r.backUp(full, place)
 }

@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/dump"
 	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/kt"
@@ -67,6 +70,27 @@ func TestATombstoneNeedsItsCopyInTheBackup(t *testing.T) {
 		label := record.Whole{Summary: record.Summary{Tombstoned: true}, Versions: []record.Version{{Value: value}}}
 		if err := (&copier{sources: []*source{next}}).checkTombstones(&dump.Chunk{Labels: []record.Part{{Whole: label}}}); api.Is(err, api.Behind) != refused {
 			t.Errorf("copied by size %d: %v", copiedBy, err)
+		}
+	}
+}
+
+func TestAHeadIsCurrentOnlyIfHalfOfAPartitionsVotersAnswer(t *testing.T) {
+	log := &layout.Log{PartitionBits: 2}
+	for c, replicas := range []int{4, 2, 1} {
+		cell := new(layout.Cell)
+		for i := range replicas {
+			name := fmt.Sprint("abc"[c:c+1], i)
+			cell.Replicas = append(cell.Replicas, &layout.Node{Identity: layout.Identity{Name: name}, Partitions: log.PartitionBits.All().Cut(i, replicas)})
+		}
+		log.Cells = append(log.Cells, cell)
+	}
+	for names, want := range map[string]bool{"": false, "c0 follower": false, "a0 a1 a2 a3": false, "a0 b1": false, "a3 b1": true, "b0 c0": true} {
+		var heard []store.Holder
+		for name := range strings.FieldsSeq(names) {
+			heard = append(heard, store.Holder{Name: name})
+		}
+		if meetEveryMajority(log, heard) != want {
+			t.Errorf("%q: want %v", names, want)
 		}
 	}
 }

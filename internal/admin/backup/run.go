@@ -18,6 +18,8 @@ type run struct {
 	encoded []byte           // the root, as the place has it
 	last    manifest         // of the backup that the root names, or zero
 	present map[string]int64 // the length of each object, when the run began
+	// flaws are what the run reports once it has committed, since a backup with them is still better than the last.
+	flaws []error
 
 	objects atomic.Uint64 // that it has written
 	bytes   atomic.Int64

@@ -29,46 +29,44 @@ type source struct {
 	log     *layout.Log
 	head    *epoch.Head
 	holders []store.Holder
-	skipped atomic.Int64 // how many holders to pass over, since they have failed
+	// mayBeOld says that the log may have signed later heads, of which no replica that answered has heard.
+	mayBeOld bool
+	skipped  atomic.Int64 // how many holders to pass over, since they have failed
 }
 
 // chooseHeads returns a source for each log that has cells. A move saves a label's copy before its tombstone, so the older
 // log's head is chosen first. A seal ends the older log before the next records it, so a seal meanwhile has all chosen again.
-func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Cluster) (sources []*source, _ error) {
+func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Cluster, wait time.Duration) (sources []*source, _ error) {
 	for _, log := range cluster.Logs {
 		if len(log.Cells) == 0 {
 			continue
 		}
-		s, err := chooseHead(ctx, donors, log)
+		s, err := chooseHead(ctx, donors, log, wait)
 		if err != nil {
 			return nil, err
 		}
 		sources = append(sources, s)
 	}
 	for _, s := range sources[:max(len(sources), 1)-1] {
-		if again, err := chooseHead(ctx, donors, s.log); err != nil {
+		if again, err := chooseHead(ctx, donors, s.log, wait); err != nil {
 			return nil, err
 		} else if again.head.Final && !s.head.Final {
-			return chooseHeads(ctx, donors, cluster)
+			return chooseHeads(ctx, donors, cluster, wait)
 		}
 	}
 	return sources, nil
 }
 
-// chooseHead takes the latest signed head that any of a log's replicas has. It waits a while for most voters, since a few may be far behind.
-func chooseHead(ctx context.Context, donors store.Donors, log *layout.Log) (*source, error) {
-	voters := layout.Names(layout.ReplicasOf(log.VotingCells()))
-	s, err := retry.Do(ctx, donors.Host, retry.Policy{Pause: retryPause, Patience: patience}, func(int) (*source, error) {
-		s, heard := &source{donors: donors, log: log, holders: donors.Holders(ctx, donorsOf(log))}, 0
+// chooseHead takes the latest signed head that any of a log's replicas has. It waits a while for enough voters, since a few may be far behind.
+func chooseHead(ctx context.Context, donors store.Donors, log *layout.Log, wait time.Duration) (*source, error) {
+	s, err := retry.Do(ctx, donors.Host, retry.Policy{Pause: retryPause, Patience: wait}, func(int) (*source, error) {
+		s := &source{donors: donors, log: log, holders: donors.Holders(ctx, donorsOf(log))}
 		for _, h := range s.holders {
 			if (s.head == nil || h.Head.Size() > s.head.Size()) && len(h.Head.States) == log.PartitionBits.All().Len() && log.Config().VerifyHead(h.Head.Signed()) == nil {
 				s.head = h.Head
 			}
-			if slices.Contains(voters, h.Name) {
-				heard++
-			}
 		}
-		if s.head == nil || 2*heard <= len(voters) {
+		if s.head == nil || !meetEveryMajority(log, s.holders) {
 			return s, api.Errorf(api.Unavailable, "the replicas of log %q do not answer with a signed head", log.Name)
 		}
 		return s, nil
@@ -76,7 +74,25 @@ func chooseHead(ctx context.Context, donors store.Donors, log *layout.Log) (*sou
 	if s.head == nil {
 		return nil, err
 	}
+	s.mayBeOld = err != nil && !s.head.Final
 	return s, ctx.Err()
+}
+
+// meetEveryMajority reports whether some replicas include half the voters of a partition. No head is then signed without one of them.
+func meetEveryMajority(log *layout.Log, heard []store.Holder) bool {
+	cells := log.VotingCells()
+	for p := range log.PartitionBits.All().End {
+		voters := 0
+		for _, cell := range cells {
+			if slices.ContainsFunc(heard, func(h store.Holder) bool { return h.Name == cell.Holder(p).Name }) {
+				voters++
+			}
+		}
+		if 2*voters >= len(cells) {
+			return true
+		}
+	}
+	return false
 }
 
 // donorsOf lists a log's replicas a cell at a time, followers first. So a backup reads from one cell, which no majority of voters needs.
