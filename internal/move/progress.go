@@ -20,6 +20,8 @@ type Progress struct {
 	Resting bool `json:"resting"`
 	Done    bool `json:"done"` // every label has its tombstone
 	Sealed  bool `json:"sealed"`
+	// PlanUnknown says that no sequencer has told whether an unfinished move is paused, where it stops, or its limit.
+	PlanUnknown bool `json:"plan_unknown,omitempty"`
 
 	// Obstacle is why the move cannot go on. It does so by itself once that is mended. Only package
 	// status looks for one.

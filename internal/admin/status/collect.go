@@ -290,7 +290,8 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 	l := &Log{Name: of.Name}
 	plan := l.noteSequencers(of, nodes)
 	if freshest := l.noteReplicas(of, nodes); freshest != nil {
-		if plan == nil { // a sealed log needs no sequencers, and the replicas alone can tell that a move is done
+		unplanned := plan == nil
+		if unplanned { // a sealed log needs no sequencers, and the replicas alone can tell how far a move has come
 			plan = &protocol.Move{Plan: protocol.Plan{Successor: freshest.Marks.Successor, Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
 		}
 		l.Census = freshest.Census
@@ -299,7 +300,10 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 			l.Room = &deploy.LogRoom{Versions: move.Vacancies(of, l.Census)}
 			l.Room.Days, l.watchedSince = daysLeft(of, nodes)
 		}
-		if p := move.Describe(plan, freshest); moves && (l.Sealed || plan.Size > 0 || p.Done) {
+		if p := move.Describe(plan, freshest); moves && (l.Sealed || plan.Size > 0 || p.Done || p.Declared) {
+			if p.PlanUnknown = unplanned && !p.Done && !p.Sealed; p.PlanUnknown {
+				p.Left = 0
+			}
 			l.Move = &p
 		}
 	}

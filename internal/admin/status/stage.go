@@ -19,6 +19,8 @@ func stageOf(p *move.Progress) (short, long string) {
 		return "seal held up", fmt.Sprintf(", but the log cannot be sealed (%s)", p.Obstacle)
 	case p.Done:
 		return same("ready to seal")
+	case p.PlanUnknown:
+		return "no sequencer", ", and no sequencer says whether the move is paused"
 	case p.Paused && p.Obstacle != "":
 		return "held up", fmt.Sprintf(", paused, and held up (%s)", p.Obstacle)
 	case p.Paused:

@@ -150,3 +150,17 @@ func TestTheReportAndThePageNameTheSameTroubles(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnfinishedMoveIsShownWithoutItsSequencers(t *testing.T) {
+	s := soundScene()
+	s.each("s", func(n *Node) { n.Usage = nil })
+	s.each("abc", func(n *Node) { n.Replica.Census.Labels, n.Replica.Census.Live = 10, 10 })
+	if l := summarise(s.of, s.byName(), true); l.Move != nil {
+		t.Errorf("a move that no replica knows of is shown as %+v", l.Move)
+	}
+	s.each("abc", func(n *Node) { n.Replica.Marks.Successor, n.Replica.Census.Live, n.Replica.MoveRate = kt.Hash{1}, 6, 2 })
+	const want = "4 of 10 labels moved, and no sequencer says whether the move is paused"
+	if p := summarise(s.of, s.byName(), true).Move; p == nil || DescribeMove(*p) != want || p.Left != 0 {
+		t.Errorf("the move is shown as %+v", p)
+	}
+}
