@@ -218,15 +218,19 @@ func TestALabelThatTheTokenNoLongerListsStopsNoMonitoring(t *testing.T) {
 
 // forbidding refuses the lookup token any search for some labels.
 func forbidding(labels ...string) network {
-	forbidden := api.Errorf(api.Forbidden, "that label is not listed")
-	names := func(r api.Request) bool {
+	return forbiddingIf(func(r api.Request) bool {
 		return r.Op == api.OpSearch && slices.ContainsFunc(labels, func(label string) bool { return strings.Contains(string(r.Body), label) })
-	}
+	})
+}
+
+// forbiddingIf refuses the lookup token some requests, alone or in a batch.
+func forbiddingIf(refused func(api.Request) bool) network {
+	forbidden := api.Errorf(api.Forbidden, "that label is not listed")
 	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 		reply, err := deliver()
 		if request.Token != "reader" || err != nil {
 			return reply, err
-		} else if names(*request) {
+		} else if refused(*request) {
 			return nil, forbidden
 		} else if request.Op != api.OpBatch {
 			return reply, nil
@@ -234,7 +238,7 @@ func forbidding(labels ...string) network {
 		items, _ := api.ParseBatch(request.Body)
 		results, _ := api.ParseBatchResults(reply.Body)
 		for i, item := range items {
-			if names(item) {
+			if refused(item) {
 				results[i] = api.BatchResult{Err: forbidden}
 			}
 		}

@@ -10,4 +10,4 @@ An owner's token still passes there unlimited, so the manual says to upgrade fir
 
 An owner must read its label's past to monitor it, so the number's new holder sees the earlier values unless they are erased.
 A contact's phone asks for a fixed version by itself in one case: after a recovery, to compare the copy with what it knew. A refusal leaves its doubt standing, so the limit can add a warning and cannot hide one.
-That is by reading, and has no test.
+That it hides none is by reading. The false warning is [a known issue](bugs/seven-leads-found-by-reading.md), with a test.

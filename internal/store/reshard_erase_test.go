@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -100,31 +101,45 @@ func TestASealedStoreConfirmsNoErasureWhileOnlyItsJournalHasAPartition(t *testin
 	}
 }
 
-// The copy cannot be attached, since the epoch that awaits its head came without the partition. That epoch erases a value in it.
+// leaveUnattached has a store copy a partition that it cannot attach, since the epoch that awaits its head came without the
+// partition. That epoch erases a value in it. The store may then restart, and last loses the partition to a peer that cannot vouch.
+func leaveUnattached(t *testing.T, restarts bool) (keepsValue, hasStrays bool, waits error) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	erased := m.newLabelIn(upper.Range.First.Range())
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, lower, m.size()))
+	from := m.currentPeer(t, w, upper)
+	s, err := Open(w.Operator.Host, disk, lower)
+	must(t, err)
+	m.commit(m.write(erased, epoch.Erase, 1))
+	must(t, errors.Join(m.next(s), s.Sync()))
+	if err := resharded(t, s, whole.Range, from); !errors.Is(err, errNotInJournal) || !m.holdsErased(disk) {
+		t.Fatalf("the copy was not left unattached: %v", err)
+	}
+	if restarts { // files that a store finds may be the last of their partition, as after a repair
+		must(t, s.Close())
+		s, err = OpenToReshard(w.Operator.Host, disk, lower)
+		must(t, err)
+		_ = resharded(t, s, whole.Range, from)
+	}
+	waits = resharded(t, s, lower.Range, from) // the peer lacks the last epoch, so it cannot vouch
+	keepsValue, hasStrays = m.holdsErased(disk), s.HasStrays()
+	must(t, s.Close())
+	return keepsValue, hasStrays, waits
+}
+
 func TestACopyThatIsNoLongerWantedGoesWithoutAHandOver(t *testing.T) {
 	for _, inherited := range []bool{false, true} {
-		m, whole := repairModel()
-		lower, upper := halves(whole)
-		erased := m.newLabelIn(upper.Range.First.Range())
-		w, disk := sim.New(t, 1), diskOf(m.filesAt(t, lower, m.size()))
-		from := m.currentPeer(t, w, upper)
-		s, err := Open(w.Operator.Host, disk, lower)
-		must(t, err)
-		m.commit(m.write(erased, epoch.Erase, 1))
-		must(t, errors.Join(m.next(s), s.Sync()))
-		if err := resharded(t, s, whole.Range, from); !errors.Is(err, errNotInJournal) || !m.holdsErased(disk) {
-			t.Fatalf("the copy was not left unattached: %v", err)
-		}
-		if inherited { // files that a store finds may be the last of their partition, as after a repair
-			must(t, s.Close())
-			s, err = OpenToReshard(w.Operator.Host, disk, lower)
-			must(t, err)
-			_ = resharded(t, s, whole.Range, from)
-		}
-		err = resharded(t, s, lower.Range, from) // the peer lacks the last epoch, so it cannot vouch
-		if kept := m.holdsErased(disk); kept != inherited || (err != nil) != inherited || s.HasStrays() != inherited {
+		if kept, strays, err := leaveUnattached(t, inherited); kept != inherited || (err != nil) != inherited || strays != inherited {
 			t.Errorf("with files from before its start (%v), the store kept the value: %v, %v", inherited, kept, err)
 		}
-		must(t, s.Close())
+	}
+}
+
+func TestAnUnattachedCopyKeepsNoErasedValueAfterARestart(t *testing.T) {
+	const symptom = "the erased value is still on the disk"
+	knownbug.Expect(t, symptom)
+	if kept, _, _ := leaveUnattached(t, true); kept {
+		t.Error(symptom)
 	}
 }

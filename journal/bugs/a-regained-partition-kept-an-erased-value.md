@@ -52,7 +52,7 @@ and takes the other writes out of the earlier epochs once their segment has clos
 
 ## What remains
 
-Both need a crash as well.
+Both need a crash as well. Each has a test that is expected to fail, and [a reason why it is open](seven-leads-found-by-reading.md).
 
 - A replica that restarts between installing a copy and attaching it, and is then no longer given the partition, keeps the files until the new holder vouches. It confirms no further erasure meanwhile.
 - A lookup server that drops a partition, misses an erasure, regains the partition and crashes, all within about six seconds, keeps the value until its journal is trimmed.

@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // reshares has a store take up whichever share given returns.
@@ -65,15 +66,17 @@ func TestReshareSeeds(t *testing.T) {
 }
 
 // liveOpen is live, but leaves a store that has failed as it is.
-func (s *server) liveOpen(seconds int) {
-	for range seconds {
+func (s *server) liveOpen(seconds int) { s.liveOpenAt(seconds, time.Second) }
+
+func (s *server) liveOpenAt(heads int, period time.Duration) {
+	for range heads {
 		s.grow(1, 12)
 		for _, next := range s.feed[s.store.Head().Size():] {
 			if s.follow(s.store, next.epoch, next.head) != nil {
 				return
 			}
 		}
-		s.world.Sleep(time.Second)
+		s.world.Sleep(period)
 	}
 }
 
@@ -152,36 +155,53 @@ func TestALabelNeverPassesForAbsentWhileItsPartitionComesAndGoes(t *testing.T) {
 	m.compare(s, m.frontier.Size, 40)
 }
 
-// The erasure is in an epoch that the store gets without the partition's writes.
 func TestADroppedPartitionLeavesNoErasedValueInTheJournal(t *testing.T) {
 	for _, then := range []string{"nothing", "a restart", "its return"} {
-		t.Run(then, func(t *testing.T) {
-			s := newServer(t, 1, 2)
-			all, label := s.config.Share.Partitions, 0
-			given := all
-			s.reshares(&s.config, func() []epoch.Partition { return given }, new(error))
-			s.catchUp()
-			for s.bits.OfLabel(hashOf(label)) != all[0] || slices.Contains(s.config.Share.Labels, hashOf(label)) {
-				label++
-			}
-			secret := s.write(label, epoch.Value, 1)
-			s.commit(secret)
-			for given = all[1:]; s.store.Err() == nil && s.store.FeedShare().HasAll(all[0]); {
-				s.liveOpen(1)
-			}
-			s.commit(s.write(label, epoch.Erase, 1))
-			switch s.liveOpen(1); then {
-			case "a restart":
-				s.restartAfterPowerCut()
-			case "its return":
-				given = all
-			}
-			s.liveOpen(10)
-			if names := s.onDisk(secret.Values[0].Opening[:]); len(names) > 0 {
-				t.Errorf("%v still have an erased value's opening", names)
-			}
-			s.restartAfterPowerCut()
-			s.compare(s.store, s.frontier.Size, 40)
-		})
+		t.Run(then, func(t *testing.T) { eraseInADroppedPartition(t, 0, then) })
 	}
+}
+
+func TestAPartitionRegainedJustBeforeACrashLeavesNoErasedValue(t *testing.T) {
+	knownbug.Expect(t, "still have an erased value's opening")
+	const growth = 100 // seconds, after which the partitions are saved, and the journal trimmed, only seldom
+	for wait := range int(segmentLife / time.Second) {
+		t.Run(fmt.Sprint(wait), func(t *testing.T) { eraseInADroppedPartition(t, growth+wait, "its return and a restart") })
+	}
+}
+
+// eraseInADroppedPartition puts the erasure in an epoch that the store gets without the partition's writes.
+// It first waits some seconds, which decides when the journal's segment closes.
+func eraseInADroppedPartition(t *testing.T, wait int, then string) {
+	s := newServer(t, 1, 2)
+	all, label := s.config.Share.Partitions, 0
+	given := all
+	s.reshares(&s.config, func() []epoch.Partition { return given }, new(error))
+	s.catchUp()
+	for s.bits.OfLabel(hashOf(label)) != all[0] || slices.Contains(s.config.Share.Labels, hashOf(label)) {
+		label++
+	}
+	s.liveOpen(wait)
+	secret := s.write(label, epoch.Value, 1)
+	s.commit(secret)
+	for given = all[1:]; s.store.Err() == nil && s.store.FeedShare().HasAll(all[0]); {
+		s.liveOpen(1)
+	}
+	s.commit(s.write(label, epoch.Erase, 1))
+	switch s.liveOpen(1); then {
+	case "a restart":
+		s.restartAfterPowerCut()
+	case "its return":
+		given = all
+	case "its return and a restart":
+		for given = all; s.store.Err() == nil && !s.store.Share().HasAll(all[0]); {
+			s.liveOpenAt(1, 250*time.Millisecond) // a gain takes about five heads, and must outrun the journal's upkeep
+		}
+		s.restartAfterPowerCut()
+	}
+	s.liveOpen(10)
+	if names := s.onDisk(secret.Values[0].Opening[:]); len(names) > 0 {
+		t.Errorf("%v still have an erased value's opening", names)
+	}
+	s.restartAfterPowerCut()
+	s.compare(s.store, s.frontier.Size, 40)
 }

@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/kt"
+)
+
+func TestATokenForLatestValuesFlagsNoKeyThatReplacedAKeptOne(t *testing.T) {
+	knownbug.Expect(t, "Reverted is true and the caveat is true, want false")
+	replaceAKeptKey(t, true)
+}
+
+func TestAnOrdinaryTokenFlagsNoKeyThatReplacedAKeptOne(t *testing.T) { replaceAKeptKey(t, false) }
+
+// replaceAKeptKey has a recovery lose only another label's update. Alice replaces her key before her contact looks again.
+func replaceAKeptKey(t *testing.T, latestOnly bool) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		d.set("alice", "kept")
+		p.expect("alice", "kept", 0)
+		kept := d.fork()
+		d.set("bob", "lost")
+		p.expect("carol", "", 0)
+		p.recoverTo(kept)
+		kept.set("alice", "its replacement")
+		p.network = forbiddingIf(func(r api.Request) bool {
+			search, _ := kt.ParseSearchRequest(r.Body)
+			return latestOnly && r.Op == api.OpSearch && search.Version.Set && string(search.Label) == "alice"
+		})
+		p.expectReverted("its replacement", 0, false)
+	})
+}
