@@ -22,11 +22,13 @@ func TestFloodOfBatchesIsAnsweredInPartAndInTime(t *testing.T) {
 		searches = append(searches, api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode()})
 	}
 	c.Net.MinDelay, c.Net.MaxDelay = 10*time.Millisecond, 10*time.Millisecond
-	// Computing takes no time in the simulation, so one replica's processors are taken by hand.
+	// Computing takes no time in the simulation, so one replica's processors are taken by hand, and so is the syncs' own turn.
 	busy := c.machines(c.Layout.Logs[0].Replicas())[1].Env()
-	busy.Host.Go(func() {
-		_ = busy.Scheduler.Each(ctx, admission.Write, 8, func(int, *admission.Turn) error { return host.Sleep(ctx, busy.Host, time.Second) })
-	})
+	for _, class := range []admission.Class{admission.Write, admission.Sync} {
+		busy.Host.Go(func() {
+			_ = busy.Scheduler.Each(ctx, class, 8, func(int, *admission.Turn) error { return host.Sleep(ctx, busy.Host, time.Second) })
+		})
+	}
 	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(searches)}}
 	var results []api.BatchResult
 	c.must(host.Each(c.Operator.Host, 40, 40, func(int) error {
