@@ -44,6 +44,9 @@ func (r *Roster) checkAddress(ctx context.Context) error {
 	defer finish()
 	var agreeing atomic.Int64
 	names := layout.Names(r.env.Log().Sequencers)
+	if len(names) == 0 { // as in a sealed log, whose new replica has yet to reach the seal
+		return errors.New("the log has no sequencers")
+	}
 	objections := make([]error, len(names))
 	_ = host.Each(r.env.Host, len(names), len(names), func(i int) error { // objections has the errors
 		if objections[i] = r.compareAddress(ctx, names[i], *own); objections[i] == nil && 2*int(agreeing.Add(1)) > len(names) {
