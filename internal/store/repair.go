@@ -60,6 +60,7 @@ type repair struct {
 	tried  [][]string       // the sources that each partition has been copied from
 	pinned []string
 	gained []epoch.Partition // of which the folder had nothing when the attempt began
+	cuts   []epoch.Partition // at which a stretch must start, besides the edges of the sources' ranges
 }
 
 // Repair makes one attempt at a store with the Salvage's configuration. In a re-cut it may make one of
@@ -150,6 +151,9 @@ func (r *repair) gather(ctx context.Context) error {
 		}
 		if len(missing) == 0 {
 			return nil
+		}
+		if r.needDonors(missing) != nil && r.cutAround(missing) {
+			continue
 		}
 		if err := r.fetchAll(ctx, missing); err != nil {
 			return err

@@ -22,20 +22,35 @@ import (
 // partition that then differs from a head has missed something. Nothing is written but what has
 // just agreed with a head.
 
-// stretches cuts the range so that each source holds all of a piece or none.
+// stretches cuts the range so that each source holds all of a piece or none, and at the repair's own cuts.
 func (r *repair) stretches() (pieces []epoch.Range) {
+	edges := slices.Clone(r.cuts)
+	for _, s := range r.sources {
+		edges = append(edges, s.held.First, s.held.End)
+	}
 	for rest := r.config.Range; rest.Len() > 0; {
 		piece := rest
-		for _, s := range r.sources {
-			for _, edge := range []epoch.Partition{s.held.First, s.held.End} {
-				if edge > piece.First {
-					piece.End = min(piece.End, edge)
-				}
+		for _, edge := range edges {
+			if edge > piece.First {
+				piece.End = min(piece.End, edge)
 			}
 		}
 		pieces, rest.First = append(pieces, piece), piece.End
 	}
 	return pieces
+}
+
+// cutAround parts the partitions that did not reach the head from those that did, and reports whether that made more stretches.
+// A journal gives an epoch only if that has the whole stretch, so a partition gained in service hides its neighbours' earlier epochs.
+// Each stretch costs one more reading of a journal.
+func (r *repair) cutAround(missing []epoch.Partition) bool {
+	before := len(r.stretches())
+	for p := r.config.Range.First + 1; p < r.config.Range.End; p++ {
+		if slices.Contains(missing, p-1) != slices.Contains(missing, p) {
+			r.cuts = append(r.cuts, p)
+		}
+	}
+	return len(r.stretches()) > before
 }
 
 // advanceAll brings the partitions to the head, and returns those for which that failed.
