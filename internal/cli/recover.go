@@ -377,7 +377,7 @@ func (r *recovering) signed(unsigned *chain.Notice, keys chain.RecoveryKeys) (*c
 	}
 	if err := keys.Verify(notice); err != nil && len(keys.Keys) > 0 {
 		return nil, api.Errorf(api.Unfinished, "log %q is filled, but %v.\n%s\nHave each holder run: keyferry notice sign --key FILE %s\nThen run this command again",
-			r.to, err, summariseNotice(unsigned), path)
+			r.to, err, summariseNotice(notice), path)
 	}
 	return notice, nil
 }

@@ -576,7 +576,9 @@ func TestANoticeNeedsTheOfflineKeysOrTheApp(t *testing.T) {
 	d.must(os.Rename(progress[0], d.path("progress")))
 	d.says(1, "partly filled from other heads", "recover", "--head=old=2")
 	d.must(os.Rename(d.path("progress"), progress[0]))
-	d.says(3, "1 of the 2 signatures", "recover")
+	if out := d.run(3, "recover"); !strings.Contains(out, "1 of the 2 signatures") || !strings.Contains(out, "Signatures: 1.") {
+		t.Fatalf("recover does not count the one signature:\n%s", out)
+	}
 	d.must(os.WriteFile(d.path("archive/"+archive.NoticeName), d.read(notice), 0o600))
 	alice.staysPut()
 
