@@ -65,29 +65,6 @@ const Stretch = 2 << 20
 // of one slow core applies no epoch and answers no lookup until the step has ended.
 const ScrubStep = 64 << 10
 
-// Scrub reads a file that ends in Writer.Sum, and verifies that.
-func Scrub(file host.File, name string, size int64, pace Pace) error {
-	buf, sum := make([]byte, ScrubStep), uint32(0)
-	end := max(size-Overhead, 0)
-	for at := int64(0); at < end; at += ScrubStep {
-		part := buf[:min(end-at, ScrubStep)]
-		if err := Read(file, name, part, at); err != nil {
-			return err
-		}
-		sum = crc32.Update(sum, durable.Castagnoli, part)
-		if err := pace(len(part)); err != nil {
-			return err
-		}
-	}
-	if err := Read(file, name, buf[:Overhead], end); err != nil {
-		return err
-	}
-	if sum != binary.LittleEndian.Uint32(buf) {
-		return Damaged("%s has a wrong checksum", name)
-	}
-	return nil
-}
-
 // Unfinished ends the name of a file that is being written. After a crash it is litter.
 const Unfinished = ".tmp"
 

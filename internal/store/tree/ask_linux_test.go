@@ -29,7 +29,7 @@ func TestATreeReadsAroundFaultsOnlyIfItFitsTheCache(t *testing.T) {
 		if err := Build(disk, config, 0, Content{}); err != nil {
 			t.Fatal(err)
 		}
-		tree, err := Open(host.OS{}, On(disk), config)
+		tree, err := Open(host.OS{}, allOn(disk), config)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -51,7 +51,7 @@ func BenchmarkFronts(b *testing.B) {
 	}
 	written := 0
 	config.Pace = func(bytes int) error { written += bytes; return nil }
-	tree, err := Open(host.OS{}, On(disk), config)
+	tree, err := Open(host.OS{}, allOn(disk), config)
 	must(b, err)
 	defer tree.Close()
 	anyLabel := func() epoch.LabelHash { return benchLabel(rand.N(config.Range.End), rand.IntN(each)) }

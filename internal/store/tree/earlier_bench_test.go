@@ -60,7 +60,7 @@ func movedTree(b *testing.B, tabled []kt.Position) *Tree {
 		must(b, Build(disk, config, p, Content{Entries: searched, Leaves: len(leaves), Source: source, History: true, Tabled: tabled}))
 		building += time.Since(began)
 	}
-	tree, err := Open(host.OS{}, On(disk), config)
+	tree, err := Open(host.OS{}, allOn(disk), config)
 	must(b, err)
 	b.Cleanup(tree.Close)
 	u := tree.Usage()
@@ -175,7 +175,7 @@ func BenchmarkVersions(b *testing.B) {
 		},
 	}
 	must(b, Build(disk, config, 0, Content{Fronts: func(int, func(epoch.LabelHash, []byte) error) error { return nil }}))
-	tree, err := Open(host.OS{}, On(disk), config)
+	tree, err := Open(host.OS{}, allOn(disk), config)
 	must(b, err)
 	defer tree.Close()
 	for entry := range kt.Position(versions) {

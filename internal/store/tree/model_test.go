@@ -273,7 +273,7 @@ func (w *world) build(least, most kt.Size) {
 }
 
 func (w *world) open() (err error) {
-	if w.tree, err = Open(host.OS{}, On(w.disk), w.config); err == nil {
+	if w.tree, err = Open(host.OS{}, allOn(w.disk), w.config); err == nil {
 		w.reader = w.tree.NewReader()
 	}
 	return err
@@ -541,3 +541,6 @@ func (w *world) restart(saved kt.Size) {
 }
 
 func (w *world) finished() bool { return w.tree.Size() == kt.Size(len(w.epochs)) }
+
+// allOn puts every partition on one disk.
+func allOn(disk host.Disk) Disks { return func(epoch.Partition) host.Disk { return disk } }

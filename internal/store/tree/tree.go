@@ -123,9 +123,6 @@ func (v *view) top(entry kt.Position) *epoch.Top {
 // Disks returns the folder that has a partition's files.
 type Disks func(epoch.Partition) host.Disk
 
-// On puts every partition in one folder.
-func On(disk host.Disk) Disks { return func(epoch.Partition) host.Disk { return disk } }
-
 // Open opens a tree, all of whose partitions Build has made. It reads the tails, but no page of leaves.
 //
 // Partitions are saved one by one, so they may open at different sizes. The caller applies the entries from

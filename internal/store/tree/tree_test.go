@@ -62,7 +62,7 @@ func TestConcurrentUseUnderABudget(t *testing.T) {
 		for p := range w.config.Range.End {
 			must(t, Build(disk, w.config, p, w.content(p, 0)))
 		}
-		tree, err := Open(host.OS{}, On(disk), w.config)
+		tree, err := Open(host.OS{}, allOn(disk), w.config)
 		must(t, err)
 		w.tree, w.reader = tree, tree.NewReader()
 		ctx, stop := context.WithCancel(t.Context())
@@ -235,7 +235,7 @@ func TestBadLeavesAreRefused(t *testing.T) {
 	for i, leaves := range [][]kt.Leaf{{stored}, {fresh}, {unseen, unseen}, {unseen, foreign}} {
 		disk := sim.NewDisk(0)
 		must(t, build(disk, &stamped.Leaf{Leaf: stored}))
-		tree, err := Open(host.OS{}, On(disk), config)
+		tree, err := Open(host.OS{}, allOn(disk), config)
 		must(t, err)
 		apply := func(leaves ...kt.Leaf) error {
 			return tree.Apply(t.Context(), &epoch.Epoch{Header: epoch.Header{Position: kt.Position(tree.Size())}, Range: config.Range, Slices: []epoch.Slice{{Leaves: leaves}}})
