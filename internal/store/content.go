@@ -61,7 +61,7 @@ func encodeTally(t record.Tally) []byte { return wire.Append([]byte(tallyFormat)
 
 // treeConfig gives each partition an equal share of the cache.
 func (c Config) treeConfig() tree.Config {
-	return tree.Config{Bits: c.Bits, Cache: c.Cache / int64(max(c.Range.Len(), 1)), Redact: record.Redact, Pace: c.Pace}
+	return tree.Config{Bits: c.Bits, Cache: c.Cache / int64(max(c.Range.Len(), 1)), Redact: record.Redact, Pace: c.Pace, SmallShards: c.smallShards}
 }
 
 // openContent opens a partition, given the folder's files in order. One with no manifest is empty, and a head shows

@@ -27,12 +27,12 @@ func countShards(files sim.Snapshot) (leaves, fronts int) {
 
 // The save splits shards that have hot files, tails and an erasure, and stops at each write and sync in turn.
 func TestASaveThatSplitsShardsMayStopAnywhere(t *testing.T) {
-	t.Cleanup(tree.UseSmallShards())
 	for name, cutsPower := range map[string]bool{"a kill": false, "a power cut": true} {
 		t.Run(name, func(t *testing.T) {
 			m, first := newModel(77, 0).grow(26, 12), sim.NewDisk(1)
 			m.commit(m.write(m.labels[0], epoch.Erase, 1))
 			config := m.config(0)
+			config.smallShards = true
 			s := open(t, first, config)
 			must(t, errors.Join(m.feed(s, 4), saveWith(s, tree.SweepAll), m.feed(s, 8), saveWith(s, tree.SweepDue), m.feed(s, m.size())))
 			synced := s.Cursor()

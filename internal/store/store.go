@@ -60,6 +60,8 @@ type Config struct {
 	Workers int
 	// Pace, if set, is called between the short steps of copying, lending and verifying a partition, so that requests can go first.
 	Pace checked.Pace
+
+	smallShards bool // tests set it
 }
 
 func (c Config) withDefaults() Config {

@@ -28,13 +28,8 @@ type shape struct {
 
 var usualShape = shape{pageLeaves: 64, overfill: 33, leanLevels: 12, shardLevels: 14, smallShard: 2048, frontBytes: 16 << 20, tableLevels: 3, tableStep: 1 << 16}
 
-// UseSmallShards has a few dozen labels split a shard, in the trees that are opened until undo is called.
-// It is only for other packages' tests, and no other test may run meanwhile.
-func UseSmallShards() (undo func()) {
-	before := usualShape
-	usualShape = shape{pageLeaves: 4, overfill: 33, leanLevels: 12, shardLevels: 3, smallShard: 8, frontBytes: 6 << 10, tableLevels: 2, tableStep: 8}
-	return func() { usualShape = before }
-}
+// smallShape is that of Config.SmallShards.
+var smallShape = shape{pageLeaves: 4, overfill: 33, leanLevels: 12, shardLevels: 3, smallShard: 8, frontBytes: 6 << 10, tableLevels: 2, tableStep: 8}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.
 //

@@ -65,14 +65,19 @@ type Config struct {
 	// Redact returns what outlasts an erasure of a version's record, given any of its label's fronts. It must leave
 	// the record as it is, and return an equal one if that was already redacted.
 	Redact func(front []byte, v kt.Version, record []byte) []byte
+	// SmallShards has a few dozen labels split a shard, so that the tests of other packages can reach a split.
+	SmallShards bool
 
-	shape shape // tests make it small
+	shape shape // this package's tests vary it
 }
 
 // Follow is the type of Config.Follow.
 type Follow func(to, before []byte, w *epoch.Write) ([]byte, error)
 
 func (c Config) withDefaults() Config {
+	if c.SmallShards {
+		c.shape = smallShape
+	}
 	if c.shape = cmp.Or(c.shape, usualShape); c.Pace == nil {
 		c.Pace = checked.Unpaced
 	}
