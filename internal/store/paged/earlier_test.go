@@ -180,7 +180,7 @@ func TestAValueThatIsLackingOrWrongIsNeverShown(t *testing.T) {
 		s.catchUp()
 		s.live(1)
 		label, done := s.openLabel(s.store, 0, s.frontier.Size)
-		if label.Value(0); !errors.Is(label.Err(), want) || errors.Is(want, errUnreadable) != errors.Is(s.store.Err(), store.ErrDiverged) {
+		if label.Value(0); !errors.Is(label.Err(), want) || errors.Is(want, errUnreadable) != errors.Is(s.store.Err(), store.ErrDamaged) {
 			t.Errorf("the value gave %v and the store %v, where %v was due", label.Err(), s.store.Err(), want)
 		}
 		done()

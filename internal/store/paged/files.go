@@ -223,11 +223,7 @@ func LastHead(h host.Host, config Config) *epoch.Head {
 // Discard removes the files that a closed store's failure has put in doubt, so that Load writes them again.
 // A failure that names no file condemns every partition. The journal then stays, since its head is evidence.
 func Discard(config Config, failure error) error {
-	damaged := tree.Damaged(failure)
-	if misfit, ok := errors.AsType[*tree.PartitionError](failure); ok && errors.Is(misfit, store.ErrDiverged) {
-		damaged = append(damaged, misfit.Partition)
-	}
-	switch {
+	switch damaged := tree.Damaged(failure); {
 	case errors.Is(failure, ErrIncomplete), errors.Is(failure, ErrFull):
 		return nil
 	case len(damaged) > 0:

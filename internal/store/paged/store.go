@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/store/tree"
@@ -184,7 +185,7 @@ func (s *Store) fail(err error) error {
 // failRecord is fail for a label's record that is wrong. Signed roots cover the leaves that it was compared with,
 // so only the label's own partition is in doubt.
 func (s *Store) failRecord(hash epoch.LabelHash, why string) error {
-	return s.fail(&tree.PartitionError{Partition: s.config.Bits.OfLabel(hash), Err: diverged("%s", why)})
+	return s.fail(&tree.PartitionError{Partition: s.config.Bits.OfLabel(hash), Err: checked.Damaged("%s", why)})
 }
 
 // classify gives a failure the kind that decides what becomes of the files.
