@@ -103,7 +103,7 @@ func busySearches(versions int, moving Size) (searches []busySearch) {
 	return searches
 }
 
-// BenchmarkSearchForms compares the forms of a response at the customer's size: the time to prove and
+// BenchmarkSearchForms compares the forms of a response at full size: the time to prove and
 // encode one from paths that are at hand, its length, and the time to expand it.
 func BenchmarkSearchForms(b *testing.B) {
 	for _, moving := range []Size{0, 600} {

@@ -74,8 +74,8 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.UintVar(&f.PerHead, "per-head", 100, "such devices that last monitored at the same head; fewer take longer to prepare")
 	f.DurationVar(&f.setting.StallLimit, "stall-limit", 2*time.Minute, "how long the move or the seal may make no progress (15m with --spec)")
 	f.Float64Var(&f.Mix.Skew, "skew", load.Usual(1).Skew, "the exponent of the Zipf law, below 1")
-	// --aim, --probe, --scatter and --audited make a drill meet rarer paths, and have found bugs that the usual load missed.
-	// They are off because that load is the customer's. Turn them on to check correctness. See journal/independent-check.md.
+	// --aim, --probe, --scatter and --audited make a drill meet rarer paths than the usual load does.
+	// They are off because a real load is not like that. Turn them on to check correctness. See journal/independent-check.md.
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
 	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move, or after the log has grown")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")

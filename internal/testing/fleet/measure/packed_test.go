@@ -29,7 +29,7 @@ func spread(random *rand.Rand, n, median, sigma float64) (h Histogram) {
 	return h
 }
 
-// fullSizeRun is a share of the customer's load on 55 machines, with waits at least as scattered as those measured there.
+// fullSizeRun is a share of the full-size load on 55 machines, with waits at least as scattered as a real cluster's.
 func fullSizeRun(length int, share float64) *Run {
 	random := rand.New(rand.NewPCG(3, 3))
 	run := &Run{Setup: Setup{Shards: 28}, Merged: []int{0}, Length: time.Duration(length) * time.Second}

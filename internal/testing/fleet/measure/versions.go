@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// customerVersions is how many versions an account gains in a day, at 3,000 updates a second over 40 million accounts.
-const customerVersions = 3000.0 * 86_400 / 40e6
+// dailyVersions is how many versions an account gains in a day, at 3,000 updates a second over 40 million accounts.
+const dailyVersions = 3000.0 * 86_400 / 40e6
 
 // Versions counts the versions of their own accounts that monitoring devices had missed.
 type Versions struct {
@@ -37,9 +37,9 @@ type VersionsReport struct {
 
 func (v *Versions) report() VersionsReport {
 	quantile := func(q float64) float64 { return math.Round(1000 * v.Each.Millis(q)) }
-	return VersionsReport{ratio(float64(v.Sum), float64(v.Each.Count())), quantile(0.5), quantile(0.99), quantile(1), customerVersions}
+	return VersionsReport{ratio(float64(v.Sum), float64(v.Each.Count())), quantile(0.5), quantile(0.99), quantile(1), dailyVersions}
 }
 
 func (v VersionsReport) String() string {
-	return fmt.Sprintf("they had missed %.2f versions each (p50 %.0f, p99 %.0f, most %.0f); the customer's rate implies %.2f a day", v.Mean, v.P50, v.P99, v.Max, v.Customer)
+	return fmt.Sprintf("they had missed %.2f versions each (p50 %.0f, p99 %.0f, most %.0f); the full-size load implies %.2f a day", v.Mean, v.P50, v.P99, v.Max, v.Customer)
 }
