@@ -2,14 +2,11 @@ package checked
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // Format is the start of a file: seven bytes of magic and a version.
@@ -84,7 +81,6 @@ type Writer struct {
 	room    *Buffer // behind buf, until the file is closed
 	buf     []byte
 	flushed int64
-	sum     uint32 // of what is flushed
 }
 
 // Replace has fill write a file, and then durably puts it in place of any with that name.
@@ -125,16 +121,10 @@ func (w *Writer) Add(b []byte) {
 	w.buf = append(w.buf, b...)
 }
 
-// Sum appends the checksum of all that came before.
-func (w *Writer) Sum() {
-	w.Add(binary.LittleEndian.AppendUint32(nil, crc32.Update(w.sum, durable.Castagnoli, w.buf)))
-}
-
 func (w *Writer) flush() {
 	if w.err == nil {
 		_, w.err = w.file.WriteAt(w.buf, w.flushed)
 	}
-	w.sum = crc32.Update(w.sum, durable.Castagnoli, w.buf)
 	w.flushed, w.buf = w.Offset(), w.buf[:0]
 	if w.err == nil && w.flushed%syncEvery == 0 {
 		w.err = w.file.Sync()

@@ -66,12 +66,6 @@ func (p *Plan) firstFrom(entry Stamp) Stamp {
 	return p.Entries[first]
 }
 
-// Last plans the value, at the last entry, of the node at a depth that has some leaves.
-func (p *Plan) Last(b Leaves, depth int) *kt.Hash {
-	p.Push(b, depth)
-	return p.stack[len(p.stack)-1].hash
-}
-
 // AppendChanges appends those of the node, at a depth, that has some leaves. Nothing else may be planned.
 func (p *Plan) AppendChanges(to []Change, b Leaves, depth int) []Change {
 	p.Push(b, depth)
@@ -139,17 +133,6 @@ func (p *Plan) lift(series, side int) {
 			value.height++
 			p.Parent(int(value.height), value.hash, children[0], children[1])
 		}
-	}
-}
-
-// PushKnown adds the series of a node that has one value in all the entries, which must hold until Run.
-func (p *Plan) PushKnown(value *kt.Hash, manyLeaves bool) {
-	known := planned{hash: value, entry: p.Entries[0]}
-	if manyLeaves {
-		known.height = 1
-	}
-	if *value != (kt.Hash{}) {
-		p.stack = append(p.stack, known)
 	}
 }
 
