@@ -93,7 +93,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked last, when every server that it knows has just answered.
-		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, o.reference, f.CheckCurrent)
+		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, o.reference, f.ConfirmCurrent)
 		return err
 	})
 	if entry == nil {

@@ -40,7 +40,7 @@ A "revision" is kept, so that "keyferry publish" takes only later rows for the l
 }
 
 func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker) error {
-	if err := f.CheckCurrent(ctx); err != nil {
+	if err := f.ConfirmCurrent(ctx); err != nil {
 		return fmt.Errorf("%w (nothing was imported)", err)
 	}
 	var total int

@@ -27,9 +27,9 @@ type retirement struct {
 func (r retirement) flag(name string) string { return r.cmd.Flag(name).Value.String() }
 
 // retiring completes a command about the log that --log names.
-func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement) error) *cobra.Command {
+func (a *app) retiring(check need, cmd *cobra.Command, run func(context.Context, retirement) error) *cobra.Command {
 	name := cmd.Flags().String("log", "", "the log that is to retire (default the one before the newest)")
-	cmd.RunE = a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(check, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		log, err := moving(f, *name)
 		if err != nil {
 			return err
@@ -59,7 +59,7 @@ func exporting(run func(context.Context, retirement) error) func(context.Context
 }
 
 func (a *app) retireCommand() *cobra.Command {
-	cmd := a.retiring(&cobra.Command{
+	cmd := a.retiring(confirmedFolder, &cobra.Command{
 		Use: "retire --dir D", Short: "Check the receipt, and export the old log's static archive", Args: cobra.NoArgs,
 		Long: `Check the recorded receipt against the frozen list of cohorts, and export the old log's archive.
 

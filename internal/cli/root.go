@@ -132,6 +132,14 @@ func currentFolder(ctx context.Context, f *deploy.Folder) error {
 	return f.CheckCurrent(ctx)
 }
 
+// confirmedFolder is currentFolder for a command that is no way out of a disaster, and so does not take silence for consent.
+func confirmedFolder(ctx context.Context, f *deploy.Folder) error {
+	if err := operatorsFolder(ctx, f); err != nil {
+		return err
+	}
+	return f.ConfirmCurrent(ctx)
+}
+
 // viewersFolder is for a command that only watches. The operator's will do too.
 func viewersFolder(_ context.Context, f *deploy.Folder) error {
 	if !f.Credentials().Identity.Role.IsPerson() {

@@ -12,12 +12,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -28,6 +30,7 @@ import (
 
 const (
 	askLimit      = 2 * time.Second
+	askPatience   = 10 * time.Second
 	askers        = 256
 	restoreAdvice = "restore the latest secrets/ and config/, and run this again. Nothing was changed"
 	forkAdvice    = "go on from the folder whose change you want. A node that has taken up the other must be stopped, " +
@@ -123,7 +126,8 @@ func (d *deployment) refuseLaterNodes() error {
 		return err
 	}
 	defer f.Close()
-	return f.eachRevision(context.Background(), d.refuseLater)
+	_, err = f.eachRevision(context.Background(), askLimit, d.refuseLater)
+	return err
 }
 
 // CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.
@@ -131,14 +135,43 @@ type CutShortError struct{ error }
 
 // CheckCurrent fails if a running node, a bundle or the secrets have a revision that the folder lacks. The cluster may then have
 // logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
+// It passes over silent nodes, so it is only for steps that must work in a disaster, or before any node runs.
 func (f *Folder) CheckCurrent(ctx context.Context) error {
+	_, err := f.checkCurrent(ctx, askLimit)
+	return err
+}
+
+// ConfirmCurrent is CheckCurrent, but refuses for now unless most sequencers of some log have told their revision.
+// No log saves anything without those, so this asks no more of the cluster than a step that writes to a log does.
+func (f *Folder) ConfirmCurrent(ctx context.Context) error {
+	silence := api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since most sequencers of each log did not answer: "+
+		"run this again once `keyferry status` shows them running", f.Dir)
+	policy := retry.Policy{Pause: askPatience / 40, Patience: askPatience, If: func(err error) bool { return errors.Is(err, silence) }}
+	return retry.Run(ctx, host.OS{}, policy, func(attempt int) error {
+		heard, err := f.checkCurrent(ctx, min(askLimit*time.Duration(1+attempt), askPatience))
+		if err == nil && !heard {
+			return silence
+		}
+		return err
+	})
+}
+
+func (f *Folder) checkCurrent(ctx context.Context, limit time.Duration) (heard bool, err error) {
+	if err := f.refuseLaterSecrets(); err != nil {
+		return false, err
+	}
+	heard, err = f.eachRevision(ctx, limit, f.refuseLater)
+	return heard, cmp.Or(err, eachBundle(f.Dir, f.refuseLater))
+}
+
+func (f *Folder) refuseLaterSecrets() error {
 	if s, err := readSecrets(f.Dir); err == nil && s.Revision > f.Revision() { // they are usually offline
 		if revisionOf(f.Dir) >= s.Revision {
 			return fmt.Errorf("%s reached revision %d while this command ran, so it may not have known every log and server: run it again", f.Dir, s.Revision)
 		}
 		return CutShortError{fmt.Errorf("%s has revision %d, but %s has only %d: %s", secretsFile, s.Revision, f.Dir, f.Revision(), s.finishAdvice())}
 	}
-	return cmp.Or(f.eachRevision(ctx, f.refuseLater), eachBundle(f.Dir, f.refuseLater))
+	return nil
 }
 
 // CheckNode is CheckCurrent for what one node has reported.
@@ -155,10 +188,13 @@ func (f *Folder) refuseLater(holder string, r Revision) error {
 }
 
 // eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.
-func (f *Folder) eachRevision(ctx context.Context, check func(holder string, r Revision) error) error {
-	return eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
-		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, askLimit)
+// It reports whether most sequencers of some log answered.
+func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check func(holder string, r Revision) error) (heard bool, err error) {
+	var answered sync.Map
+	err = eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
+		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, limit)
 		if err == nil {
+			answered.Store(n.Name, true)
 			return check("the running node "+n.Name, usage.revision())
 		}
 		if api.Is(err, api.Forbidden) { // as one of 0.4.0 tells a bundle
@@ -169,6 +205,10 @@ func (f *Folder) eachRevision(ctx context.Context, check func(holder string, r R
 		}
 		return nil
 	})
+	return slices.ContainsFunc(f.Layout().Logs, func(l *layout.Log) bool {
+		silent := slices.DeleteFunc(layout.Names(l.Sequencers), func(name string) bool { _, told := answered.Load(name); return told })
+		return 2*len(silent) < len(l.Sequencers)
+	}), err
 }
 
 // hasLaterAuthority tells a node that no longer accepts the folder from one that is down. Its certificate

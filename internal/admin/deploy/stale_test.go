@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -157,6 +158,27 @@ func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
 	if err := open(t, Bundle(dir, "seq")).CheckCurrent(t.Context()); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestOnlyMostSequencersConfirmAFolder(t *testing.T) {
+	t.Parallel()
+	gates := map[string]*gate{}
+	text := strings.Replace(tiny, `"127.0.0.1:1" }`, `"s:1" }, { name = "seq-2", address = "s:2" }, { name = "seq-3", address = "s:3" }`, 1)
+	for name, address := range map[string]string{"seq": "s:1", "seq-2": "s:2", "seq-3": "s:3", "a-1": "127.0.0.1:2"} {
+		gates[name] = &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+		text = strings.Replace(text, address+`"`, gates[name].Addr().String()+`"`, 1)
+	}
+	dir := deployed(t, small, text)
+	for name, g := range gates {
+		g.opened.Store(name == "seq" || name == "a-1")
+		serveVitals(t, open(t, Bundle(dir, name)), g)
+	}
+	must(0, open(t, dir).CheckCurrent(t.Context()))
+	if err := open(t, dir).ConfirmCurrent(t.Context()); !api.Is(err, api.Unavailable) {
+		t.Errorf("with one sequencer of three, the folder gave %v", err)
+	}
+	gates["seq-2"].opened.Store(true)
+	must(0, open(t, dir).ConfirmCurrent(t.Context()))
 }
 
 func TestInitAsksTheRunningNodes(t *testing.T) {
