@@ -17,7 +17,7 @@ type arriving struct {
 // step applies an epoch of copies, and of a twelfth as many updates. It also makes a third of the reads that
 // the movers ask for, as one cell of three does.
 func (a arriving) step(b *testing.B) {
-	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(a.size)}, Slices: make([]epoch.Slice, len(a.loads))}
+	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(a.size)}, Range: a.config.Range, Slices: make([]epoch.Slice, len(a.loads))}
 	for p, w := range a.loads {
 		for range a.each {
 			w.add(&e.Slices[p], w.newLabel(), e.Position)

@@ -36,7 +36,7 @@ func newImporting(t testing.TB, disk host.Disk, partitions int, budget int64) *i
 
 // step applies an epoch that gives each partition so many labels, and sweeps what is due.
 func (im *importing) step(labels int) error {
-	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(im.size)}, Slices: make([]epoch.Slice, len(im.loads))}
+	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(im.size)}, Range: im.config.Range, Slices: make([]epoch.Slice, len(im.loads))}
 	for p, w := range im.loads {
 		for range labels {
 			w.add(&e.Slices[p], w.newLabel(), e.Position)

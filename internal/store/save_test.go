@@ -274,6 +274,21 @@ func TestRunSweepsCrowdedShardsWithoutMemoryPressure(t *testing.T) {
 	must(t, m.compare(t, s, 2))
 }
 
+// Sweeps rewrite a partition once for each budget's worth of new leaves, so the ratio of the two decides what a label costs.
+func TestALabelCostsNoMoreBytesWrittenIfTheBudgetGrowsWithTheData(t *testing.T) {
+	cost := func(epochs kt.Size, budget int64) int64 {
+		im := newImporting(t, sim.NewDisk(1), 4, budget)
+		for im.size < epochs {
+			must(t, im.step(8))
+		}
+		return im.written.Load() / int64(im.labels)
+	}
+	small, large := cost(60, 256<<10), cost(240, 1<<20)
+	if small == 0 || small > 2300 || large > small*5/4 {
+		t.Errorf("a label cost %d bytes, and %d with four times the labels and the budget", small, large)
+	}
+}
+
 func TestMemoryStaysWithinItsBudgetAndNoBytesAreDead(t *testing.T) {
 	im := newImporting(t, sim.NewDisk(1), 4, 1<<20)
 	for im.size < 1000 {
@@ -282,6 +297,9 @@ func TestMemoryStaysWithinItsBudgetAndNoBytesAreDead(t *testing.T) {
 		}
 	}
 	before := im.fileBytes()
+	if before < 2*im.config.Budget {
+		t.Fatalf("files of %d bytes are too small to show anything", before)
+	}
 	for _, c := range im.partitions {
 		sweep(t, c, im.size)
 	}
