@@ -345,21 +345,32 @@ func TestAHeadThatTheReplicasLackIsKept(t *testing.T) {
 	s.catchUp()
 }
 
+// Only the epochs that are not yet settled may take the heap past its budget. Fullness leaves some of those out, so this counts the bytes too.
 func TestTheHeapStaysWithinItsBudget(t *testing.T) {
-	s := newServer(t, 6, 1)
-	s.config.Memory = 3 << 20 // of which the epochs that are not yet settled take most
-	s.catchUp()
-	for range 90 {
-		s.grow(1, 200)
-		must(0, s.try())
-		if s.world.Sleep(time.Second); s.store.tree.Fullness() > 1 {
-			t.Fatalf("it takes %+v", s.store.tree.Usage())
+	const unsettled = 700 << 10 // about five of these epochs
+	for _, test := range []struct {
+		memory int64
+		epochs int
+	}{{3 << 20, 90}, {1 << 20, 20}} {
+		s := newServer(t, 6, 1)
+		s.config.Memory = test.memory
+		most := s.config.heap()
+		if most < unsettled {
+			most = most*3/8 + unsettled
 		}
+		s.catchUp()
+		for range test.epochs {
+			s.grow(1, 200)
+			must(0, s.try())
+			if s.world.Sleep(time.Second); s.store.tree.Fullness() > 1 || s.store.tree.Usage().FreshBytes > most {
+				t.Fatalf("it takes %+v, and may take %d", s.store.tree.Usage(), most)
+			}
+		}
+		if room := must(s.store.Room()); room.Held < 2*s.config.heap() {
+			t.Errorf("the log is too small to show anything: %+v", room)
+		}
+		s.catchUp()
 	}
-	if room := must(s.store.Room()); room.Held < 2*s.config.heap() {
-		t.Errorf("the log is too small to show anything: %+v", room)
-	}
-	s.catchUp()
 }
 
 func TestLargeEpochsDoNotHaveEveryShardRewrittenForEach(t *testing.T) {
