@@ -65,6 +65,31 @@ func TestACallGoesOnWhileEachRoundTripGains(t *testing.T) {
 	}
 }
 
+// A round trip brings at most one page of a descent. Each page is refused for most of the call's patience, and so two outlast it.
+func TestADescentGoesOnWhileItGainsPages(t *testing.T) {
+	for call, refusal := range map[string]time.Duration{"Own": 3 * time.Second, "Monitor": 70 * time.Second} {
+		t.Run(call, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, owner *phone) {
+				written, pages := d.scatter(300, 600), 0
+				gained := time.Now()
+				owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
+					switch {
+					case !isDescent(request):
+					case time.Since(gained) < refusal:
+						*result = api.BatchResult{Err: &api.Error{Code: api.Overloaded, RetryAfter: refusal / 4}}
+					default:
+						gained, pages = time.Now(), pages+1
+					}
+				})
+				latest, err := ownersCalls[call](owner)
+				if check(t, err); string(latest.Value) != written[len(written)-1] || pages < 2 {
+					t.Errorf("it got as far as %q, in %d pages", latest.Value, pages)
+				}
+			})
+		})
+	}
+}
+
 func TestASleeperClosesAnArchivedLogThatIsSlowButServes(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
