@@ -1,12 +1,18 @@
 package move
 
 import (
+	"context"
+	"log/slog"
 	"math"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func TestWhatLookupServersCanBear(t *testing.T) {
@@ -48,5 +54,45 @@ func TestTheFenceStopsClimbingBeforeLookupServersLag(t *testing.T) {
 		steps, best, state.Marks.Fenced = append(steps, step), max(best, step), state.Marks.Fenced+step
 		effort = effort.With(int(arrived), time.Duration(arrived)*time.Second/capacity)
 		limit = limit.next(now+900*time.Millisecond, bearable([]*protocol.Effort{&effort}, time.Second), state, time.Second)
+	}
+}
+
+// lookupEfforts is a network of lookup servers, each of which takes so long to apply 10,000 leaves.
+type lookupEfforts map[string]time.Duration
+
+func (e lookupEfforts) Call(ctx context.Context, node, method string, request []byte, _ time.Duration) ([]byte, error) {
+	var mux rpc.Mux
+	protocol.ReplicaStatus.Handle(&mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
+		return &protocol.ReplicaState{Phase: protocol.Serving}, nil
+	})
+	protocol.ReadEffort.Handle(&mux, func(context.Context, *rpc.None) (*protocol.Effort, error) {
+		return &protocol.Effort{Leaves: 10_000, Took: e[node]}, nil
+	})
+	return mux.Serve(ctx, layout.Identity{Role: layout.Mover}, method, request)
+}
+
+func TestAMoverHoldsTheFenceToThePaceOfEitherLogsLookupServers(t *testing.T) {
+	logOf := func(server string) *layout.Log {
+		return &layout.Log{Period: time.Second, Lookups: []*layout.Node{{Identity: layout.Identity{Name: server}}}}
+	}
+	w, logs := sim.New(t, 1), pair{logOf("old"), logOf("new")}
+	m := &mover{Env: &role.Env{Host: w.Operator.Host, Logger: slog.New(slog.DiscardHandler)}}
+	state := &protocol.Move{Census: epoch.Census{Labels: uint64(epoch.EndRank)}} // so that a rank is a label
+	m.guard.move.Store(state)
+	limitAfterLook := func(servers lookupEfforts) epoch.Rank {
+		m.Net = servers
+		m.look(t.Context(), logs, state)
+		m.guard.outlook.Store(&outlook{limit: epoch.EndRank}) // as if nothing else held the move
+		return m.guard.last(m.Host).limit
+	}
+	for _, slow := range []string{"old", "new"} {
+		before := limitAfterLook(lookupEfforts{slow: time.Second})
+		w.Sleep(time.Second)
+		if step := m.guard.last(m.Host).limit - before; before > 10_000 || step < 7000 || step > 8000 {
+			t.Errorf("the %s log's server can bear 7,500 labels a second, and the limit went from %d up by %d", slow, before, step)
+		}
+		if limit := limitAfterLook(nil); limit != epoch.EndRank {
+			t.Errorf("once both were quick, the limit was %d", limit)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -88,4 +89,19 @@ func TestAMoveWaitsBeforeALookupServerIsFull(t *testing.T) {
 	}
 	c.Machine("new-lookup-1").Disk.Mend()
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+}
+
+func TestEveryLookupServerTellsTheMoversOfItsEffort(t *testing.T) {
+	c := start(t, 2, withLookups)
+	c.accounts(100)
+	told := map[string]bool{}
+	c.Net.Intercept = func(m sim.Message) bool {
+		var effort protocol.Effort
+		if m.Answer && m.Method == protocol.ReadEffort.Name && json.Unmarshal(m.Body, &effort) == nil && effort.Leaves > 0 {
+			told[m.From.Name] = true
+		}
+		return true
+	}
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 20}))
+	c.eventually(time.Minute, "each has told of some leaves", func() bool { return len(told) == withLookups.logs*withLookups.lookups })
 }
