@@ -38,7 +38,22 @@ func (h *health) outage(s Survey, log *layout.Log, now time.Duration) string {
 	if outage := s.Outage(log); outage != "" || hasEnded(log, latest) || h.grown && now-h.grownAt <= 2*log.Period+stallSlack {
 		return outage
 	}
-	return stalled
+	return stalled + s.missingVote(log)
+}
+
+// missingVote reads on from stalled, if resharding may be what leaves some partition short of votes. Otherwise it is empty.
+// A replica that is gaining partitions stays ready, so a count of the ready ones does not show this.
+func (s Survey) missingVote(log *layout.Log) string {
+	voters := log.VotingCells()
+	gains := func(replica string) bool {
+		return s[replica].Ready() && s[replica].State.Resharding != "" && !s[replica].State.Voting
+	}
+	names := layout.Names(layout.ReplicasOf(voters))
+	first := slices.IndexFunc(names, gains)
+	if first < 0 || Fewest(log, voters, func(replica string) bool { return s[replica].Ready() && !gains(replica) }) > len(voters)/2 {
+		return ""
+	}
+	return ": " + names[first] + " has no vote on the partitions that it is gaining, and too few other voting cells are ready"
 }
 
 // hasEnded reports that a log is not meant to save any more.
