@@ -110,7 +110,12 @@ func (h *holdings) watchShares(ctx context.Context) error {
 		Call: shareCall,
 		Peers: func(place *cell.Place) []*layout.Node {
 			asked = &shares{holders: place.Log.LookupHolders()}
-			return after(place.Self, place.Log.Lookups)
+			for _, n := range place.Log.Lookups {
+				if !place.Self.Near(n) { // another region's servers are only a last resort, so the layout will do
+					served[n.Name] = asked.givenTo(n)
+				}
+			}
+			return layout.In(place.Self.Region, after(place.Self, place.Log.Lookups))
 		},
 		Note: func(n *layout.Node, answer *servedShare, err error) bool {
 			given := asked.givenTo(n)

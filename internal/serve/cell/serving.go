@@ -108,7 +108,7 @@ type Watcher[A any] struct {
 	Peers func(*Place) []*layout.Node
 	// Note is shown each answer or failure, and reports whether that peer has settled.
 	Note func(*layout.Node, *A, error) (settled bool)
-	// Publish is called after each round.
+	// Publish is called after each round, and once for a layout that has no peer to ask.
 	Publish func(*Place)
 }
 
@@ -118,7 +118,9 @@ func (w Watcher[A]) Run(ctx context.Context, c *Cell) error {
 	var unsettled []*layout.Node
 	for {
 		if now := c.Place(); now != place {
-			place, unsettled = now, w.Peers(now)
+			if place, unsettled = now, w.Peers(now); len(unsettled) == 0 {
+				w.Publish(place)
+			}
 		}
 		if asked := unsettled; len(asked) > 0 {
 			answers, errs := make([]*A, len(asked)), make([]error, len(asked))

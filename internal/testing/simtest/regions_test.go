@@ -91,7 +91,7 @@ func TestFeedsCopiesAndPhonesRequestsStayInTheirRegion(t *testing.T) {
 	c.Sleep(10 * time.Second)
 
 	// These ask every region on purpose, at a rate that no load changes.
-	polls := []string{askRoutes.Name, protocol.ReplicaStatus.Name, protocol.ReadRecord.Name, "compare-erasures", "lookup-share"}
+	polls := []string{askRoutes.Name, protocol.ReplicaStatus.Name, protocol.ReadRecord.Name, "compare-erasures"}
 	crossed, stayed := map[string]int{}, map[string]int{}
 	c.Net.Intercept = func(m sim.Message) bool {
 		toServer := m.To.Role == layout.Lookup || m.To.Role == layout.Replica
