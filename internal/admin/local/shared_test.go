@@ -151,6 +151,28 @@ func TestOneLogsTroubleLeavesASharedServersOtherLogAlone(t *testing.T) {
 	r.must(r.WaitReady(ctx))
 
 	newLog := r.Layout().Logs[1]
+	// The instances run on while all the rest of their log is silent.
+	silence := func(strike, mend func(string) error) {
+		t.Helper()
+		rest := layout.Names(slices.Concat(newLog.Sequencers, newLog.Replicas()))
+		for _, name := range rest {
+			r.must(strike(name))
+		}
+		r.eventually("the new log's instance has lost its lease", func() bool {
+			state, err := protocol.ReplicaStatus.Call(ctx, r.Net(), "lookup-1.new", &rpc.None{}, time.Minute)
+			return err == nil && state.Unleased
+		})
+		r.eventually("the server is in service", func() bool { return r.readyz("lookup-1", "") && r.readyz("lookup-1", "/old") })
+		r.must(head("lookup-1.old"))
+		r.update()
+		for _, name := range rest {
+			r.must(mend(name))
+		}
+		r.must(r.WaitReady(ctx))
+	}
+	silence(r.Pause, r.Resume)
+	silence(func(name string) error { return r.Cut(name, local.Cut{Deaf: true, Mute: true}) }, func(name string) error { return r.Cut(name, local.Cut{}) })
+
 	r.must(r.Stop(ctx, layout.Names(slices.Concat(newLog.Sequencers, newLog.Replicas(), newLog.Lookups))...))
 	expectOnlyOld("the whole log's death")
 	r.eventually("both servers stay in service", func() bool { return r.readyz("lookup-1", "") && r.readyz("lookup-2", "") })

@@ -252,16 +252,23 @@ func (t *trial) flipPartition() {
 	t.flip(node, store.PartitionFile(t.Site.Node(node).Partitions.First)+"*")
 }
 
+// loseNewLog cuts the new log off. Its instances on shared servers run on past their leases, beside the old log's,
+// and are then stopped, so that phones reach nothing of it.
 func (t *trial) loseNewLog() {
-	var nodes []string
+	var nodes, instances []string
 	for _, n := range slices.Concat(t.new.Sequencers, t.new.Replicas(), t.new.Lookups) {
 		if n.Server != "" { // its process must go on serving the old log
-			t.kill(n.Name)
+			instances = append(instances, n.Name)
 		} else {
 			nodes = append(nodes, n.Name)
 		}
 	}
 	t.setCut(local.Cut{Deaf: true, Mute: true, Phones: true}, nodes...)
+	if len(instances) > 0 {
+		t.sleep(outage)
+		t.step(func() error { return t.probes.insistOnUnmoved(t.ctx) })
+		t.kill(instances...)
+	}
 	t.step(func() error { return t.probes.withoutNewLog(t.ctx) })
 	t.sleep(outage)
 	t.setCut(local.Cut{}, nodes...)

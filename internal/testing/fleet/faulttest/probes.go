@@ -127,12 +127,17 @@ func (p *probes) follow(ctx, going context.Context, stubborn phone.Phone, label 
 
 // withoutNewLog checks that a moved label is refused, and that one which has not moved is still
 // read and updated. It has a few tries at those, since a busy machine may refuse anything once.
-func (p *probes) withoutNewLog(ctx context.Context) (err error) {
+func (p *probes) withoutNewLog(ctx context.Context) error {
 	began := time.Now()
 	if _, err := p.roaming.Clone().Lookup(ctx, p.labels[0]); !errors.As(err, new(*client.RefusedError)) {
 		p.Record.Violate("P3/refused: with the new log unreachable, the lookup of a moved label gave %v", err)
 	}
 	p.Say("        a moved label was refused in %.2f s", time.Since(began).Seconds())
+	return p.insistOnUnmoved(ctx)
+}
+
+// insistOnUnmoved gives useUnmoved three attempts.
+func (p *probes) insistOnUnmoved(ctx context.Context) (err error) {
 	for range 3 {
 		if err = p.useUnmoved(ctx); err == nil {
 			return nil
