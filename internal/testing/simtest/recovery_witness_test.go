@@ -109,6 +109,47 @@ func TestMostWitnessesKeepAnErasureAndFewerNeedAWaiver(t *testing.T) {
 	}
 }
 
+// A log is restored with its witnesses to before a colleague's erasure. The record is lost with no refusal only if
+// no other log has a keeper and the operator vouches, wrongly. The manual then says to bring the trails.
+func TestAnErasureOutlastsARestoreOfAWholeLog(t *testing.T) {
+	for name, c := range map[string]struct{ vouched, spared bool }{
+		"nobody vouches":             {false, false},
+		"another log has the record": {true, true},
+		"only the trail has it":      {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, stale, bringTrail := eraseAfterABackup(t, 3, func(r *rescue) {
+				if c.spared {
+					r.addLog()
+				}
+			})
+			r.unattended = !c.vouched
+			clear(r.oracle.signed)
+			for _, m := range r.machines(r.nodesOf("new")) {
+				restore(m, stale.disks[m.Name])
+			}
+			if c.vouched {
+				r.awaitLog("new")
+			}
+			r.Sleep(2 * refillTime)
+			r.stop("new")
+			if r.unattended = false; !c.spared {
+				r.addLog()
+				r.Sleep(refillTime)
+				if !c.vouched {
+					r.refuses(r.job("third", stale), "may be incomplete")
+				}
+				bringTrail()
+			}
+			job := r.job("third", stale)
+			job.Unwitnessed = !c.vouched
+			r.recover(job)
+			r.expect("alice", "erased")
+			r.expect("bob", secretOf("bob"))
+		})
+	}
+}
+
 // The erasure is confirmed by the first two witnesses. The third is cut off from it, and from every other keeper.
 func TestAnEmptiedWitnessMakesNoMajorityWithOneThatMissedAnErasure(t *testing.T) {
 	r, stale, _ := eraseAfterABackup(t, 3, func(r *rescue) {

@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
@@ -36,7 +37,8 @@ import (
 // then keep its values. Some reach a sealed log only through a recovery.
 //
 // A log has no witness, one or three. Operators' trails are lost, and witnesses are stopped, emptied and restored. A lost trail
-// is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound.
+// is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound,
+// or if the operator has vouched for a restore of every keeper: see bringTrailsSince.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -73,6 +75,7 @@ type moment struct {
 	backup
 	held     map[string]*version
 	tookOver bool
+	distant  []*deploy.Folder // had the trails that the operator lacked by then
 }
 
 // logModel is a log as the model has it.
@@ -360,7 +363,7 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 }
 
 func (s *saga) now(log string) moment {
-	return moment{s.backUp(log), maps.Clone(s.logs[log].held), s.logs[log].tookOver}
+	return moment{s.backUp(log), maps.Clone(s.logs[log].held), s.logs[log].tookOver, slices.Clone(s.distant)}
 }
 
 func (s *saga) backUpAll() {
@@ -550,6 +553,22 @@ func (s *saga) eraseOnAFork(root moment, dead []string) {
 		}
 	}
 	s.stop(dead...)
+	spared := slices.ContainsFunc(erasures.Keepers(s.Layout), func(n *layout.Node) bool { return n.Log != dead[0] })
+	if !spared && s.shape.witnesses > 0 { // with no witness, the recovery must still ask for the waiver
+		s.bringTrailsSince(root)
+	}
+}
+
+// bringTrailsSince follows the advice for an operator who has vouched for a restore of every keeper. No node then has a trace of
+// the erasures since the backup, so no recovery can ask for their trails. The trails that were distant before it stay so.
+func (s *saga) bringTrailsSince(root moment) {
+	s.distant = slices.DeleteFunc(s.distant, func(folder *deploy.Folder) bool {
+		later := !slices.Contains(root.distant, folder)
+		if later {
+			s.gatherTrail(folder)
+		}
+		return later
+	})
 }
 
 // choose draws the operator's flags, and returns where the model then says that each log that is read ends.
