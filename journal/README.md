@@ -137,6 +137,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Bounded calls](bounded-calls.md) | What does one routing loop gain, with a bound for each peer and class? |
 | [Classes that share no fate](classes-that-share-no-fate.md) | How does a backlog of one kind leave the others their memory? |
 | [The usual rate goes first](the-usual-rate-goes-first.md) | How does a full server tell steady callers from a surge? |
+| [A floor for bulk work](a-floor-for-bulk-work.md) | Why did monitoring and tops starve, and what does a sure share cost lookups? |
 | [The tail of lookups](the-tail-of-lookups.md) | What did lookups and leases still wait behind? |
 | [Lookups beside a wave](lookups-beside-a-wave.md) | How do they keep their turn through a wave, an epoch and a burst of connections? |
 | [A backlog of monitoring](monitoring-backlog.md) | How did the gateway collapse once the voters no longer did? |
@@ -238,6 +239,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Searching for a dishonest log](dishonest-search.md) | Is there a lie that no phone catches? |
 | [A search with accidents](search-with-accidents.md) | Why did the search for dishonest logs miss twenty faults, and what does it find now? |
 | [Every interleaving](every-interleaving.md) | Is there an order of events in which an update goes wrong? |
+| [The tests' schedule](test-schedule.md) | Why do tests with real time-outs run alone? |
 | [The fleet](fleet.md) | How does a load generator know a right answer? |
 | [An honest load](honest-load.md) | What changes when each phone has its own state? |
 | [A steady generator](a-steady-generator.md) | How does it keep its own delays out of the figures? |
@@ -279,11 +281,14 @@ These are runs, and what they showed about the design of their day. The more rec
 
 | Entry | The question |
 | --- | --- |
+| [A quarter of the story](a-quarter-of-the-story.md) | Does the story end by itself, through faults? |
+| [Voters that are short of cache](voters-short-of-cache.md) | Why did small voters read so much? |
 | [An eighth of the grown log](an-eighth-of-the-grown-log.md) | Can a small voter serve, vote and be replaced with its share of two billion versions? |
 | [Monitoring at a busy log](monitoring-at-a-busy-log.md) | Do refusals waste a phone's monitoring, or is it starved? |
 | [The story on 127 cores](the-story-on-127-cores.md) | What gave way first on the paged store, at full size? |
 | [The new store at full size](the-new-store-at-full-size.md) | Why did twelve lookup servers delete their own files? |
 | [Causes of overload](overload-causes.md) | Why did the overload drill fail at first, and which fixes were tried? |
+| [0.4.0 and 0.5.0 on one machine](one-machine-figures-of-0.4.0-and-0.5.0.md) | What did those releases cost beside the one before? |
 | [The figures of 0.4.0](figures-of-0.4.0.md) | What did release 0.4.0 measure at full size? |
 | [On 128 cores](on-128-cores.md) | What did the full-size runs on 128 and 241 cores show? |
 | [The whole story](the-whole-story.md) | What limits the move and the wave at full size? |
@@ -308,6 +313,8 @@ All the reviewers and testers were models.
 | [An outside check of witnesses and the roll](an-outside-check-of-witnesses-and-the-roll.md) | Do the promises hold on real processes? |
 | [An outside check of lookup servers](an-outside-check-of-lookup-servers.md) | Do their files keep the promises on real processes? |
 | [Checking the new store from outside](checking-the-new-store-from-outside.md) | Do conversion, resharding, erasure and recovery hold on real processes? |
+| [An outside check of backups and regions](an-outside-check-of-backups-and-regions.md) | What did phones see under faults, on the code of 0.6.0? |
+| [The outside cases, and weakened tests](the-outside-cases-and-weakened-tests.md) | Did the redesigns bring back any old bug? |
 | [The promises](promises.md) | Which promises held, and what showed it? |
 | [Earlier releases](earlier-releases.md) | Does all that they stored still open, and can one go back? |
 | [The first deployment](first-deployment.md) | Is the manual enough? |

@@ -35,7 +35,7 @@ The round ended while every tester was still finding bugs. In the core the last 
 | The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. Both drills pass with seed 5977 on c2811d86. Each cause of a recovery, followed by a second, on e4a0789b. [The runbook](bugs/the-runbook-with-every-command-killed.md) with every command killed. | The same |
 | Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage, in 84 stories on c2811d86. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
 | Overload (N20, N21) | [Four runs of the scale model](bugs/overloads-that-fed-themselves.md), two since the gate's order changed, and neither repeated. Lookups are missed while a server with no time to spare collects, or after a late generator's burst. | A control on 0.4.0, and a run on an idle machine. `make model` as it stands failed, with 35 sleepers past its patience. It passed with 64 MiB more for each lookup server. |
-| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on c2811d86 | The cause of the longer waits in a move. Most single fixes were not timed. |
+| Cost | [Beside 0.4.0](one-machine-figures-of-0.4.0-and-0.5.0.md#one-machine), on c2811d86 | The cause of the longer waits in a move. Most single fixes were not timed. |
 | The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | A second pass after e771368d. Each later fix changed its own pages. |
 | Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
 | `make test` on two cores | It passes on e771368d, in 23 minutes with some of the compiling. On 32 idle cores it takes under four. | |
@@ -54,7 +54,7 @@ The JavaScript package is within 0.2% of its test's limit of 2 MB.
 
 ### What the fixes cost together
 
-[The manual](../docs/performance.md#one-machine) has the current figures. An earlier comparison, of 2abd369 with seed 9127, had the same extra core in the movers, and an update p99 in the move of 2.39 s against 1.88.
+[Another entry](one-machine-figures-of-0.4.0-and-0.5.0.md#one-machine) has the final figures. An earlier comparison, of 2abd369 with seed 9127, had the same extra core in the movers, and an update p99 in the move of 2.39 s against 1.88.
 A later one, of a41faf04 with seed 77113, three runs each, missed no operation in the move or after it. In the move the machine used 10.2 cores (10.1–10.2) against 9.0 (8.9–10.2),
 the lookup p99 was 16.3 ms (15.4–16.6) against 10.9 (10.1–13.3), and the update p99 2.29 s (2.16–2.52) against 1.87 (1.84–1.93). The wave closed in 7.5 s (7.3–7.5) against 7.1 (7.0–9.0).
 One of 0a7410b, with seed 4417, had 7.6 server cores against 7.0, a lookup p99 in the move of 14.0 ms against 10.5, an update p99 of 2.43 s against 1.95, and a `Monitor` p99 in the wave of 1.9 s against 1.2. That last gap did not repeat in the manual's runs.

@@ -104,5 +104,5 @@ size. So that is the machines. On one busy machine (family 26), single runs of t
 
 ## Release 0.4.0
 
-dd8c410 and f685e88 ran alternately, three times each, at 400,000 labels. [Performance](../docs/performance.md#one-core) has the table. Three cases got slower beyond their
+dd8c410 and f685e88 ran alternately, three times each, at 400,000 labels. [Performance](one-machine-figures-of-0.4.0-and-0.5.0.md#one-core) has the table. Three cases got slower beyond their
 ranges: a new connection by 24%, a new token by 13%, and an update by 20%. An update now includes two searches. We have not profiled the other two.
