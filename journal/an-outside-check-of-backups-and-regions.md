@@ -64,7 +64,7 @@ The status page, with a region and a further witness down, listed the same troub
 
 | Finding | Outcome |
 | --- | --- |
-| With one replica on an old disk and the other voters down, `backup` exited with 0 and kept an erased value. | Another helper was already mending it (31a8ccb9). The same story now exits with 3, and says why. |
+| With one replica on an old disk and the other voters down, `backup` exited with 0 and kept an erased value. | It was already being mended (31a8ccb9). The same story now exits with 3, and says why. |
 | A replica accepted its data folder as its second folder, since a process may take its own lock twice. | Refused, with a test |
 | For a damaged `backup.json`, the check advised `--full`, though no run writes to such a place. | It advises an empty place, with a test. |
 | Under `lookup-latest`, `LookupVersion` is refused for the device's own label, since it sends the lookup token. | The manual says so. |

@@ -1,7 +1,7 @@
 # Where the work stands
 
-This round began at 0.5.0 (6f6d00aa), and has four parts. Three are over. The README lists the open bugs.
-**The story has not run to its end at full size.** [On 127 cores](the-story-on-127-cores.md) the lookup servers filled half way through the move, and a wave closed a thirteenth as fast as it must. The overload drill fails 4 of its 54 strikes.
+This round began at 0.5.0 (6f6d00aa), had four parts, and ends with 0.6.0. [The known issues](../docs/known-issues.md) list the open bugs, and [performance](../docs/performance.md) has each target beside its figure.
+**The story has ended by itself at [a quarter of its size](a-quarter-of-the-story.md), and never at full size.** The grown log misses its lookups' target by far, and the overload drill failed 6 of its 54 strikes.
 
 ## Done
 
@@ -11,45 +11,53 @@ This round began at 0.5.0 (6f6d00aa), and has four parts. Three are over. The RE
 | Erased values that came back | Fixed and reviewed | [Erasures](erasures-outlast-the-folder.md) |
 | The phone's repeats, flags, seals and monitoring | Fixed and reviewed. Four other issues are stated limits, and not fixed. | [The review](a-review-of-what-a-phone-checks.md) |
 | Three slow clocks | A stated assumption, after one attempt | [The clock that leases need](the-clock-that-leases-need.md) |
-| The links of the collapse, and five more causes of overload | Each is bounded. Most strikes have passed singly. | [Bounded calls](bounded-calls.md), [usual rates](the-usual-rate-goes-first.md), [a crowd of owners](a-crowd-of-owners.md) |
 | Lookup servers on the new store, for every log | In use, and checked on real processes. `present` and `past` are deleted. | [Files](lookup-servers-keep-files.md), [earlier values](lookup-servers-lack-nothing.md), [sharing](shared-lookup-servers.md) |
 | The edge | Shipped and reviewed. The fleet uses it. | [The edge](edge.md) |
 | Publishing, `diff`, a phone's expectations and the outbox example | Shipped. All but `diff` and the example are reviewed. | [Revisions](where-a-revision-lives.md), [expected values](expected-values.md) |
 | A forgery that the draft's own monitoring misses | Fixed in the client, and reviewed | [Second readings](second-readings-of-pages-descents-and-lanes.md) |
-| Voters on the new store | In use, reviewed, and converted once at full size. `prefix` and `labels` are deleted. **With little page cache they move labels at under half the old pace.** | [Pages](voters-keep-pages.md), [converting](converting-the-voters.md) |
-| Resharding in service | Built and reviewed. Its p99 is not shown, and a damaged partition still takes its server out. | [Resharding](resharding-in-service.md) |
-| Speed | Owners' descents and moved contacts meet their targets when warm. Lookups, syncs, sleepers, moved labels and the generator miss theirs. None was timed on an idle machine. | [Descents](descents.md), [lookups](the-reader-answers.md), [sleepers](one-request-of-the-new-log.md), [the mover](a-cheaper-mover.md) |
-| The grown log | Its builder, spec and drills are written, and rehearsed at a small size. | [Building it](building-the-grown-log.md) |
-| Regions | Placing, routing, `status` and the drill, with no review. Time-outs by round trip, the padded seal and replacing a region are not built. | [Regions](regions.md) |
-| Cheaper runs | One script, and a merged report. It cannot go on from built files, and a start late in the move is only designed. | [A run that is hard to lose](a-run-that-is-hard-to-lose.md) |
+| The collapse of 0.5.0, starved monitoring, and a collapse of voters that gather | Each is bounded. Four strikes of the overload drill are not mended. | [Bounded calls](bounded-calls.md), [a floor](a-floor-for-bulk-work.md), [the grown log](an-eighth-of-the-grown-log.md) |
+| Voters on the new store | In use, reviewed, and converted once at full size. Their slowness with little cache has one cause mended. | [Pages](voters-keep-pages.md), [little cache](voters-short-of-cache.md) |
+| Resharding in service | Built and reviewed. A cell has no vote on a partition that is moving. | [Resharding](resharding-in-service.md) |
+| Speed | Piped lookups, owners' descents and moved contacts meet their targets. Plain HTTPS, syncs, sleepers, moved labels and the generator miss theirs. | [Descents](descents.md), [lookups](the-reader-answers.md), [sleepers](a-wave-on-servers-that-gather.md), [the mover](a-cheaper-mover.md) |
+| Regions | Built, but for a quick seal, which we [removed](padding-in-runs.md) because it admitted a fork. The drill misses three more targets, on crowded cores. | [Regions](regions.md), [distance](distance.md) |
+| Backups, to a folder or a bucket | Shipped and reviewed. They are in neither the simulation nor the faults drill, and CI does not test buckets. | [Backups](backups.md) |
+| The status page, the slow log, a sync that yields, and tokens for latest values | Shipped | [Troubles](one-list-of-troubles.md), [slow requests](slow-requests.md) |
 
-## Next, in order
+Not built: signing in an HSM, heads that fit a QR code, and a drill that starts late in the move.
 
-1. Settle the first three leads below, which concern erased values.
-2. Make a run harder to lose. Three of our five starts failed before their load had run a minute. Let `run.sh` go on from built files, and let `past.Archive` ask another cell when a replica is repairing.
-3. Run the grown log, with `deploy/fleet/grown.toml`. A replica needs about 30 GB over two volumes, and a fresh `KEYFERRY_OVERFLOW`. Its voters will have far less page cache than pages, which was slow both
-   [at full size](the-story-on-127-cores.md) and [in a benchmark](a-lookup-server-that-fits.md). A repair on one core took 54 s for each partition of 900,000 versions, so a lost machine may not be back within the run.
-4. Run the story with more lookup servers, which 160 cores allow, and more memory for voters. Before that, serve edges' tops ahead of lookups, let monitoring keep its usual rate, and stop holding a move for servers that holding cannot relieve.
-5. Make `drill overload` pass on three seeds. [Its whole run](a-surge-of-every-kind.md) came before the voters' new store. Its restart of lookup servers and two faults of the faults drill are [still weaker](a-second-reading-of-the-new-store.md) than they were.
-6. The rest of regions, then backups, the status page and the manual. `make test` takes 331 s, and should take under 300.
+## What to mend first
+
+1. **The two erased values that stay on a disk after a crash.** They are the first rows of the known issues, and [each needs a change of format](bugs/seven-leads-found-by-reading.md).
+2. **The false `Reverted` under `lookup-latest`.** One outside run met it 48 times.
+3. **One finding of the outside check that was only inferred.** [Fifteen updates replaced a version that the app had not merged](an-outside-check-of-backups-and-regions.md). The tester blamed its own app, and changed that.
+4. **Replaced machines that stop their replacements.** For the voter that was cut off while joining, it should be enough to check the address on each attempt.
+5. **Resharding beside a repair.** `init` could refuse it. Letting the old holder vote would be the real fix.
+6. **The five seconds of refusals at a seal,** and the overload drill's four strikes.
+7. **A replica's lookups, which cost 11 to 36% more than in 0.5.0.**
+8. **More seeds.** On the last day a shifted schedule made two of CI's 300 fail. One was [a repair that hung](bugs/a-gain-hid-earlier-epochs-from-a-repair.md). For [the other](bugs/a-false-vouch-lost-an-erasure.md) we changed the model and the manual, and not the product.
 
 ## Leads, with no test yet
 
-Each needs a fix, or a test and a row in the README.
+- A volume that is mounted over a running replica's second folder is refused only at its next start. Emptying the data folder and also removing `overflow` abandons that folder.
+- A server of 0.5.0 ignores `lookup-latest` in a token that also has `owner`.
+- `init`, `rotate`, `recover`, `vouch`, `reseed` and `backup` still take silent nodes as no objection to an outdated folder. On starved cores that could fail `TestAFolderThatMissedAChangeTakesNoLastingStep`.
+- By reading, monitoring's limit in `cell/intake.go` takes over a minute to recover, and a full peer refuses a proof that another keeper could take.
+- `make test-upgrade` failed twice on two starved cores, once for a reason that was lost.
+- `bench edge` failed in two of eight runs on a crowded machine, and one regions drill had 63 closed connections. A run of labels with 3,550 versions missed 23% of its lookups there. None is explained.
+- One faults drill ended with `not-leader` at the seal, at a load of 600. `keyferry update` failed beside a silent name server, and was not tried again after `status` was mended.
+- A publisher or viewer whose certificate was dropped reports that the nodes are down.
 
-- An early form of the resharding test left an erased value on some disk at one seed. That form could revive a removed replica, but nobody traced it.
-- No erasure reaches a replica's second folder once its link has gone, or files that a volume was later mounted over. The manual only warns of it.
-- `fsck` and `recover` do not check the second folder's mark of its owner.
-- A replica's free room adds both volumes, so its alert can miss a full first one.
-- `fsck` and `recover` of an unconverted folder need a `TMPDIR` as large as that, which the chart's pods lack.
-- A folder of 0.5.0 with no partition files gets no check for room before its conversion. The refusal for room changes some file, though the manual says that it does not.
-- A seal checks for full disks once, and then waits in a way that skips full servers.
-- `migrate start --dry-run` overstates the growth of a lookup server that has two folders.
-- `drill growth` showed 17 and 127 bytes of memory for each further version, and so no flat heap. A run of labels with 3,550 versions missed 23% of its lookups, on a crowded machine.
-- `bench edge` failed in two of eight runs on a crowded machine, and one regions drill had 63 closed connections. Neither is explained.
-- No test covers the gateway's calls of `CheckRespite`, or the wiring of the fence's ceiling. `kt/gather.go` has had only its author's reading.
+## Checks
 
-One faults drill in the first part ended with `not-leader` at the seal, at a load of 600, and was not diagnosed. `keyferry update` failed beside a silent name server, and was not tried again after `status` was mended.
+| Wanted | Run |
+| --- | --- |
+| 200,000 fresh seeds of the search for dishonest logs | **38,000** on the final code, and about 218,000 on earlier commits. The next fresh seed is 11,600,000. |
+| 50,000 plain seeds of the simulation | **15,580** on the final code. The next is 40,100,000. |
+| 1,000 with every kind of fault | **Only CI's 300** on the final code, and about 850 fresh ones on earlier commits |
+| The promises, checked from outside | [On the final code](an-outside-check-of-backups-and-regions.md), but for edges, auditors, resharding, rotation and lost writes |
+| The outside cases | [119 of 123](the-outside-cases-and-weakened-tests.md), an hour before the final code. Those of the collapse were not run. |
+| `make test` in under 300 s on 32 cores | **362 s.** We [chose fewer clusters at once](test-schedule.md) over speed. |
+| `make test` on two cores | **No whole run has passed.** The one try failed two tests, which have since been mended. |
 
 ## What the lookup servers' redesign cost at a small size
 
@@ -84,23 +92,10 @@ So this shows no large cost, and no more than that. No finished run had a miss o
 | The move, s | 47.4 | 47.5, 47.9, 47.8 |
 | The wave, s | 4.9 | 4.6, 3.9, 3.9 |
 
-## Checks that are owed
-
-| Wanted | Run, over many commits | Next fresh seed |
-| --- | --- | ---: |
-| 200,000 fresh seeds of the search for dishonest logs | About 134,000 | 11,300,000 |
-| 20,000 plain seeds of the simulation | About 6,400 | 21,500,000 |
-| 1,000 with every kind of fault | About 765 | |
-
-Nearly all of those simulations ran before the new store. Witnesses 350 ms away have been tried only in the simulation, and `make test` has not been run on two cores.
-
-The outside scripts have not been run as a whole since the first part. About twenty stop or restart a log's only witness, which reservations have outdated. [The outside check](an-outside-check-of-witnesses-and-the-roll.md) names them.
-Most pass once they leave the witness running, or vouch. The one that restores a whole trial cluster and runs `up` still forks it, as the manual says it will.
-Three more name `old-lookup-1`, which `up` no longer starts, and those that fill a lookup server's memory are outdated too.
-
 ## What we would do differently
 
 Eight lines of work, with their seeds and clusters, on 32 cores kept the load between 100 and 600. Most timings are therefore rough, and the counts of seeds fell short.
 We changed the store, the servers and the generator within one hour, while the overload drill was close to passing. The store and the generator each broke it in a new way. Passing it first on a fixed commit might have allowed the run at full size.
 Nearly every review found faults, so the reviewers' own fixes need readers too. Run `make test-upgrade` after any change to a call between nodes, since no ordinary test notices a broken roll.
 A short run at full size, for 95 core-hours, found a race that no local test had. We should have made one as soon as the store landed. Watch a run's preparation as closely as its load: one of ours lay failed for four minutes.
+We spent the third part's machines as if the fourth would have a budget of its own. It had only what was left, so neither last run could be at full size.
