@@ -17,7 +17,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-var firstSeed, seedCount = flag.Uint64("seed", 0, "the first seed of TestFaultSeeds"), flag.Uint64("seeds", 12, "how many it runs")
+var firstSeed, seedCount = flag.Uint64("seed", 0, "the first seed of TestFaultSeeds"), flag.Uint64("seeds", 24, "how many it runs")
 
 // server does with a store what a follower does, in simulated time.
 type server struct {

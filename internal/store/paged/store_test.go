@@ -154,7 +154,7 @@ func TestAnErasureShowsAtEverySize(t *testing.T) {
 func TestALogTailProvesWhatTheWholeLogDoes(t *testing.T) {
 	var whole logTree
 	whole.file = &whole
-	for size := range kt.Size(40) {
+	for size := range kt.Size(70) {
 		whole.append(kt.LogEntry{Timestamp: kt.Timestamp(size), PrefixRoot: kt.Hash{byte(size)}})
 		for span := range size + 2 {
 			tail := whole.from(span)

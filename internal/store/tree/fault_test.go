@@ -33,7 +33,7 @@ func (w *world) strike(within int) {
 
 // After any fault, in use or while opening, the tree has all that it called saved, and answers as the model does.
 func TestPowerCutsAndFailedWrites(t *testing.T) {
-	eachSeed(t, 16, func(t *testing.T, seed uint64) {
+	eachSeed(t, 40, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 120)
 		w.build(0, kt.Size(seed%2*30))
 		for round := 0; round < 30 && !w.finished(); round++ {
@@ -97,7 +97,7 @@ func (w *world) used() (files sim.Snapshot, names []string) {
 
 // A flipped bit gives no wrong answer, Check finds it wherever it is, and no sweep gives it a good checksum.
 func TestFlippedBits(t *testing.T) {
-	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 50)
 		files, names := w.used()
 		for range 40 {
