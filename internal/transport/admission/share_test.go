@@ -52,18 +52,18 @@ func TestTheUsualBulkWorkKeepsUpWhileLookupsAreInArrears(t *testing.T) {
 }
 
 func TestAWaveGetsItsShareOfAServerWhoseLookupsAreInArrears(t *testing.T) {
-	const cores, d, cost = 4, 2 * time.Second, 8 * time.Millisecond
+	const cores, d, cost = 8, 2 * time.Second, 4 * time.Millisecond
 	c := newCores(t, cores)
 	var wave outcome
 	var share float64
-	c.besideDearLookups(t, d, c.offer(cores/4*int(time.Second/cost), d, &wave, c.inTurn(admission.Monitor, cost)), func(context.Context) error {
+	c.besideDearLookups(t, d, c.offer(cores/2*int(time.Second/cost), d, &wave, c.inTurn(admission.Monitor, cost)), func(context.Context) error {
 		c.sleep(d / 2)
 		before := wave.answered
 		c.sleep(d / 2)
 		share = float64(wave.answered-before) * cost.Seconds() / (d / 2 * cores).Seconds()
 		return nil
 	})
-	if share < 0.06 || share > 0.11 { // respites take a little from its tenth
+	if share < 0.075 || share > 0.11 { // respites take a little from its tenth
 		t.Errorf("the wave got %.3f of the server", share)
 	}
 }
