@@ -221,14 +221,18 @@ func TestFaultsAndRestartOnOtherPorts(t *testing.T) {
 		r.eventually("the fault is over", answers)
 	}
 	r.must(r.WaitReady(t.Context()))
-	for _, path := range []string{"/metrics", "/healthz", "/readyz"} {
-		r.eventually(path+" passes", func() bool { // on a busy machine, a lease of half a second can lapse between two looks
-			response, err := http.Get("http://" + r.Node(follower).Metrics + path)
-			r.must(err)
-			r.must(response.Body.Close())
-			return response.StatusCode == http.StatusOK
-		})
+	passes := func(path string) bool {
+		response, err := http.Get("http://" + r.Node(follower).Metrics + path)
+		r.must(err)
+		r.must(response.Body.Close())
+		return response.StatusCode == http.StatusOK
 	}
+	for _, path := range []string{"/metrics", "/healthz"} {
+		if !passes(path) {
+			t.Errorf("%s fails", path)
+		}
+	}
+	r.eventually("/readyz passes", func() bool { return passes("/readyz") }) // a lease of half a second can lapse between two looks
 
 	r.must(r.Down(t.Context()))
 	squatter, err := net.Listen("tcp", r.Node(follower).Public)
