@@ -129,10 +129,10 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.run(0, "migrate", "start", "--rate=5")
 	d.kill("old-mover")
-	d.eventually("frozen until they are copied, held up (no mover", func() string { return d.insist("status") })
+	d.eventually("frozen until they are copied, held up (no mover", func() string { return d.run(0, "status") })
 	d.says(0, "paused, and held up", "migrate", "pause")
 	d.run(0, "up")
-	d.eventually(`"frozen":0`, func() string { return d.insist("status", "--json") })
+	d.eventually(`"frozen":0`, func() string { return d.run(0, "status", "--json") })
 }
 
 func TestALookupServerHoldsMoreThanItsMemory(t *testing.T) {
@@ -147,7 +147,7 @@ func TestALookupServerHoldsMoreThanItsMemory(t *testing.T) {
 	}
 	d.must(os.WriteFile(d.path("large"), accounts.Bytes(), 0o600))
 	d.run(0, "import", d.path("large"))
-	d.insist("lookup", "--device=phone", "large-2499")
+	d.run(0, "lookup", "--device=phone", "large-2499")
 	d.each("old-lookup", func(c *local.Cluster, name string) error {
 		d.eventually("true", func() string {
 			room, err := protocol.ReadRoom.Call(t.Context(), c.Net(), name, &rpc.None{}, time.Second)
@@ -157,40 +157,21 @@ func TestALookupServerHoldsMoreThanItsMemory(t *testing.T) {
 	})
 }
 
-// insist repeats a command for as long as it is refused for now, as the manual tells a script to. On a starved
-// machine a node can miss its lease or a call's time limit. Any other failure ends the test.
-func (d *recoveryDrill) insist(args ...string) string {
-	d.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		cmd := exec.CommandContext(d.Context(), "keyferry", append(args, "--dir", d.dir)...)
-		cmd.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
-		said, err := cmd.CombinedOutput()
-		if err == nil {
-			return string(said)
-		}
-		if cmd.ProcessState.ExitCode() != 3 || time.Now().After(deadline) {
-			d.Fatalf("keyferry %v: %v\n%s", args, err, said)
-		}
-	}
-}
-
 func TestADryRecoveryChangesNothingAndARealOneCountsEachLabelOnce(t *testing.T) {
 	d := startRecoveryDrill(t)
-	d.insist("migrate", "start", "--percent=50")
-	d.insist("migrate", "wait")
+	d.run(0, "migrate", "start", "--percent=50")
+	d.run(0, "migrate", "wait")
 	d.says(1, "is working", "recover", "--dry-run")
 	spec := d.read("local.toml")
 	stayed := 0 // a label that has moved can be read only until the new log's last lease ends
-	for !strings.Contains(d.insist("lookup", "--device=scout", fmt.Sprint("account-", stayed)), "in the old log") {
+	for !strings.Contains(d.run(0, "lookup", "--device=scout", fmt.Sprint("account-", stayed)), "in the old log") {
 		if stayed++; stayed == drillAccounts {
 			t.Fatal("every label has moved")
 		}
 	}
 	d.kill("new-seq")
 	d.says(0, "would be stopped: old-seq-1", "recover", "--dry-run", "--to=log3")
-	if said := d.insist("lookup", "--device=phone", fmt.Sprint("account-", stayed)); !strings.Contains(said, "in the old log") {
-		t.Fatalf("after the dry run, a lookup says %q", said)
-	}
+	d.says(0, "in the old log", "lookup", "--device=phone", fmt.Sprint("account-", stayed))
 	d.run(0, "down")
 	d.says(0, fmt.Sprintf("with %d labels to read", drillAccounts), "recover", "--dry-run", "--to=log3")
 	d.says(1, "no sound copy", "recover", "--dry-run", "--to=log3", "--head=old=999999")

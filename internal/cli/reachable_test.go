@@ -20,10 +20,10 @@ func TestStatusOrLookupNoticesThatPhonesCannotConnect(t *testing.T) {
 	viewer := &recoveryDrill{T: t, dir: d.path(deploy.ViewerDir)}
 	viewer.says(3, "could not use the old log at "+dead, "status")
 	d.run(3, "lookup", "--device=probe", "account-1")
-	viewer.insist("status", "--direct")
-	d.insist("lookup", "--direct", "--device=probe", "account-1")
+	viewer.run(0, "status", "--direct")
+	d.run(0, "lookup", "--direct", "--device=probe", "account-1")
 
 	d.change("registrar", func(old, _ *deploy.LogSpec) { old.URLs = []string{dead, live} })
-	viewer.eventually("could not use the old log at "+dead, func() string { return viewer.insist("status") })
-	d.insist("lookup", "--device=probe", "account-1")
+	viewer.says(0, "could not use the old log at "+dead, "status")
+	d.run(0, "lookup", "--device=probe", "account-1")
 }

@@ -64,25 +64,24 @@ func TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt(t *testing.T) 
 		r.must(r.AddLog())
 		r.must(r.Change(func(s *deploy.Spec) { s.Logs[i].Movers = []*deploy.NodeSpec{{Name: log + "-ferry"}} }))
 		r.settle()
-		r.must(r.insist(func() (any, error) { return nil, o.Start(t.Context(), log, move.Pace{}) }))
-		r.must(r.insist(func() (any, error) { return o.Await(t.Context(), log, func(move.Progress) {}) }))
-		if log == "old" {
-			r.must(r.insist(func() (any, error) { return o.SealNow(t.Context(), log) }))
+		r.must(o.Start(t.Context(), log, move.Pace{}))
+		_, err := o.Await(t.Context(), log, func(move.Progress) {})
+		if r.must(err); log == "old" {
+			_, err = o.SealNow(t.Context(), log)
+			r.must(err)
 		}
 	}
 	middle, last := r.Layout().Logs[1], r.Layout().Logs[2]
-	r.must(r.insist(func() (any, error) {
-		return o.Put(t.Context(), last.Name, protocol.Record, []protocol.Item{protocol.RecordItem(chain.TopicRecovery, last.ID(), []byte("a notice"))})
-	}))
+	_, err := o.Put(t.Context(), last.Name, protocol.Record, []protocol.Item{protocol.RecordItem(chain.TopicRecovery, last.ID(), []byte("a notice"))})
+	r.must(err)
 	for _, n := range last.Replicas() { // so that it has seen the notice, and looks for no seal
 		r.must(r.Kill(n.Name))
 		r.must(r.Start(t.Context(), n.Name))
 	}
 	r.settle()
-	r.must(r.insist(func() (any, error) { return nil, o.Announce(t.Context(), middle) }))
-	r.must(r.insist(func() (any, error) {
-		return o.Put(t.Context(), middle.Name, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, middle.ID(), new(last.ID())[:])})
-	}))
+	r.must(o.Announce(t.Context(), middle))
+	_, err = o.Put(t.Context(), middle.Name, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, middle.ID(), new(last.ID())[:])})
+	r.must(err)
 	spec, err := deploy.ReadSpec(filepath.Join(r.Dir, "local.toml"))
 	r.must(err)
 	left := spec.Logs[1]

@@ -32,8 +32,7 @@ func TestNodesLetAViewerWatchAndNoMore(t *testing.T) {
 		"registrar": {protocol.Enrol.Name, protocol.Except.Name, protocol.Freeze.Name},
 	} {
 		for _, method := range methods {
-			call := func() (any, error) { return viewer.Net().Call(ctx, node, method, nil, time.Minute) }
-			if err := r.insist(call); !api.Is(err, api.Forbidden) {
+			if _, err := viewer.Net().Call(ctx, node, method, nil, time.Minute); !api.Is(err, api.Forbidden) {
 				t.Errorf("%s of %s: got %v", method, node, err)
 			}
 		}
@@ -42,10 +41,7 @@ func TestNodesLetAViewerWatchAndNoMore(t *testing.T) {
 		t.Errorf("reading a user's label: got %v", err)
 	}
 	search := &api.Request{Op: api.OpSearch, Token: viewer.Minter().Lookup(time.Hour, 0)}
-	ask := func() (any, error) {
-		return r.ClientOptions().Transport.RoundTrip(ctx, r.Node("old-a-1").URL(), search)
-	}
-	if err := r.insist(ask); !api.Is(err, api.Unauthenticated) {
+	if _, err := r.ClientOptions().Transport.RoundTrip(ctx, r.Node("old-a-1").URL(), search); !api.Is(err, api.Unauthenticated) {
 		t.Errorf("a token of the viewer's: got %v", err)
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"os"
 	"testing"
-	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/local"
 )
@@ -21,11 +19,7 @@ func TestABuiltLookupServerNeedNotLoad(t *testing.T) {
 	must(0, cluster.Start(t.Context()))(t)
 	must(0, cluster.WaitReady(t.Context()))(t)
 	phone := must(client.New(cluster.ClientOptions()))(t)
-	answer, err := phone.LookupVersion(t.Context(), 0, smallPlan().History(0).Label, 0)
-	for deadline := time.Now().Add(2 * time.Minute); err != nil && api.AsError(err).Code.Temporary() && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		answer, err = phone.LookupVersion(t.Context(), 0, smallPlan().History(0).Label, 0)
-	}
-	if !must(answer, err)(t).Found {
+	if answer := must(phone.LookupVersion(t.Context(), 0, smallPlan().History(0).Label, 0))(t); !answer.Found {
 		t.Error("the first label's first version is missing")
 	}
 	logged := must(os.ReadFile(cluster.LogFile("lookup-1")))(t)
