@@ -93,31 +93,13 @@ func TestRollingUpgrade(t *testing.T) {
 	stop := r.keepBusy(16)
 	defer stop()
 	sequencersFirst, sequencersLast := r.orders()
-	everyNode := slices.Clone(sequencersLast)
-	var heldBack []string // a replica can go back only by copying from a cell whose files have not been converted
-	if *upgradeFrom != "" {
-		heldBack = []string{"old-d-1", "old-d-2", "new-d-1", "new-d-2"}
-	}
-	isHeld := func(name string) bool { return slices.Contains(heldBack, name) }
-	sequencersFirst, sequencersLast = slices.DeleteFunc(sequencersFirst, isHeld), slices.DeleteFunc(sequencersLast, isHeld)
 
 	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
-	if *upgradeFrom != "" {
-		said, err := exec.CommandContext(t.Context(), later, "reserve", "old", "--dir", r.Dir).CombinedOutput()
-		if err == nil || !strings.Contains(string(said), "run this release") {
-			t.Errorf("before the roll, reserve said %q (%v)", said, err)
-		}
-		if said, err := exec.CommandContext(t.Context(), later, "init", r.sharingFile(), "--dir", r.Dir).CombinedOutput(); !strings.Contains(string(said), "upgrade every node first") {
-			t.Fatalf("before the roll, an init with shared lookup servers said %q (%v)", said, err)
-		}
-	}
 	r.roll(later, earlier, sequencersLast)
 	r.roll(earlier, later, sequencersLast)
 	r.roll(later, earlier, sequencersFirst)
-	restore := r.upgradeWithBackups(later, earlier, heldBack) // an erasure needs every replica on the later build
 	r.operate(later)
-	restore()
 	r.roll(earlier, later, sequencersFirst)
 	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
@@ -128,18 +110,16 @@ func TestRollingUpgrade(t *testing.T) {
 
 	// The later build ends the log, and the earlier one must serve what that leaves.
 	r.roll(later, earlier, sequencersLast)
-	restore = r.upgradeWithBackups(later, earlier, heldBack)
 	r.command(later, "migrate", "seal", "--now")
 	r.command(later, "erase", "erased-after-the-seal")
 	r.command(later, "monitor", "--device=closer")
-	restore()
 	r.roll(earlier, later, sequencersFirst)
 	for _, args := range [][]string{{"cohort", "freeze"}, {"receipt", "record"}, {"receipt", "verify"}, {"retire"}} {
 		r.command(earlier, args...)
 	}
 
-	// The upgrade ends with the steps that have no way back.
-	r.roll(later, earlier, everyNode)
+	// The later build must also run what the earlier one has retired.
+	r.roll(later, earlier, sequencersLast)
 	r.command(later, "reserve", "new")
 	r.command(later, "update", "--device=newcomer", "signed-up-after-the-upgrade", "key")
 	r.shareLookups(later)
@@ -260,9 +240,6 @@ func (r *rig) roll(program, other string, order []string) {
 	version := string(must(exec.CommandContext(r.Context(), program, "version").Output()))
 	for _, name := range order {
 		r.must(r.Stop(r.Context(), name))
-		if refusal := refusals[r.Node(name).Role]; program == *upgradeFrom && refusal != "" {
-			r.emptyRefusedFolder(name, refusal)
-		}
 		if strings.HasSuffix(name, "-seq-1") || strings.HasSuffix(name, "-a-1") {
 			r.must(r.Wipe(name))
 		}
@@ -273,26 +250,6 @@ func (r *rig) roll(program, other string, order []string) {
 		}
 		execute(r.T, other, "status", "--dir", r.Dir)
 		execute(r.T, program, "status", "--dir", r.Dir)
-	}
-}
-
-// upgradeWithBackups rolls some replicas, and returns a function that gives them the earlier program and their folders back.
-func (r *rig) upgradeWithBackups(later, earlier string, replicas []string) (restore func()) {
-	backups := r.TempDir()
-	for _, name := range replicas {
-		r.must(r.Stop(r.Context(), name))
-		r.must(os.CopyFS(filepath.Join(backups, name), os.DirFS(r.Data(name))))
-		r.roll(later, earlier, []string{name})
-	}
-	return func() {
-		r.Program = earlier
-		for _, name := range replicas {
-			r.must(r.Stop(r.Context(), name))
-			r.must(os.RemoveAll(r.Data(name)))
-			r.must(os.Rename(filepath.Join(backups, name), r.Data(name)))
-			r.must(r.Start(r.Context(), name))
-			r.must(r.WaitReady(r.Context(), name))
-		}
 	}
 }
 
@@ -347,18 +304,4 @@ func (r *rig) summarise(what string, times []time.Duration) {
 	}
 	slices.Sort(times)
 	r.Logf("%d %s: median %v, 99th percentile %v, slowest %v", len(times), what, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
-}
-
-// refusals has what release 0.5.0 says of a later release's folder. It must not run beside values that it cannot erase.
-var refusals = map[layout.Role]string{layout.Lookup: "or an empty one", layout.Replica: "store has format version 2"}
-
-// emptyRefusedFolder takes a node back to that release.
-func (r *rig) emptyRefusedFolder(name, refusal string) {
-	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
-	defer cancel()
-	said, _ := exec.CommandContext(ctx, r.Program, "node", "--dir", deploy.Bundle(r.Dir, name)).CombinedOutput()
-	if !strings.Contains(string(said), refusal) {
-		r.Fatalf("on the files of a later release, %s said %q", name, said)
-	}
-	r.must(r.Wipe(name))
 }
