@@ -49,8 +49,9 @@ A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, an
 		}),
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder, or s3://BUCKET/PREFIX")
-	cmd.Flags().BoolVar(&job.Full, "full", false, "copy everything afresh, as after a check that found damage")
+	cmd.Flags().BoolVar(&job.Full, "full", false, "copy everything afresh")
 	cmd.Flags().DurationVar(&job.KeepErased, "keep-erased", 0, "let erased values stay in the backup this much longer, so that fewer partitions are copied afresh")
+	cmd.Flags().StringArrayVar(&job.GiveUp, "give-up", nil, "the `name` of a log without cells, or the path of a file that the folder lacks, whose copy is to be deleted")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	// The flag is not inherited, since unpacking is for when the folder is lost.
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`, made by up or init")
@@ -84,7 +85,7 @@ The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.Reh
 			if errors.Is(err, backup.ErrDamaged) && summary == nil { // no run writes to a place that it cannot open
 				return fmt.Errorf("%w\nWhile the cluster runs, back up to an empty place, and then delete this one", err)
 			} else if errors.Is(err, backup.ErrDamaged) {
-				return fmt.Errorf("%w\nWhile the cluster runs, replace it with `keyferry backup --full`", err)
+				return fmt.Errorf("%w\nWhile the cluster runs, mend it with `keyferry backup`", err)
 			} else if err != nil {
 				return err
 			}
@@ -173,6 +174,9 @@ func describeBackup(s *backup.Summary) string {
 		if l.HoldingErased > 0 {
 			fmt.Fprintf(out, "  Erased values may remain in %d of its partitions, as --keep-erased allows.\n", l.HoldingErased)
 		}
+	}
+	if s.Mended > 0 {
+		fmt.Fprintf(out, "%d parts of the last backup were damaged or unreadable, and were copied afresh. Check the place's storage.\n", s.Mended)
 	}
 	return out.String()
 }

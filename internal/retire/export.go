@@ -115,6 +115,14 @@ type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
+// WritePublic durably writes a file under a folder that is for publishing, with the modes that a web server needs.
+func WritePublic(dir, name string, fill func(io.Writer) error) error {
+	if err := folder(dir).write(name, fill); err != nil {
+		return err
+	}
+	return folder(dir).sync(path.Dir(name))
+}
+
 // write replaces a file with what fill writes. Readers see the old file or all of the new one.
 func (f folder) write(name string, fill func(io.Writer) error) error {
 	if err := f.make(path.Dir(name)); err != nil {

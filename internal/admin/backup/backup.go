@@ -31,7 +31,9 @@ type Backup struct {
 	Full bool
 	// KeepErased is how long after a partition was copied whole it is not copied whole again for the sake of an erasure.
 	KeepErased time.Duration
-	Progress   Progress
+	// GiveUp names logs without cells, and files that the folder lacks, whose copies the run is to delete.
+	GiveUp   []string
+	Progress Progress
 
 	votersWait time.Duration // how long to wait for enough voters, or zero for patience
 }
@@ -43,6 +45,8 @@ type Summary struct {
 	Bytes int64        `json:"bytes"`
 	// Written is the part of Bytes that the command has just written.
 	Written int64 `json:"written_bytes,omitempty"`
+	// Mended counts the parts that the command has copied afresh because it could not read the last backup's.
+	Mended int64 `json:"mended,omitempty"`
 }
 
 // LogSummary describes one log in a backup.
@@ -86,9 +90,11 @@ func (m *manifest) log(log *layout.Log) *logCopy {
 }
 
 // To brings the backup in a place up to date. Wherever it fails or is killed, the place holds the last backup or this one, whole.
-// If a head may be old, or an operator's file is lost, To saves all the rest and then fails.
+// If a head may be old, a log has lost its cells, or an operator's file is lost, To saves all the rest and then fails.
 func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
-	unlock, err := place.Lock(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	unlock, err := place.Lock(ctx, func() { stop(ErrBusy) })
 	if err != nil {
 		return nil, err
 	}
@@ -100,27 +106,34 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 		return nil, err
 	}
 	next := &manifest{began: kt.Timestamp(time.Now().UnixMilli()), first: b.Folder.Layout().Logs[0].ID(), revision: b.Folder.Revision()}
-	if err := next.mayFollow(&r.last); err != nil {
+	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last)); err != nil {
 		return nil, err
 	}
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
-	// An erasure is on record before any log takes it, so the record is read after the logs.
-	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles} {
-		if err := step(ctx, r, next); err != nil {
-			return nil, err
+	if err := b.copyAndCommit(ctx, r, next); err != nil {
+		if errors.Is(context.Cause(ctx), ErrBusy) {
+			err = ErrBusy
 		}
-	}
-	if err := r.commit(ctx, next); err != nil {
-		return nil, err
+		return nil, errors.Join(err, r.abandon(ctx))
 	}
 	if len(r.flaws) > 0 {
 		return nil, fmt.Errorf("the backup was saved, but %w", errors.Join(r.flaws...))
 	}
 	summary := next.summary()
-	summary.Written = r.bytes.Load() - r.root.Manifest.Length
+	summary.Written, summary.Mended = r.bytes.Load()-r.root.Manifest.Length, r.unreadable.Load()
 	return summary, nil
+}
+
+func (b *Backup) copyAndCommit(ctx context.Context, r *run, next *manifest) error {
+	// An erasure is on record before any log takes it, so the record is read after the logs.
+	for _, step := range []func(context.Context, *run, *manifest) error{b.keepDeparted, b.copyLogs, b.copyErasures, b.copyFiles} {
+		if err := step(ctx, r, next); err != nil {
+			return err
+		}
+	}
+	return r.commit(ctx, next)
 }
 
 var errMayBeOld = api.Errorf(api.Unfinished, "too few voters answered, so it may lack updates and keep erased values")
@@ -141,14 +154,7 @@ func (m *manifest) mayFollow(last *manifest) error {
 }
 
 func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
-	cluster := b.Folder.Layout()
-	for _, l := range r.last.logs {
-		known := slices.ContainsFunc(cluster.Logs, func(log *layout.Log) bool { return bytes.Equal(log.Configuration, l.configuration) })
-		if !known && l.head.Census().Labels > 0 {
-			return fmt.Errorf("the last backup has accounts in a log %q that the operator's folder lacks. If you replaced that log, back up to an empty place, and then delete this one", l.name)
-		}
-	}
-	sources, err := chooseHeads(ctx, store.Donors{Host: host.OS{}, Net: b.Net}, cluster, cmp.Or(b.votersWait, patience))
+	sources, err := chooseHeads(ctx, store.Donors{Host: host.OS{}, Net: b.Net}, b.Folder.Layout(), cmp.Or(b.votersWait, patience))
 	for _, s := range sources {
 		c := &copier{Backup: b, source: s, run: r, began: next.began, last: r.last.log(s.log), sources: sources}
 		copied, err := c.copyLog(ctx)

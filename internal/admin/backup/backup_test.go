@@ -288,7 +288,7 @@ func (p *mortalPlace) Remove(ctx context.Context, names ...string) (err error) {
 // unlockedPlace stands for one whose lock has lapsed, as a bucket's does while its holder is paused.
 type unlockedPlace struct{ Place }
 
-func (unlockedPlace) Lock(context.Context) (func(), error) { return func() {}, nil }
+func (unlockedPlace) Lock(context.Context, func()) (func(), error) { return func() {}, nil }
 
 func TestFaults(t *testing.T) {
 	t.Parallel()
@@ -297,6 +297,9 @@ func TestFaults(t *testing.T) {
 		"killed at each step": killAtEachStep, "two at once": func(r *rig, f Folder) { runTwoAtOnce(r, f) }, "damage": damageEachObject,
 		"a replica fails": failAReplica, "an erasure meanwhile": eraseMeanwhile, "another history": offerAnotherHistory,
 		"the voter is silent": silenceTheVoter, "a file is lost": loseAnOperatorsFile,
+		"each object rots": rotEachObject, "the root rots": flipEachBitOfTheRoot, "the listing is blind": hideTheListing,
+		"the place is full": fillThePlace, "a late write": writeAfterBeingOvertaken, "a commit's reply is lost": loseTheCommitsReply,
+		"operators' files": copyEveryKindOfFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, place := *shared, Folder(t.TempDir())
@@ -484,8 +487,15 @@ func loseAnOperatorsFile(r *rig, place Folder) {
 	leaveOnlyARottedCopy()
 	savesAndSays(full, name+" is damaged")
 	object := leaveOnlyARottedCopy() // which first mends the backup from the folder
-	savesAndSays(full, "delete "+object)
+	savesAndSays(r.job(), "--give-up "+name)
 	r.must(place.Remove(ctx, object))
-	savesAndSays(r.job(), name+" is gone")
+	for range 2 {
+		savesAndSays(r.job(), name+" is damaged or missing")
+	}
+	if err := r.open(place).Unpack(ctx, r.TempDir()); !errors.Is(err, ErrDamaged) {
+		r.Errorf("a backup that lacks a file was unpacked with %v", err)
+	}
+	full.GiveUp = []string{name}
 	r.backUp(full, place)
+	r.backUp(r.job(), place)
 }

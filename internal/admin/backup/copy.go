@@ -85,7 +85,7 @@ func (c *copier) copyEntries(ctx context.Context, next *logCopy) error {
 	var tree kt.LogFrontier
 	if c.last != nil && c.head.Size() < c.last.head.Size() {
 		return api.Errorf(api.Behind, "its replicas have reached size %d, and the last backup has size %d: if they were restored, keep that backup", c.head.Size(), c.last.head.Size())
-	} else if c.last != nil && c.canExtend(c.last.entries) {
+	} else if c.last != nil && c.canExtend(c.last.entries) && c.run.mayKeep(ctx, c.last.entries.objects()...) {
 		tree, next.entries = kt.LogFrontier{Size: c.last.head.Size(), Heads: c.last.frontier}, c.last.entries
 	}
 	w := layerWriter{run: c.run}
@@ -126,9 +126,9 @@ func (c *copier) readEntries(ctx context.Context, from kt.Size) (page *dump.Chun
 	return page, err
 }
 
-// canExtend reports whether some layers of the last backup may be kept, and take another.
+// canExtend reports whether some layers of the last backup may take another.
 func (c *copier) canExtend(l layers) bool {
-	return !c.Full && len(l) < mostLayers && c.run.has(l.objects()...)
+	return !c.Full && len(l) < mostLayers
 }
 
 // copyPartition adds a layer to the last backup's copy if it can, and otherwise makes a whole copy.
@@ -144,7 +144,7 @@ func (c *copier) copyPartition(ctx context.Context, next *logCopy, p epoch.Parti
 			}
 			to.holdsErased = to.holdsErased || erasures != to.erasures
 		}
-		if !to.mustGo(c.began, c.KeepErased) {
+		if !to.mustGo(c.began, c.KeepErased) && c.run.mayKeep(ctx, c.last.partitions[p].layers.objects()...) {
 			return nil
 		}
 	}

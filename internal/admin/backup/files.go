@@ -1,44 +1,63 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/retire"
 )
 
+const erasuresDir, receiptsDir = "erasures", "receipts"
+
 // operatorPaths are the files and folders of the operator's that a backup takes. The rest of config/ holds keys.
-var operatorPaths = []string{"config/cluster.json", "config/authorities.pem", deploy.PublicFile, deploy.ArchiveDir, deploy.RecoveryDir, "erasures", "receipts"}
+var operatorPaths = []string{"config/cluster.json", "config/authorities.pem", deploy.PublicFile, deploy.ArchiveDir, deploy.RecoveryDir, erasuresDir, receiptsDir}
 
 // recoveryKinds are the files that `recover` writes. Its folder may also hold recovery keys, under any name.
 var recoveryKinds = []string{".notice", ".progress", ".premises", ".reached", ".outset"}
 
+// erasureKinds are the files that commands write to erasuresDir. Any other may be a key, or a list of the labels that were erased.
+var erasureKinds = []string{".json", ".note", ".shared"}
+
 // isBackedUp decides for a file under one of the operatorPaths.
 func isBackedUp(name string) bool {
-	if strings.HasPrefix(name, deploy.RecoveryDir+"/") {
+	switch top, _, _ := strings.Cut(name, "/"); top {
+	case deploy.RecoveryDir:
 		return path.Base(name) == deploy.PublicFile || slices.Contains(recoveryKinds, path.Ext(name))
+	case erasuresDir:
+		return slices.Contains(erasureKinds, path.Ext(name))
 	}
 	return path.Ext(name) != ".key" && path.Ext(name) != ".new"
 }
 
-const notInFolder = "and the operator's folder lacks that file: put a copy there and back up again"
+func (b *Backup) hasFile(name string) bool {
+	_, err := fs.Stat(os.DirFS(b.Folder.Dir), name)
+	return err == nil
+}
+
+// pieces returns the objects of each file, by path.
+func (m *manifest) pieces() map[string][]object {
+	pieces := map[string][]object{}
+	for _, f := range m.files {
+		pieces[f.path] = append(pieces[f.path], f.object)
+	}
+	return pieces
+}
 
 // copyFiles copies the operator's files. It keeps those of the last backup that the folder lacks, since
 // receipts, archives and erasures cannot be made again, and this may be another operator's folder.
 func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
-	files, reusable, folder := map[string]object{}, map[string]object{}, os.DirFS(b.Folder.Dir)
-	for _, f := range r.last.files {
-		if r.has(f.object) {
-			reusable[f.path] = f.object
-		}
-	}
+	last, files, folder := r.last.pieces(), map[string][]object{}, os.DirFS(b.Folder.Dir)
 	for _, top := range operatorPaths {
 		err := fs.WalkDir(folder, top, func(name string, entry fs.DirEntry, err error) error {
 			if errors.Is(err, fs.ErrNotExist) {
@@ -46,36 +65,101 @@ func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
 			} else if err != nil || entry.IsDir() || !isBackedUp(name) {
 				return err
 			}
-			content, err := fs.ReadFile(folder, name)
-			if files[name] = reusable[name]; err == nil && (b.Full || !files[name].holds(content)) {
-				files[name], err = r.putAndCheck(ctx, content)
-			}
+			files[name], err = b.copyFile(ctx, r, folder, name, last[name])
 			return err
 		})
 		if err != nil {
 			return err
 		}
 	}
-	for _, f := range r.last.files {
-		if _, inFolder := files[f.path]; inFolder {
+	for _, name := range slices.Sorted(maps.Keys(last)) {
+		if files[name] != nil || slices.Contains(b.GiveUp, name) {
 			continue
 		}
-		if _, listed := r.present[f.object.Name]; !listed {
-			r.flaws = append(r.flaws, fmt.Errorf("%s is gone from it, %s", f.path, notInFolder))
-			continue
-		}
-		if files[f.path] = f.object; r.has(f.object) && !b.Full {
-			continue
-		}
-		// A damaged object may be all that is left of the file, so only the operator gives it up.
-		if _, err := f.object.read(ctx, r.place); errors.Is(err, ErrDamaged) {
-			r.flaws = append(r.flaws, fmt.Errorf("%s is damaged in it, %s, or delete %s from the place", f.path, notInFolder, f.object.Name))
+		// The manifest goes on naming a damaged file, so that every run and check fails until the operator acts.
+		files[name] = last[name]
+		if err := join(ctx, r.place, last[name], io.Discard); errors.Is(err, ErrDamaged) {
+			r.flaws = append(r.flaws, fmt.Errorf("%s is damaged or missing in it, and the operator's folder lacks that file: put a copy there, or back up with --give-up %[1]s", name))
 		} else if err != nil {
 			return err
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		next.files = append(next.files, file{name, files[name]})
+		for _, piece := range files[name] {
+			next.files = append(next.files, file{name, piece})
+		}
 	}
 	return nil
+}
+
+// copyFile cuts a file into at least one piece, and keeps each of the last backup's that is unchanged and sound.
+func (b *Backup) copyFile(ctx context.Context, r *run, folder fs.FS, name string, last []object) (pieces []object, _ error) {
+	source, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	for i := 0; ; i++ {
+		content, err := io.ReadAll(io.LimitReader(source, chunkBytes))
+		if err != nil || len(content) == 0 && i > 0 {
+			return pieces, err
+		}
+		if !b.Full && i < len(last) && last[i].holds(content) && r.mayKeep(ctx, last[i]) {
+			pieces = append(pieces, last[i])
+			continue
+		}
+		piece, err := r.putAndCheck(ctx, content)
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, piece)
+	}
+}
+
+// join verifies some objects, and writes out one after another.
+func join(ctx context.Context, from Place, objects []object, to io.Writer) error {
+	for _, o := range objects {
+		content, err := o.read(ctx, from)
+		if err == nil {
+			_, err = to.Write(content)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unpackFiles verifies all the operator's files, and writes those that are wanted to a folder.
+func (r *Reader) unpackFiles(ctx context.Context, dir string, wanted func(path string) bool) (damage error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	pieces := r.manifest.pieces()
+	for _, name := range slices.Sorted(maps.Keys(pieces)) {
+		var err error
+		if fill := func(to io.Writer) error { return join(ctx, r.place, pieces[name], to) }; wanted(name) {
+			err = writeFile(dir, name, fill)
+		} else {
+			err = fill(io.Discard)
+		}
+		if errors.Is(err, ErrDamaged) {
+			damage = errors.Join(damage, fmt.Errorf("the file %s: %w", name, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return damage
+}
+
+// writeFile makes one of an operator's files, which others may read only if it is for publishing.
+func writeFile(dir, name string, fill func(io.Writer) error) error {
+	if top, rest, _ := strings.Cut(name, "/"); top == deploy.ArchiveDir || top == receiptsDir {
+		return retire.WritePublic(filepath.Join(dir, top), rest, fill)
+	}
+	var content bytes.Buffer
+	if err := fill(&content); err != nil {
+		return err
+	}
+	return deploy.Save(filepath.Join(dir, filepath.FromSlash(name)), content.Bytes())
 }

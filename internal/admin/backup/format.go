@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strconv"
+	"syscall"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -22,9 +24,10 @@ import (
 )
 
 const (
-	// format covers the root, the manifest and the chunks.
-	format   = "keyferry backup 1"
-	rootName = "backup.json"
+	// A format covers the root, the manifest and the chunks. Only in piecedFormat may an operator's file have several objects.
+	firstFormat  = "keyferry backup 1"
+	piecedFormat = "keyferry backup 2"
+	rootName     = "backup.json"
 	// LockName is the object that a Place may use for its lock.
 	LockName = "backup.lock"
 )
@@ -50,12 +53,15 @@ func (r root) encode() []byte {
 func readRoot(ctx context.Context, from Place) (r root, encoded []byte, err error) {
 	switch encoded, err = from.Get(ctx, rootName); {
 	case errors.Is(err, fs.ErrNotExist):
-		return root{Format: format}, nil, nil
+		return root{Format: firstFormat}, nil, nil
 	case err != nil:
 	case json.Unmarshal(encoded, &r) != nil:
 		err = fmt.Errorf("%w: %s is malformed", ErrDamaged, rootName)
-	case r.Format != format:
-		err = fmt.Errorf("%s has the format %q, and this program reads %q", rootName, r.Format, format)
+	case r.Format != firstFormat && r.Format != piecedFormat:
+		err = fmt.Errorf("%s has the format %q, and this program reads %q", rootName, r.Format, piecedFormat)
+	case !slices.EqualFunc(bytes.Fields(encoded), bytes.Fields(r.encode()), bytes.Equal):
+		// With a misspelt field it would name no manifest, and every object would pass for garbage.
+		err = fmt.Errorf("%w: %s is not as a backup writes it", ErrDamaged, rootName)
 	}
 	return r, encoded, err
 }
@@ -100,6 +106,8 @@ func (o object) read(ctx context.Context, from Place) ([]byte, error) {
 	switch content, err := from.Get(ctx, o.Name); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, o.Name)
+	case errors.Is(err, syscall.EIO):
+		return nil, fmt.Errorf("%w: %s is unreadable: %w", ErrDamaged, o.Name, err)
 	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", o.Name, err)
 	case !o.holds(content):
@@ -122,7 +130,7 @@ type manifest struct {
 	began    kt.Timestamp // by the clock of the machine that made it
 	first    kt.Hash      // the ID of the directory's first log, which never changes
 	revision uint64       // of the operator's folder
-	logs     []logCopy    // those that had cells, oldest first
+	logs     []logCopy    // any that have lost their cells, and then the others, oldest first
 	erasures object       // the record of erasures, as a recordList
 	files    []file       // of the operator's folder, in order of path
 }
@@ -155,6 +163,15 @@ func (m *manifest) objects() []object {
 	return all
 }
 
+// format returns the earliest that can hold the manifest.
+func (m *manifest) format() string {
+	if len(m.pieces()) < len(m.files) {
+		return piecedFormat
+	}
+	return firstFormat
+}
+
+// file is one piece of an operator's file. The manifest has a file's pieces in order.
 type file struct {
 	path   string // with slashes
 	object object

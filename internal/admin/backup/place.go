@@ -29,7 +29,8 @@ type Place interface {
 	// Remove returns once the objects are gone for good.
 	Remove(ctx context.Context, names ...string) error
 	// Lock keeps other backups out until unlock is called or the process dies. It fails with ErrBusy.
-	Lock(ctx context.Context) (unlock func(), _ error)
+	// If the lock can lapse, the Place calls lost on finding that another backup has taken it.
+	Lock(ctx context.Context, lost func()) (unlock func(), _ error)
 }
 
 // ErrBusy reports that two backups have met.
@@ -56,7 +57,13 @@ func (f Folder) Swap(ctx context.Context, name string, old, content []byte) erro
 	} else if !bytes.Equal(held, old) {
 		return ErrBusy
 	}
-	return f.Put(ctx, name, content)
+	if err := f.Put(ctx, name, content); err != nil {
+		return err
+	}
+	// Only a run that has replaced the root may remove a killed run's objects, which may have filled the disk.
+	// So the next replacement's draft takes its block now. The swap has succeeded whether or not there is room for that.
+	_ = os.WriteFile(filepath.Join(string(f), name+".new"), content, 0o600)
+	return nil
 }
 
 // List implements Place.
@@ -70,6 +77,7 @@ func (f Folder) List(context.Context) (map[string]int64, error) {
 		}
 		lengths[entry.Name()] = info.Size()
 	}
+	delete(lengths, rootName+".new") // see Swap
 	return lengths, err
 }
 
@@ -84,7 +92,7 @@ func (f Folder) Remove(_ context.Context, names ...string) error {
 }
 
 // Lock implements Place. It makes the folder if there is none.
-func (f Folder) Lock(context.Context) (unlock func(), _ error) {
+func (f Folder) Lock(context.Context, func()) (unlock func(), _ error) {
 	if err := os.MkdirAll(string(f), 0o700); err != nil {
 		return nil, err
 	}

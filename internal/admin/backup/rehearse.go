@@ -55,10 +55,10 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	copies, release, err := r.Copies(ctx, live.Layout(), live.Layout().Logs)
 	defer release()
-	namesNoNode := func(path string) bool {
-		return !strings.HasPrefix(path, "config/") && filepath.Base(path) != deploy.PublicFile && path != deploy.AddressesFile
+	usable := func(path string) bool { // it names no live node, and is no stray file that release 0.6.0 took
+		return isBackedUp(path) && !strings.HasPrefix(path, "config/") && filepath.Base(path) != deploy.PublicFile && path != deploy.AddressesFile
 	}
-	if err := errors.Join(err, r.explain(ctx, r.unpackFiles(ctx, dir, namesNoNode))); err != nil {
+	if err := errors.Join(err, r.explain(ctx, r.unpackFiles(ctx, dir, usable))); err != nil {
 		return nil, err
 	}
 	r.progress("starting a throwaway log", 0, 0)

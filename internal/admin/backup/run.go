@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/dump"
@@ -15,26 +17,29 @@ import (
 type run struct {
 	place   Place
 	root    root
-	encoded []byte           // the root, as the place has it
-	last    manifest         // of the backup that the root names, or zero
-	present map[string]int64 // the length of each object, when the run began
+	encoded []byte   // the root, as the place has it
+	last    manifest // of the backup that the root names, or zero
+	// committing says that the run has sent a root that names its own manifest. That may take effect even if the call failed.
+	committing bool
 	// flaws are what the run reports once it has committed, since a backup with them is still better than the last.
 	flaws []error
 
-	objects atomic.Uint64 // that it has written
-	bytes   atomic.Int64
+	objects    atomic.Uint64 // that it has written
+	bytes      atomic.Int64
+	unreadable atomic.Int64 // how often mayKeep has refused
 }
 
 // openRun reads the last backup, and changes nothing. The caller holds the place's lock.
-func openRun(ctx context.Context, place Place) (_ *run, err error) {
+func openRun(ctx context.Context, place Place) (*run, error) {
 	r := &run{place: place}
-	if r.present, err = place.List(ctx); err != nil {
+	listed, err := place.List(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if r.root, r.encoded, err = readRoot(ctx, place); err != nil {
 		return nil, err
 	}
-	for name := range r.present { // a run takes its number before it writes, so the root is lost or was put back
+	for name := range listed { // a run takes its number before it writes, so the root is lost or was put back
 		if wrote, ours := runOf(name); ours && wrote > r.root.Run {
 			return nil, fmt.Errorf("%w: %s is missing, or older than %s", ErrDamaged, rootName, name)
 		}
@@ -47,7 +52,7 @@ func openRun(ctx context.Context, place Place) (_ *run, err error) {
 
 // begin takes the next number, after which no earlier run can commit. It removes what killed runs have left.
 func (r *run) begin(ctx context.Context) error {
-	return r.advance(ctx, root{format, r.root.Run + 1, r.root.Manifest}, &r.last)
+	return r.advance(ctx, root{r.root.Format, r.root.Run + 1, r.root.Manifest}, &r.last)
 }
 
 // commit makes a manifest the place's backup, and then removes what only the last one needed.
@@ -56,7 +61,8 @@ func (r *run) commit(ctx context.Context, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	return r.advance(ctx, root{format, r.root.Run, written}, m)
+	r.committing = true
+	return r.advance(ctx, root{m.format(), r.root.Run, written}, m)
 }
 
 // advance replaces the root, and only if that succeeds removes the garbage. The manifest is the one that the new root names.
@@ -65,14 +71,52 @@ func (r *run) advance(ctx context.Context, next root, m *manifest) error {
 		return err
 	}
 	r.root, r.encoded = next, next.encode()
-	listed, err := r.place.List(ctx)
-	if err == nil {
-		err = r.place.Remove(ctx, garbage(listed, next.Run, append(m.objects(), next.Manifest))...)
-	}
-	if err != nil {
+	if err := r.sweep(ctx, next, m); err != nil {
 		return fmt.Errorf("removing what earlier backups left, which may hold erased values: %w", err)
 	}
 	return nil
+}
+
+// abandonLimit bounds the removals of a run that has failed or was interrupted.
+const abandonLimit = time.Minute
+
+// abandon removes what a failed run wrote. That takes up room, and may hold values that were erased while the run was paused.
+func (r *run) abandon(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonLimit)
+	defer cancel()
+	current := r
+	if r.committing {
+		// The commit may have landed, or may yet, until a later run has replaced the root. That run's manifest then tells which.
+		if current, err = openRun(ctx, r.place); err == nil && current.root.Run <= r.root.Run {
+			return nil
+		}
+	}
+	if err == nil {
+		err = r.sweep(ctx, current.root, &current.last)
+	}
+	if err != nil {
+		return fmt.Errorf("what this run wrote stays until the next run: %v", err) //nolint:errorlint // the run's own failure sets the exit code
+	}
+	return nil
+}
+
+// sweep removes the objects of this run, and of earlier ones, that a root and its manifest do not name.
+// It fails if the listing lacks the root, or a manifest that this run has just committed, since it would then lack garbage too.
+func (r *run) sweep(ctx context.Context, top root, m *manifest) error {
+	listed, err := r.place.List(ctx)
+	if err != nil {
+		return err
+	}
+	written := []string{rootName}
+	if r.committing && top.Run == r.root.Run {
+		written = append(written, top.Manifest.Name)
+	}
+	for _, name := range written {
+		if _, shown := listed[name]; !shown {
+			return fmt.Errorf("the place does not list %s, which was just written. In a bucket, use a prefix with no doubled slash and no part that is only dots", name)
+		}
+	}
+	return r.place.Remove(ctx, garbage(listed, r.root.Run, append(m.objects(), top.Manifest))...)
 }
 
 // garbage returns the objects of a run, and of earlier ones, that are not needed. A later manifest names only what the current one
@@ -91,9 +135,13 @@ func garbage(listed map[string]int64, run uint64, needed []object) (names []stri
 	return names
 }
 
-// has reports whether the place had some objects of the last backup, at their full lengths.
-func (r *run) has(objects ...object) bool {
-	return !slices.ContainsFunc(objects, func(o object) bool { length, listed := r.present[o.Name]; return !listed || length != o.Length })
+// mayKeep reads some objects of the last backup, and reports whether all are sound. The caller can copy their content afresh.
+func (r *run) mayKeep(ctx context.Context, objects ...object) bool {
+	if join(ctx, r.place, objects, io.Discard) != nil {
+		r.unreadable.Add(1)
+		return false
+	}
+	return true
 }
 
 // putAndCheck writes an object, and reads it back.

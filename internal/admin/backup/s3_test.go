@@ -58,7 +58,7 @@ func startS3(t *testing.T) map[string]string {
 	return settings
 }
 
-// makeBuckets waits for the server, and makes the buckets "plain" and "versioned".
+// makeBuckets waits for the server, and makes the buckets "plain", "versioned" and "suspended".
 func makeBuckets(ctx context.Context, settings map[string]string) error {
 	client := s3.New(s3.Options{
 		BaseEndpoint: new(settings["AWS_ENDPOINT_URL"]), Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,
@@ -66,7 +66,7 @@ func makeBuckets(ctx context.Context, settings map[string]string) error {
 			return aws.Credentials{AccessKeyID: settings["AWS_ACCESS_KEY_ID"], SecretAccessKey: settings["AWS_SECRET_ACCESS_KEY"]}, nil
 		}),
 	})
-	for _, name := range []string{"plain", "versioned"} {
+	for _, name := range []string{"plain", "versioned", "suspended"} {
 		err := retry.Run(ctx, host.OS{}, retry.Policy{Pause: 200 * time.Millisecond, Patience: 2 * time.Minute}, func(int) error {
 			_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &name})
 			return err
@@ -75,10 +75,11 @@ func makeBuckets(ctx context.Context, settings map[string]string) error {
 			return err
 		}
 	}
-	_, err := client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
-		Bucket: new("versioned"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	})
-	return err
+	set := func(name string, status types.BucketVersioningStatus) error {
+		_, err := client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: &name, VersioningConfiguration: &types.VersioningConfiguration{Status: status}})
+		return err
+	}
+	return errors.Join(set("versioned", types.BucketVersioningStatusEnabled), set("suspended", types.BucketVersioningStatusEnabled), set("suspended", types.BucketVersioningStatusSuspended))
 }
 
 func TestS3(t *testing.T) {
@@ -101,11 +102,13 @@ func TestS3(t *testing.T) {
 	}
 	run("plain/race", swapAtOnce)
 	run("plain", listManyObjects) // and none of those under the prefixes above
-	run("versioned", func(t *testing.T, place backup.Place) {
-		if _, err := place.Lock(t.Context()); !errors.Is(err, bucket.ErrVersioned) {
-			t.Errorf("got %v", err)
-		}
-	})
+	for _, name := range []string{"versioned", "suspended"} {
+		run(name, func(t *testing.T, place backup.Place) {
+			if _, err := place.Lock(t.Context(), func() {}); !errors.Is(err, bucket.ErrVersioned) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
 }
 
 func swapAtOnce(t *testing.T, place backup.Place) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
@@ -98,21 +97,6 @@ func (r *Reader) Copies(ctx context.Context, cluster *layout.Cluster, logs []*la
 		}
 	}
 	return copies, release, r.explain(ctx, err)
-}
-
-func (r *Reader) unpackFiles(ctx context.Context, dir string, wanted func(path string) bool) (damage error) {
-	for _, f := range r.manifest.files {
-		content, err := f.object.read(ctx, r.place)
-		if err == nil && wanted(f.path) {
-			err = deploy.Save(filepath.Join(dir, filepath.FromSlash(f.path)), content)
-		}
-		if errors.Is(err, ErrDamaged) {
-			damage = errors.Join(damage, fmt.Errorf("the file %s: %w", f.path, err))
-		} else if err != nil {
-			return err
-		}
-	}
-	return damage
 }
 
 // unpackLog makes a store of some partitions on an empty disk. It names every damaged part, and then leaves no store.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -20,13 +21,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyferry.example/keyferry/internal/admin/backup"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/retry"
 )
 
 // Scheme starts the name of a place in a bucket: s3://BUCKET/PREFIX.
 const Scheme = "s3://"
 
 const (
-	requestLimit   = 2 * time.Minute
+	stallLimit = 2 * time.Minute
+	attempts   = 5
+	// writerKey names the metadata in which each object has the ID of the Place that wrote it.
+	writerKey      = "writer"
 	removalsAtOnce = 8
 )
 
@@ -34,6 +40,7 @@ const (
 type Place struct {
 	client         *s3.Client
 	bucket, prefix string
+	writer         string // random, so that it knows its own write after a lost reply
 }
 
 // Open makes no call. The endpoint and the credentials come from the settings alone: the library's search for them, which
@@ -55,9 +62,9 @@ func Open(name string, setting func(string) string) (*Place, error) {
 	client := s3.New(s3.Options{
 		BaseEndpoint: new(setting("AWS_ENDPOINT_URL")), Region: cmp.Or(setting("AWS_REGION"), "us-east-1"), UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
-		HTTPClient:  awshttp.NewBuildableClient().WithTimeout(requestLimit), RetryMaxAttempts: 5,
+		HTTPClient:  newHTTPClient(stallLimit), RetryMaxAttempts: attempts,
 	})
-	return &Place{client, bucket, prefix}, nil
+	return &Place{client, bucket, prefix, rand.Text()}, nil
 }
 
 func statusOf(err error) int {
@@ -69,20 +76,36 @@ func statusOf(err error) int {
 
 // Get implements backup.Place.
 func (p *Place) Get(ctx context.Context, name string) ([]byte, error) {
-	content, _, err := p.get(ctx, name)
-	return content, err
+	found, err := p.get(ctx, name)
+	return found.content, err
 }
 
-func (p *Place) get(ctx context.Context, name string) (content []byte, tag *string, _ error) {
-	out, err := p.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)})
-	if statusOf(err) == http.StatusNotFound {
-		return nil, nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
-	} else if err != nil {
-		return nil, nil, err
-	}
-	defer out.Body.Close()
-	content, err = io.ReadAll(out.Body)
-	return content, out.ETag, err
+// stored is one state of an object.
+type stored struct {
+	content []byte
+	tag     *string
+	writer  string
+}
+
+var errCutShort = errors.New("the download was cut short")
+
+// get repeats a download whose body fails. The library repeats a request only until it has the headers.
+func (p *Place) get(ctx context.Context, name string) (stored, error) {
+	policy := retry.Policy{Pause: 100 * time.Millisecond, Attempts: attempts, If: func(err error) bool { return errors.Is(err, errCutShort) }}
+	return retry.Do(ctx, host.OS{}, policy, func(int) (stored, error) {
+		out, err := p.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)})
+		if statusOf(err) == http.StatusNotFound {
+			return stored{}, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+		} else if err != nil {
+			return stored{}, err
+		}
+		defer out.Body.Close()
+		content, err := io.ReadAll(out.Body)
+		if err != nil {
+			return stored{}, fmt.Errorf("%w: %w", errCutShort, err)
+		}
+		return stored{content, out.ETag, out.Metadata[writerKey]}, nil
+	})
 }
 
 // Put implements backup.Place.
@@ -91,11 +114,12 @@ func (p *Place) Put(ctx context.Context, name string, content []byte) error {
 }
 
 // ErrVersioned reports a bucket in which a removed object would remain as an earlier version.
-var ErrVersioned = errors.New("that bucket keeps versions, so erased values would never leave it: use one without versioning")
+var ErrVersioned = errors.New("that bucket keeps versions, so erased values would never leave it. Suspending that is not enough: use a bucket that has never had versioning")
 
 // put fails with backup.ErrBusy if a condition in the request does not hold.
 func (p *Place) put(ctx context.Context, name string, content []byte, request s3.PutObjectInput) error {
 	request.Bucket, request.Key, request.Body = &p.bucket, new(p.prefix+name), bytes.NewReader(content)
+	request.Metadata = map[string]string{writerKey: p.writer}
 	switch out, err := p.client.PutObject(ctx, &request); {
 	case statusOf(err) == http.StatusPreconditionFailed, statusOf(err) == http.StatusConflict:
 		return backup.ErrBusy
@@ -108,17 +132,23 @@ func (p *Place) put(ctx context.Context, name string, content []byte, request s3
 
 // Swap implements backup.Place. It is safe even without the lock.
 func (p *Place) Swap(ctx context.Context, name string, old, content []byte) error {
-	held, tag, err := p.get(ctx, name)
-	condition := s3.PutObjectInput{IfMatch: tag}
+	held, err := p.get(ctx, name)
+	condition := s3.PutObjectInput{IfMatch: held.tag}
 	if errors.Is(err, fs.ErrNotExist) {
 		condition.IfNoneMatch = new("*")
 	} else if err != nil {
 		return err
 	}
-	if !bytes.Equal(held, old) {
+	if !bytes.Equal(held.content, old) {
 		return backup.ErrBusy
 	}
-	return p.put(ctx, name, content, condition)
+	if err = p.put(ctx, name, content, condition); errors.Is(err, backup.ErrBusy) {
+		// After a lost reply the library repeats the write, which then fails because its first attempt succeeded.
+		if now, errGet := p.get(ctx, name); errGet != nil || now.writer == p.writer && bytes.Equal(now.content, content) {
+			return errGet
+		}
+	}
+	return err
 }
 
 // List implements backup.Place. It leaves out what is under longer prefixes.
@@ -142,7 +172,10 @@ func (p *Place) Remove(ctx context.Context, names ...string) error {
 	group.SetLimit(removalsAtOnce)
 	for _, name := range names {
 		group.Go(func() error {
-			_, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)})
+			out, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: new(p.prefix + name)})
+			if err == nil && aws.ToBool(out.DeleteMarker) { // the store has only hidden the object
+				return ErrVersioned
+			}
 			return err
 		})
 	}

@@ -28,7 +28,7 @@ func TestABucketNeedsExplicitSettingsAndConditionalWrites(t *testing.T) {
 	}
 	place, err := without("")
 	if err == nil {
-		_, err = place.Lock(t.Context())
+		_, err = place.Lock(t.Context(), func() {})
 	}
 	if err == nil || !strings.Contains(err.Error(), "If-Match") {
 		t.Errorf("a store that accepts every write: %v", err)

@@ -19,6 +19,9 @@ import (
 // A pause or a wrong clock can let two backups in. The earlier then fails to commit, so no safety rests on this time.
 const lockLife = time.Minute
 
+// probeName is that of no object.
+const probeName = "backup.probe"
+
 func lapsingAt(t time.Time) []byte { return t.UTC().AppendFormat(nil, time.RFC3339Nano) }
 
 // isHeld reports whether a lock is in force. A clock that was far ahead must not keep backups out for long.
@@ -28,7 +31,10 @@ func isHeld(lock []byte, now time.Time) bool {
 }
 
 // Lock implements backup.Place.
-func (p *Place) Lock(ctx context.Context) (unlock func(), _ error) {
+func (p *Place) Lock(ctx context.Context, lost func()) (unlock func(), _ error) {
+	if err := p.Remove(ctx, probeName); err != nil { // a bucket that keeps versions is refused before it is given anything
+		return nil, err
+	}
 	found, err := p.Get(ctx, backup.LockName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -45,21 +51,28 @@ func (p *Place) Lock(ctx context.Context) (unlock func(), _ error) {
 	}
 	var holding sync.WaitGroup
 	ctx, release := context.WithCancel(ctx)
-	holding.Go(func() { p.hold(ctx, held) })
+	holding.Go(func() { p.hold(ctx, lockLife/4, lost) })
 	return func() { release(); holding.Wait() }, nil
 }
 
-// hold renews the lock until ctx ends, and then gives it up. If either fails, the lock merely lapses.
-func (p *Place) hold(ctx context.Context, held []byte) {
-	for ended := false; !ended; {
-		next := lapsingAt(time.Time{})
-		if ended = host.Sleep(ctx, host.OS{}, lockLife/4) != nil; !ended {
-			next = lapsingAt(time.Now().Add(lockLife))
+// hold renews the lock at an interval until ctx ends, and then gives it up. If either fails, the lock merely lapses.
+func (p *Place) hold(ctx context.Context, interval time.Duration, lost func()) {
+	for host.Sleep(ctx, host.OS{}, interval) == nil {
+		if p.renew(ctx, time.Now().Add(lockLife)) {
+			lost()
+			return
 		}
-		limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockLife/4)
-		if p.Swap(limited, backup.LockName, held, next) == nil {
-			held = next
-		}
-		cancel()
 	}
+	p.renew(ctx, time.Time{})
+}
+
+// renew tries to set the time at which the lock lapses, unless it finds that another backup has taken the lock.
+func (p *Place) renew(ctx context.Context, lapses time.Time) (taken bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockLife/4)
+	defer cancel()
+	lock, err := p.get(ctx, backup.LockName)
+	if err == nil && lock.writer == p.writer {
+		_ = p.put(ctx, backup.LockName, lapsingAt(lapses), s3.PutObjectInput{IfMatch: lock.tag}) // the next renewal finds out
+	}
+	return err == nil && lock.writer != p.writer
 }

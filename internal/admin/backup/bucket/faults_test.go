@@ -1,0 +1,131 @@
+package bucket
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/backup"
+)
+
+// flakyStore holds one object. It cuts its first download short, and loses the reply to its first write.
+type flakyStore struct {
+	mu          sync.Mutex
+	content     []byte
+	tag, writer string
+	cut, lost   bool
+	hides       bool // whether a removal only leaves a marker
+}
+
+func (s *flakyStore) ServeHTTP(w http.ResponseWriter, q *http.Request) {
+	body, _ := io.ReadAll(q.Body)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case q.Method == http.MethodDelete:
+		w.Header().Set("X-Amz-Delete-Marker", fmt.Sprint(s.hides))
+	case q.Method == http.MethodPut && q.Header.Get("If-Match") != s.tag:
+		w.WriteHeader(http.StatusPreconditionFailed)
+	case q.Method == http.MethodPut:
+		s.content, s.tag, s.writer = body, fmt.Sprintf(`"%x"`, sha256.Sum256(body)), q.Header.Get("X-Amz-Meta-Writer")
+		if !s.lost {
+			s.lost = true
+			panic(http.ErrAbortHandler)
+		}
+	case s.tag == "":
+		w.WriteHeader(http.StatusNotFound)
+	default:
+		w.Header().Set("ETag", s.tag)
+		w.Header().Set("X-Amz-Meta-Writer", s.writer)
+		w.Header().Set("Content-Length", fmt.Sprint(len(s.content)))
+		if !s.cut {
+			s.cut = true
+			w.Write(s.content[:1])
+			return
+		}
+		w.Write(s.content)
+	}
+}
+
+func openTwice(t *testing.T, store *flakyStore) (a, b *Place) {
+	server := httptest.NewServer(store)
+	t.Cleanup(server.Close)
+	setting := func(name string) string {
+		return map[string]string{"AWS_ENDPOINT_URL": server.URL, "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}[name]
+	}
+	a, errA := Open("s3://vault", setting)
+	b, errB := Open("s3://vault", setting)
+	if err := errors.Join(errA, errB); err != nil {
+		t.Fatal(err)
+	}
+	return a, b
+}
+
+func TestADownloadThatIsCutShortIsRepeated(t *testing.T) {
+	place, _ := openTwice(t, &flakyStore{content: []byte("whole"), tag: `"1"`})
+	if got, err := place.Get(t.Context(), "object"); err != nil || string(got) != "whole" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestASwapWhoseReplyIsLostSucceeds(t *testing.T) {
+	place, rival := openTwice(t, &flakyStore{cut: true})
+	if err := place.Swap(t.Context(), "root", nil, []byte("run 1")); err != nil {
+		t.Error(err)
+	}
+	if err := rival.Swap(t.Context(), "root", nil, []byte("run 1")); !errors.Is(err, backup.ErrBusy) {
+		t.Errorf("a rival with the same bytes got %v", err)
+	}
+}
+
+func TestABucketThatOnlyHidesObjectsIsGivenNothing(t *testing.T) {
+	store := &flakyStore{hides: true}
+	place, _ := openTwice(t, store)
+	if _, err := place.Lock(t.Context(), func() {}); !errors.Is(err, ErrVersioned) || store.tag != "" {
+		t.Errorf("got %v, and the bucket has %q", err, store.content)
+	}
+}
+
+func TestAHolderLearnsThatItsLockWasTaken(t *testing.T) {
+	place, rival := openTwice(t, &flakyStore{cut: true, lost: true})
+	lapsed := lapsingAt(time.Time{})
+	if err := place.Swap(t.Context(), backup.LockName, nil, lapsed); err != nil || place.renew(t.Context(), time.Time{}) {
+		t.Fatalf("it could not renew its own lock: %v", err)
+	}
+	unlock, err := rival.Lock(t.Context(), func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unlock()
+	lost := false
+	place.hold(t.Context(), time.Millisecond, func() { lost = true })
+	if lock, err := rival.Get(t.Context(), backup.LockName); !lost || !isHeld(lock, time.Now()) {
+		t.Errorf("lost is %v, and the rival's lock is %q (%v)", lost, lock, err)
+	}
+}
+
+func TestOnlyAStallEndsATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		conn, began := watchedConn{near, time.Minute}, time.Now()
+		go io.Copy(io.Discard, far)
+		go func() {
+			for range 10 {
+				time.Sleep(time.Minute / 2)
+				conn.Write([]byte("part of an upload"))
+			}
+		}()
+		if _, err := conn.Read(make([]byte, 1)); err == nil || time.Since(began) != 6*time.Minute {
+			t.Errorf("the wait for a reply ended after %v with %v", time.Since(began), err)
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package bucket
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+
+	"keyferry.example/keyferry/internal/transport/peer/dial"
+)
+
+// newHTTPClient returns a client whose requests may take any time, as long as they never stall for longer than a limit.
+func newHTTPClient(limit time.Duration) *awshttp.BuildableClient {
+	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, awshttp.DefaultDialConnectTimeout)
+			defer cancel()
+			conn, err := dial.Context(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return watchedConn{conn, limit}, nil
+		}
+	})
+}
+
+// watchedConn fails once no read or write has begun for a limit. A write also extends the read that awaits its reply.
+type watchedConn struct {
+	net.Conn
+	limit time.Duration
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	c.extend()
+	return c.Conn.Read(p)
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	c.extend()
+	return c.Conn.Write(p)
+}
+
+func (c watchedConn) extend() {
+	_ = c.SetDeadline(time.Now().Add(c.limit)) // it fails only on a closed connection, as the read or write then does
+}

@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+)
+
+func TestALogWithoutCellsStaysUntilItRetiresOrIsGivenUp(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, local.Shape{})
+	for name, letGo := range map[string]func(*Backup){
+		"given up": func(b *Backup) { b.GiveUp = []string{"old"} },
+		"retired":  func(b *Backup) { b.Folder.Layout().Logs[0].Retired = true },
+	} {
+		place, job := Folder(t.TempDir()), r.job()
+		r.backUp(job, place)
+		job.GiveUp = []string{"old"}
+		if _, err := job.To(t.Context(), place); !api.Is(err, api.Invalid) {
+			t.Errorf("a log with cells was given up with %v", err)
+		}
+
+		revised, err := deploy.Open(r.cluster.Dir)
+		r.must(err)
+		defer revised.Close()
+		job.GiveUp, job.Folder, revised.Layout().Logs[0].Cells = nil, revised, nil
+		for range 2 {
+			before := r.open(place).root.Manifest.Name
+			if _, err := job.To(t.Context(), place); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), "--give-up old") || r.open(place).root.Manifest.Name == before {
+				t.Fatalf("the run got %v, or did not save the other log", err)
+			}
+		}
+		if got := r.accounts(place); len(got) != len(r.want) {
+			t.Errorf("the backup has %d accounts of %d", len(got), len(r.want))
+		}
+		letGo(job)
+		if s, err := job.To(t.Context(), place); err != nil || len(s.Logs) != 1 || r.holds(place, secretOf("user1")) {
+			t.Errorf("once the log was %s, a run gave %+v (%v), or left its values", name, s, err)
+		}
+	}
+}
