@@ -5,24 +5,38 @@ import { setTimeout as sleep } from "node:timers/promises";
 import pg from "pg";
 
 /** @typedef {{ids: string[], label: string, value_hex: string | null, revision: string, replaces: string | null}} Change */
-/** @typedef {{outcome: string, replaces?: string, error?: string}} Result */
+/** @typedef {{outcome: string, replaces?: string, overrule?: string, error?: string}} Result */
 
-/** A request holds 16 MiB, so this suits values of up to 3 kB. */
-const BATCH = 2000;
+const BATCH_ROWS = 2000;
+/** A request holds 16 MiB, and hex doubles each value. */
+const BATCH_BYTES = 4 << 20;
 const REQUEST_LIMIT_MS = 60_000;
+const DATABASE_LIMIT_MS = 20_000;
 const REST_MS = 500;
-const DONE = ["saved", "unchanged", "stale"];
 /** With each of these statuses, the body has every row's outcome. */
 const REPORTED = [200, 409, 422, 503];
 
 // One statement reads `replaces` and the account, so the account is always read after the conflict that named it.
+// Rows that have had to wait go last. A label or a value that is too long is cut just past its limit, so that the
+// publisher refuses that row and not the whole request.
 const CHANGES = `
-  SELECT ids, label, encode(keys, 'hex') AS value_hex, revision, replaces
+  SELECT ids, left(label, 256) AS label, encode(substr(keys, 1, 65537), 'hex') AS value_hex, revision, replaces
   FROM (
-    SELECT label, array_agg(id) AS ids, (array_agg(replaces ORDER BY id))[1] AS replaces
-    FROM (SELECT * FROM outbox WHERE error IS NULL ORDER BY id LIMIT $1) AS oldest
-    GROUP BY label
-  ) AS changed JOIN accounts USING (label)`;
+    SELECT *, sum(length(keys)) OVER (ORDER BY attempts, added ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS ahead
+    FROM (
+      SELECT label, array_agg(id) AS ids, (array_agg(replaces ORDER BY added))[1] AS replaces,
+        min(attempts) AS attempts, min(added) AS added
+      FROM (SELECT * FROM outbox WHERE error IS NULL ORDER BY attempts, added LIMIT $1) AS first
+      GROUP BY label
+    ) AS changed JOIN accounts USING (label)
+  ) AS sized
+  WHERE coalesce(ahead, 0) < $2`;
+
+// A stale row is done only if its account has changed since it was read, since that change has a row of its own.
+const BEHIND = `
+  UPDATE outbox SET error = concat('the directory has a revision that this database never made: ', stale.overrule)
+  FROM json_to_recordset($1) AS stale (ids uuid[], revision bigint, overrule text), accounts
+  WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
 
 const [url, tokenFile] = process.argv.slice(2);
 if (!url || !tokenFile) {
@@ -31,7 +45,7 @@ if (!url || !tokenFile) {
 }
 const endpoint = new URL("/v1/publish", url);
 const token = (await readFile(tokenFile, "utf8")).trim();
-const database = new pg.Pool();
+const database = new pg.Pool({ connectionTimeoutMillis: DATABASE_LIMIT_MS, query_timeout: DATABASE_LIMIT_MS });
 database.on("error", (error) => console.error(`${error}`));
 
 /**
@@ -51,32 +65,46 @@ async function publish(changes) {
   return /** @type {{results: Result[]}} */ (await response.json()).results;
 }
 
+/** @type {(changes: Change[]) => string[]} */
+const idsOf = (changes) => changes.flatMap((change) => change.ids);
+
 /**
  * @param {Change[]} changes
  * @returns {Promise<void>}
  */
 async function forget(changes) {
-  await database.query("DELETE FROM outbox WHERE id = ANY($1)", [changes.flatMap((change) => change.ids)]);
+  await database.query("DELETE FROM outbox WHERE id = ANY($1) AND error IS NULL", [idsOf(changes)]);
 }
 
 /** @returns {Promise<boolean>} whether the directory took any row */
 async function relayBatch() {
   /** @type {pg.QueryResult<Change>} */
-  const { rows } = await database.query(CHANGES, [BATCH]);
+  const { rows } = await database.query(CHANGES, [BATCH_ROWS, BATCH_BYTES]);
   await forget(rows.filter((change) => change.value_hex === null));
   const changes = rows.filter((change) => change.value_hex !== null);
   if (changes.length === 0) {
     return false;
   }
-  const results = await publish(changes);
-  const done = changes.filter((_, i) => DONE.includes(results[i].outcome));
+  const results = (await publish(changes)).map((result, i) => {
+    const { outcome, replaces = null, overrule, error } = result;
+    return { ...changes[i], outcome, replaces, overrule, error };
+  });
+  /** @type {(...outcomes: string[]) => typeof results} */
+  const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
+
+  await database.query(BEHIND, [JSON.stringify(having("stale"), ["ids", "revision", "overrule"])]);
+  const done = having("saved", "unchanged", "stale");
   await forget(done);
-  for (const [i, { outcome, replaces, error }] of results.entries()) {
-    if (outcome === "conflict") {
-      await database.query("UPDATE outbox SET replaces = $2 WHERE id = ANY($1)", [changes[i].ids, replaces]);
-    } else if (outcome === "invalid") {
-      await database.query("UPDATE outbox SET error = $2 WHERE id = ANY($1)", [changes[i].ids, error]);
-    }
+  for (const { ids, replaces } of having("conflict")) {
+    await database.query("UPDATE outbox SET replaces = $2 WHERE id = ANY($1)", [ids, replaces]);
+  }
+  for (const { ids, error } of having("invalid")) {
+    await database.query("UPDATE outbox SET error = $2 WHERE id = ANY($1)", [ids, error]);
+  }
+  const waiting = having("retry");
+  if (waiting.length > 0) {
+    console.error(`${waiting.length} accounts have to wait: ${waiting[0].error}`);
+    await database.query("UPDATE outbox SET attempts = attempts + 1 WHERE id = ANY($1)", [idsOf(waiting)]);
   }
   return done.length > 0;
 }

@@ -3,9 +3,11 @@ import { execFile, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { chmod, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -58,12 +60,63 @@ async function keepKilling(dir, signal) {
   return kills;
 }
 
-test("the outbox reaches the directory through a move, however it is killed", { timeout: 900_000 }, async (t) => {
+function undoer(t) {
   const steps = [];
-  const undo = (step) => steps.unshift(step);
   t.after(async () => {
     for (const step of steps) await step();
   });
+  return (step) => steps.unshift(step);
+}
+
+test("rows that wait, are large or are behind hold up no other, and none is lost", { timeout: 60_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  // This publisher gives each row the outcome with which its label begins.
+  const publisher = createServer(async (request, response) => {
+    const body = await text(request);
+    const results = JSON.parse(body).rows.map(({ label, value_hex }) => ({
+      outcome: value_hex.length > 2 * 65536 ? "invalid" : label.split("-")[0],
+      error: "as the test says",
+    }));
+    response.writeHead(body.length > 16 << 20 ? 413 : 200).end(JSON.stringify({ results }));
+  });
+  await once(publisher.listen(0, "127.0.0.1"), "listening");
+  undo(() => publisher.close());
+
+  const add = "INSERT INTO accounts SELECT $1::text || i, repeat('k', $3)::bytea FROM generate_series(1, $2) i";
+  await sql(add, "retry-", 2500, 1);
+  await sql(add, "saved-large-", 130, 65536);
+  await sql(add, "saved-huge-", 1, 9 << 20);
+  await sql(add, "stale-", 1, 1);
+  await sql(add, "saved-", 1, 1);
+  const url = `http://127.0.0.1:${publisher.address().port}`;
+  const tokenFile = join(process.env.PGHOST, "token");
+  await writeFile(tokenFile, "token");
+  const relay = spawn(process.execPath, [here("relay.js"), url, tokenFile], { stdio: "ignore" });
+  undo(() => relay.kill("SIGKILL"));
+  while ((await sql("SELECT FROM outbox WHERE error IS NULL AND label !~ '^retry'")).length > 0) {
+    await sleep(100, null, { signal: t.signal });
+  }
+  const failed = await sql("SELECT label FROM outbox WHERE error IS NOT NULL ORDER BY label");
+  assert.deepEqual(failed, [{ label: "saved-huge-1" }, { label: "stale-1" }]);
+  assert.equal((await sql("SELECT FROM outbox WHERE error IS NULL")).length, 2500);
+  await assert.rejects(sql("UPDATE accounts SET label = 'other' WHERE label = 'saved-1'"), /keep its row/);
+  await assert.rejects(sql("DELETE FROM accounts WHERE label = 'saved-1'"), /keep its row/);
+});
+
+test("a relay gives up on a database that has gone silent", { timeout: 60_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  await sql("BEGIN");
+  await sql("LOCK outbox"); // so that the relay's query gets no answer
+  const relay = spawn(process.execPath, [here("relay.js"), "http://127.0.0.1:0", here("package.json")]);
+  undo(() => relay.kill("SIGKILL"));
+  const [line] = await once(createInterface(relay.stderr), "line", { signal: t.signal });
+  assert.match(line, /timeout/);
+});
+
+test("the outbox reaches the directory through a move, however it is killed", { timeout: 900_000 }, async (t) => {
+  const undo = undoer(t);
   const sql = await startPostgres(undo);
   const folder = await mkdtemp(join(tmpdir(), "outbox-"));
   undo(() => rm(folder, { recursive: true }));

@@ -1,4 +1,4 @@
--- A deleted account keeps its row, with no keys, so that its revision never starts again.
+-- A deleted or renamed account keeps its row, with no keys, so that the revision of its name never starts again.
 CREATE TABLE accounts (
   label    text PRIMARY KEY,
   keys     bytea,
@@ -7,11 +7,19 @@ CREATE TABLE accounts (
 
 -- Each row says that an account has changed. The relay publishes the account as it is by then.
 CREATE TABLE outbox (
-  id       bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+  id       uuid PRIMARY KEY DEFAULT gen_random_uuid(), -- a counter could repeat after a failover
   label    text NOT NULL REFERENCES accounts,
+  added    timestamptz NOT NULL DEFAULT clock_timestamp(),
+  attempts bigint NOT NULL DEFAULT 0,
   replaces text, -- the version that a conflict has named
   error    text  -- why the directory will never take the account as it was
 );
+CREATE INDEX ON outbox (attempts, added) WHERE error IS NULL;
+
+CREATE FUNCTION keep_name() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'a name must keep its row: set its keys to NULL, and insert any new name';
+END $$;
 
 CREATE FUNCTION raise_revision() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
@@ -25,6 +33,8 @@ BEGIN
   RETURN NULL;
 END $$;
 
+CREATE TRIGGER refuse_rename BEFORE UPDATE ON accounts FOR EACH ROW WHEN (NEW.label <> OLD.label) EXECUTE FUNCTION keep_name();
+CREATE TRIGGER refuse_deletion BEFORE DELETE OR TRUNCATE ON accounts EXECUTE FUNCTION keep_name();
 CREATE TRIGGER raise_revision BEFORE UPDATE OF keys ON accounts FOR EACH ROW EXECUTE FUNCTION raise_revision();
 CREATE TRIGGER note_change AFTER INSERT OR UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION note_change();
 
