@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 )
 
 const (
@@ -28,7 +29,10 @@ func fetch(ctx context.Context, url string, roots *x509.CertPool) (KeySet, error
 		return KeySet{}, err
 	}
 	// Fetches are minutes apart, in which a firewall may forget a connection, so each makes its own.
-	transport := &http.Transport{DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+	transport := &http.Transport{
+		DialContext: dial.Context, DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment,
+		TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true,
+	}
 	response, err := (&http.Client{Transport: onlyHTTPS{transport}, Timeout: fetchLimit}).Do(request)
 	if err != nil {
 		return KeySet{}, err
