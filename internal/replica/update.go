@@ -46,6 +46,12 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 	u := &update{next: q.Update.Next(), values: w.open(q)}
 	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, tokenKey: q.TokenKey, rule: u.rule}
 	v, err := w.drive(ctx, []*change{c}, q.Least)
+	if api.Is(u.err, api.Invalid) { // another replica may have confirmed that version, at a head which this one lacked
+		if v, err = w.follower.Freshest(ctx); err == nil {
+			u.err, c.settled = nil, false
+			v, err = w.drive(ctx, []*change{c}, v.Size())
+		}
+	}
 	switch {
 	case errors.Is(err, errFull):
 		return api.Reply{}, err
@@ -113,14 +119,27 @@ func doubtful(cause error) error {
 	return api.Errorf(api.Unavailable, "the update was not confirmed: %s", api.AsError(cause).Message)
 }
 
+// isSaved reports whether the label has every one of the update's values. An earlier request may have had only the first of them.
+func (u *update) isSaved(s *standing) bool {
+	if u.next+uint64(len(u.values)) > uint64(s.Count()) {
+		return false
+	}
+	for i, value := range u.values {
+		if opening, _, _ := s.Value(kt.Version(u.next) + kt.Version(i)); opening != value.Opening {
+			return false
+		}
+	}
+	return true
+}
+
 func (u *update) rule(s *standing) *write.Draft {
 	switch count := uint64(s.Count()); {
 	case count > u.next:
-		switch opening, _, opens := s.Value(kt.Version(u.next)); {
+		switch {
 		case s.Tombstoned() && count == u.next+1:
 			u.outcome = api.OutcomeMoved
-		case !opens: // it has been erased, so nothing says who wrote it
-		case opening == u.values[0].Opening:
+		case !s.opens(kt.Version(u.next)): // it has been erased, so nothing says who wrote it
+		case u.isSaved(s):
 			u.outcome = api.OutcomeSaved
 		default:
 			u.outcome = api.OutcomeConflict
