@@ -114,7 +114,7 @@ components:
           description: Grows with each change to the label in the source. Write it as a string if your JSON would round it.
         replaces:
           type: [string, "null"]
-          description: The `replaces` of a `conflict`. Set it only on a row that you read from the source after that conflict.
+          description: The `replaces` of a `conflict`, or the `overrule` of a `stale` result. Set it only on a row that you read from the source after that result.
     Report:
       type: object
       required: [saved, unchanged, stale, conflict, invalid, retry, results]
@@ -139,7 +139,7 @@ components:
           description: |
             - `saved`: the value is a new version, under a verified head.
             - `unchanged`: the label already had this value, under a verified head. The revision is committed, and no version was added.
-            - `stale`: the label has had a greater revision. Drop the row.
+            - `stale`: the label has had a greater revision. Drop the row if the source has reached that revision, and otherwise use `overrule`.
             - `conflict`: the label was changed by other means. Read the source again, and send that row with `replaces`.
             - `invalid`: the row can never be saved. `error` says why.
             - `retry`: the log is busy or down, and the row may or may not be saved. Send it again.
@@ -152,6 +152,7 @@ components:
           enum: [erased, written, recovered]
           description: Why there is a `conflict`. The label was erased, a phone wrote it, or a recovery may have lost its latest value.
         replaces: {type: string, description: "With `conflict`, the name of the label's version, such as `new:3` or `new:none`."}
+        overrule: {type: string, description: "With `stale`, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
         error: {type: string, description: "With `conflict`, `invalid` and `retry`. It holds neither the label nor the value."}
     Refusal:
       type: object

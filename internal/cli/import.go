@@ -23,15 +23,20 @@ For a label that is not text, write "label_base64" or "label_hex". For a value i
 "value_hex". Base64 may be URL-safe or unpadded.
 
 The whole file is checked first, so a bad record changes nothing. Each record becomes its label's
-first version. A label that exists is never changed, so an interrupted import can be run again.
-A "revision" is kept, so that "keyferry publish" takes only later rows for the label.`,
+first version. A label's value is never changed, so an interrupted import can be run again.
+A "revision" is kept, even if the label has that value already, so that "keyferry publish" takes
+only later rows for the label.
+
+It exits with 1 if it skips a record: the label has another value, or "keyferry publish" would find
+it in conflict. After a recovery that may have lost data, that holds for every new label. Give such
+records a revision, and publish them.`,
 		RunE: a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 			in, err := openTwice(args[0], f.Dir)
 			if err != nil {
 				return err
 			}
 			defer in.Close()
-			if err := a.importFile(ctx, f, in); err != nil {
+			if err := a.importFile(ctx, f, importer.Steady(in)); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			return nil
@@ -68,7 +73,8 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	if err := a.print(result, "Imported %d of %d records%s.", result.Saved, total, note); err != nil || result.Skipped == 0 {
 		return err
 	}
-	return fmt.Errorf("line %d: the label exists with another value, and was left alone (%d such records in all)", result.FirstSkip, result.Skipped)
+	return fmt.Errorf("line %d: the label exists with another value, or is in conflict after an erasure, a phone's write or a recovery, "+
+		"and was left alone (%d such records in all; `keyferry publish` can replace them)", result.FirstSkip, result.Skipped)
 }
 
 // openInput opens a file, or standard input for "-".

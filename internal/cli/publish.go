@@ -23,7 +23,8 @@ func (a *app) publishCommand() *cobra.Command {
 
 The revision must grow with each change to the label in your database. A row whose label has had a greater
 one is stale, and changes nothing. So rows may come in any order, and any file can be published again.
-Labels and values may also be written as for import.
+If your database never made that greater revision, take "overrule" from the row's line in --refused, read the
+row again, and publish it with that text as its "replaces". Labels and values may also be written as for import.
 
 A row is in conflict if its label was erased, written by a phone, or recovered with a loss. To replace those
 values, list the conflicts with --refused, read the rows from your database again, and publish
@@ -31,11 +32,14 @@ them with --replacing and that list.
 
 It exits with 1 if any row is invalid or in conflict. The other rows are saved all the same.`,
 	}
-	refused := cmd.Flags().String("refused", "", "write the rows that are invalid or in conflict to this `file`")
+	refused := cmd.Flags().String("refused", "", "write the rows that are stale, invalid or in conflict to this `file`")
 	replacing := cmd.Flags().String("replacing", "", "replace the versions that this `file` from --refused names; FILE must be newer than it")
 	feed := &importer.Feed{Parse: importer.ParseRow}
 	waitFlag(cmd, feed)
 	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) (err error) {
+		if err := checkReplacing(*replacing, *refused, args[0]); err != nil {
+			return err
+		}
 		if feed.Replacing, err = readConflicts(*replacing); err != nil {
 			return err
 		}
@@ -65,6 +69,24 @@ func newPublisher(ctx context.Context, f *deploy.Folder) *publish.Publisher {
 	return p
 }
 
+// checkReplacing refuses the uses of --replacing by which a row that was read before an erasure would replace that erasure.
+// A path that is empty or missing is left to whatever opens it.
+func checkReplacing(replacing, refused, rows string) error {
+	list, _ := os.Stat(replacing)
+	next, _ := os.Stat(refused)
+	dump, _ := os.Stat(rows)
+	if rows == "-" {
+		dump, _ = os.Stdin.Stat()
+	}
+	switch {
+	case os.SameFile(list, next):
+		return usagef("--refused would overwrite the list of --replacing, and a repeat could then bring an erased value back: name another file")
+	case list != nil && dump != nil && list.Mode().IsRegular() && dump.Mode().IsRegular() && list.Size() > 0 && dump.ModTime().Before(list.ModTime()):
+		return usagef("the rows are older than the list of --replacing, and could bring an erased value back: read them from your database again")
+	}
+	return nil
+}
+
 func readConflicts(path string) (map[string]publish.Place, error) {
 	if path == "" {
 		return nil, nil
@@ -87,8 +109,14 @@ func (a *app) reportPublished(total int, report importer.Report) error {
 	if first != nil {
 		fields["first_refused"] = first
 	}
-	err := a.print(fields, "Of %d rows, %d saved, %d unchanged, %d stale, %d in conflict and %d invalid.",
-		total, n[publish.Saved], n[publish.Unchanged], n[publish.Stale], n[publish.Conflict], n[publish.Invalid])
+	var note string
+	if stale := report.FirstStale; stale != nil {
+		fields["first_stale"] = stale
+		note = fmt.Sprintf("\nLine %d is stale because its label has revision %d. If your database never made that revision, "+
+			"the label has a wrong value: see --help for how to overrule it.", stale.Line, stale.Overrule.Next-1)
+	}
+	err := a.print(fields, "Of %d rows, %d saved, %d unchanged, %d stale, %d in conflict and %d invalid.%s",
+		total, n[publish.Saved], n[publish.Unchanged], n[publish.Stale], n[publish.Conflict], n[publish.Invalid], note)
 	switch refused := n[publish.Conflict] + n[publish.Invalid]; refused {
 	case 0:
 		return err

@@ -20,7 +20,7 @@ import (
 // rowsJob is what publish or diff does with a file.
 type rowsJob struct {
 	feed        *importer.Feed
-	file, list  string // the paths of the rows, and of the list of those that are not done
+	file, list  string // the paths of the rows, and of the list of those whose values are not current
 	doing, done string // for messages
 	send        func(*publish.Publisher, context.Context, []publish.Row) ([]publish.Result, error)
 }
@@ -31,11 +31,12 @@ func waitFlag(cmd *cobra.Command, feed *importer.Feed) {
 
 // feedRows checks a file and sends its rows. Once it has begun to send, it calls report even if it fails.
 func (a *app) feedRows(ctx context.Context, f *deploy.Folder, job rowsJob, report func(total int, r importer.Report) error) error {
-	in, err := openTwice(job.file, f.Dir)
+	file, err := openTwice(job.file, f.Dir)
 	if err != nil {
 		return err
 	}
-	defer in.Close()
+	defer file.Close()
+	in := importer.Steady(file)
 	var total int
 	if err := a.during("checking", func() (err error) { total, err = job.feed.Check(ctx, in); return err }); err != nil {
 		return fmt.Errorf("%s: %w (nothing was %s)", job.file, err, job.done)
@@ -43,7 +44,7 @@ func (a *app) feedRows(ctx context.Context, f *deploy.Folder, job rowsJob, repor
 	if _, err := in.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return writing(job.list, in, func(list io.Writer) error {
+	return writing(job.list, file, func(list io.Writer) error {
 		job.feed.Refused = list
 		sent, err := a.sendRows(ctx, f, job, in, total)
 		if err := cmp.Or(err, report(total, sent)); err != nil {
@@ -54,7 +55,7 @@ func (a *app) feedRows(ctx context.Context, f *deploy.Folder, job rowsJob, repor
 }
 
 // sendRows counts the rows that got no outcome as publish.Retry.
-func (a *app) sendRows(ctx context.Context, f *deploy.Folder, job rowsJob, in io.Reader, total int) (importer.Report, error) {
+func (a *app) sendRows(ctx context.Context, f *deploy.Folder, job rowsJob, in io.ReadSeeker, total int) (importer.Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	p, m, left := newPublisher(ctx, f), a.progress(job.doing), total

@@ -66,7 +66,8 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 	})
 	var lie error
 	// The old log alone says where a label lives, so a row reaches a log only once each earlier one has ended or sent it on.
-	for _, log := range p.Operator.Layout().Logs {
+	logs := p.Operator.Layout().Logs
+	for _, log := range logs {
 		s := p.standingOf(log)
 		if s.ended {
 			continue
@@ -77,6 +78,13 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 		calls := cut(pending)
 		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.callIn(ctx, call, log, s, calls[i]) }))
 		pending = slices.DeleteFunc(pending, func(a *attempt) bool { return a.result.Outcome != "" })
+		// A log that was discarded before the move may still be running, and would truthfully say that it lacks the labels.
+		if s.successor == (kt.Hash{}) {
+			postpone(pending, inLog(log, "its move has only just begun"))
+			return results, lie
+		} else if !slices.ContainsFunc(logs, func(l *layout.Log) bool { return l.ID() == s.successor }) {
+			break
+		}
 	}
 	postpone(pending, "the label has moved to a log that this folder lacks: copy the latest config/ into the folder")
 	return results, lie
@@ -112,15 +120,33 @@ func (p *Publisher) callIn(ctx context.Context, call rowsCall, log *layout.Log, 
 		postpone(attempts, s.obstacle)
 		return nil
 	}
+	replicas := p.inTurn(s.replicas)
+	answerer, lie := p.callOne(ctx, call, log, replicas, attempts)
+	// No proof shows a revision, and the caller drops a stale row. So another cell is given the row too, and its outcome stands.
+	stale := slices.DeleteFunc(slices.Clone(attempts), func(a *attempt) bool { return a.result.Outcome != Stale })
+	if len(stale) == 0 || len(log.VotingCells()) == 1 {
+		return lie
+	}
+	replicas = slices.DeleteFunc(replicas, func(name string) bool { return cellOf(log, name) == cellOf(log, answerer) })
+	if len(replicas) == 0 {
+		postpone(stale, inLog(log, "only one of its cells is ready"))
+		return lie
+	}
+	_, second := p.callOne(ctx, call, log, replicas, stale)
+	return cmp.Or(lie, second)
+}
+
+// callOne is callIn on the word of one of some replicas, which it names.
+func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log, replicas []string, attempts []*attempt) (answerer string, _ error) {
 	rows := protocol.RowBatch{Each: make([]protocol.Row, len(attempts))}
 	for i, a := range attempts {
 		rows.Each[i] = protocol.Row{
 			Label: a.row.Label, Value: chain.Value{Bytes: a.row.Value}.Encode(), Revision: a.row.Revision,
-			Replaces: a.row.Replaces.Log == log.Name, Versions: a.row.Replaces.Versions,
+			Replaces: a.row.Replaces.Log == log.Name, Versions: a.row.Replaces.Versions, Overruled: a.row.Replaces.Next,
 		}
 	}
-	replicas := p.inTurn(s.replicas)
 	answer, err := askSome(ctx, p.Operator, replicas, func(replica string) (*protocol.RowResults, error) {
+		answerer = replica
 		return call.Call(ctx, p.Operator.Net, replica, &rows, callLimit)
 	})
 	if err == nil && len(answer.Each) != len(attempts) {
@@ -128,11 +154,13 @@ func (p *Publisher) callIn(ctx context.Context, call rowsCall, log *layout.Log, 
 	}
 	if err != nil {
 		postpone(attempts, inLog(log, api.AsError(err).Message))
-		return nil
+		return answerer, nil
 	}
 	size, unverified := p.verify(ctx, log, replicas, rows.Each, answer)
 	for i, a := range attempts {
 		switch *a.result = resultOf(log, answer, i); {
+		case a.result.Outcome != "" && rows.Each[i].Overrules(answer.Each[i].Versions, answer.Each[i].Next):
+			postpone(attempts[i:i+1], inLog(log, "a replica runs release 0.6.0, which cannot overrule a revision: upgrade it"))
 		case !answer.Each[i].Outcome.Current():
 		case unverified != nil:
 			postpone(attempts[i:i+1], inLog(log, api.AsError(unverified).Message))
@@ -141,9 +169,19 @@ func (p *Publisher) callIn(ctx context.Context, call rowsCall, log *layout.Log, 
 		}
 	}
 	if lie, is := errors.AsType[*ProofError](unverified); is {
-		return lie
+		return answerer, lie
 	}
-	return nil
+	return answerer, nil
+}
+
+// cellOf returns the index of a replica's cell.
+func cellOf(log *layout.Log, replica string) int {
+	for i := range log.Cells {
+		if slices.ContainsFunc(layout.ReplicasOf(log.Cells[i:i+1]), func(n *layout.Node) bool { return n.Name == replica }) {
+			return i
+		}
+	}
+	return -1
 }
 
 func inLog(log *layout.Log, trouble string) string {
@@ -177,7 +215,7 @@ func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
 		r.Revision = new(said.Next - 1)
 	}
 	conflict := func(reason Reason) {
-		r.Outcome, r.Reason, r.Replaces = Conflict, reason, Place{log.Name, said.Versions}
+		r.Outcome, r.Reason, r.Replaces = Conflict, reason, Place{Log: log.Name, Versions: said.Versions}
 		r.Error = fmt.Sprintf(`%s: read the row from its source again, and add "replaces": %q`, explanations[reason], r.Replaces)
 	}
 	switch said.Outcome {
@@ -192,7 +230,7 @@ func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
 	case protocol.RowUnchanged:
 		r.Outcome = Unchanged
 	case protocol.RowStale:
-		r.Outcome = Stale
+		r.Outcome, r.Overrule = Stale, Place{log.Name, said.Versions, said.Next}
 	case protocol.RowErased:
 		conflict(Erased)
 	case protocol.RowWritten:

@@ -17,7 +17,7 @@ import (
 type Row struct {
 	Label, Value []byte
 	Revision     uint64
-	// Replaces, unless it is zero, is from a Conflict that the caller had before it read this row from the source.
+	// Replaces, unless it is zero, is from a Result that the caller had before it read this row from the source.
 	Replaces Place
 }
 
@@ -25,37 +25,54 @@ type Row struct {
 type Place struct {
 	Log      string
 	Versions kt.Version
+	// Next, unless it is zero, is one more than the label's revision. A row that names that too is saved whatever its own revision.
+	Next uint64
 }
 
 const noVersion = "none"
 
-// MarshalText returns a text such as "new:3".
+// MarshalText returns a text such as "new:3", or "new:3@17" with a revision.
 func (p Place) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 
 func (p Place) String() string {
+	text := fmt.Sprint(p.Log, ":", p.Versions-1)
 	if p.Versions == 0 {
-		return p.Log + ":" + noVersion
+		text = p.Log + ":" + noVersion
 	}
-	return fmt.Sprint(p.Log, ":", p.Versions-1)
+	if p.Next > 0 {
+		text += fmt.Sprint("@", p.Next-1)
+	}
+	return text
 }
+
+var errNoPlace = errors.New(`must be what a result gave, such as "new:3"`)
 
 // ParsePlace is the inverse of Place.String.
 func ParsePlace(text string) (Place, error) {
+	var next uint64
+	text, revision, overrules := strings.Cut(text, "@")
+	if overrules {
+		number, err := strconv.ParseUint(revision, 10, 63)
+		if err != nil {
+			return Place{}, errNoPlace
+		}
+		next = number + 1
+	}
 	log, version, _ := strings.Cut(text, ":")
 	number, err := strconv.ParseUint(version, 10, 32)
 	switch {
 	case log != "" && version == noVersion:
-		return Place{Log: log}, nil
+		return Place{log, 0, next}, nil
 	case log != "" && err == nil && number < math.MaxUint32:
-		return Place{log, kt.Version(number + 1)}, nil
+		return Place{log, kt.Version(number + 1), next}, nil
 	}
-	return Place{}, errors.New(`must be what a conflict gave, such as "new:3"`)
+	return Place{}, errNoPlace
 }
 
 // Outcome is what came of a row.
 type Outcome string
 
-// The outcomes. After the first three, the row needs nothing more.
+// The outcomes. After the first two, the row needs nothing more. Nor does a stale one, if the source did make that revision.
 const (
 	Saved     Outcome = "saved"     // its value is a new version
 	Unchanged Outcome = "unchanged" // the label had its value already, and now has its revision
@@ -103,6 +120,7 @@ type Result struct {
 	TreeSize kt.Size     `json:"tree_size,omitempty"` // of the head that was verified
 	Reason   Reason      `json:"reason,omitempty"`
 	Replaces Place       `json:"replaces,omitzero"`
+	Overrule Place       `json:"overrule,omitzero"` // the Replaces with which a Stale row would be saved
 	Error    string      `json:"error,omitempty"`
 }
 
@@ -121,5 +139,5 @@ func (c Counts) Of(outcomes []Outcome) map[string]any {
 	return fields
 }
 
-// Done reports whether a row needs nothing more of its caller.
-func (o Outcome) Done() bool { return o == Saved || o == Unchanged || o == Stale || o == Same }
+// Current reports whether the label has the row's value.
+func (o Outcome) Current() bool { return o == Saved || o == Unchanged || o == Same }

@@ -18,11 +18,12 @@ const surveyPause = time.Second
 
 // standing is what the last survey found of one log. It only saves time and spares the log: the log itself decides on each row.
 type standing struct {
-	ended    bool     // a later log has taken over every label
-	obstacle string   // why it cannot be asked anything now
-	full     string   // why it should be given no new value now
-	outdated string   // why no row should be published in any log, since a move could not bring its revision to this one
-	replicas []string // those to call, unless it has ended or has an obstacle
+	ended     bool     // a later log has taken over every label
+	obstacle  string   // why it cannot be asked anything now
+	full      string   // why it should be given no new value now
+	outdated  string   // why no row should be published in any log, since a move could not bring its revision to this one
+	successor kt.Hash  // the log that its labels move to, or zero
+	replicas  []string // those to call, unless it has ended or has an obstacle
 }
 
 func (p *Publisher) standingOf(log *layout.Log) standing {
@@ -78,6 +79,7 @@ func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.En
 	for _, n := range layout.ReplicasOf(log.VotingCells()) {
 		if server := servers[n.Name]; server.Ready() {
 			s.replicas, sealed = append(s.replicas, n.Name), sealed || server.State.Sealed
+			s.successor = cmp.Or(s.successor, server.State.Marks.Successor)
 		}
 	}
 	if sealed { // it takes nothing, and only sends the rows on

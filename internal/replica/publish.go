@@ -67,14 +67,20 @@ func partly(results *protocol.RowResults, err error) (*protocol.RowResults, erro
 	return results, nil
 }
 
-func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
+// premises returns the size from which rows may be judged, and whether the log has protocol.RowsLost.
+func (w *writer) premises(ctx context.Context) (least kt.Size, rowsLost bool, _ error) {
 	// At an old head, a row that has since been overwritten would pass for unchanged.
 	v, err := w.follower.Freshest(ctx)
 	if err != nil {
-		return nil, err
+		return 0, false, err
 	}
 	// A log has this record before any label lives in it, and a row is sent only to the log where its label lives.
-	lost, err := w.hasRecord(ctx, protocol.RowsLost().Label, v.Size())
+	rowsLost, err = w.hasRecord(ctx, protocol.RowsLost().Label, v.Size())
+	return v.Size(), rowsLost, err
+}
+
+func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
+	least, lost, err := w.premises(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -84,11 +90,12 @@ func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*pro
 		p := publishing{&rows.Each[i], lost, &results.Each[i]}
 		changes[i] = &change{label: p.row.Label, hash: w.preparer.Placement.Hash(p.row.Label), rule: p.rule}
 	}
-	_, failure := w.drive(ctx, changes, v.Size())
+	_, failure := w.drive(ctx, changes, least)
 	if failure == nil && slices.ContainsFunc(changes, func(c *change) bool { return c.notMoved }) {
 		failure = api.Errorf(api.Unavailable, "a label still lives in the previous log")
 	}
-	if v, err = w.follower.Await(ctx, 0, 0); err != nil {
+	v, err := w.follower.Await(ctx, 0, 0)
+	if err != nil {
 		return nil, err
 	}
 	results.Size = v.Size()
@@ -117,23 +124,26 @@ type publishing struct {
 	result   *protocol.RowResult
 }
 
+// state returns what a row is judged by. It reports false if the store has applied a later row or erasure, whose head is not signed yet.
+func (s *standing) state(rowsLost bool) (label labelState, signed bool) {
+	published, since := s.Published()
+	label = labelState{
+		versions: kt.Version(s.Count()), published: published,
+		left: s.Tombstoned() || s.head.Final, frozen: s.frozen, rowsLost: rowsLost,
+	}
+	opens := true
+	if label.versions > 0 {
+		_, label.value, opens = s.Value(label.versions - 1)
+	}
+	return label, opens && since <= s.head.Size()
+}
+
 // rule writes a revision in the same write as its value. The sequencers admit that write only if the label has had no
 // other since the head that the rule saw, so the comparison of revisions is atomic with it.
 func (p publishing) rule(s *standing) *write.Draft {
-	published, since := s.Published()
-	if since > s.head.Size() { // the store has applied a later row, whose head is not signed yet
+	label, signed := s.state(p.rowsLost)
+	if !signed {
 		return nil
-	}
-	label := labelState{
-		versions: kt.Version(s.Count()), published: published,
-		left: s.Tombstoned() || s.head.Final, frozen: s.frozen, rowsLost: p.rowsLost,
-	}
-	var opening kt.Opening
-	if label.versions > 0 {
-		var opens bool
-		if opening, label.value, opens = s.Value(label.versions - 1); !opens { // likewise for an erasure
-			return nil
-		}
 	}
 	step, outcome := judgeRow(p.row, label)
 	switch step {
@@ -144,8 +154,9 @@ func (p publishing) rule(s *standing) *write.Draft {
 	case reviseOnly:
 		return s.publish(nil, epoch.Publication{Next: p.row.Revision + 1, Versions: label.versions})
 	}
-	*p.result = protocol.RowResult{Outcome: outcome, Versions: label.versions, Next: published.Next}
+	*p.result = protocol.RowResult{Outcome: outcome, Versions: label.versions, Next: label.published.Next}
 	if outcome == protocol.RowUnchanged {
+		opening := s.lastOpening()
 		evaluated, _ := s.StoredStep(label.versions - 1)
 		p.result.Opening, p.result.Proof = opening, bytes.Clone(evaluated.Proof)
 		if s.proposal != nil && len(s.proposal.Values) > 0 && s.proposal.Values[0].Opening == opening {

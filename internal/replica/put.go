@@ -84,6 +84,13 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 		least = v.Size()
 	}
+	var rowsLost bool
+	if puts.Intent == protocol.Create {
+		var err error
+		if least, rowsLost, err = w.premises(ctx); err != nil {
+			return nil, err
+		}
+	}
 	cleared := puts.Intent == protocol.Copy
 	if puts.Intent == protocol.Erase {
 		var err error
@@ -93,7 +100,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
-		p := put{puts.Intent, item.Value, item.Opening, item.Published, &results[i]}
+		p := put{puts.Intent, item.Value, item.Opening, item.Published, rowsLost, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: puts.Intent == protocol.Copy}
 		if puts.Intent == protocol.Erase && item.Opening != (kt.Opening{}) {
 			changes[i].rule = p.eraseAndBar
@@ -171,6 +178,7 @@ type put struct {
 	value     []byte
 	opening   kt.Opening // or zero
 	published epoch.Publication
+	rowsLost  bool // known only for a Create
 	result    *protocol.PutResult
 }
 
@@ -180,6 +188,8 @@ func (p put) rule(s *standing) *write.Draft {
 		return p.tombstone(s)
 	case protocol.Erase:
 		return p.erase(s)
+	case protocol.Create:
+		return p.load(s)
 	default:
 		return p.create(s)
 	}
@@ -188,6 +198,26 @@ func (p put) rule(s *standing) *write.Draft {
 func (p put) end(s *standing, outcome protocol.Outcome) *write.Draft {
 	p.result.Outcome = outcome
 	return s.settle()
+}
+
+// load takes one record of an import.
+func (p put) load(s *standing) *write.Draft {
+	label, signed := s.state(p.rowsLost)
+	if !signed {
+		return nil
+	}
+	switch step, outcome := judgeImport(p.value, p.published.Next, label); {
+	case step == awaitTombstone:
+		return s.add(nil)
+	case step == addVersion:
+		return s.publish(write.Open(p.value), p.published)
+	case step == reviseOnly:
+		return s.publish(nil, epoch.Publication{Next: p.published.Next, Versions: label.versions})
+	case outcome == protocol.Present && s.proposal != nil && len(s.proposal.Values) > 0:
+		return p.end(s, protocol.Saved)
+	default:
+		return p.end(s, outcome)
+	}
 }
 
 // create writes version 0 if the label is absent, and compares it otherwise.
@@ -215,8 +245,6 @@ func (p put) compare(s *standing) *write.Draft {
 		return p.end(s, protocol.Refused)
 	case !bytes.Equal(value, p.value):
 		return p.end(s, protocol.Differs)
-	case p.intent == protocol.Create && s.proposal == nil:
-		return p.end(s, protocol.Present)
 	case p.intent == protocol.Copy:
 		step, _ := s.StoredStep(0)
 		p.result.Opening, p.result.Leaf = opening, kt.Leaf{Key: step.Key, Commitment: s.Commitment(0)}

@@ -34,9 +34,14 @@ func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome
 	next, same := row.Revision+1, bytes.Equal(row.Value, label.value)
 	// A label is in step while nothing but rows can have changed it.
 	inStep := label.published.Versions == label.versions && (label.versions > 0 || !label.rowsLost)
+	overrules := row.Overrules(label.versions, label.published.Next)
 	switch {
 	case label.left:
 		return answerRow, protocol.RowMoved
+	case overrules && label.frozen:
+		return awaitTombstone, protocol.RowUnsettled
+	case overrules: // even for the same value, so that no repeat of the row can match again
+		return addVersion, protocol.RowUnsettled
 	case next < label.published.Next:
 		return answerRow, protocol.RowStale
 	case inStep && next == label.published.Next && same:
@@ -51,6 +56,22 @@ func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome
 		return reviseOnly, protocol.RowUnsettled
 	default:
 		return addVersion, protocol.RowUnsettled
+	}
+}
+
+// judgeImport judges an imported record as a row that may only create its label, or raise the revision of the value that
+// the label has. next is as in epoch.Publication.
+func judgeImport(value []byte, next uint64, label labelState) (rowStep, protocol.Outcome) {
+	same := bytes.Equal(value, label.value)
+	switch step, _ := judgeRow(&protocol.Row{Value: value, Revision: max(next, 1) - 1}, label); {
+	case label.left:
+		return answerRow, protocol.Refused
+	case same && next <= label.published.Next:
+		return answerRow, protocol.Present
+	case step == answerRow, label.versions > 0 && !same:
+		return answerRow, protocol.Differs
+	default:
+		return step, protocol.Saved
 	}
 }
 

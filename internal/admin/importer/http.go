@@ -73,10 +73,8 @@ func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	size := r.ContentLength
-	if size < 0 {
-		size = maxRequestBytes
-	}
+	body := &chargedBody{ReadCloser: r.Body, room: s.bytes}
+	defer func() { s.bytes.Release(body.charged) }()
 	switch {
 	case !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1:
 		return refuse(http.StatusUnauthorized, api.Unauthenticated, `send the publisher's token as "Authorization: Bearer TOKEN"`)
@@ -84,16 +82,17 @@ func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 		return refuse(http.StatusNotFound, api.NotFound, "the only operation is POST %s", publishPath)
 	case r.Method != http.MethodPost:
 		return refuse(http.StatusMethodNotAllowed, api.Invalid, "the only operation is POST %s", publishPath)
-	case size > maxRequestBytes:
+	case r.ContentLength > maxRequestBytes:
 		return tooLarge
-	case !s.bytes.TryAcquire(size):
+	case !body.charge(r.ContentLength):
 		return tooBusy
 	}
-	defer s.bytes.Release(size)
-	texts, err := readBatch(w, r)
+	texts, err := readBatch(w, body)
 	switch _, long := errors.AsType[*http.MaxBytesError](err); {
 	case long || len(texts) > maxRequestRows:
 		return tooLarge
+	case errors.Is(err, errNoRoom):
+		return tooBusy
 	case err != nil:
 		return refuse(http.StatusBadRequest, api.Invalid, "%v", err)
 	case !s.rows.TryAcquire(int64(len(texts))):
@@ -103,11 +102,36 @@ func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 	return s.publishAll(r.Context(), texts)
 }
 
+var errNoRoom = errors.New("too many bytes are waiting")
+
+// chargedBody takes room for a request's bytes as they arrive, since it may not have stated their number.
+type chargedBody struct {
+	io.ReadCloser
+	room          *semaphore.Weighted
+	read, charged int64
+}
+
+// charge reports whether there is room for so many bytes in all.
+func (b *chargedBody) charge(total int64) bool {
+	if total > b.charged && b.room.TryAcquire(total-b.charged) {
+		b.charged = total
+	}
+	return total <= b.charged
+}
+
+func (b *chargedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.read += int64(n); !b.charge(b.read) {
+		return 0, errNoRoom
+	}
+	return n, err
+}
+
 // readBatch returns the text of each row.
-func readBatch(w http.ResponseWriter, r *http.Request) ([]json.RawMessage, error) {
+func readBatch(w http.ResponseWriter, from io.ReadCloser) ([]json.RawMessage, error) {
 	deadlines := http.NewResponseController(w)
 	_ = deadlines.SetReadDeadline(time.Now().Add(transitLimit)) // any real connection has deadlines
-	body, err := io.ReadAll(asText(http.MaxBytesReader(w, r.Body, maxRequestBytes)))
+	body, err := io.ReadAll(asText(http.MaxBytesReader(w, from, maxRequestBytes)))
 	if err != nil {
 		return nil, err
 	}

@@ -60,14 +60,14 @@ func Check(ctx context.Context, in io.Reader) (int, error) {
 	return len(seen), nil
 }
 
-// Create makes version 0 of each label, or compares it. It is safe to repeat.
+// Create makes version 0 of each label, or compares its current value. It is safe to repeat.
 type Create func(context.Context, []protocol.Item) ([]protocol.Outcome, error)
 
 // Result counts the records of a load.
 type Result struct {
 	Saved     int `json:"imported"`      // by this load or an earlier one
 	Present   int `json:"already_there"` // those of the saved that it found there, as it does in a batch that it sends again
-	Skipped   int `json:"skipped"`       // because the label exists with another first value
+	Skipped   int `json:"skipped"`       // because the label has another value, or is in conflict
 	FirstSkip int `json:"first_skipped_line,omitempty"`
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -42,7 +43,7 @@ func (f *Feed) Check(ctx context.Context, in io.Reader) (lines int, _ error) {
 	return lines, cmp.Or(err, hex.err())
 }
 
-// Refusal is a row that is not done, as a line of the list of those.
+// Refusal is a row whose value is not current, as a line of the list of those.
 type Refusal struct {
 	Line        int    `json:"line"`
 	Label       string `json:"label,omitempty"`
@@ -69,6 +70,7 @@ func Conflicts(in io.Reader) (map[string]publish.Place, error) {
 		if err := cmp.Or(errLabel, err); err != nil {
 			return &LineError{line, err}
 		}
+		place.Next = 0 // only the row itself may overrule a revision
 		places[string(label)] = place
 		return nil
 	})
@@ -81,17 +83,21 @@ type Feed struct {
 	Send  func(context.Context, []publish.Row) ([]publish.Result, error)
 	// Replacing has, by label, the Replaces for a row that has none of its own.
 	Replacing map[string]publish.Place
-	// Patience is how long a batch is sent again while none of its rows gets an outcome.
+	// Patience is how long rows are sent while none gets an outcome.
 	Patience time.Duration
-	// Refused gets a line of JSON for each row that is not done.
+	// Refused gets a line of JSON for each row whose value is not current.
 	Refused io.Writer
 	// Progress is told how many rows have an outcome, and Waiting why some are being sent again.
 	Progress func(done int)
 	Waiting  func(obstacle string)
 
-	mu     sync.Mutex
-	report Report
-	done   int
+	mu       sync.Mutex
+	report   Report
+	done     int
+	settled  []bool        // by line, whether it has an outcome
+	deadline time.Duration // the uptime at which patience ends
+	obstacle string        // why some row of this pass got no outcome
+	again    bool          // some row did not
 }
 
 // Report is what came of a Feed.
@@ -99,6 +105,8 @@ type Report struct {
 	Counts publish.Counts
 	// FirstRefused is the first row that is invalid or in conflict, without its label.
 	FirstRefused *Refusal
+	// FirstStale is the first that is stale, likewise.
+	FirstStale *Refusal
 }
 
 type numberedRow struct {
@@ -106,11 +114,33 @@ type numberedRow struct {
 	line int
 }
 
-// Run publishes a file. After an error, the report counts the rows that had an outcome by then.
-func (f *Feed) Run(ctx context.Context, in io.Reader) (Report, error) {
-	f.report.Counts = publish.Counts{}
-	err := inBatches(ctx, f.send, func(add func(numberedRow, int) error) error {
+// Run publishes a file, which must not change. After an error, the report counts the rows that had an outcome by then.
+// Rows that have to wait are read again in a later pass, so they hold up no other row and take no memory.
+func (f *Feed) Run(ctx context.Context, in io.ReadSeeker) (Report, error) {
+	h := host.OS{}
+	f.report.Counts, f.deadline = publish.Counts{}, h.Uptime()+f.Patience
+	for {
+		f.again = false
+		if err := f.pass(ctx, in); err != nil || !f.again {
+			return f.report, err
+		}
+		if err := f.wait(ctx); err != nil {
+			return f.report, err
+		}
+	}
+}
+
+// pass sends each row that has no outcome yet.
+func (f *Feed) pass(ctx context.Context, in io.ReadSeeker) error {
+	if _, err := in.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	settled := slices.Clone(f.settled)
+	return inBatches(ctx, f.send, func(add func(numberedRow, int) error) error {
 		return scanLines(in, func(line int, text []byte) error {
+			if line < len(settled) && settled[line] {
+				return ctx.Err()
+			}
 			row, bad := f.Parse(text)
 			if bad != nil {
 				return f.note(numberedRow{line: line}, publish.Rejected(bad))
@@ -119,57 +149,61 @@ func (f *Feed) Run(ctx context.Context, in io.Reader) (Report, error) {
 			return add(numberedRow{row, line}, len(row.Label)+len(row.Value))
 		})
 	})
-	return f.report, err
 }
 
-// send repeats the rows of a batch until each has an outcome.
+// send makes one attempt at each row of a batch.
 func (f *Feed) send(ctx context.Context, batch []numberedRow) error {
-	h := host.OS{}
-	for deadline := h.Uptime() + f.Patience; ; {
-		rows := make([]publish.Row, len(batch))
-		for i := range batch {
-			rows[i] = batch[i].Row
-		}
-		results, err := f.Send(ctx, rows)
-		again, obstacle := batch[:0], ""
-		for i, result := range results {
-			if result.Outcome == publish.Retry {
-				again, obstacle = append(again, batch[i]), result.Error
-			} else {
-				deadline, err = h.Uptime()+f.Patience, cmp.Or(err, f.note(batch[i], result))
-			}
-		}
-		if batch = again; err != nil || len(batch) == 0 {
-			return err
-		} else if ctx.Err() != nil {
-			return ctx.Err()
-		} else if h.Uptime() > deadline {
-			return api.Errorf(api.Unavailable, "%s", obstacle)
-		}
-		f.wait(obstacle)
-		if err := host.Sleep(ctx, h, retryPause); err != nil {
-			return err
-		}
+	rows := make([]publish.Row, len(batch))
+	for i := range batch {
+		rows[i] = batch[i].Row
 	}
+	results, err := f.Send(ctx, rows)
+	advanced := false
+	for i, result := range results {
+		advanced, err = advanced || result.Outcome != publish.Retry, cmp.Or(err, f.note(batch[i], result))
+	}
+	if err != nil || advanced {
+		return err
+	}
+	return f.wait(ctx)
 }
 
-func (f *Feed) wait(obstacle string) {
+// wait pauses after some rows got no outcome, or fails if none has had one for too long.
+func (f *Feed) wait(ctx context.Context) error {
+	h := host.OS{}
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	obstacle, late := f.obstacle, h.Uptime() > f.deadline
 	f.Waiting(obstacle)
+	f.mu.Unlock()
+	if late && ctx.Err() == nil {
+		return api.Errorf(api.Unavailable, "%s", obstacle)
+	}
+	return host.Sleep(ctx, h, retryPause)
 }
 
 func (f *Feed) note(row numberedRow, result publish.Result) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if result.Outcome == publish.Retry {
+		f.again, f.obstacle = true, result.Error
+		return nil
+	}
+	for len(f.settled) <= row.line {
+		f.settled = append(f.settled, false)
+	}
+	f.settled[row.line] = true
+	f.deadline = host.OS{}.Uptime() + f.Patience
 	f.report.Counts[result.Outcome]++
 	f.done++
-	if f.Progress(f.done); result.Outcome.Done() {
+	if f.Progress(f.done); result.Outcome.Current() {
 		return nil
 	}
 	refusal := Refusal{Line: row.line, Result: result}
 	if first := f.report.FirstRefused; result.Error != "" && (first == nil || row.line < first.Line) {
 		f.report.FirstRefused = new(refusal)
+	}
+	if first := f.report.FirstStale; result.Outcome == publish.Stale && (first == nil || row.line < first.Line) {
+		f.report.FirstStale = new(refusal)
 	}
 	if utf8.Valid(row.Label) {
 		refusal.Label = string(row.Label)

@@ -8,7 +8,7 @@ import (
 // Publication is what a log remembers of the rows that an account service has published for one label.
 // Voters keep it with the label's record, and phones never see it. It is zero for a label that only phones have written.
 type Publication struct {
-	// Next is one more than the greatest revision, or zero if the label was imported without one. It never falls.
+	// Next is one more than the greatest revision, or zero if the label was imported without one. Only a row that overrules it makes it fall.
 	Next uint64
 	// Versions is how many versions the label had once that revision was committed. While it has just so many,
 	// its value is that revision's. Any other write ends that by adding a version, and so need not know of publishing.

@@ -33,7 +33,7 @@ var examples = []wire.Message{
 	&Page{[]Item{published}, true},
 	&Puts{Copy, []Item{published}, true},
 	&Writes{{Label: item.Label, Leaves: write.Leaves, Values: write.Values, Steps: write.Steps, Published: published.Published}},
-	&RowBatch{[]Row{{item.Label, item.Value, MaxRevision, true, 2}}, true},
+	&RowBatch{[]Row{{item.Label, item.Value, MaxRevision, true, 2, 0}}, true},
 	&RowResults{1, []RowResult{{RowRecovered, 2, 3, kt.Opening{4}, []byte("proof")}}, "busy"},
 	&Keys{[]kt.SearchKey{leaf.Key}, 1},
 	&Inclusion{head, []kt.Hash{{1}}, 2, []byte{3}},

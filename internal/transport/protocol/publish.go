@@ -36,6 +36,13 @@ type Row struct {
 	// Replaces says that the caller read the row after it was told that the label had Versions versions in this log.
 	Replaces bool
 	Versions kt.Version
+	// Overruled, unless it is zero, is the epoch.Publication.Next that the caller was told of too, and says is wrong.
+	Overruled uint64
+}
+
+// Overrules reports whether the row is to be saved whatever its revision, since it names just this state of its label.
+func (r *Row) Overrules(versions kt.Version, next uint64) bool {
+	return r.Replaces && r.Versions == versions && r.Overruled > 0 && r.Overruled == next
 }
 
 // RowBatch is the rows of one call. Of the rows of one label, the one that comes first is tried first.
@@ -56,6 +63,14 @@ func (r *RowBatch) Code(c *wire.Codec) {
 	})
 	c.Bool(&r.Here)
 	c.Require(len(r.Each) <= MaxPuts)
+	// Release 0.6.0 ends here, and so does a batch that overrules nothing.
+	overruling := func(row Row) bool { return row.Overruled > 0 }
+	if c.Reading() && c.Unread() > 0 || slices.ContainsFunc(r.Each, overruling) {
+		for i := range r.Each {
+			wire.Uint(c, &r.Each[i].Overruled)
+		}
+		c.Require(slices.ContainsFunc(r.Each, overruling))
+	}
 }
 
 // RowOutcome is the fate of one row in one log.
