@@ -202,7 +202,8 @@ func (p put) end(s *standing, outcome protocol.Outcome) *write.Draft {
 
 // load takes one record of an import.
 func (p put) load(s *standing) *write.Draft {
-	label, signed := s.state(p.rowsLost)
+	// A value with no publication is not the account service's, and leaves its label out of step, as a phone's does.
+	label, signed := s.state(p.rowsLost && !p.published.IsZero())
 	if !signed {
 		return nil
 	}
