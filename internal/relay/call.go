@@ -76,7 +76,7 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 	if reply := l.kept.recall(l, &q, leased); reply != nil {
 		return reply, nil
 	}
-	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Closing && !c.grant.Owner
+	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Curbed && !q.Closing && !c.grant.Owner
 	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.repeats(c.hash)
 	reply, err := c.forward(ctx)
 	if err == nil {

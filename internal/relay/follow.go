@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -108,11 +110,21 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 		return errNotReady
 	}
 	l.sawHead(routes.Size)
+	// Two operators may each have made a revision of one number. The edge cannot tell which stands, so it leaves tokens to the servers.
+	if held := r.keys.Get(); contradicts(routes.TokenKeys, held) {
+		return fmt.Errorf("the server's revision %d drops a token key that this edge's has: restart the edge", held.Revision)
+	}
 	l.renewed.Store(&asked)
 	if routes.Final {
 		l.kept.fetchSeal(ctx, l, url, routes.Size)
 	}
 	return nil
+}
+
+// contradicts reports whether a server's token keys lack one that the edge holds for the same revision.
+func contradicts(theirs, held tokenkey.Set) bool {
+	drops := func(key tokenkey.ID) bool { return theirs.Drops(tokenkey.Use{Revision: held.Revision, Key: key}) }
+	return drops(held.Provider) || slices.ContainsFunc(held.Keys, drops)
 }
 
 // adopt puts a revision in force if it is later than the one that is, and starts to follow the logs that it adds.

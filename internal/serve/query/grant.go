@@ -35,7 +35,10 @@ func (q *Query) authorise(grant *Grant) error {
 		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
 	case protocol.IsRegistrarLabel(q.Label):
 		return api.Errorf(api.Forbidden, "that label holds the registrar's own records")
-	case reserved, grant == nil, grant.Owner && bytes.Equal(grant.Label, q.Label):
+	case grant == nil, grant.Owner && bytes.Equal(grant.Label, q.Label):
+		return nil
+	case reserved:
+		q.Curbed = grant.Lookups.Limited()
 		return nil
 	case owners:
 		return api.Errorf(api.Forbidden, "%s needs a token for that label", q.Op)

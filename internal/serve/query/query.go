@@ -33,6 +33,8 @@ type Query struct {
 	Remote bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
 	Unlisted bool
+	// Curbed marks a query about a reserved label by a token with a list of labels. The router answers it only if phones need that label.
+	Curbed bool
 
 	Labelled bool
 	Label    []byte
@@ -146,6 +148,12 @@ func (q *Query) Writes() bool { return len(q.Update.Values) > 0 }
 func (q *Query) AsksCurrent() bool {
 	return q.Op == api.OpSearch && !q.Search.Version.Set && !chain.IsReserved(q.Label)
 }
+
+// AsksTombstone reports whether the query is a search that may be answered only with the tombstone whose commitment it carries.
+func (q *Query) AsksTombstone() bool { return q.AsksCurrent() && q.Search.Seen != kt.Hash{} }
+
+// NeedsLease reports whether the answer could go out of date. A tombstone cannot.
+func (q *Query) NeedsLease() bool { return q.AsksCurrent() && !q.AsksTombstone() }
 
 // Monitors reports whether the query is work that nobody waits for, and that may be shed.
 func (q *Query) Monitors() bool { return q.Op.Monitors() }

@@ -28,7 +28,7 @@ func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Quest
 	}
 	// next is a query's step at a holder that is not behind, and does not find a tombstone.
 	next := func(q *query.Query) lease.Step {
-		if q.Heard.Fence = question.Fence; !q.AsksCurrent() {
+		if q.Heard.Fence = question.Fence; !q.NeedsLease() {
 			return lease.Answer
 		}
 		return r.decide(q, math.MaxInt64, false).Step
@@ -80,7 +80,7 @@ func (r *Path) Check(ctx context.Context, v *follow.View, question *protocol.Que
 func (r *Path) check(ctx context.Context, v *follow.View, size kt.Size, queries ...*query.Query) {
 	var open []*query.Query
 	for _, q := range queries {
-		if !q.Freshness.Checked && q.AsksCurrent() && !r.settleAlone(q, v, size) {
+		if !q.Freshness.Checked && q.NeedsLease() && !r.settleAlone(q, v, size) {
 			q.Remote = true
 			q.Turn.End()
 			open = append(open, q)

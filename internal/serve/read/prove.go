@@ -64,6 +64,9 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 		return api.Reply{}, err
 	}
 	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
+	if isUnseen(q, p.label) {
+		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(kt.ErrUnseen)))
+	}
 	if q.OwnerClose.Replayed {
 		p.source.Replay = r.follower.Audits.Replay(at.Size)
 	}

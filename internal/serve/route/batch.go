@@ -83,7 +83,7 @@ func (x *request) answerBatch(ctx context.Context, open []int, out []byte) (repl
 	x.remember(open)
 	results := make([]api.BatchResult, len(x.items))
 	for i := range x.items {
-		x.screen(&x.items[i])
+		x.screen(ctx, &x.items[i])
 		results[i] = x.items[i].result()
 	}
 	if reply.Short {
@@ -147,7 +147,7 @@ func (x *request) queries(indexes []int) []*query.Query {
 
 // answerRuns is answerHere for a batch. It first does the work that the items can share.
 func (x *request) answerRuns(ctx context.Context, own []int) {
-	searches := slices.DeleteFunc(x.queries(own), func(q *query.Query) bool { return !q.AsksCurrent() })
+	searches := slices.DeleteFunc(x.queries(own), func(q *query.Query) bool { return !q.NeedsLease() })
 	x.Read.Check(ctx, x.view, &x.question, searches...)
 	x.proveAbsent(ctx, searches)
 	runs := slices.Collect(slices.Chunk(own, x.runLength(own)))

@@ -114,7 +114,7 @@ func (x *request) answerLone(ctx context.Context, out []byte) (api.Reply, error)
 		x.out, it.Short = nil, false
 	}
 	x.route(ctx, x.loneIndex[:])
-	if x.screen(it); it.err != nil {
+	if x.screen(ctx, it); it.err != nil {
 		return api.Reply{}, it.err
 	}
 	if it.Unlisted {
@@ -127,7 +127,10 @@ func (x *request) answerLone(ctx context.Context, out []byte) (api.Reply, error)
 }
 
 // screen withholds what the token may not see.
-func (x *request) screen(it *item) {
+func (x *request) screen(ctx context.Context, it *item) {
+	if it.Curbed && it.err == nil {
+		it.err = x.checkNeeded(ctx, it)
+	}
 	if it.Unlisted {
 		it.err = query.Screen(x.Configuration, it.reply, it.err)
 	}

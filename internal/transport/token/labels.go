@@ -24,6 +24,9 @@ func (l Labels) Allow(label []byte) bool {
 	return listed || !l.limited
 }
 
+// Limited reports whether the token has a list of labels.
+func (l Labels) Limited() bool { return l.limited }
+
 // AllowVersions reports whether the token may ask for a version by its number.
 func (l Labels) AllowVersions() bool { return !l.latestOnly }
 

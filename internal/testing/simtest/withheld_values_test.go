@@ -1,0 +1,53 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+func TestAServerThatIsCutOffShowsNoValueByItsVersion(t *testing.T) {
+	knownbug.Expect(t, "showed the value after its lease")
+	k := startKeyed(t, sim.New(t, 1), keyedShape)
+	label := k.confide(1)[0]
+	for _, server := range []string{"old-lookup-1", "old-c-1"} {
+		if k.Sleep(3 * time.Second); !k.showsFirstValue(server, "leaked", label) {
+			t.Fatalf("%s withheld the value while it had a lease", server)
+		}
+		k.Net.Isolate(k.Machine(server))
+		if k.Sleep(k.Layout.Log("old").IdleLease); k.showsFirstValue(server, "leaked", label) {
+			t.Errorf("%s showed the value after its lease", server)
+		}
+	}
+}
+
+func TestASearchWithACommitmentGetsItsTombstoneOrOneRefusal(t *testing.T) {
+	c := start(t, 1, withLookups)
+	expectRefusal := func(label string, seen kt.Hash) {
+		t.Helper()
+		for _, server := range []string{"old-lookup-1", "old-a-1"} {
+			search := &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Seen: seen}.Encode()}
+			if _, err := c.RoundTrip(ctx, server, search); !api.Is(err, api.Forbidden) {
+				t.Errorf("%s answered about %s with %v", server, label, err)
+			}
+		}
+	}
+	update := firstUpdate("alice", 1)
+	c.must(second(c.RoundTrip(ctx, "old-a-1", &api.Request{Op: api.OpUpdate, Body: update.Encode()})))
+	c.Sleep(3 * time.Second)
+	// A proof that was made and then withheld would still fill a batch, and so show that the value has not changed.
+	expectRefusal("alice", kt.Commit(update.Opening(c.Layout.Log("old").ID(), 0), update.Label, 0, chain.Value{Bytes: []byte("key")}.Encode()))
+
+	c.moveAll("old")
+	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+		m.Kill()
+	}
+	c.Sleep(2 * c.Layout.Log("old").IdleLease)
+	expectRefusal("alice", kt.Hash{1})
+	expectRefusal("nobody", kt.Hash{1})
+}
