@@ -1,0 +1,11 @@
+# Diff trusted a discarded log
+
+**Found** by a tester, a model: leads/14. From an outdated folder, `diff` called every moved label absent.
+
+**Cause.** Rows went to the folder's next log.
+
+**Fix.** They go on only if the folder has the successor that the old log names.
+
+**Test:** TestAMovedRowGoesOnlyToTheLogThatTheOldOneNamed. No new test was run against the code without the fix.
+
+**Cost,** not measured. Moved rows may get `retry` in a move's first second.

@@ -1,0 +1,11 @@
+# Limited tokens were screened too late
+
+**Found** by a tester, a model: edge/02, edge/03. Refusals told a limited token which labels exist, and whether one had changed.
+
+**Cause.** The lease check and the batch's accounting came before the screen.
+
+**Fix.** A search with a commitment gets its tombstone or `forbidden`, before any proof. It skips the lease check. That is safe because it can show only a tombstone, for which `lease.Decide` already said Answer. No fresh seeds were run.
+
+**Test:** TestASearchWithACommitmentGetsItsTombstoneOrOneRefusal. No new test was run against the code without the fix.
+
+**Cost,** not measured. Holders of 0.6.0 leak until they are upgraded.

@@ -1,0 +1,11 @@
+# One revision blocked a label
+
+**Found** by a tester, a model: admitted/01, K45. One row with the greatest revision made all later rows stale, unseen.
+
+**Cause.** Nothing lowered a revision, and stale rows were only counted.
+
+**Fix.** Stale rows are listed with `overrule`, which names version and revision. A row with that as `replaces` always adds a version, so it matches once. The exit code for stale rows stays 0, since only the source can tell them from late ones.
+
+**Test:** TestARowThatNamesAWrongRevisionOverrulesItOnce. No new test was run against the code without the fix.
+
+**Cost,** not measured. An optional trailer in `RowBatch`. A replica of 0.6.0 ignores it, which the publisher reports as `retry`; that was not run.

@@ -1,0 +1,11 @@
+# Outbox hung after a failover
+
+**Found** by a tester, a model: outside/10. The relay waited for a lost database for ever.
+
+**Cause.** The pool had no time limits.
+
+**Fix.** Queries and connections get 20 s.
+
+**Test:** examples/outbox/relay.test.js. No new test was run against the code without the fix.
+
+**Cost,** not measured. A slower query is repeated.

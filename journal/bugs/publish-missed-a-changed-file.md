@@ -1,0 +1,11 @@
+# Publish missed a changed file
+
+**Found** by a tester, a model: publish/14. The command exited with 0 after its file had shrunk.
+
+**Cause.** The second reading was not compared with the first.
+
+**Fix.** `publish`, `diff` and `import` compare a sum of each block before they use it.
+
+**Test:** TestAFileThatChangesAfterItsCheckIsRefused. No new test was run against the code without the fix.
+
+**Cost,** not measured. One hash for each MiB.

@@ -1,0 +1,11 @@
+# Token keys behind a silent name server
+
+**Found** by a tester, a model: outside/01. With one silent name server, a withdrawn token key still wrote.
+
+**Cause.** The fetch used net/http's own dialler.
+
+**Fix.** It uses package `dial`.
+
+**Test:** none but the case itself. No new test was run against the code without the fix.
+
+**Cost,** not measured. None.
