@@ -1,0 +1,13 @@
+# A backup succeeded over a rotted layer
+
+Found by a tester of 0.6.0, a model, as ledger/07.
+
+**How it showed.** After one flipped bit every run exited with 0, and no recovery could use the backup.
+
+**Cause.** A run compared only the lengths of the objects that it kept.
+
+**Fix.** A run reads all that it keeps, and copies damaged parts afresh. We rejected sampling, since most runs would still succeed over damage.
+
+**Test.** `TestFaults/each_object_rots`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+
+**Cost.** Each run reads the whole backup once. We did not time that.

@@ -1,0 +1,13 @@
+# A failed backup left its objects
+
+Found by a tester of 0.6.0, a model, as vault/11 and vault/13.
+
+**How it showed.** They filled the place for good, or brought an erased value back after the run was overtaken.
+
+**Cause.** Only the next run removed them, and it first needed a block for the root.
+
+**Fix.** A failed run removes its objects, a run stops when its lock is taken, and a folder keeps a block for the root. Our first idea was that a refused commit has not landed. It may have, so only a later root decides. Still open: a bucket whose quota a killed run has filled, and a folder that 0.6.0 has already filled.
+
+**Test.** `TestFaults`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+
+**Cost.** One block, and up to a minute as a failed run ends.
