@@ -6,8 +6,10 @@ Found by a tester of 0.6.0, a model, as admitted/07.
 
 **Cause.** A log without cells was taken for one that had retired.
 
-**Fix.** The copy stays until the logs record a retirement, or `--give-up` names it. The report would also drop a log that a notice has left. We did not, since that recovery may have ignored the backup.
+**Fix.** The copy stays until the logs record a retirement or a recovery notice that passes the log by, or `--give-up` names it. Silence keeps it.
+
+**A wrong first try.** We first kept a recovered log too, since its recovery may have ignored the backup. `TestScripts/backup` failed, rightly: no erasure reaches a kept copy, so every recovery would have left erased values in the backup.
 
 **Test.** `TestALogWithoutCellsStaysUntilItRetiresOrIsGivenUp`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
 
-**Cost.** After a recovery, each run exits with 3 until one has `--give-up`. No erasure reaches the kept copy meanwhile.
+**Cost.** After `init --lost`, each run exits with 3 until the log is restored or one run has `--give-up`. No erasure reaches the kept copy meanwhile.

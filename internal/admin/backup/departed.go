@@ -9,11 +9,12 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
 )
 
 // Once a log's cells have left the cluster file, the backup may have its last copy.
-// So that copy goes only if the log has retired, or the operator gives it up by name.
+// So that copy goes only if the log has retired, a recorded notice sends phones past it, or the operator gives it up by name.
 
 // listed returns the folder's entry for a log in a backup, or nil.
 func (b *Backup) listed(l *logCopy) *layout.Log {
@@ -48,20 +49,26 @@ func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error
 		case !b.hasDeparted(&l), slices.Contains(b.GiveUp, l.name), log == nil && l.head.Census().Labels == 0:
 		case log == nil: // another log may have its name, so the two cannot share a backup
 			return fmt.Errorf("the last backup has accounts in a log %q that the operator's folder lacks. If you replaced that log, back up with --give-up %[1]s", l.name)
-		case !b.hasRetired(ctx, log):
+		case !b.isLeftForGood(ctx, log):
 			next.logs = append(next.logs, l)
-			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it still has log %q, which has no cells and is not known to have retired. "+
+			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it still has log %q, which has no cells and is not known to be retired or recovered. "+
 				"That may be the last copy, and no erasure reaches it. Restore the log from it, or back up with --give-up %[1]s", l.name))
 		}
 	}
 	return nil
 }
 
-// hasRetired reports false if the later logs are silent.
-func (b *Backup) hasRetired(ctx context.Context, log *layout.Log) bool {
+// isLeftForGood reports whether no phone will need the log again. It reports false if the later logs are silent.
+func (b *Backup) isLeftForGood(ctx context.Context, log *layout.Log) bool {
 	if log.Retired {
 		return true
 	}
-	recorded, _ := retire.Operator{Host: host.OS{}, Net: b.Net, Layout: b.Folder.Layout}.RecordsRetirement(ctx, log)
-	return recorded
+	o := move.Operator{Host: host.OS{}, Net: b.Net, Layout: b.Folder.Layout}
+	later := slices.DeleteFunc(o.Layout().After(log.Name), func(l *layout.Log) bool { return len(l.Cells) == 0 })
+	// A silent log might hold its final head, and sleeping phones would then still need its receipt.
+	if ending, err := o.Ending(ctx, log, later); err == nil && ending == move.Abandoned {
+		return true
+	}
+	retired, _ := retire.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}.RecordsRetirement(ctx, log)
+	return retired
 }
