@@ -54,7 +54,8 @@ func (a *app) recoverCommand() *cobra.Command {
 		Long: `Fill a new log from the files of the stopped logs before it, and publish the notice that sends phones there.
 
 Leave the witnesses running. They tell it what was erased since the files were copied, and it closes
-the old logs there. Until the notice is recorded, --cancel opens those logs again. After that this
+the old logs there. Until the notice is recorded, --cancel opens those logs again, and the new log
+can then never take a notice. Once the notice is recorded this
 cannot be undone. Updates after the chosen head are lost, and the phones that saw them are told.
 If it is interrupted, or waits for the recovery keys to sign, run it again.
 
@@ -119,10 +120,6 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	if err != nil {
 		return err
 	}
-	if r.cancel {
-		shown.Done()
-		return r.reopen(ctx, job)
-	}
 	if r.dry {
 		run, err := r.preview(ctx, job)
 		if shown.Done(); err != nil {
@@ -136,7 +133,11 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	lock := flock.New(r.path("lock"))
 	defer lock.Close()
 	if locked, err := lock.TryLock(); !locked {
-		return cmp.Or(err, error(api.Errorf(api.Unfinished, "another recovery is running from this folder")))
+		return cmp.Or(err, error(api.Errorf(api.Unfinished, "another recovery is running from this folder: stop it, or let it end")))
+	}
+	if r.cancel {
+		shown.Done()
+		return r.reopen(ctx, job)
 	}
 	outcome, err := r.fill(ctx, job)
 	if shown.Done(); err != nil {
@@ -156,7 +157,7 @@ func (r *recovering) reopen(ctx context.Context, job *recovery.Recovery) (err er
 	if err != nil {
 		return err
 	}
-	return r.print(map[string]any{"opened": opened}, "These logs can run again: %s. If log %s was filled, replace it before any move.", strings.Join(opened, ", "), r.to)
+	return r.print(map[string]any{"opened": opened}, "These logs can run again: %s. A log that was filled can now take no notice and no move, so replace it.", strings.Join(opened, ", "))
 }
 
 // checkReopened refuses to start a log behind the back of a recovery that has left it.

@@ -38,6 +38,8 @@ type Erasure struct {
 // LogErasure is how far an erasure has come in one log. It holds no label.
 type LogErasure struct {
 	Log string `json:"log"`
+	// From is a size that the log had reached before the first batch, if a recovery may have filled it.
+	From kt.Size `json:"from_size,omitempty"`
 	// Size is that of a head which shows the erasure, or of the final head if the log is sealed.
 	Size kt.Size `json:"tree_size,omitempty"`
 	// Time is that head's, unless the log is sealed.
@@ -62,6 +64,9 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 		report := LogErasure{Log: log.Name}
 		var size kt.Size
 		marked, err := o.canMark(ctx, log, erasure.Logs)
+		if err == nil && log.Predecessor != "" {
+			report.From, err = o.freshSize(ctx, log)
+		}
 		if err == nil {
 			size, err = o.eraseIn(ctx, log, labels, marked, &erasure)
 		}

@@ -6,6 +6,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // filled reports whether a recovery has begun to fill a log.
@@ -32,4 +33,17 @@ func (m *mover) seesFilling(ctx context.Context, to *layout.Log) bool {
 	labels := &protocol.Labels{Each: [][]byte{protocol.TopicFilling.Label(to.ID())}}
 	_, err := toAny(ctx, m.Net, protocol.ReadRecord, inTurn(to.Cells, draw()), labels, pollLimit)
 	return err == nil
+}
+
+// freshSize returns a size of a log that includes every write which has been confirmed. An erasure of no label asks the leader for it.
+func (o Operator) freshSize(ctx context.Context, log *layout.Log) (kt.Size, error) {
+	results, err := insist(ctx, o, func() (*protocol.PutResults, error) {
+		return race(ctx, o.Host, inTurn(log.Cells, 0), recordStagger, func(ctx context.Context, replica string) (*protocol.PutResults, error) {
+			return protocol.Put.Call(ctx, o.Net, replica, &protocol.Puts{Intent: protocol.Erase, Here: true}, writeLimit)
+		})
+	})
+	if err != nil {
+		return 0, err
+	}
+	return results.Size, nil
 }

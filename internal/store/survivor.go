@@ -166,3 +166,24 @@ func (v *Survivor) Scan(p epoch.Partition, size kt.Size, visit func(hash epoch.L
 	}
 	return s.ScanLabels(s.Bits(), p, size, func(hash epoch.LabelHash, r *Record) { visit(hash, r.record.Label(), r) })
 }
+
+// ScanLeaves shows visit each leaf that a partition had at a size, and returns the partition's root at that size.
+func (v *Survivor) ScanLeaves(p epoch.Partition, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) (root epoch.Root, _ error) {
+	s, err := v.part(p)
+	if err == nil {
+		err = s.Roots(p, []kt.Position{size.Last()}, func(_ int, at epoch.Root) { root = at })
+	}
+	if err != nil {
+		return root, err
+	}
+	return root, s.ScanLeaves(s.Bits(), p, size, visit)
+}
+
+// Label is Store.Label.
+func (v *Survivor) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
+	s, err := v.part(v.store.Bits().OfLabel(hash))
+	if err != nil {
+		return err
+	}
+	return s.Label(hash, size, r)
+}

@@ -61,6 +61,11 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 	if err := errors.Join(err, r.explain(ctx, r.unpackFiles(ctx, dir, usable))); err != nil {
 		return nil, err
 	}
+	for name, copied := range copies { // the recovery reads no log whose labels have all moved on
+		if err := recovery.VerifyCopy(ctx, host.OS{}, live.Layout().Log(name), copied[0]); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
 	r.progress("starting a throwaway log", 0, 0)
 	cluster, err := local.UpRehearsal(ctx, dir, live)
 	if err != nil {

@@ -92,7 +92,7 @@ func (r *Reader) Copies(ctx context.Context, cluster *layout.Cluster, logs []*la
 	for _, log := range logs {
 		if l := r.manifest.log(log); l != nil {
 			disk := host.NewScratch()
-			scratches, copies[log.Name] = append(scratches, disk), []recovery.Copy{{Name: "the backup", Disk: disk}}
+			scratches, copies[log.Name] = append(scratches, disk), []recovery.Copy{{Name: "the backup", Disk: disk, Backup: true}}
 			err = errors.Join(err, r.unpackLog(ctx, l, l.bits.All(), disk))
 		}
 	}

@@ -17,6 +17,7 @@ import (
 type TrailIndex struct {
 	keys      []trailKey // those that some entry was made with
 	byID      map[string]*TrailEntry
+	parts     map[string]map[int]int // by ID, how many labels each gathered part has, by its first place
 	entries   map[[fingerprintSize]byte][]mention
 	withdrawn map[string]withdrawal // by ID
 	bases     []recovery.Basis
@@ -68,7 +69,7 @@ func indexRecords(records []sourced) TrailIndex {
 			finished[part{r.Entry.ID, r.Part}] = true
 		}
 	}
-	x := TrailIndex{byID: map[string]*TrailEntry{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
+	x := TrailIndex{byID: map[string]*TrailEntry{}, parts: map[string]map[int]int{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
 	for _, r := range records {
 		switch {
 		case r.Basis != nil:
@@ -95,6 +96,10 @@ func (x *TrailIndex) add(r sourced) {
 	if r.suspect {
 		x.suspects = append(x.suspects, e.ID)
 	}
+	if x.parts[e.ID] == nil {
+		x.parts[e.ID] = map[int]int{}
+	}
+	x.parts[e.ID][r.Part] = len(e.Fingerprints)
 	if x.byID[e.ID] == nil || !e.Finished.IsZero() {
 		x.byID[e.ID] = e
 	}
@@ -120,6 +125,17 @@ func (x *TrailIndex) naming(label []byte) []mention {
 
 // IDs returns the ID of every erasure, oldest first.
 func (x *TrailIndex) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
+
+// WholeIDs implements recovery.Trail.
+func (x *TrailIndex) WholeIDs() []string {
+	return slices.DeleteFunc(x.IDs(), func(id string) bool {
+		gathered := 0
+		for _, labels := range x.parts[id] {
+			gathered += labels
+		}
+		return gathered < x.byID[id].Labels
+	})
+}
 
 // WithdrawnHere implements recovery.Trail.
 func (x *TrailIndex) WithdrawnHere() []string {
@@ -186,9 +202,13 @@ func (e *TrailEntry) precedes(fill recovery.Basis) bool {
 	return !e.follows(fill) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
 }
 
-// follows reports whether the log that a fill wrote to took an erasure after the last copy.
+// follows reports whether the log that a fill wrote to took all of an erasure after the last copy.
+// Releases up to 0.6.0 did not record where an erasure began, so its time decides, unless it completed.
 func (e *TrailEntry) follows(fill recovery.Basis) bool {
-	return fill.FilledBy > 0 && e.takenBy(fill.Log, fill.FilledBy)
+	began := func(l move.LogErasure) bool {
+		return l.Log == fill.Log && (l.From >= fill.FilledBy || l.From == 0 && (e.Complete || kt.Timestamp(e.Started.UnixMilli()) >= fill.Ended))
+	}
+	return fill.FilledBy > 0 && e.takenBy(fill.Log, fill.FilledBy) && slices.ContainsFunc(e.Logs, began)
 }
 
 // repeats reports whether an erasure has destroyed the copies that the first of some fills made without an earlier erasure.
@@ -203,6 +223,11 @@ func (e *TrailEntry) repeats(earlier *TrailEntry, fills []recovery.Basis) bool {
 // Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
 func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
+}
+
+// Explains implements recovery.Trail.
+func (x *TrailIndex) Explains(log string, label []byte, entry kt.Position, added time.Time) bool {
+	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added.UnixMilli())) })
 }
 
 // Attempts returns the IDs of the erasures that cover such a version, and whether one is known to have reached it,

@@ -32,6 +32,12 @@ type Basis struct {
 	// Read names the logs that the fill copied from. Dropped names the lost logs from which no value has reached its log.
 	Read    []string `json:"read,omitempty"`
 	Dropped []string `json:"dropped,omitempty"`
+	Stolen  bool     `json:"stolen,omitempty"`
+	// Follows has the cancellations that came before the fill, and so do not concern it.
+	Follows []string `json:"follows,omitempty"`
+
+	// Lossless says that the fill's copies take rows with no conflict. It has a note of its own, from before the first copy.
+	Lossless bool `json:"lossless,omitempty"`
 
 	Ended    kt.Timestamp `json:"ended,omitempty"`
 	FilledBy kt.Size      `json:"filled_by,omitempty"`
@@ -43,7 +49,12 @@ func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMil
 
 // beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
 func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
-	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.IDs(), Withdrawn: r.Trail.WithdrawnHere(), Unwitnessed: r.Unwitnessed}
+	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.WholeIDs(), Withdrawn: r.Trail.WithdrawnHere(), Unwitnessed: r.Unwitnessed, Stolen: r.Stolen}
+	for _, note := range r.Trail.Bases() {
+		if note.Reopened != "" {
+			b.Follows = append(b.Follows, note.cancellation())
+		}
+	}
 	for _, s := range p.sources {
 		b.Read, b.Abandoned = append(b.Read, s.log.Name), p.abandoned
 	}

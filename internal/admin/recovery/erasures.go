@@ -27,6 +27,8 @@ type Trail interface {
 	Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error)
 	// IDs returns the ID of every erasure, in order.
 	IDs() []string
+	// WholeIDs leaves out those of which some labels have not been gathered.
+	WholeIDs() []string
 	// WithdrawnHere returns those of them that the operator's own folder has given up.
 	WithdrawnHere() []string
 	// Names reports whether some erasure named a label.
@@ -35,6 +37,10 @@ type Trail interface {
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
+	// Explains is Covers, but it counts withdrawn erasures too.
+	Explains(log string, label []byte, entry kt.Position, added time.Time) bool
+	// ReadBases gathers nothing but what has been noted, and returns that.
+	ReadBases(context.Context) ([]Basis, error)
 	// Note records what a fill goes by, and gives every running replica and witness all that was gathered.
 	Note(context.Context, Basis) error
 	// Bases returns all that has been noted.
@@ -84,7 +90,7 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Rec
 	entry := record.Position(version)
 	for _, later := range s.later {
 		if at, erased := later.erasedAt[string(label)]; erased && !r.Trail.Names(label) && v.timeOf(entry).Before(at) {
-			return true
+			return !r.Trail.Explains(s.log.Name, label, entry, v.timeOf(entry)) // a mark stands in only for a record that is missing
 		}
 	}
 	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
@@ -105,24 +111,21 @@ func (r *Recovery) Wants(erasure string) bool {
 }
 
 // atStake returns a label's last value as of the end: the one that is copied, and by which a sealed log's past goes too.
-func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Record) (last kt.Version, found bool) {
-	last = kt.Version(record.Count() - 1)
-	for record.Position(last).Size() > s.end.Size {
-		last--
-	}
+func (r *Recovery) atStake(f *findings, s *source, v survivor, label []byte, record *store.Record) (last kt.Version, found bool) {
+	last = lastAsOf(record, s.end.Size)
 	if record.Tombstoned() && int(last) == record.Count()-1 {
 		if last == 0 || !s.sealed() && r.settledByMove(label, tombstoneOf(record), v.timeOf(record.Position(last))) {
 			return 0, false
 		}
 		last--
 	}
-	_, _, opens := record.Value(last)
+	_, _, opens := f.openLast(label, record, last)
 	return last, opens && !isErasure(record, last)
 }
 
 // noteLeaver adds a label that the trail names to some findings, with what only the operator can decide about it.
 func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, record *store.Record) {
-	if last, found := r.atStake(s, v, label, record); found {
+	if last, found := r.atStake(f, s, v, label, record); found {
 		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
 	}
 	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0))})

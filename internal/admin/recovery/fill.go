@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -32,8 +35,12 @@ const (
 var erasedMark = chain.Value{Kind: chain.KindErased}.Encode()
 
 func (r *Recovery) put(ctx context.Context, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
-	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: retry.Passing}
-	return retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, r.Target.Name, intent, items) })
+	return r.putTo(ctx, r.Target, intent, items)
+}
+
+func (r *Recovery) putTo(ctx context.Context, log *layout.Log, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
+	policy := retry.Policy{Pause: log.Period, Patience: patience, If: retry.Passing}
+	return retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, log.Name, intent, items) })
 }
 
 func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
@@ -83,6 +90,7 @@ type filler struct {
 	fail            context.CancelCauseFunc
 	copies, records batch
 	scanned         int
+	cancelled       atomic.Bool // the batches on their way still end, so that their sizes are known
 
 	mu       sync.Mutex // guards the counts in these two
 	progress *progress
@@ -102,7 +110,7 @@ func (f *filler) run(ctx context.Context) error {
 	f.senders = host.NewSlots(f.Host, inFlight, 1)
 	f.copies.intent, f.records.intent = protocol.Copy, protocol.Record
 	next, err := f.at.next, error(nil)
-	for ; int(next) < len(f.source.holders) && f.scanned < cmp.Or(f.SaveEvery, defaultSaveEvery) && err == nil; next++ {
+	for ; int(next) < len(f.source.holders) && f.scanned < cmp.Or(f.SaveEvery, defaultSaveEvery) && err == nil && !f.cancelled.Load(); next++ {
 		v := f.source.holders[next]
 		err = v.Scan(next, f.source.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) { f.take(ctx, v, label, record) })
 		err = cmp.Or(err, v.Err(), ctx.Err())
@@ -113,6 +121,9 @@ func (f *filler) run(ctx context.Context) error {
 	}
 	for range inFlight {
 		f.awaitSender()
+	}
+	if f.cancelled.Load() {
+		return errCancelled
 	}
 	f.at.next = next
 	return cmp.Or(context.Cause(ctx), err)
@@ -140,7 +151,7 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 		item := protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}
 		// A copy keeps its opening, by which its owner knows it for the same write. The opening of an erased value must not survive.
 		last, _ := lastBeforeTombstone(record)
-		opening, stored, _ := record.Value(last)
+		opening, stored, _ := f.source.openLast(label, record, last)
 		intact := bytes.Equal(stored, value)
 		if intact {
 			item.Opening = opening
@@ -177,7 +188,7 @@ func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.
 	if !copied {
 		return nil
 	}
-	_, value, opens := record.Value(last)
+	_, value, opens := s.openLast(label, record, last)
 	if !opens || r.erased(s, v, label, record, last) {
 		return erasedMark
 	}
@@ -247,9 +258,16 @@ func (f *filler) send(ctx context.Context, b *batch) {
 	f.awaitSender()
 	f.Host.Go(func() {
 		defer f.senders.Release()
+		if f.cancelled.Load() {
+			return
+		}
 		results, err := f.put(ctx, full.intent, full.items)
 		if err == nil {
 			err = f.count(&full, results)
+		}
+		// A busy target may not answer this, and the fill asks again when it ends.
+		if err == nil && errors.Is(f.checkVerdict(ctx), errCancelled) {
+			f.cancelled.Store(true)
 		}
 		if err != nil {
 			f.fail(err)

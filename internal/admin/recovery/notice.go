@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -25,6 +26,11 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	}
 	if err := r.checkSinceFill(ctx); err != nil {
 		return nil, err
+	}
+	if _, won, err := r.decide(ctx, r.Target, published); err != nil {
+		return nil, err
+	} else if !won {
+		return nil, errCancelled
 	}
 	item := protocol.RecordItem(chain.TopicRecovery, r.Target.ID(), encoded)
 	if _, err := r.put(ctx, protocol.Record, []protocol.Item{item}); err != nil {
@@ -58,7 +64,7 @@ func (r *Recovery) checkSinceFill(ctx context.Context) error {
 	if _, err := r.gatherTrail(ctx); err != nil {
 		return err
 	}
-	return r.CheckApplied(AnyRepeat)
+	return cmp.Or(r.checkNotCancelled(ctx), r.CheckApplied(AnyRepeat))
 }
 
 // gatherSignatures leaves a notice with one signature of each key that has signed its content in any of them.

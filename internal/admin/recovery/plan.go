@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -46,7 +47,7 @@ func (p *plan) source(log string) *source {
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
 func (r *Recovery) plan(ctx context.Context) (*plan, error) {
 	p := &plan{notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
-	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.remakeErasures, r.checkAsked, r.checkTrail, r.findSuperseded} {
+	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkTrail, r.findSuperseded} {
 		if err := step(ctx, p); err != nil {
 			return p, err
 		}
@@ -112,7 +113,7 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 		return nil, api.Errorf(api.Invalid, "phones have been told that log %q ends at head %d:%x: choose that head or an earlier one", log.Name, told.Size, told.Root)
 	}
 	s := r.openCopies(log, append(r.witnessedRoots(ctx, log), head.Root)...)
-	s.later = slices.Clone(p.sources)
+	s.later, s.chosen = slices.Clone(p.sources), chosen || decided
 	p.sources = append(p.sources, s)
 	if err := s.chooseEnd(head); err != nil {
 		return nil, err
@@ -125,7 +126,17 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 			return nil, err
 		}
 	}
-	return s, r.check(ctx, s)
+	if r.Stolen && !chosen {
+		return nil, api.Errorf(api.Invalid, "a thief may have written to log %q too, so name the last head of it that you trust, with --head. Its copies end at head %d:%x, of %s. "+
+			"If it has no head from before the theft, say --lost %[1]s", log.Name, s.end.Size, s.end.Root, s.reaching().timeOf(s.end.Size.Last()).UTC().Format(time.RFC3339))
+	}
+	if err := r.checkLatest(ctx, s); err != nil {
+		return nil, err
+	}
+	if err := r.check(ctx, s); err != nil {
+		return nil, err
+	}
+	return s, s.matchLeaves(ctx, r.Host)
 }
 
 // endStrangers refuses to pass over a log that the folder has never heard of, since labels may have moved to it.

@@ -14,7 +14,7 @@ type Ending struct {
 	Log  string  `json:"log"`
 	Size kt.Size `json:"tree_size"` // zero if the log is lost
 	Root string  `json:"root"`
-	// The rest are zero for a log that would not be read. Dropped counts the later heads that some copy has.
+	// The rest are zero for a log that would not be read. Dropped counts the later heads that a copy or a witness has.
 	Time    time.Time `json:"time,omitzero"`
 	Labels  uint64    `json:"labels"`
 	Dropped kt.Size   `json:"dropped_heads"`
@@ -32,8 +32,7 @@ func (r *Recovery) Preview(ctx context.Context, running bool) (ends []Ending, _ 
 		end, _ := p.notice.End(log.ID())
 		e := Ending{Log: log.Name, Size: end.Size, Root: fmt.Sprintf("%x", end.Root)}
 		if s := p.source(log.Name); s != nil && end.Size > 0 && slices.ContainsFunc(s.survivors, s.reaches) {
-			reaching := s.survivors[slices.IndexFunc(s.survivors, s.reaches)]
-			e.Time, e.Labels, e.Dropped = reaching.timeOf(end.Size.Last()).UTC(), s.labels, s.survivors[0].Head().Size()-end.Size
+			e.Time, e.Labels, e.Dropped = s.reaching().timeOf(end.Size.Last()).UTC(), s.labels, r.lookBeyond(ctx, s).heads
 			for _, v := range s.survivors {
 				e.Copies = append(e.Copies, v.name)
 			}

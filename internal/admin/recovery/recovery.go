@@ -11,7 +11,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -71,8 +70,13 @@ func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
 	if err != nil {
 		return nil, Refusal{err}
 	}
-	if err = r.closeLogs(ctx, plan); err == nil && plan.heads != nil {
+	if plan.heads == nil {
+		err = r.closeLogs(ctx, plan)
+	} else {
 		err = r.copyAll(ctx, plan, p)
+	}
+	if errors.Is(err, errCancelled) && p.filledBy > 0 { // a batch that was on its way may have come after an erasure
+		err = errors.Join(err, r.endBasis(ctx, p.filledBy))
 	}
 	if err == nil {
 		err = r.exportTrees(&plan.trees)
@@ -97,6 +101,9 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 	if err == nil {
 		whole, err = r.gatherTrail(ctx)
 	}
+	if err == nil && running {
+		err = r.checkNotCancelled(ctx)
+	}
 	if err == nil {
 		err = r.checkWanted()
 	}
@@ -113,7 +120,7 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 		err = r.readFilling(ctx, planned)
 	}
 	if err == nil {
-		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole))
+		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole), r.checkStillLossless(ctx, planned))
 	}
 	return p, planned, err
 }
@@ -124,6 +131,14 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	}
 	if err := r.commitTo(ctx, plan.heads, p); err != nil {
 		return err
+	}
+	if err := r.closeLogs(ctx, plan); err != nil {
+		return err
+	}
+	for _, s := range plan.sources { // a log may have run during the checks
+		if err := r.checkLatest(ctx, s); err != nil {
+			return err
+		}
 	}
 	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
 		return err
@@ -146,7 +161,7 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 		}
 	}
 	plan.notice.FilledBy, plan.notice.Diverged = p.filledBy, plan.notice.Diverged || p.Diverged > 0
-	return r.endBasis(ctx, p.filledBy)
+	return cmp.Or(r.endBasis(ctx, p.filledBy), r.checkVerdict(ctx))
 }
 
 // earlier returns the logs before the target, oldest first.
@@ -180,7 +195,7 @@ func (r *Recovery) checkStopped(ctx context.Context, logs ...string) error {
 	sequencers := slices.DeleteFunc(r.Layout().Nodes(), func(n *layout.Node) bool { return n.Role != layout.Sequencer || !slices.Contains(logs, n.Log) })
 	return host.Each(r.Host, len(sequencers), len(sequencers), func(i int) error {
 		n := sequencers[i]
-		if _, err := protocol.SequencerStatus.Call(ctx, r.Net, n.Name, &rpc.None{}, time.Second); err == nil {
+		if _, err := protocol.SequencerStatus.Call(ctx, r.Net, n.Name, &rpc.None{}, witnessLimit); err == nil {
 			return api.Errorf(api.Invalid, "%s is running: stop every node of log %q but its witnesses first", n.Name, n.Log)
 		}
 		return nil
@@ -197,7 +212,9 @@ func (r *Recovery) readFilling(ctx context.Context, p *plan) error {
 	case recorded == nil:
 		recorded = &chain.Notice{Number: p.notice.Number, Stolen: p.notice.Stolen, Ends: p.notice.Ends}
 	case !slices.Equal(recorded.Ends, p.notice.Ends):
-		return r.errOtherHeads(recorded.Ends)
+		return r.errOtherHeads(recorded.Ends, r.begunAsTheft(p, recorded))
+	case !r.Stolen && r.begunAsTheft(p, recorded):
+		return r.errOtherHeads(recorded.Ends, true)
 	}
 	p.notice.Stolen = p.notice.Stolen || recorded.Stolen
 	p.heads, err = recorded.Content()
@@ -217,12 +234,22 @@ func (r *Recovery) commitTo(ctx context.Context, heads []byte, p *progress) erro
 	return nil
 }
 
-func (r *Recovery) errOtherHeads(ends []chain.End) error {
+// begunAsTheft reports whether an earlier run of this fill declared a theft. The target's record also repeats those of earlier recoveries.
+func (r *Recovery) begunAsTheft(p *plan, recorded *chain.Notice) bool {
+	var inherited chain.Notice
+	p.past.bequeath(&inherited)
+	return recorded.Stolen && !inherited.Stolen || slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Stolen })
+}
+
+func (r *Recovery) errOtherHeads(ends []chain.End, stolen bool) error {
 	var flags []string
+	if stolen {
+		flags = append(flags, "--stolen")
+	}
 	for _, end := range ends {
 		flags = append(flags, r.describe(end))
 	}
-	return api.Errorf(api.Invalid, "log %q has been partly filled from other heads (%s): choose those again, or recover to a log after it",
+	return api.Errorf(api.Invalid, "log %q has been partly filled from other heads or with other flags (%s): choose those again, or recover to a log after it",
 		r.Target.Name, strings.Join(flags, " "))
 }
 

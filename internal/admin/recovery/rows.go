@@ -16,7 +16,7 @@ import (
 // noteLostRows comes before any copy. If entries may be lost, it records that in the target, and has the copies say so too.
 func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
 	if len(r.Lost) == 0 && !r.Stolen && !slices.ContainsFunc(p.abandoned, func(log string) bool { return !r.isComplete(ctx, p.source(log)) }) {
-		return nil
+		return r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Lossless: true})
 	}
 	for _, s := range p.sources {
 		s.rowsLost = true
@@ -41,16 +41,13 @@ func (s *source) publicationOfCopy(record *store.Record, copied kt.Version, inta
 // isComplete reports whether a source is known to have every head that its log signed. Most witnesses reserved
 // each of those, so that is known if most have reserved nothing beyond the source's end.
 func (r *Recovery) isComplete(ctx context.Context, s *source) bool {
-	if s == nil {
+	if s == nil || s.survivors[0].Head().Size() > s.end.Size {
 		return false
-	}
-	within := func(c protocol.Checkpoint) bool {
-		return 0 < c.Size && c.Size <= s.end.Size && kt.LogRoot(s.holders[0].Log(), c.Size) == c.Root
 	}
 	agreeing := 0
 	for _, state := range r.witnessed(ctx, s.log) {
 		// A witness that has restarted may have an old disk. A trial cluster's folder is taken as it is.
-		if state != nil && (state.Warm || r.Stopped != nil) && state.Reserved.Size > 0 && within(state.Latest()) {
+		if state != nil && (state.Warm || r.Stopped != nil) && state.Reserved.Size > 0 && s.within(state.Latest()) {
 			agreeing++
 		}
 	}

@@ -19,10 +19,11 @@ import (
 
 // Copy is the data folder of a stopped replica, or a backup of one.
 type Copy struct {
-	Name  string // for messages
-	Disk  host.Disk
-	Found bool  // in a bundle, and not named by the operator
-	Busy  error // why it is not to be opened now, as when a node is running on it
+	Name   string // for messages
+	Disk   host.Disk
+	Found  bool  // in a bundle, and not named by the operator
+	Backup bool  // the operator's backup, whose head is known to be an earlier one
+	Busy   error // why it is not to be opened now, as when a node is running on it
 }
 
 // Head is the operator's choice of where a log ends. A field left at zero is taken from the copies.
@@ -36,6 +37,7 @@ type survivor struct {
 	*store.Survivor
 	name         string
 	found        bool // as in Copy
+	backup       bool // as in Copy
 	keptErasures bool // see erasures.KeptIn
 }
 
@@ -50,6 +52,8 @@ func (v survivor) timeOf(entry kt.Position) time.Time {
 type source struct {
 	log       *layout.Log
 	end       chain.End
+	chosen    bool // the operator, a seal or a notice has named the end
+	beyond    beyond
 	survivors []survivor // the latest first
 	problems  []error    // of the copies that are of no use
 	busy      []error
@@ -127,7 +131,7 @@ func (s *source) open(h host.Host, c Copy) error {
 	if s.log.Config().VerifyHead(v.Head().Signed()) != nil {
 		return errors.Join(fmt.Errorf("log %q did not sign its last head", s.log.Name), v.Close())
 	}
-	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, erasures.KeptIn(c.Disk)})
+	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup, erasures.KeptIn(c.Disk)})
 	return nil
 }
 

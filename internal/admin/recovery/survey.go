@@ -26,21 +26,22 @@ type findings struct {
 	names      []uint64          // their fingerprints, in order, if an earlier log may have them too
 	records    []protocol.Item   // what the log says about the chain, in their envelopes
 	successors []kt.Hash         // the logs that its tombstones and its record name
-	signUps    map[string]bool   // labels whose first value was sent on to the successor, if a fill may have come between
+	movedOn    map[string]bool   // labels that may have gone to the successor after a fill of that began
 	doubts     map[string][]byte // the records of the copies that a recovery into it, or into a log before it, listed, by label
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
-	erasures []protocol.Item      // its records of sealed logs' erasures
-	withheld protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
-	erasedAt map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
-	emptied  map[string]bool      // the labels whose values it has erased since they moved on
-	leavers  []leaver             // its labels that the audit trail names
-	unasked  []string             // the IDs of failed erasures that alone would destroy a value of its
+	erasures []protocol.Item        // its records of sealed logs' erasures
+	withheld protocol.Erasures      // if it is sealed, its own labels that the audit trail covers
+	erasedAt map[string]time.Time   // when it erased each label that is void, which holds for the earlier logs too
+	emptied  map[string]bool        // the labels whose values it has erased since they moved on
+	spared   map[string]sparedValue // by label
+	leavers  []leaver               // its labels that the audit trail names
+	unasked  []string               // the IDs of failed erasures that alone would destroy a value of its
 }
 
 func newFindings() *findings {
-	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, emptied: map[string]bool{}}
+	return &findings{movedOn: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, emptied: map[string]bool{}, spared: map[string]sparedValue{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -49,9 +50,10 @@ func (f *findings) add(more *findings) {
 	for _, id := range more.successors {
 		f.nameSuccessor(id)
 	}
-	maps.Copy(f.signUps, more.signUps)
+	maps.Copy(f.movedOn, more.movedOn)
 	maps.Copy(f.doubts, more.doubts)
 	maps.Copy(f.erasedAt, more.erasedAt)
+	maps.Copy(f.spared, more.spared)
 	maps.Copy(f.emptied, more.emptied)
 	f.unasked = append(f.unasked, more.unasked...)
 	if more.filling != nil {
@@ -98,7 +100,7 @@ func (r *Recovery) check(ctx context.Context, s *source) error {
 func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, error) {
 	var malformed error
 	found, sealed := newFindings(), s.sealed()
-	refilled := slices.ContainsFunc(s.later, func(later *source) bool { return later.filling != nil })
+	settled, refilled := s.settledByFill(v)
 	err := v.Scan(p, v.Head().Size(), func(hash epoch.LabelHash, label []byte, record *store.Record) {
 		if isEmptied(record) && len(s.later) > 0 {
 			found.emptied[string(label)] = true
@@ -128,11 +130,11 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 			last := kt.Version(record.Count() - 1)
 			if record.Tombstoned() && record.Position(last).Size() <= s.end.Size {
 				found.nameSuccessor(tombstoneOf(record).Successor)
-				if last == 0 && refilled {
-					found.signUps[string(label)] = true
+				if refilled && (last == 0 || record.Position(last).Size() > settled) {
+					found.movedOn[string(label)] = true
 				}
 			}
-			if !r.Trail.Names(label) {
+			if r.spare(found, s, v, hash, label, record); !r.Trail.Names(label) {
 				return
 			}
 			r.noteLeaver(found, s, v, label, record)
@@ -142,6 +144,18 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 		}
 	})
 	return found, cmp.Or(err, v.Err(), malformed)
+}
+
+// settledByFill returns how much of a source's history the fill of its successor read, and whether there was such a fill.
+func (s *source) settledByFill(v survivor) (settled kt.Size, filled bool) {
+	i := slices.IndexFunc(s.later, func(later *source) bool { return later.filling != nil && later.log.Predecessor == s.log.Name })
+	if i < 0 {
+		return 0, false
+	}
+	if tried, _ := s.later[i].filling.End(s.end.Log); 0 < tried.Size && tried.Size <= v.Head().Size() && kt.LogRoot(v.Log(), tried.Size) == tried.Root {
+		settled = tried.Size
+	}
+	return settled, true
 }
 
 // readRecords parses what a source says about the chain.
@@ -199,9 +213,10 @@ func recordItem(label []byte, record *store.Record) protocol.Item {
 
 // voids reports whether a label has nothing but what an overruled fill gave it, and perhaps its erasure. Until a log takes over, a label
 // gets a first version only as a copy or as a sign-up that the log before sent on, and a second value only if it has moved.
+// A mover adopts a fill's copy of the same value, and the label may then take revisions with no new version.
 func (s *source) voids(label []byte, record *store.Record) bool {
 	copied := record.Count() == 1 || record.Count() == 2 && isErasure(record, 1)
-	return s.void && copied && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
+	return s.void && copied && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.movedOn[string(label)])
 }
 
 func isErasure(record *store.Record, v kt.Version) bool {

@@ -10,12 +10,10 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 // A dead log's witnesses give a recovery what no copy can: the erasures made since the copy, the root of the last epoch,
@@ -101,21 +99,23 @@ func (r *Recovery) checkWitnesses(ctx context.Context, p *plan) error {
 	return r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.witnessed(ctx, log) })
 }
 
-// checkStillClosed refuses to finish a fill on trust once a log has been opened again, since it may have saved updates meanwhile.
+// checkStillClosed refuses to finish a fill on trust if a log's witnesses no longer hold it closed, since it may have saved updates meanwhile.
 // The operator must name its latest copies, which checkCopiesAgain compares, or else give those updates up.
 // A copy that is only found does not count, since it may be stale or unreadable.
 func (r *Recovery) checkStillClosed(ctx context.Context, p *plan) error {
 	for _, log := range r.among(p.abandoned) {
 		end, _ := p.notice.End(log.ID())
-		named := slices.ContainsFunc(r.Copies[log.Name], func(c Copy) bool { return !c.Found })
-		if _, chosen := r.Heads[log.Name]; chosen || r.Stopped != nil || named || end.Size == 0 {
+		if _, chosen := r.Heads[log.Name]; chosen || r.Stopped != nil || end.Size == 0 || !mayBeOpen(r.witnessed(ctx, log)) {
 			continue
 		}
-		cancelled := slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Reopened == log.Name })
-		if cancelled || mayBeOpen(r.witnessed(ctx, log)) {
-			return api.Errorf(api.Invalid, "log %q is open at its witnesses or was opened by --cancel, so it may have saved updates since %q was filled. Name its latest copies with --copy. "+
-				"To give any such updates up, say %s", log.Name, r.Target.Name, r.describe(end))
+		if s := p.source(log.Name); s != nil && slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.found }) {
+			latest := s.chooseEnd(Head{}) == nil && !r.lookBeyond(ctx, s).updates
+			if s.end = end; latest {
+				continue
+			}
 		}
+		return api.Errorf(api.Invalid, "log %q is open at its witnesses, so it may have saved updates since %q was filled. Name its latest copies of every partition with --copy. "+
+			"To give any such updates up, say %s", log.Name, r.Target.Name, r.describe(end))
 	}
 	return nil
 }
@@ -162,12 +162,21 @@ func (r *Recovery) checkWhole(p *plan, whole bool) error {
 }
 
 // closeLogs closes the abandoned logs at their witnesses, so that they save nothing which the target would lack. It comes after
-// every check and before the first write, and Cancel undoes it. A trial cluster's witnesses are stopped with their log.
+// every check and before the first copy, and Cancel undoes it. A trial cluster's witnesses are stopped with their log.
 func (r *Recovery) closeLogs(ctx context.Context, p *plan) error {
 	if r.Stopped != nil || p.tookOver {
 		return nil
 	}
-	return r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.setClosure(ctx, log, protocol.Closed) })
+	if err := r.checkVerdict(ctx); err != nil { // the checks may have taken hours
+		return err
+	}
+	if err := r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.setClosure(ctx, log, protocol.Closed) }); err != nil {
+		return err
+	}
+	if err := r.checkVerdict(ctx); err != nil {
+		return fmt.Errorf("%w. This run has closed the old logs: to go back to them, run 'keyferry recover --cancel'", err)
+	}
+	return nil
 }
 
 // closeForGood is for a notice that has been recorded. A witness that misses it stays closed all the same, since Cancel refuses.
@@ -178,50 +187,4 @@ func (r *Recovery) closeForGood(ctx context.Context) error {
 		r.setClosure(ctx, log, protocol.ClosedForGood)
 	}
 	return err
-}
-
-// Cancel opens the logs before the target again at their witnesses, and returns their names. It leaves out any that a seal or a notice has ended.
-func (r *Recovery) Cancel(ctx context.Context) (opened []string, _ error) {
-	notices, err := r.published()
-	if err != nil {
-		return nil, err
-	}
-	for _, log := range r.earlier() {
-		ending, err := r.Ending(ctx, log, r.Layout().After(log.Name))
-		if ending != move.Unended || slices.ContainsFunc(notices, func(n *chain.Notice) bool { _, ended := n.End(log.ID()); return ended }) {
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("%w. It may have recorded a notice, so start it, or replace it in the cluster file", err)
-		}
-		// The note comes first, so that no log runs again without one. The log may have no witness, or lose those that it has.
-		if err := r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Reopened: log.Name}); err != nil {
-			return nil, err
-		}
-		// If a notice is recorded from now on, its publisher closes the log for good, which outranks this.
-		if silent := lackingMajority(log, r.setClosure(ctx, log, protocol.Open)); len(silent) > 0 {
-			return nil, api.Errorf(api.Unavailable, "log %q stays closed until most of its witnesses answer: start %s", log.Name, strings.Join(silent, ", "))
-		}
-		opened = append(opened, log.Name)
-	}
-	if len(opened) == 0 {
-		return nil, api.Errorf(api.Invalid, "log %q has taken over, so there is no recovery to cancel", r.Target.Name)
-	}
-	return opened, nil
-}
-
-// CheckReopened fails if a fill has abandoned a log, unless Cancel has since opened it. The operator's word can start a log
-// that no witness holds closed, and the notice would then be published over whatever that saves.
-func CheckReopened(cluster *layout.Cluster, bases []Basis, log string) error {
-	for _, target := range slices.Backward(cluster.After(log)) {
-		noted := func(says func(Basis) bool) bool {
-			return slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == target.ID() && says(b) })
-		}
-		if noted(func(b Basis) bool { return b.Reopened == log }) {
-			return nil
-		}
-		if noted(func(b Basis) bool { return slices.Contains(b.Abandoned, log) || slices.Contains(b.Dropped, log) }) {
-			return api.Errorf(api.Invalid, "a recovery has left log %q for %q, which would lack whatever it saves. To go back to it, first run 'keyferry recover --to %[2]s --cancel'", log, target.Name)
-		}
-	}
-	return nil
 }

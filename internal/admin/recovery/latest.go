@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// beyond is what the witnesses and the copies know of the heads that a source's end lacks.
+type beyond struct {
+	heads   kt.Size // how many follow the end
+	updates bool    // one of them, or a head on another branch, may have saved an update
+}
+
+// within reports whether a head leads to the end. Some copy must reach that.
+func (s *source) within(head protocol.Checkpoint) bool {
+	return head.Size == 0 || head.Size <= s.end.Size && kt.LogRoot(s.reaching().Log(), head.Size) == head.Root
+}
+
+func (s *source) reaching() survivor { return s.survivors[slices.IndexFunc(s.survivors, s.reaches)] }
+
+// lookBeyond counts a head that a witness has only reserved, since the log may have signed it and told a phone.
+func (r *Recovery) lookBeyond(ctx context.Context, s *source) beyond {
+	if s.sealed() {
+		return beyond{}
+	}
+	last, updates := s.end.Size, false
+	weigh := func(head protocol.Checkpoint) {
+		last, updates = max(last, head.Size), updates || !s.within(head) && !s.idleUntil(head)
+	}
+	for _, v := range s.survivors {
+		weigh(protocol.Checkpoint{Size: v.Head().Size(), Root: v.Head().Root})
+	}
+	for _, state := range r.witnessed(ctx, s.log) {
+		if state == nil {
+			continue
+		}
+		weigh(state.Voted)
+		if padding := state.Voted.Size < state.Head.Size && state.Head.Size <= state.Reserved.Size; padding {
+			last = max(last, state.Head.Size)
+		} else {
+			weigh(protocol.Checkpoint{Size: state.Head.Size, Root: state.Head.Root})
+		}
+		updates = updates || len(state.Fork) > 0
+	}
+	return beyond{last - s.end.Size, updates}
+}
+
+// idleUntil reports whether some copy shows that the log added no version between the end and a later head.
+func (s *source) idleUntil(head protocol.Checkpoint) bool {
+	return slices.ContainsFunc(s.survivors, func(v survivor) bool {
+		return s.reaches(v) && v.Head().Size() >= head.Size && kt.LogRoot(v.Log(), head.Size) == head.Root &&
+			v.Log().Entry(head.Size.Last()).PrefixRoot == v.Log().Entry(s.end.Size.Last()).PrefixRoot
+	})
+}
+
+// checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it. To name a backup is to choose its head.
+func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
+	s.beyond = r.lookBeyond(ctx, s)
+	if s.chosen || !s.beyond.updates || slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.backup && v.Head().Root == s.end.Root }) {
+		return nil
+	}
+	return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness or a copy holds a head that they lack (%d later heads are known). "+
+		"Updates that were confirmed there would be lost. Give later copies with --copy. To give those updates up, say %s", s.log.Name, s.end.Size, s.beyond.heads, r.describe(s.end))
+}
+
+// checkStillLossless refuses to go on with a fill that took itself to lose nothing, once a log has signed a later head. Its copies
+// take rows with no conflict, and that head may hold a revision or an erasure which would have refused one.
+func (r *Recovery) checkStillLossless(ctx context.Context, p *plan) error {
+	if !slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Lossless }) {
+		return nil
+	}
+	for _, log := range r.among(p.abandoned) {
+		end, _ := p.notice.End(log.ID())
+		later := func(head kt.SignedRoot) bool { return head.Size > end.Size && log.Config().VerifyHead(head) == nil }
+		s := p.source(log.Name)
+		if s != nil && slices.ContainsFunc(s.survivors, func(v survivor) bool { return later(v.Head().Signed()) }) ||
+			slices.ContainsFunc(r.witnessed(ctx, log), func(w *protocol.WitnessState) bool { return w != nil && later(w.Head) }) {
+			return api.Errorf(api.Invalid, "log %q has signed heads since log %q was filled, and may have saved updates since: recover to a log after it", log.Name, r.Target.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package simtest
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// watched is a network on which each of the operator's writes first passes a function, which may delay or fail it.
+type watched struct {
+	rpc.Network
+	before func(node string, _ *protocol.Puts) error
+}
+
+func (n watched) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if puts := new(protocol.Puts); method == protocol.Put.Name && wire.Parse(request, puts) == nil {
+		if err := n.before(node, puts); err != nil {
+			return nil, err
+		}
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+var errFillKilled = api.Errorf(api.Invalid, "the fill was killed")
+
+// dying lets a job make only some writes.
+func dying(job *recovery.Recovery, writes int) *recovery.Recovery {
+	job.Net = watched{job.Net, func(string, *protocol.Puts) error {
+		if writes--; writes < 0 {
+			return errFillKilled
+		}
+		return nil
+	}}
+	return job
+}
+
+func (r *rescue) killFill(job *recovery.Recovery, writes int) {
+	r.t.Helper()
+	r.failsWith(second(dying(job, writes).Fill(ctx)), "the fill was killed")
+}
+
+func (r *rescue) failsWith(err error, why string) {
+	r.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), why) {
+		r.t.Fatalf("got %v, want a failure that says %q", err, why)
+	}
+}
+
+func (r *rescue) cancel(to string) {
+	r.t.Helper()
+	r.need(second(r.job(to).Cancel(ctx)))
+	r.restart("old")
+}
+
+// recoverBoth stops the first two logs, and recovers to the third from their latest heads.
+func (r *rescue) recoverBoth() {
+	r.t.Helper()
+	if r.Layout.Log("third") == nil {
+		r.addLog()
+	}
+	latest := r.kill("old")
+	r.recover(trusting(r.job("third", latest, r.kill("new")), latest))
+}
+
+func TestACancelledFillTakesNoNotice(t *testing.T) {
+	for name, cancel := range map[string]func(*rescue){
+		"by this release":     func(r *rescue) { r.cancel("new") },
+		"once a log is added": func(r *rescue) { r.cancel(r.addLog()) },
+		"by release 0.6.0, which noted it under the newest log": func(r *rescue) {
+			job := r.job(r.addLog())
+			r.need(job.Trail.Note(ctx, recovery.Basis{Log: "third", ID: job.Target.ID(), Reopened: "old"}))
+			for _, witness := range r.Layout.Log("old").Witnesses {
+				r.need(second(protocol.SetClosure.Call(ctx, job.Net, witness.Name, new(protocol.Open), time.Second)))
+			}
+			r.restart("old")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			r.expectRows("alice A 5 = saved old:0")
+			first := r.kill("old")
+			notice := r.fill(r.job("new", first)).Notice
+			cancel(r)
+			r.expectRows("alice A 7 = unchanged old:0")
+			r.erase("bob")
+			r.refuses(r.job("new", r.kill("old")), "was cancelled")
+			r.refuses(trusting(r.job("new"), first), "was cancelled")
+			r.failsWith(second(r.job("new").Publish(ctx, notice)), "was cancelled")
+			r.restart("old")
+			r.recoverBoth()
+			r.expectRows("alice B 6 = stale", "bob A 1 = conflict erased third:0")
+		})
+	}
+}
+
+func TestAFillWhoseNoticeIsOnItsWayIsNotCancelled(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	notice := r.fill(r.job("new", r.kill("old"))).Notice
+	r.failsWith(second(dying(r.job("new"), 1).Publish(ctx, notice)), "killed")
+	r.failsWith(second(r.job("new").Cancel(ctx)), "too late to cancel")
+	r.publish("new")
+}
+
+func TestAKilledFillThatIsCancelledMissesNoLaterErasure(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "personal")
+	r.killFill(r.job("new", r.kill("old")), 1)
+	r.cancel("new")
+	if r.erase("alice"); len(r.unapplied()) > 0 {
+		t.Error("a complete erasure is said to be missed")
+	}
+}
+
+func TestAFillThatIsCancelledFromAnotherFolderFailsAndOwnsUpToItsLastBatch(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "personal")
+	job := r.job("new", r.kill("old"))
+	job.Net = watched{job.Net, func(_ string, puts *protocol.Puts) error {
+		if puts.Intent == protocol.Copy {
+			r.cancel("new")
+			r.erase("alice")
+		}
+		return nil
+	}}
+	if r.failsWith(second(job.Fill(ctx)), "was cancelled"); len(r.unapplied()) != 1 {
+		t.Error("the erasure counts, though a copy came after it")
+	}
+	if r.erase("alice"); len(r.unapplied()) > 0 {
+		t.Error("its repeat does not count")
+	}
+}
+
+func TestAWithdrawnErasureOfAnOverruledFillDestroysNothing(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "hers")
+	r.fill(r.job("new", r.kill("old")))
+	r.withdraw(r.attemptToErase("alice"))
+	r.cancel("new")
+	r.set("bob", "his")
+	r.recoverBoth()
+	r.expect("alice", "hers")
+}
+
+// The log dies with alice frozen but not copied. After the cancellation her mover adopts the fill's copy.
+func TestARevisionOfALabelThatMovedOntoACancelledFillsCopyIsKept(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("alice A 1 = saved old:0")
+	r.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Put.Name || m.From.Role != layout.Mover }
+	r.need(r.operator.Start(ctx, "old", move.Pace{Percent: 100}))
+	r.eventually(time.Minute, "alice is frozen", func() bool { return r.progress().Frozen > 0 })
+	first := r.kill("old")
+	r.Net.Intercept = nil
+	r.fill(r.job("new", first))
+	r.cancel("new")
+	r.eventually(time.Minute, "alice has moved", func() bool { return r.progress().Moved > 0 })
+	r.expectRows("alice A 3 = unchanged new:0")
+	r.recoverBoth()
+	r.expectRows("alice B 2 = stale")
+}

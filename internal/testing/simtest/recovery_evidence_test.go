@@ -1,0 +1,166 @@
+package simtest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+func TestARecoveryEndsBeforeItsWitnessesOnlyAtAHeadThatIsNamed(t *testing.T) {
+	r := startRescueOf(t, 1, shape{logs: 2, sequencers: 1, witnesses: 3, cells: []int{1, 1, 1}, bits: 1})
+	r.set("alice", "revoked")
+	lagging := r.backUp("old")
+	lagging.running = false // it is a cell that was down
+	r.set("alice", "current")
+	latest := r.kill("old")
+	r.refuses(r.job("new", lagging), fmt.Sprintf("--head old=%d:%x", lagging.head.Size, lagging.head.Root))
+	ends, err := trusting(r.job("new", lagging), lagging).Preview(ctx, true)
+	if r.need(err); ends[0].Dropped < latest.head.Size-lagging.head.Size {
+		t.Errorf("the dry run drops %d heads, from %d to %d", ends[0].Dropped, latest.head.Size, lagging.head.Size)
+	}
+	r.recover(r.job("new", latest))
+	r.expect("alice", "current")
+}
+
+// reopenByForce empties a closed log's witnesses, and starts it on the operator's word.
+func (r *rescue) reopenByForce(log string) {
+	for _, m := range r.machines(r.Layout.Log(log).Witnesses) {
+		restore(m, nil)
+	}
+	r.restart(log)
+}
+
+func TestCopiesOfSomePartitionsAreNotALogsLatest(t *testing.T) {
+	r := startRescueOf(t, 1, shape{logs: 2, sequencers: 1, witnesses: 3, cells: []int{2}, bits: 1})
+	both := func(b backup) *recovery.Recovery {
+		job := r.job("new", b)
+		job.Copies["old"] = append(job.Copies["old"], copyIn(b, "old-a-2"))
+		return job
+	}
+	stale, _ := r.supersede("first", "second")
+	r.fill(both(stale))
+	r.reopenByForce("old")
+	r.set("alice", "third")
+	r.stop("old")
+	r.refuses(r.job("new", stale), "latest copies of every partition")
+	r.refuses(both(stale), "latest copies of every partition")
+}
+
+func TestAFillThatLostNothingIsVoidOnceItsLogHasSignedAgain(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("alice A 1 = saved old:0")
+	first := r.kill("old")
+	r.fill(r.job("new", first))
+	r.reopenByForce("old")
+	r.expectRows("alice A 3 = unchanged old:0")
+	r.refuses(r.job("new", r.kill("old")), "has signed heads since")
+	r.refuses(trusting(r.job("new"), first), "has signed heads since")
+}
+
+func TestATheftNeedsAHeadForEveryLogThatIsRead(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	r.moveAll("old")
+	oldTrusted, newTrusted := r.backUp("old"), r.backUp("new")
+	r.set("alice", "forged")
+	job := stolen(r.job(r.addLog(), r.kill("old"), r.kill("new")), oldTrusted)
+	r.refuses(job, `a thief may have written to log "new"`)
+	r.recover(trusting(job, newTrusted))
+	r.expect("alice", "hers")
+}
+
+func TestAFillThatDeclaredATheftIsResumedOnlyAsOne(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	trusted := r.backUp("old")
+	r.set("alice", "forged")
+	r.moveAll("old")
+	last := r.kill("old")
+	r.killFill(stolen(r.job("new", last), trusted), 1)
+	r.refuses(r.job("new", last), "--stolen --head old=")
+	r.refuses(trusting(r.job("new", last), trusted), "--stolen --head old=")
+	r.recover(stolen(r.job("new", last), trusted))
+	r.expectFlagged("alice", true)
+}
+
+func TestALaterCopyAppliesNoThiefsErasureUnasked(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	for _, label := range []string{"alice", "bob", "cy"} {
+		r.set(label, secretOf(label))
+	}
+	trusted := r.backUp("old")
+	forged, err := r.eraseOver(r.operator.Net, r.colleague(), "alice")
+	r.need(err)
+	r.mustErase("bob") // which leaves no record
+	r.erase("cy")
+	job := stolen(r.job("new", trusted, r.kill("old")), trusted)
+	r.refuses(job, "--withdraw "+forged)
+	r.withdraw(forged)
+	r.refuses(job, `for "bob", and the trail has no such erasure`)
+	job.Revive = true
+	r.recover(job)
+	r.expect("alice", secretOf("alice"))
+	r.expect("bob", secretOf("bob"))
+	r.expect("cy", "erased")
+}
+
+func TestAnErasureThatWasPartlyGatheredIsNotApplied(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	r.set("bob", "personal")
+	stale, colleague := r.backUp("old"), r.colleague()
+	id := r.eraseUnshared(colleague, "alice", "bob")
+	r.stop("old")
+	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(colleague.Dir, "erasures"))))
+	r.editEntry(r.folder, id, func(e *deploy.TrailEntry) { e.Fingerprints = e.Fingerprints[:1] })
+	r.fill(r.job("new", stale))
+	r.gatherTrail(colleague)
+	r.refuses(r.job("new"), "have not reached the copies")
+}
+
+// The erasure's first batch destroys nothing, since the fill has yet to copy alice. Its last comes after the fill.
+func TestAnErasureThatSpansTheEndOfAFillIsMissed(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	job, erasing, erased, filled := r.job("new", r.kill("old")), false, false, false
+	var firstBatch bool
+	await := func(done *bool) {
+		for !*done {
+			r.Sleep(time.Second)
+		}
+	}
+	job.Net = watched{job.Net, func(_ string, puts *protocol.Puts) error {
+		if puts.Intent == protocol.Copy && !erasing {
+			erasing = true
+			r.Operator.Host.Go(func() {
+				labels := append([]string{"alice"}, slices.Repeat([]string{"nobody"}, protocol.MaxErasures)...)
+				_, _ = r.eraseOver(watched{r.operator.Net, func(node string, puts *protocol.Puts) error { // the dead log fails it
+					if node == "new-a-1" && len(puts.Items) == 1 {
+						r.Sleep(3 * time.Second)
+						firstBatch = true
+						await(&filled)
+					}
+					return nil
+				}}, r.folder, labels...)
+				erased = true
+			})
+			await(&firstBatch)
+		}
+		return nil
+	}}
+	r.need(second(job.Fill(ctx)))
+	filled = true
+	await(&erased)
+	r.refuses(r.job("new"), "have not reached the copies")
+	r.attemptToErase("alice")
+	r.attemptToErase("nobody")
+	r.publish("new")
+	r.expect("alice", "erased")
+}
