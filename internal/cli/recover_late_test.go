@@ -48,7 +48,7 @@ func (d *recoveryDrill) recoverBeforeATrailIsBrought() {
 		return os.RemoveAll(filepath.Join(d.data(node), erasures.FileName))
 	})
 	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
-	d.run(0, fromBackup...)
+	d.run(0, d.givingUpLaterHeads(fromBackup...)...)
 	d.run(0, "erasures")
 	d.must(os.Rename(d.path("elsewhere"), d.path("erasures/brought")))
 }

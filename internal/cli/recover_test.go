@@ -286,6 +286,16 @@ func (d *recoveryDrill) moveHalf() (stayer, mover *drillPhone) {
 	return in(0), in(1)
 }
 
+// givingUpLaterHeads requires a recovery to be refused for ending before its witnesses, and adds the flag that the refusal offers.
+func (d *recoveryDrill) givingUpLaterHeads(args ...string) []string {
+	d.Helper()
+	_, head, offered := strings.Cut(d.run(1, args...), "To give those updates up, say --head ")
+	if !offered {
+		d.Fatalf("keyferry %v offers no head", args)
+	}
+	return append(args, "--head="+strings.Fields(head)[0])
+}
+
 func TestRecoverFromAHaltedLog(t *testing.T) {
 	d := startRecoveryDrill(t)
 	sleeper := d.phone("sleeper", "sam").update("1").sees("alice", "nothing")
@@ -304,7 +314,7 @@ func TestRecoverFromAHaltedLog(t *testing.T) {
 	d.says(1, "no sound copy", "recover", "--head=old=2:"+strings.Repeat("ab", 32))
 	d.says(1, "no sound copy", "recover", "--copy=old="+d.data("old-a-1"))
 	d.says(1, "did not sign", "recover", "--copy=old="+d.data("old-a-1"), "--copy=old="+d.copyOfNew())
-	d.run(0, "recover")
+	d.run(0, d.givingUpLaterHeads("recover")...)
 	d.run(0, "recover")
 
 	sleeper.isTold("recovered")
@@ -501,7 +511,7 @@ func TestACohortThatABackupLacksIsFrozenAfterARecovery(t *testing.T) {
 	d.must(os.WriteFile(d.path("roster"), []byte(d.run(0, "cohort", "key", "--device=cli")), 0o600))
 	d.run(0, "cohort", "enrol", "late", d.path("roster"))
 	d.kill("new-")
-	d.run(0, args...)
+	d.run(0, d.givingUpLaterHeads(args...)...)
 	d.eventually("late", func() string {
 		said, _ := exec.CommandContext(t.Context(), "keyferry", "cohort", "freeze", "--log=old", "--cohorts=1", "--dir", d.dir).CombinedOutput()
 		return string(said)

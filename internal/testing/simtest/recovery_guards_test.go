@@ -68,7 +68,7 @@ func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *tes
 	restore(r.Machine("old-a-1"), disk.Snapshot())
 	r.Sleep(refillTime)
 	r.stop("old")
-	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}), "made by release 0.5.0 or earlier")
+	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old"))), running: true}), "made by release 0.5.0 or earlier")
 }
 
 func TestAnUpgradedReplicaThatHasCaughtUpNeedsNoWaiver(t *testing.T) {

@@ -101,7 +101,7 @@ func TestAFillFromARejectedHeadCountsForNothing(t *testing.T) {
 
 	filled := r.kill("new")
 	r.state = sim.NewDisk(0) // so that only the log's own record tells of that fill
-	notice := r.recover(stolen(r.job(r.addLog(), old, filled), trusted))
+	notice := r.recover(stolen(trusting(r.job(r.addLog(), old, filled), filled), trusted))
 	r.expect(unmoved[0], "right")
 	r.expect(moved[0], "moved and updated")
 	if notice.Diverged {
@@ -600,7 +600,7 @@ func TestAValueThatMovedAfterATheftIsFlagged(t *testing.T) {
 					copies = append(copies, r.kill("new"))
 					r.addLog()
 				}
-				r.recover(stolen(r.job(to, copies...), trusted))
+				r.recover(stolen(trusting(r.job(to, copies...), copies[len(copies)-1]), trusted))
 				r.expectFlagged("alice", true)
 				r.expectFlagged("bob", false)
 				if copied == "at its last" { // no other lists her

@@ -362,10 +362,12 @@ func TestARecoveryClosesItsLogAfterEveryCheckAndUntilItIsCancelled(t *testing.T)
 	if r.need(second(r.job("new").Cancel(ctx))); !r.saves("old") {
 		t.Fatal("the log stays closed")
 	}
+	latest := backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}
 	r.refuses(r.job("new"), "may have saved updates since")
-	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}), "recover to a log after it")
-	r.need(fillAndPublish(ctx, trusting(r.job("new"), last)))
-	if _, err := r.job("new").Cancel(ctx); err == nil || r.saves("old") {
+	r.refuses(r.job("new", latest), "recover to a log after it")
+	r.refuses(trusting(r.job("new"), last), "was cancelled")
+	r.need(fillAndPublish(ctx, wanting(trusting(r.job(r.addLog(), latest, r.kill("new")), last), id)))
+	if _, err := r.job("third").Cancel(ctx); err == nil || r.saves("old") {
 		t.Errorf("the log is open after the notice: %v", err)
 	}
 }

@@ -162,6 +162,8 @@ type backup struct {
 	log   string
 	disks map[string]sim.Snapshot
 	head  recovery.Head
+	// running says that the log went on afterwards, so that the operator gives this as --backup.
+	running bool
 }
 
 func (r *rescue) backUp(log string) backup {
@@ -169,7 +171,7 @@ func (r *rescue) backUp(log string) backup {
 	askHead := func() kt.SignedRoot { return status(r.cluster, protocol.ReplicaStatus, r.replica(log).Name).Head }
 	for { // until no head arrives between the question and the snapshot
 		if head, disks := askHead(), snapshots(r.machines(r.nodesOf(log))); askHead().Size == head.Size {
-			return backup{log, disks, recovery.Head{Size: head.Size, Root: head.Root}}
+			return backup{log, disks, recovery.Head{Size: head.Size, Root: head.Root}, true}
 		}
 	}
 }
@@ -177,7 +179,9 @@ func (r *rescue) backUp(log string) backup {
 // kill stops a log, and returns what its disks hold.
 func (r *rescue) kill(log string) backup {
 	defer r.stop(log)
-	return r.backUp(log)
+	last := r.backUp(log)
+	last.running = false
+	return last
 }
 
 // rewind restores a whole log, which forks it unless it is sealed.
@@ -195,7 +199,7 @@ func (r *rescue) copyOf(b backup) recovery.Copy { return copyIn(b, r.replica(b.l
 func copyIn(b backup, replica string) recovery.Copy {
 	disk := sim.NewDisk(0)
 	disk.Restore(b.disks[replica])
-	return recovery.Copy{Name: "a copy of " + b.log, Disk: disk}
+	return recovery.Copy{Name: "a copy of " + b.log, Disk: disk, Backup: b.running}
 }
 
 // job is one run of the command, which reads the folder anew.

@@ -602,6 +602,11 @@ func (s *saga) choose(target string) (*recovery.Recovery, map[string]*moment) {
 			break
 		}
 	}
+	for name, end := range ends {
+		if job.Stolen && end.disks != nil { // a thief may have written to any log
+			job.Heads[name] = end.head
+		}
+	}
 	return job, ends
 }
 
