@@ -29,7 +29,7 @@ func (a *app) eraseCommand() *cobra.Command {
 		Long: `Destroy accounts' values, and their commitments' openings, in every log, sealed or not. This
 cannot be undone. The commitments stay, so every other proof still verifies.
 
-It succeeds once each replica and lookup server has confirmed that it serves none of the values, and
+It succeeds once each replica and lookup server has confirmed that none of its files has the values, and
 each replica and most witnesses have stored a record of the erasure, so that no recovery undoes it.
 It names the nodes that did not, stopped ones included, and is safe to repeat. The record has no
 labels, and is in D/erasures too: see 'keyferry erasures'.
@@ -94,7 +94,10 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked last, when every server that it knows has just answered.
 		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, o.reference, f.ConfirmCurrent)
-		return err
+		if err != nil {
+			return err
+		}
+		return f.ConfirmKeepers(ctx)
 	})
 	if entry == nil {
 		return failure
@@ -160,7 +163,9 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 			err = trail.Withdraw(ctx, *withdraw...)
 		}
 		if err == nil && *share {
-			err = trail.Share(ctx)
+			if err = trail.Share(ctx); err == nil {
+				err = f.ConfirmKeepers(ctx)
+			}
 		}
 		if err != nil {
 			return err

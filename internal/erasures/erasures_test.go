@@ -41,7 +41,7 @@ func answering(s Standing, names string) Answers {
 
 func TestWhoMustHaveARecord(t *testing.T) {
 	for stored, missing := range map[string]string{"abfc1245": "", "abc12345": "f", "abfc145": "23", "abfc1234": "5", "": "abf123c45"} {
-		if got := strings.Join(answering(Standing{}, stored).missing(twoLogs()), ""); got != missing {
+		if got := strings.Join(answering(Standing{}, stored).Missing(twoLogs()), ""); got != missing {
 			t.Errorf("with %q, %q are missing, want %q", stored, got, missing)
 		}
 	}

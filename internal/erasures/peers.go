@@ -69,7 +69,7 @@ func Confirm(ctx context.Context, cluster *layout.Cluster, from *Set, give Give)
 	first := give(ctx, from, keepers)
 	second := give(ctx, from, slices.DeleteFunc(keepers, func(name string) bool { _, answered := first[name]; return !answered }))
 	maps.DeleteFunc(second, func(name string, s Standing) bool { return s.incarnation != first[name].incarnation })
-	return second.missing(cluster)
+	return second.Missing(cluster)
 }
 
 // each calls the keepers side by side. It returns nil for one that failed.

@@ -23,8 +23,8 @@ type Standing struct {
 // Answers has the standing of each keeper that did all that it was asked, by name.
 type Answers map[string]Standing
 
-// missing returns the keepers whose silence leaves a record unconfirmed. Every replica must have it, and most witnesses of each log.
-func (a Answers) missing(cluster *layout.Cluster) (names []string) {
+// Missing returns the keepers whose silence leaves a record unconfirmed. Every replica must have it, and most witnesses of each log.
+func (a Answers) Missing(cluster *layout.Cluster) (names []string) {
 	for _, log := range cluster.Logs {
 		names = append(names, a.silent(log.Replicas())...)
 		if silent := a.silent(log.Witnesses); 2*len(silent) >= len(log.Witnesses) {
