@@ -6,6 +6,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/store/paged"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -45,4 +46,13 @@ func (h *holdings) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rp
 		err = h.erasures.Sync(ctx, storeOf(v))
 	}
 	return &rpc.None{}, err
+}
+
+// servePurge implements purge.Call.
+func (h *holdings) servePurge(ctx context.Context, q *purge.Request) (*purge.State, error) {
+	v, err := h.follower.Await(ctx, q.Size, follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	return h.erasures.Purge(ctx, storeOf(v), q)
 }

@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store/paged"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -80,6 +81,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 		Peers:     held.cell.Peers(), Holds: held.holds, Holders: held.holders, MirrorsHistory: held.KeepsAll,
 	})
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
+	purge.Call.Handle(env.Mux, held.servePurge) // first, since a server that has only the next is taken for one of 0.6.0
 	protocol.ConfirmErasures.Handle(env.Mux, held.serveConfirmErasures)
 	protocol.ReadEffort.Handle(env.Mux, storage.serveEffort)
 	shareCall.Handle(env.Mux, held.serveShare)

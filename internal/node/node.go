@@ -147,7 +147,7 @@ func (n *node) assemble(held *closers) (err error) {
 	n.scheduler.Register(n.traffic)
 	n.service, err = n.newService(&role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
-		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler,
+		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders,
 	})
 	if err != nil {
 		return err

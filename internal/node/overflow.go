@@ -56,6 +56,9 @@ func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, 
 	} else if first, _ := os.Stat(data); os.SameFile(first, second) { // the lock would not tell, since this process holds it
 		return nil, fmt.Errorf("the overflow of %s is its data folder: name a folder on another volume", self.Name)
 	}
+	if err := refuseFiles(folder, store.IsOnlyInFirstFolder); err != nil {
+		return nil, fmt.Errorf("the overflow of %s has been a data folder: %w", self.Name, err)
+	}
 	lock, err := Lock(folder)
 	if err != nil {
 		return nil, err
@@ -69,7 +72,7 @@ func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, 
 	return lock, nil
 }
 
-// pair makes the link last, so a start after a crash begins again. The store deals with any files that the folder has.
+// pair makes the link last, so a start after a crash begins again. The store deals with any shards that the folder has.
 func pair(data, folder, link string) error {
 	var p pairing
 	_, _ = rand.Read(p[:]) // which never fails

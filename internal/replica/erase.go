@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -72,6 +73,19 @@ func (r *Replica) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc
 		err = r.holdings.erasures.Sync(ctx, v.Disk())
 	}
 	return &rpc.None{}, err
+}
+
+// servePurge implements purge.Call.
+func (r *Replica) servePurge(ctx context.Context, q *purge.Request) (*purge.State, error) {
+	v, err := r.follower.Await(ctx, q.Size, follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	state, err := r.holdings.erasures.Purge(ctx, v.Disk(), q)
+	if obstacle := v.Disk().CheckErasable(); obstacle != nil { // a copy may have been left unattached just as the purge began
+		return nil, api.Errorf(api.Unavailable, "%v", obstacle)
+	}
+	return state, err
 }
 
 // serveHashLabels implements protocol.HashLabels.

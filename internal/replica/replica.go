@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -125,6 +126,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.ListLabels.Handle(mux, r.serveListLabels)
 	protocol.HashLabels.Handle(mux, r.serveHashLabels)
 	store.ExportCall.Handle(mux, r.serveExport)
+	purge.Call.Handle(mux, r.servePurge) // first, since a server that has only the next is taken for one of 0.6.0
 	protocol.ConfirmErasures.Handle(mux, r.serveConfirmErasures)
 }
 

@@ -19,14 +19,16 @@ type Env struct {
 	Host host.Host
 	Disk host.Disk
 	// Mirror, if it is not nil, is a lookup server's second folder. It may be on tmpfs, and so be empty after a reboot.
-	Mirror    host.Disk
-	Net       rpc.Network
-	Mux       *rpc.Mux
-	Scheduler *admission.Scheduler
-	Layout    layout.Source
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer // may be nil
-	TokenKeys *tokenkey.Latest      // may be nil
+	Mirror host.Disk
+	// CheckFolders, if it is not nil, fails while the node has a store's files outside Disk and Mirror, where no erasure reaches them.
+	CheckFolders func() error
+	Net          rpc.Network
+	Mux          *rpc.Mux
+	Scheduler    *admission.Scheduler
+	Layout       layout.Source
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer // may be nil
+	TokenKeys    *tokenkey.Latest      // may be nil
 }
 
 // Peers returns a new record of other nodes' speeds, which prefers those of the node's own region.

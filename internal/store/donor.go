@@ -182,7 +182,7 @@ func (s *Store) page(q *pageRequest) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.loans.page(s.host, q, func(p epoch.Partition) (c *content, err error) {
+	p, err := s.loans.page(s.host, &s.purges, q, func(p epoch.Partition) (c *content, err error) {
 		err = s.withNames(func() (err error) {
 			var names []string
 			if size, _ := live.tree.Saved(); size > 0 {

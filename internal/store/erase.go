@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -57,6 +58,9 @@ func (s *Store) CheckErasable() error {
 		return nil
 	})
 }
+
+// Purges returns what tells when the erased values have left the files. Run does the purging.
+func (s *Store) Purges() *purge.Tracker { return &s.purges }
 
 func (s *Store) withhold(c *content, hash epoch.LabelHash) error {
 	final := s.Cursor().Heads

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -22,6 +23,7 @@ type loans struct {
 
 type loan struct {
 	*content
+	release func()        // of its hold on the purges, which do not reach a file that is only open
 	copies  int           // that have begun, and have not had their last page
 	readers int           // calls under way
 	used    time.Duration // an uptime
@@ -29,20 +31,24 @@ type loan struct {
 
 // page answers a request. A copy begins with the partition's files as they are now, which open returns.
 // A later page is of another size than was asked for only if the loan has lapsed.
-func (ls *loans) page(h host.Host, q *pageRequest, open func(epoch.Partition) (*content, error)) (*page, error) {
+func (ls *loans) page(h host.Host, purges *purge.Tracker, q *pageRequest, open func(epoch.Partition) (*content, error)) (*page, error) {
 	ls.recall(h.Uptime() - loanIdle)
 	l := ls.join(q.partition, q.size, nil)
 	begins := l == nil
 	if begins {
+		release := purges.Hold()
 		c, err := open(q.partition)
 		if err != nil {
+			release()
 			return nil, err
 		} else if c.size == 0 || q.size != 0 && c.size != q.size {
 			c.close()
+			release()
 			return &page{outline: outline{size: c.size}}, nil
 		}
-		l = ls.join(q.partition, c.size, &loan{content: c, used: h.Uptime()})
+		l = ls.join(q.partition, c.size, &loan{content: c, release: release, used: h.Uptime()})
 	}
+	purges.Step()
 	p, err := l.page(q.from)
 	ls.change(func() {
 		if l.readers--; err != nil || !p.more {
@@ -97,5 +103,6 @@ func (ls *loans) change(do func()) {
 	ls.mu.Unlock()
 	for _, l := range ended {
 		l.close()
+		l.release()
 	}
 }

@@ -45,6 +45,9 @@ func isOfShard(name string) bool {
 	return ok && finishedName(name) != PartitionFile(p)
 }
 
+// IsOnlyInFirstFolder reports whether a name is a store's, but not one that it looks for in its overflow folder.
+func IsOnlyInFirstFolder(name string) bool { return IsFile(name) && !isOfShard(name) }
+
 // home returns the index of the folder that has a file.
 func (d twoFolders) home(name string) (int, error) {
 	i, file, err := d.open(name)
@@ -102,11 +105,15 @@ func (d twoFolders) Rename(from, to string) error {
 	return d[i].Rename(from, to)
 }
 
+// Remove looks in both folders, since an operator may have copied a file from one to the other.
 func (d twoFolders) Remove(name string) error {
-	if err := d[0].Remove(name); !errors.Is(err, fs.ErrNotExist) || !isOfShard(name) {
+	err := d[0].Remove(name)
+	if errors.Is(err, fs.ErrNotExist) && isOfShard(name) {
+		return d[1].Remove(name)
+	} else if err != nil {
 		return err
 	}
-	return d[1].Remove(name)
+	return d.vacate(1, name)
 }
 
 func (d twoFolders) List() ([]string, error) {

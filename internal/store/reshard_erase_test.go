@@ -1,15 +1,17 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -136,10 +138,31 @@ func TestACopyThatIsNoLongerWantedGoesWithoutAHandOver(t *testing.T) {
 	}
 }
 
-func TestAnUnattachedCopyKeepsNoErasedValueAfterARestart(t *testing.T) {
-	const symptom = "the erased value is still on the disk"
-	knownbug.Expect(t, symptom)
-	if kept, _, _ := leaveUnattached(t, true); kept {
-		t.Error(symptom)
+// Files that a store finds outside its range may be the last of their partition, so they stay until the new holder vouches.
+func TestAnUnattachedCopyHoldsBackTheErasureUntilItHasGone(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	erased := m.newLabelIn(upper.Range.First.Range())
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, lower, m.size()))
+	h, from := w.Operator.Host, m.currentPeer(t, w, upper)
+	s, err := Open(h, disk, lower)
+	must(t, err)
+	m.commit(m.write(erased, epoch.Erase, 1))
+	must(t, errors.Join(m.next(s), s.Sync()))
+	_ = resharded(t, s, whole.Range, from) // which leaves the copy unattached
+	must(t, s.Close())
+	s, err = OpenToReshard(h, disk, lower)
+	must(t, errors.Join(err, m.feed(s, m.size())))
+	ctx, stop := context.WithCancel(t.Context())
+	h.Go(func() { _ = s.Run(ctx) })
+	defer func() { stop(); w.Sleep(time.Second); s.Close() }()
+
+	w.Sleep(time.Minute)
+	if state, err := s.Purges().Answer(ctx, h, &purge.Request{Size: m.size()}); err == nil || !m.holdsErased(disk) {
+		t.Fatalf("while the copy is there (%v), the answer is %+v", m.holdsErased(disk), state)
+	}
+	must(t, resharded(t, s, lower.Range, m.currentPeer(t, w, upper)))
+	if state, err := s.Purges().Answer(ctx, h, &purge.Request{Size: m.size()}); err != nil || !state.Done || m.holdsErased(disk) {
+		t.Errorf("after the hand-over the value is there: %v, and the answer is %+v, %v", m.holdsErased(disk), state, err)
 	}
 }

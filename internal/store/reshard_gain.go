@@ -33,6 +33,7 @@ var (
 
 // gain attaches a partition. It uses the files that an earlier attempt has left, if they will do.
 func (r *Resharding) gain(ctx context.Context, from *copier, p epoch.Partition) error {
+	defer r.purges.Hold()()
 	from.sources = from.donors.survey(ctx, layout.Names(from.Replicas))
 	err := r.resume(ctx, from, p)
 	for _, donor := range from.sources {
@@ -42,6 +43,11 @@ func (r *Resharding) gain(ctx context.Context, from *copier, p epoch.Partition) 
 	}
 	if err == nil {
 		err = r.attach(p)
+	}
+	if err == nil && r.Head().Final { // the donor may not have purged, and this replica must not lend those values on
+		_, err = r.saveSome(ctx, func() []plan {
+			return r.some(func(c *content) bool { return c.partition == p && c.unsaved.first != allSaved })
+		})
 	}
 	if r.holding.Load().has(p) {
 		r.copying = epoch.Range{}
@@ -61,7 +67,7 @@ func (r *Resharding) gain(ctx context.Context, from *copier, p epoch.Partition) 
 func (r *Resharding) copyConfig(ctx context.Context) Config {
 	config := r.config
 	config.Budget, config.Workers = max(config.Budget/copyShare, 1), 1
-	config.Pace = func(bytes int) error { return cmp.Or(ctx.Err(), r.config.pace()(bytes)) }
+	config.Pace = func(bytes int) error { r.purges.Step(); return cmp.Or(ctx.Err(), r.config.pace()(bytes)) }
 	return config
 }
 

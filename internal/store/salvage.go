@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -167,7 +168,9 @@ func (s *Salvage) open(p epoch.Partition) (*content, error) {
 // shelf returns one with no partition open yet.
 func (s *Salvage) shelf() *shelf { return &shelf{host: s.host, disk: s.disk, config: s.config} }
 
-func (s *Salvage) page(q *pageRequest) (*page, error) { return s.loans.page(s.host, q, s.open) }
+func (s *Salvage) page(q *pageRequest) (*page, error) {
+	return s.loans.page(s.host, new(purge.Tracker), q, s.open) // a replica confirms no erasure during a repair
+}
 
 func (s *Salvage) length(p *epoch.Partition) (*int64, error) {
 	names, err := ownFiles(s.disk)

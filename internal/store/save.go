@@ -71,7 +71,8 @@ func (s *Store) saveSome(ctx context.Context, choose func() []plan) (saved bool,
 	if err != nil {
 		return false, err
 	}
-	return true, s.fail(s.withNames(func() error { return s.save(started, s.exclusively) }))
+	step := func(do func() error) error { s.purges.Step(); return s.exclusively(do) }
+	return true, s.fail(s.withNames(func() error { return s.save(started, step) }))
 }
 
 // saveEach saves until choose returns nothing.

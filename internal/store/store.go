@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -100,6 +101,8 @@ type Store struct {
 	keepUntil atomic.Int64
 	readers   readers
 	loans     loans
+	reopened  bool // the folder had a head when the store was opened
+	purges    purge.Tracker
 
 	saving  *host.Slots // taken before writing, never after
 	naming  *host.Slots // held to replace or remove a file, and to open the folder again; between those two

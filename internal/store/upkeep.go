@@ -17,7 +17,7 @@ import (
 
 const (
 	upkeepEvery = 500 * time.Millisecond
-	// purgeEvery lets the erasures of that long share one rewriting of each file.
+	// purgeEvery lets the erasures of that long share one rewriting of each file, unless an operator waits for them.
 	purgeEvery = 15 * time.Second
 	// feedKept is how far a replica that follows this one may fall behind, at least.
 	feedKept = 3 * time.Minute
@@ -39,7 +39,12 @@ func (s *Store) watch(ctx context.Context) error {
 }
 
 func (s *Store) keepUp(ctx context.Context) error {
-	for purged := s.host.Uptime(); ; {
+	pause := purgeEvery
+	if s.reopened { // the first purges come sooner, or a replica that keeps restarting would never make one
+		pause = upkeepEvery
+	}
+	due, rested := s.host.Uptime()+pause, time.Duration(0)
+	for {
 		s.loans.recall(s.host.Uptime() - loanIdle)
 		more, err := s.saveSome(ctx, s.due)
 		if err == nil && !more {
@@ -48,11 +53,22 @@ func (s *Store) keepUp(ctx context.Context) error {
 		if err == nil {
 			err = s.trim(ctx)
 		}
-		if now := s.host.Uptime(); err == nil && now-purged >= purgeEvery {
-			purged, err = now, s.purge(ctx)
+		if began := s.host.Uptime(); err == nil && (began >= due || began >= rested && s.purges.IsWanted()) {
+			if obstacle := s.CheckErasable(); obstacle == nil {
+				err = s.purges.Run(func(kt.Size) error { return s.purgeAndClose(ctx) })
+			} else if s.purges.Refuse(obstacle); began >= due {
+				err = s.purge(ctx)
+			}
+			if began >= due {
+				pause = min(2*pause, purgeEvery)
+				due = began + pause
+			}
+			rested = 2*s.host.Uptime() - began // so a stream of requests takes at most half of the time
 		}
-		if err == nil && !more {
+		if err == nil && !more && s.purges.IsWanted() {
 			err = host.Sleep(ctx, s.host, upkeepEvery)
+		} else if err == nil && !more {
+			err = s.purges.AwaitWanted(ctx, s.host, upkeepEvery)
 		}
 		if err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
@@ -119,6 +135,17 @@ func (s *Store) keepsForPeers(end kt.Size, stale int64) (bool, error) {
 	}
 	free, err := firstVolume(s.disk).Free()
 	return stale <= min(max(s.fileBytes(), mostStale), free/2), s.fail(err)
+}
+
+// purgeAndClose is purge, and then waits for the scrub to let go of any file that was replaced.
+func (s *Store) purgeAndClose(ctx context.Context) error {
+	err := s.purge(ctx)
+	for _, c := range s.holding.Load().attached {
+		if err == nil {
+			err = c.tree.AwaitCheck(ctx)
+		}
+	}
+	return err
 }
 
 // purge removes erased values and their openings from the files. If it is cut short, the erasures

@@ -23,6 +23,8 @@ type manifest struct {
 	Edges     []*EdgeSpec          `json:"edges,omitempty"`   // see Spec
 	// Withdrawn has, by log, the URLs that phones were once given and are no longer.
 	Withdrawn map[string][]string `json:"withdrawn_urls,omitempty"`
+	// FormerFolders has, by node, its earlier settings of overflow or mirror_data. Those folders may still hold values.
+	FormerFolders map[string][]string `json:"former_folders,omitempty"`
 	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
 	Accounts     token.Policy `json:"accounts"`
 	OperatorKeys []token.Key  `json:"operator_keys"`

@@ -163,7 +163,7 @@ func (d *deployment) read() (err error) {
 func (d *deployment) derive(before *manifest) error {
 	m := d.manifest
 	m.summed, m.Revision, m.Listed, m.Earlier = before.summed, before.Revision, before.Listed, before.Earlier
-	m.Withdrawn = withdrawn(before, m.Layout)
+	m.Withdrawn, m.FormerFolders = withdrawn(before, m.Layout), formerFolders(before, m)
 	if err := cmp.Or(d.deriveKeys(m), d.carryRecovery()); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (t *Trail) peers() erasures.Peers {
 	return erasures.Peers{Host: t.operator.Host, Net: t.operator.Net}
 }
 
-// Erase erases labels in every log, and succeeds once check has passed too and the keepers have confirmed the record.
+// Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
 func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*TrailEntry, move.Erasure, error) {
 	entry, err := t.folder.startErasure(labels, reference, t.operator.Host.Now())
@@ -61,7 +61,7 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
 	t.offer(ctx, entry)
 	erasure, failure := t.operator.Erase(ctx, labels...)
-	if failure == nil {
+	if failure = errors.Join(failure, t.operator.Purge(ctx, &erasure)); failure == nil {
 		failure = check(ctx)
 	}
 	if err := t.folder.finishErasure(entry, erasure, failure == nil, t.operator.Host.Now()); err != nil {

@@ -35,6 +35,8 @@ const (
 	// awaitLimit is how long a request waits for a reading that is under way.
 	awaitLimit = time.Second
 	mostQueued = 256
+	// freshTime lets the pages of one backup share a reading.
+	freshTime = 2 * time.Second
 	// mostAtOnce bounds the records that are fetched side by side.
 	mostAtOnce = 64
 )
@@ -58,6 +60,8 @@ type Reader struct {
 	next   map[string]int // by log: the first record that target has not been given
 	// readRunningHeir says that the last sync read all the records of a log that has a recovery's notice, and no seal.
 	readRunningHeir bool
+	// freshUntil is the uptime until which Refresh is content with its last reading.
+	freshUntil time.Duration
 }
 
 // NewReader returns a Reader that has read nothing.
@@ -90,10 +94,27 @@ func (r *Reader) Sync(ctx context.Context, target Target) error {
 // Renew is Sync for a lease. Once the target has been synced, a log that has died does not hold it up: it is
 // enough to have read the running log, if that took over by a recovery, which carries the dead log's records on.
 func (r *Reader) Renew(ctx context.Context, target Target) error {
+	return r.inTurn(ctx, func() error { return r.renew(ctx, target) })
+}
+
+func (r *Reader) renew(ctx context.Context, target Target) error {
+	err := r.sync(ctx, target)
+	if err != nil && r.synced(target) && r.readRunningHeir {
+		return nil
+	}
+	return err
+}
+
+// Refresh is Renew, unless it has only just done that for the target.
+func (r *Reader) Refresh(ctx context.Context, target Target) error {
 	return r.inTurn(ctx, func() error {
-		err := r.sync(ctx, target)
-		if err != nil && r.synced(target) && r.readRunningHeir {
+		began := r.env.Host.Uptime()
+		if began < r.freshUntil && r.synced(target) {
 			return nil
+		}
+		err := r.renew(ctx, target)
+		if err == nil {
+			r.freshUntil = began + freshTime
 		}
 		return err
 	})

@@ -153,11 +153,13 @@ type inventory struct {
 	logTree     bool
 	lacking     []epoch.Partition
 	recordsFrom kt.Size
-	damage      error // that has made the journal or a partition count as absent
+	copiedAt    map[kt.Size][]epoch.Partition // those whose records were copied after the journal's start
+	damage      error                         // that has made the journal or a partition count as absent
 }
 
 // takeInventory reads the journal and the manifests, and changes nothing. It fails if any is of another log.
 func (c *Config) takeInventory(h host.Host) (inv inventory, err error) {
+	inv.copiedAt = map[kt.Size][]epoch.Partition{}
 	j, held, err := c.openJournal(h, false)
 	switch {
 	case errors.Is(err, checked.ErrDamaged):
@@ -208,6 +210,9 @@ func (c *Config) inspect(p epoch.Partition, inv *inventory) error {
 		return errForeign
 	case inv.has(size) && built.holdsAs(c.noteFor(p)):
 		inv.recordsFrom = max(inv.recordsFrom, built.recordsAt)
+		if copied := min(built.recordsAt, size); built.whole && copied > inv.heads[0].Size() {
+			inv.copiedAt[copied] = append(inv.copiedAt[copied], p)
+		}
 		return nil
 	}
 	inv.lacking = append(inv.lacking, p)

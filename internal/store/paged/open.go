@@ -31,6 +31,7 @@ func Open(h host.Host, config Config) (*Store, error) {
 		return nil, fmt.Errorf("%w: it lacks %d partitions", ErrIncomplete, len(inv.lacking))
 	}
 	s := &Store{host: h, config: config, recordsFrom: inv.recordsFrom, writing: host.NewSlots(h, 1, 2), rebuilding: host.NewSlots(h, 1, 2)}
+	s.trimming, s.narrowings = host.NewSlots(h, 1, 2), inv.narrowings(&config.Share)
 	unfinished := func(name string) bool {
 		return strings.HasSuffix(name, checked.Unfinished) && journal.IsSegment(strings.TrimSuffix(name, checked.Unfinished))
 	}
@@ -52,9 +53,11 @@ func (s *Store) open(held *span) (err error) {
 	if err := s.openLog(held.heads, &c.log); err != nil {
 		return in(errLogTree, err)
 	}
+	pace := s.pace(sweepRate, func() float64 { return s.tree.Urgency() })
 	config := tree.Config{
 		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(), Cache: s.config.Memory - s.config.heap(),
-		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1), Pace: s.pace(sweepRate, func() float64 { return s.tree.Urgency() }),
+		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1),
+		Pace:    func(bytes int) error { s.purges.Step(); return pace(bytes) },
 		Applied: s.applied, Follow: s.follow, Takes: takes, Supersede: supersede, Redact: redact,
 	}
 	if s.tree, err = tree.Open(s.host, s.config.diskOf, config); err != nil {

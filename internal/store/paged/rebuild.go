@@ -30,6 +30,7 @@ func (s *Store) rebuild(some []epoch.Partition, from Source) (err error) {
 	}
 	defer s.rebuilding.Release()
 	defer s.noteMirror()
+	defer s.purges.Hold()()
 	l := &loader{host: s.host, config: s.config, from: ownLeaves{from, s}, size: s.recordsFrom, mirrors: s.MirrorsHistory() && !s.config.Gathers}
 	l.config.Share = *s.toggled(some...)
 	all := make([]replacement, len(some))
@@ -68,6 +69,7 @@ func (s *Store) buildSome(l *loader, all []replacement) (built []replacement, er
 		if err != nil {
 			return built, err
 		}
+		s.purges.Step()
 		built = append(built, r)
 	}
 	return built, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,7 +52,7 @@ func (s *Store) currentConfig() *Config {
 func (s *Store) FeedShare() *epoch.Share {
 	wanted := cmp.Or(s.wanted.Load(), &s.config.Share)
 	if before := s.pulled.Swap(wanted); before != wanted {
-		if before == nil || len(without(before.Partitions, wanted.Partitions)) > 0 { // a store that has just opened does not know its journal's share
+		if len(without(cmp.Or(before, &s.config.Share).Partitions, wanted.Partitions)) > 0 {
 			s.noteNarrowing(wanted)
 		}
 		s.changed.Fire()
@@ -75,6 +76,15 @@ func (s *Store) noteNarrowing(share *epoch.Share) {
 		size++
 	}
 	s.narrowings = append(s.narrowings, narrowing{size, share})
+}
+
+// narrowings returns those that a crash may have cut short. A partition that was copied after the journal's start may have
+// been held before that too, and have missed an erasure in between.
+func (inv *inventory) narrowings(held *epoch.Share) (all []narrowing) {
+	for _, size := range slices.Sorted(maps.Keys(inv.copiedAt)) {
+		all = append(all, narrowing{size, &epoch.Share{Labels: held.Labels, Partitions: without(held.Partitions, inv.copiedAt[size])}})
+	}
+	return append(all, narrowing{inv.head().Size(), held})
 }
 
 // takeNarrowings returns those whose earlier epochs are all in closed segments. The caller holds mu.

@@ -12,7 +12,6 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // reshares has a store take up whichever share given returns.
@@ -162,7 +161,6 @@ func TestADroppedPartitionLeavesNoErasedValueInTheJournal(t *testing.T) {
 }
 
 func TestAPartitionRegainedJustBeforeACrashLeavesNoErasedValue(t *testing.T) {
-	knownbug.Expect(t, "still have an erased value's opening")
 	const growth = 100 // seconds, after which the partitions are saved, and the journal trimmed, only seldom
 	for wait := range int(segmentLife / time.Second) {
 		t.Run(fmt.Sprint(wait), func(t *testing.T) { eraseInADroppedPartition(t, growth+wait, "its return and a restart") })

@@ -24,6 +24,7 @@ import (
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -110,9 +111,13 @@ type Store struct {
 	given, leaving []epoch.Partition // see Serves
 	unrecorded     []signedEpoch     // in order, from the journal's end up to the confirmed head
 	blanking       journal.Erasures  // whose values may be in the journal's segments before rotated
-	narrowings     []narrowing       // in order, that keepTrimming has yet to carry out
+	narrowings     []narrowing       // in order, that trim has yet to carry out
 	rotated        kt.Size
+	hurried        kt.Size     // that a purge waits to see rotated and settled
 	changed        host.Signal // fires when unrecorded has changed, or the tree has been settled
+
+	purges   purge.Tracker
+	trimming *host.Slots // has one slot, whose holder may drop or rewrite the journal's closed segments
 
 	opened  *epoch.Head      // the journal's last, when the store was opened
 	erasing journal.Erasures // those recorded since rotated, which only keepRecording uses

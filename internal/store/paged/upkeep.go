@@ -31,7 +31,7 @@ const (
 // Run records epochs, sweeps, takes erased values off the disk, scrubs, backfills and takes up new shares. It returns when ctx ends, which ends the
 // store's use too, or with the store's failure.
 func (s *Store) Run(ctx context.Context) error {
-	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepSweeping, s.saveAtSeal, s.keepScrubbing, s.keepHistory, s.keepShare, func() error {
+	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepPurging, s.keepSweeping, s.saveAtSeal, s.keepScrubbing, s.keepHistory, s.keepShare, func() error {
 		_ = s.host.Wait(ctx, s.life.Done(), host.Forever) // either way, the store's use has ended
 		return store.ErrClosed
 	}}
@@ -45,10 +45,11 @@ func (s *Store) keepRecording() error {
 	recorded := s.opened
 	var aged, aging kt.Size // what was recorded when the segment before this one began, and when this one did
 	for due := s.host.Uptime() + segmentLife; ; {
-		err := s.changed.Until(s.life, s.host, max(due-s.host.Uptime(), 0), func() bool { return len(s.backlog()) > 0 })
+		err := s.changed.Until(s.life, s.host, max(due-s.host.Uptime(), 0), func() bool { return len(s.backlog()) > 0 || !s.isClosedTo(s.hurriedSize()) })
 		if err != nil && !errors.Is(err, host.ErrTimeout) {
 			return err
 		}
+		hurried := s.hurriedSize() // read first, so that the backlog reaches it
 		if backlog := s.backlog(); len(backlog) > 0 {
 			if err := s.record(backlog); err != nil {
 				return err
@@ -59,13 +60,13 @@ func (s *Store) keepRecording() error {
 		if old {
 			aged, aging, due = aging, size, s.host.Uptime()+segmentLife
 		}
-		if old || s.journal.TailBytes() > segmentBytes {
+		if old || s.rotated < hurried || s.journal.TailBytes() > segmentBytes {
 			if err := s.rotate(recorded); err != nil {
 				return err
 			}
 		}
 		// A log that has stopped is settled to its end, so that an erasure in its last epoch reaches the files.
-		if err := s.settle(s.Log(), max(aged, size-min(size, lag-1))); err != nil {
+		if err := s.settle(s.Log(), max(aged, hurried, size-min(size, lag-1))); err != nil {
 			return err
 		}
 	}
@@ -95,7 +96,7 @@ func (s *Store) record(backlog []signedEpoch) error {
 	return nil
 }
 
-// rotate closes the journal's last segment, which ends with a head, and hands its erasures to keepTrimming.
+// rotate closes the journal's last segment, which ends with a head, and hands its erasures to trim.
 func (s *Store) rotate(head *epoch.Head) error {
 	if s.rotated == head.Size() { // which no other task changes
 		return nil
@@ -108,6 +109,7 @@ func (s *Store) rotate(head *epoch.Head) error {
 			return err
 		}
 	}
+	defer s.changed.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.Copy(s.blanking, s.erasing) // a later erasure of a label covers an earlier
@@ -115,31 +117,41 @@ func (s *Store) rotate(head *epoch.Head) error {
 	return nil
 }
 
-// keepTrimming drops the segments that no partition needs, and takes erased values and dropped partitions out of the others.
-// If a crash cuts that short, the journal still has the erasure, since it follows the values.
 func (s *Store) keepTrimming() error {
 	for host.Sleep(s.life, s.host, time.Second) == nil {
-		s.mu.Lock()
-		erasures, narrowings, rotated := s.blanking, s.takeNarrowings(), s.rotated
-		s.blanking = journal.Erasures{}
-		s.mu.Unlock()
-		for end, bytes := s.journal.Stale(0); bytes > 0 && end <= min(rotated, s.tree.Saved()); end, bytes = s.journal.Stale(0) {
-			if err := s.journal.DropFirst(); err != nil {
-				return err
-			}
-		}
-		for _, n := range narrowings {
-			if err := s.journal.KeepShare(n.share, n.size); err != nil {
-				return in(errJournal, err)
-			}
-		}
-		if len(erasures) > 0 {
-			if err := s.journal.Blank(erasures, rotated); err != nil {
-				return in(errJournal, err)
-			}
+		if err := s.trim(); err != nil {
+			return err
 		}
 	}
 	return s.Err()
+}
+
+// trim drops the segments that no partition needs, and takes erased values and dropped partitions out of the others.
+// If a crash cuts that short, the journal still has the erasure, since it follows the values.
+func (s *Store) trim() (err error) {
+	if err := s.trimming.Take(s.life, host.Forever); err != nil {
+		return err
+	}
+	defer s.trimming.Release()
+	defer func() { err = cmp.Or(s.fail(err), s.Err()) }() // so that no later call takes the work of one that failed for done
+	s.mu.Lock()
+	erasures, narrowings, rotated := s.blanking, s.takeNarrowings(), s.rotated
+	s.blanking = journal.Erasures{}
+	s.mu.Unlock()
+	for end, bytes := s.journal.Stale(0); bytes > 0 && end <= min(rotated, s.tree.Saved()); end, bytes = s.journal.Stale(0) {
+		if err := s.journal.DropFirst(); err != nil {
+			return err
+		}
+	}
+	for _, n := range narrowings {
+		if err := s.journal.KeepShare(n.share, n.size); err != nil {
+			return in(errJournal, err)
+		}
+	}
+	if len(erasures) == 0 {
+		return nil
+	}
+	return in(errJournal, s.journal.Blank(erasures, rotated))
 }
 
 func (s *Store) keepSweeping() error { return s.tree.Run(s.life) }

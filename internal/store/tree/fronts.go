@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -186,11 +185,13 @@ func (s *frontShard) withheldBy(size kt.Size) int64 {
 	return 0
 }
 
-// growth is infinite once an erasure is settled, so that the sweep takes the erased value off the disk at once.
+// isErased reports whether a part is a shard of fronts that a sweep at some size would take erased values from.
+func isErased(s part, size kt.Size) bool {
+	fronts, ok := s.(*frontShard)
+	return ok && (fronts.hasErasure(size) || fronts.withheldBy(size) > 0)
+}
+
 func (s *frontShard) growth(settled kt.Size, small int) float64 {
-	if s.hasErasure(settled) || s.withheldBy(settled) > 0 {
-		return math.Inf(1)
-	}
 	fresh := len(s.freshBelow(settled))
 	s.mu.RLock()
 	defer s.mu.RUnlock()

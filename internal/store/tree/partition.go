@@ -35,6 +35,9 @@ type partition struct {
 	nextFile uint64
 	sweeping atomic.Bool // a call of Sweep has chosen one of its shards
 	filling  atomic.Bool // a backfill may keep that place for long
+
+	checking atomic.Pointer[string] // the name of the hot file that Check has open, or nil
+	checked  host.Signal            // fires when Check has closed a shard
 }
 
 // part is a shard of leaves or of fronts.

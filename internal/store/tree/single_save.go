@@ -106,10 +106,10 @@ func (s *Single) Draft(entries []kt.Position, note []byte, sweep Sweep) (*Draft,
 }
 
 func (s *Single) isDue(p part, size kt.Size) bool {
-	if fronts, ok := p.(*frontShard); ok {
-		return fronts.hasErasure(size) || fronts.withheldBy(size) > 0
+	if leaves, ok := p.(*shard); ok {
+		return leaves.crowding() > 1 || s.needsTable(leaves, size)
 	}
-	return p.(*shard).crowding() > 1 || s.needsTable(p.(*shard), size)
+	return isErased(p, size)
 }
 
 // Write durably saves the draft, while the writer may go on. The manifest's rename commits it: a crash before or after

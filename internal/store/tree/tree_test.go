@@ -267,9 +267,7 @@ func TestErasedValuesGo(t *testing.T) {
 			if w.IntN(2) == 0 {
 				w.restart(erasure.size)
 			}
-			for w.tree.SweepIsDue() {
-				must(t, w.tree.Sweep())
-			}
+			must(t, w.tree.Purge(t.Context()))
 			w.close()
 			w.disk.PowerCut()
 			for name, file := range w.disk.Snapshot() {

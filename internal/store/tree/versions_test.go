@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -61,6 +62,7 @@ func (w *world) sweepWhileDue() {
 	for w.tree.SweepIsDue() {
 		must(w, w.tree.Sweep())
 	}
+	must(w, w.tree.Purge(context.Background()))
 }
 
 func (w *world) backfillAll() {
@@ -127,7 +129,7 @@ func TestAFailedBackfillLeavesNothing(t *testing.T) {
 	})
 }
 
-// A withheld label is redacted at once, and is in no file once the sweeps that are due have run. That holds even if
+// A withheld label is redacted at once, and is in no file after a purge. That holds even if
 // it is withheld in the middle of a sweep, or of a backfill from a donor that has yet to withhold it.
 func TestWithheldValuesGo(t *testing.T) {
 	eachSeed(t, 24, func(t *testing.T, seed uint64) {
@@ -171,7 +173,9 @@ func TestWithheldValuesGo(t *testing.T) {
 			}
 		}
 		must(t, w.open())
-		if withhold(); w.tree.SweepIsDue() {
+		before := slices.Sorted(maps.Keys(w.disk.Snapshot()))
+		withhold()
+		if w.sweepWhileDue(); !slices.Equal(before, slices.Sorted(maps.Keys(w.disk.Snapshot()))) {
 			t.Error("withholding the labels again rewrites files")
 		}
 	})

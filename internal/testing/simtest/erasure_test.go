@@ -415,6 +415,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 					entry, _, err := folder.Trail(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
 					if err == nil {
 						recorded[entry.ID] = true
+						c.checkPurged(label)
 					}
 					return err
 				})
