@@ -17,12 +17,16 @@ import (
 
 // checkFolders implements role.Env.CheckFolders.
 func (n *node) checkFolders() error {
-	if link, linked := overflowLink(n.Data); linked {
-		if err := cmp.Or(checkPairing(n.Data, link), refuseFiles(link, store.IsOnlyInFirstFolder)); err != nil {
+	return checkFolders(n.folder.Layout(), n.self, n.Data, n.mirror, n.folder.FormerFolders(n.self.Name))
+}
+
+func checkFolders(cluster *layout.Cluster, self *layout.Node, data, mirror string, former []string) error {
+	if link, linked := overflowLink(data); linked {
+		if err := cmp.Or(checkPairing(data, link), refuseFiles(link, store.IsOnlyInFirstFolder)); err != nil {
 			return err
 		}
 	}
-	unused, err := unusedFolders(n.folder.Layout(), n.self, n.Data, n.mirror, n.folder.FormerFolders(n.self.Name))
+	unused, err := unusedFolders(cluster, self, data, mirror, former)
 	for _, folder := range unused {
 		err = errors.Join(err, refuseFiles(folder, store.IsFile))
 	}

@@ -22,8 +22,9 @@ stores now purge early, but a requested purge makes that passing state more like
 
 **Tests.** `simtest/purge_test.go` and `TestErasureSeeds` search the servers' disks at the instant of success. K2's test was replaced by
 `TestAnUnattachedCopyHoldsBackTheErasureUntilItHasGone`: the files still wait for a hand-over, but nothing is confirmed meanwhile.
+`node/leftovers_test.go` and `TestANodeIsToldEachSecondFolderThatItHasHad` cover the folders.
 
-**Not run.** Fresh seeds, a real roll from 0.6.0, the load cases, leads/09, and the new tests against the old code. The checks of folders have no test here, only their cases.
+**Not run.** Fresh seeds, a real roll from 0.6.0, the load cases, leads/09, and the new tests against the old code.
 
 **Cost.** `erase` waits for a rewriting on every holder, which was not measured. It exits with 3 until unused folders are deleted. There is
 one new call, and an optional `former_folders` in the configuration. Servers of 0.6.0 still confirm early, and sequencers are not asked.
