@@ -189,7 +189,9 @@ func (l *leader) serving() error {
 	if !l.clearance.granted.Load() {
 		return api.Errorf(api.Unavailable, "the sequencers have yet to rule out a later head")
 	}
-	if l.closed() != nil {
+	if err := l.closed(); errors.Is(err, errUnpolled) {
+		return api.Errorf(api.Unavailable, "%v", err)
+	} else if err != nil {
 		return api.Errorf(api.Unavailable, "a recovery has closed this log")
 	}
 	return nil

@@ -2,43 +2,92 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // A recovery closes the log that it abandons at the witnesses. If that log still runs, it must stop answering as well
 // as signing, since the next log may replace any of its values. Every sequencer watches for a closure, so that
 // a new leader knows of it at once. The leader of a closed log ends no epoch, admits no write and grants no lease.
+// Once most witnesses hold it closed for good, the leader halts it, which no restart or emptied witness undoes.
 
 // closurePause is the time between a sequencer's questions to the witnesses.
 const closurePause = time.Second
 
+var errUnpolled = errors.New("the leader has yet to ask the witnesses whether a recovery has closed the log")
+
+// closure is what a sequencer has heard of its log's end since it started.
+type closure struct {
+	at      []string // the witnesses that hold the log closed
+	forGood []string // those of them at which no cancellation can open it
+	final   bool     // whether those are most of the witnesses
+}
+
 func (s *sequencer) watchClosure(ctx context.Context) error {
-	for {
-		s.closers.Store(new(s.pollWitnesses(ctx, witnessLimit).closers(*s.closers.Load())))
+	for known := (closure{}); ; {
+		heard := s.pollWitnesses(ctx, witnessLimit)
+		known = heard.closure(known, s.machine.view().Panel)
+		s.closure.Store(new(known))
+		if l, now := s.leading.Load(), s.machine.view(); known.final && l != nil && now.halted == "" && !now.Sealed() {
+			_ = l.halt(ctx, "a recovery has closed the log for good, and sent phones to a later one: stop its nodes") // the next poll tries again
+		}
 		if err := host.Sleep(ctx, s.env.Host, closurePause); err != nil {
 			return err
 		}
 	}
 }
 
-// closers names the witnesses that hold the log closed, given those that did before. Silence opens nothing.
-// It names none if most hold the log open, since the others have then missed a cancellation.
-func (p poll) closers(before []string) []string {
-	open := func(a answer) bool { return a.state != nil && a.state.Closure == protocol.Open }
-	if isMajority(len(p.names(open)), len(p.answers)) {
-		return nil
+// closure adds a poll to what was known before. Silence opens nothing. Most witnesses outvote the others, which have then
+// missed a cancellation. No cancellation explains a closure for good, so only seated witnesses outvote that:
+// one that has restarted may have lost the closure with its disk.
+func (p poll) closure(before closure, panel state.Panel) closure {
+	most := func(names []string) bool { return isMajority(len(names), len(p.answers)) }
+	holding := func(least protocol.Closure, earlier []string) []string {
+		return p.names(func(a answer) bool {
+			if a.state == nil {
+				return slices.Contains(earlier, a.name)
+			}
+			return a.state.Closure >= least
+		})
 	}
-	return p.names(func(a answer) bool { return !open(a) && (a.state != nil || slices.Contains(before, a.name)) })
+	forGood := holding(protocol.ClosedForGood, before.forGood)
+	outvotes := func(a answer) bool {
+		return a.state != nil && a.state.Closure == protocol.Open && (len(forGood) == 0 || panel.Counts(a.seat()))
+	}
+	if most(p.names(outvotes)) {
+		return closure{}
+	}
+	return closure{holding(protocol.Closed, before.at), forGood, most(forGood)}
 }
 
-// closed returns an error while this sequencer knows that a recovery has closed the log.
-func (s *sequencer) closed() error { return errClosedAt(*s.closers.Load()) }
+// closed returns an error while a recovery has closed the log, or this sequencer has yet to ask.
+func (s *sequencer) closed() error {
+	known := s.closure.Load()
+	if known == nil {
+		return errUnpolled
+	}
+	if len(known.forGood) > 0 {
+		return fmt.Errorf("a recovery has closed the log for good at %s: stop the log's nodes. If no recovery was made, restart those witnesses with empty data folders",
+			strings.Join(known.forGood, ", "))
+	}
+	return errClosedAt(known.at)
+}
+
+// revocation is the refusal at which a closed log's servers give up their leases. It is nil unless the log is known to be closed.
+func (s *sequencer) revocation() error {
+	if known := s.closure.Load(); known != nil && len(known.at) > 0 {
+		return api.Errorf(api.Halted, "a recovery has closed this log")
+	}
+	return nil
+}
 
 // errClosedAt is nil if no witness is named.
 func errClosedAt(witnesses []string) error {

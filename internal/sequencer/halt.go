@@ -31,7 +31,7 @@ func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, er
 	}
 	ruled, err := l.judge(ctx, *head)
 	if err != nil || ruled {
-		return &rpc.None{}, err
+		return &rpc.None{}, cmp.Or(err, l.revocation()) // servers report a head that stands still, long before they renew a lease
 	}
 	// Only replicas hold the whole log tree. If none can help now, the head is reported again.
 	if seen, err := l.auditor.Follow(ctx, *head); err == nil && len(seen.Fork) > 0 {

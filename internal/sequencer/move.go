@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 
 	"keyferry.example/keyferry/api"
@@ -57,7 +58,7 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 }
 
 func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
-	if err := l.serving(); err != nil {
+	if err := cmp.Or(l.revocation(), l.serving()); err != nil {
 		return nil, err
 	}
 	now, err := l.current(ctx)

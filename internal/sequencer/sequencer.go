@@ -43,7 +43,7 @@ type sequencer struct {
 	leading  atomic.Pointer[leader] // nil unless this sequencer leads
 
 	booted        atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
-	closers       atomic.Pointer[[]string]  // the witnesses that hold the log closed; never nil
+	closure       atomic.Pointer[closure]   // nil until the witnesses have been asked
 	tokenKeyPolls tokenKeyPolls
 }
 
@@ -69,7 +69,6 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
 	}
 	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
-	s.closers.Store(new([]string))
 	var err error
 	s.auditor, err = audit.New(env, config)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -33,6 +34,8 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 			return false, nil
 		case state.Unwitnessed && !vouch && !witnessesAgree(log, state):
 			return false, fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
+		case state.Unwitnessed && !vouch && !state.Unused && !c.witnessesInPlace(log, state):
+			return false, fmt.Errorf("log %s stopped at size %d, and its files have since been copied, so %w", log.Name, state.Head.Size, ErrUnwitnessed)
 		}
 		return true, nil
 	})
@@ -91,6 +94,15 @@ func witnessesAgree(log *layout.Log, state *protocol.SequencerState) bool {
 		lag = max(1, kt.Size(followingLag/log.Period))
 	}
 	return state.Unused || 2*countWitnesses(state, func(w protocol.WitnessStanding) bool { return w.Size+lag >= state.Head.Size }) > len(log.Witnesses)
+}
+
+// witnessesInPlace reports whether most witnesses have the very folders that they had at the log's latest head. Copies always agree.
+func (c *Cluster) witnessesInPlace(log *layout.Log, state *protocol.SequencerState) bool {
+	originals := *state
+	originals.Witnesses = slices.DeleteFunc(slices.Clone(state.Witnesses), func(w protocol.WitnessStanding) bool {
+		return !inPlaceSince(deploy.Data(deploy.Bundle(c.Dir, w.Name)), time.UnixMilli(int64(state.Timestamp)))
+	})
+	return witnessesAgree(log, &originals)
 }
 
 // followingLag is how far a witness may trail a log that does not reserve its heads.

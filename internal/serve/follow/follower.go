@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -266,5 +267,9 @@ func (f *Follower) until(ctx context.Context, limit time.Duration, ready func() 
 
 // ToLeader makes a call that only the leading sequencer answers.
 func ToLeader[Q, A any](ctx context.Context, f *Follower, m rpc.Method[Q, A], q *Q, limit time.Duration) (*A, error) {
-	return m.CallAny(ctx, f.env.Net, &f.leader, layout.Names(f.Place().Log.Sequencers), q, max(limit, f.Leases.LeaderLimit()))
+	answer, err := m.CallAny(ctx, f.env.Net, &f.leader, layout.Names(f.Place().Log.Sequencers), q, max(limit, f.Leases.LeaderLimit()))
+	if api.Is(err, api.Halted) {
+		f.Leases.Revoke()
+	}
+	return answer, err
 }

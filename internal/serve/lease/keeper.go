@@ -72,6 +72,7 @@ type state struct {
 	roundTrip time.Duration // of the last renewal that succeeded
 	renewedAt time.Duration // the uptime at its end
 	lostAt    time.Duration // the uptime of the first failure since then, or zero
+	revokedAt time.Duration // the uptime at which the log was last found to have halted
 
 	sealedUntil   instant // the end of the lease from the running log, once this one is sealed
 	sealedFailure error   // of the last attempt to renew that
@@ -187,6 +188,9 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 // grant keeps the earlier leases that cover more ranks, until they end. During a move, those are most
 // of the ranks that the latest one leaves out. One that the fence has passed is over, whatever the clocks say.
 func (s *state) grant(promise *protocol.Promise, asked instant, head kt.Timestamp) {
+	if asked.uptime < s.revokedAt { // the news of the halt overtook it
+		return
+	}
 	latest := lease{promise.Announced, asked.add(promise.Duration), time.UnixMilli(int64(head)).Add(promise.Duration)}
 	s.leases = append(slices.DeleteFunc(slices.Clone(s.leases), func(old lease) bool {
 		return !asked.before(old.expires) || old.announced < promise.Fenced ||
@@ -198,9 +202,19 @@ func (s *state) grant(promise *protocol.Promise, asked instant, head kt.Timestam
 // fail notes that a renewal which began at one uptime failed at another.
 func (s *state) fail(began, now time.Duration, err error) {
 	if s.link = max(s.link, leaderless); api.Is(err, api.Halted) {
-		s.link = halted
+		s.revoke(now)
 	}
 	if s.lostAt == 0 && began >= s.renewedAt { // renewals overlap
 		s.lostAt = now
 	}
+}
+
+// Revoke gives up every lease, because the log has halted or a recovery has closed it. Its values may have been replaced elsewhere.
+func (k *Keeper) Revoke() {
+	k.update(func(s *state) { s.revoke(k.env.Host.Uptime()) })
+}
+
+// revoke also has the lease asked for again at once, since a closure can be cancelled.
+func (s *state) revoke(now time.Duration) {
+	s.leases, s.link, s.unconfirmed, s.revokedAt = nil, halted, true, now
 }
