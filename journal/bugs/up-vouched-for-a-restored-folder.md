@@ -1,0 +1,13 @@
+# `up` vouched for a restored folder
+
+An outside tester, a model, showed this (argued/12, K38). Plain `keyferry up` on a restored folder forked the log.
+
+**Cause.** `up` vouched whenever the witnesses' disks agreed with the sequencers', as they always do in a whole copy.
+
+**Fix.** A witness counts only if some file of its folder last changed before the log's latest head, and none was backdated since.
+A copy is made after its last head, so it fails that test. This needs no stamp, so it covers folders of earlier releases.
+
+**Cost and limit.** A copied folder needs `--vouch` once, and so may one whose permissions were changed. A snapshot of the file system
+keeps the times of change, and is still not noticed.
+
+**Test.** `TestARestoredFolderStartsOnlyOnTheOperatorsWord`. It was not run without the fix, and the case was not rerun.
