@@ -45,11 +45,11 @@ func (s *sequencer) watchClosure(ctx context.Context) error {
 	}
 }
 
-// closure adds a poll to what was known before. Silence opens nothing. Most witnesses outvote the others, which have then
-// missed a cancellation. No cancellation explains a closure for good, so only seated witnesses outvote that:
-// one that has restarted may have lost the closure with its disk.
+// closure adds a poll to what was known before. Silence opens nothing.
+//
+// Most witnesses outvote the others, which have then missed a cancellation. No cancellation explains a closure for good, and a witness
+// that has restarted may have lost one with its disk. So the open witnesses outvote that only if the log could sign with their help alone.
 func (p poll) closure(before closure, panel state.Panel) closure {
-	most := func(names []string) bool { return isMajority(len(names), len(p.answers)) }
 	holding := func(least protocol.Closure, earlier []string) []string {
 		return p.names(func(a answer) bool {
 			if a.state == nil {
@@ -59,13 +59,12 @@ func (p poll) closure(before closure, panel state.Panel) closure {
 		})
 	}
 	forGood := holding(protocol.ClosedForGood, before.forGood)
-	outvotes := func(a answer) bool {
-		return a.state != nil && a.state.Closure == protocol.Open && (len(forGood) == 0 || panel.Counts(a.seat()))
-	}
-	if most(p.names(outvotes)) {
+	open := p.seats(func(a answer) bool { return a.state != nil && a.state.Closure == protocol.Open })
+	handOver := &state.Appoint{Seats: panel.Seating(p.names(func(answer) bool { return true }), open)}
+	if isMajority(len(open), len(p.answers)) && (len(forGood) == 0 || panel.After(handOver).Consents(open)) {
 		return closure{}
 	}
-	return closure{holding(protocol.Closed, before.at), forGood, most(forGood)}
+	return closure{holding(protocol.Closed, before.at), forGood, isMajority(len(forGood), len(p.answers))}
 }
 
 // closed returns an error while a recovery has closed the log, or this sequencer has yet to ask.

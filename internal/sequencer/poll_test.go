@@ -12,7 +12,7 @@ import (
 )
 
 // pollOf describes the three seated witnesses of a log whose first epoch awaits its head. A letter says that one
-// holds that head (h), does so after a restart (r), is silent (-), has reserved a later head (l) or is closed (c).
+// holds that head (h), does so after a restart (r), is silent (-), has reserved a later head (l), or is closed (c) or closed for good (g).
 func pollOf(witnesses string) (poll, *state.Snapshot) {
 	now := &state.Snapshot{Pending: &epoch.Header{}, Panel: state.Panel{Reserving: true}}
 	p := poll{wanted: protocol.Checkpoint{Size: 1, Root: kt.Hash{1}}, complete: true}
@@ -28,6 +28,8 @@ func pollOf(witnesses string) (poll, *state.Snapshot) {
 			a.state.Reserved.Size++
 		case 'c':
 			a.state.Closure = protocol.Closed
+		case 'g':
+			a.state.Closure = protocol.ClosedForGood
 		}
 		a.willing = a.holds(p.wanted)
 		p.answers = append(p.answers, a)
@@ -81,6 +83,35 @@ func TestAWitnessIsSeatedOnlyOnceTheNextMayStop(t *testing.T) {
 		now.Panel = panel
 		if got := restarted.standing(now); (got == protocol.Seated) != panel.Consents(left) {
 			t.Errorf("it is %s in %+v", got, panel)
+		}
+	}
+}
+
+func TestOneWitnessNeitherEndsNorReopensALog(t *testing.T) {
+	verdict := func(c closure) string {
+		switch {
+		case c.final:
+			return "ended"
+		case len(c.at) > 0:
+			return "closed"
+		}
+		return "open"
+	}
+	for _, c := range []struct{ witnesses, seated, unseated string }{
+		{"hhg", "open", "open"},
+		{"hhc", "open", "open"},
+		{"hhhrg", "open", "open"},
+		{"rr-", "open", "open"},
+		{"hrg", "closed", "open"},
+		{"hrc", "open", "open"},
+		{"hhrgg", "closed", "open"},
+		{"h-g", "closed", "closed"},
+		{"hcg", "closed", "closed"},
+		{"hgg", "ended", "ended"},
+	} {
+		p, now := pollOf(c.witnesses)
+		if seated, unseated := verdict(p.closure(closure{}, now.Panel)), verdict(p.closure(closure{}, state.Panel{})); seated != c.seated || unseated != c.unseated {
+			t.Errorf("%+v: a log that reserves is %s, and any other %s", c, seated, unseated)
 		}
 	}
 }

@@ -5,15 +5,23 @@ sequencer was elected just after its restart, or when a witness lost its disk. C
 
 **Cause.** A sequencer kept the closure only in memory, started as "open", and let any majority of open witnesses outvote it.
 
-**Fix.** A sequencer serves nothing until its first poll has ended. Only seated witnesses outvote a closure for good. Once most
-witnesses hold one, the leader commits the existing `Halt`. Each change only adds refusals. Most witnesses could already stop a log,
-and one alone cannot halt it.
+**Fix.** A sequencer serves nothing until its first poll has ended. Open witnesses outvote a closure for good only if the log could sign with
+their help alone. Once most witnesses hold the log closed for good, the leader commits the existing `Halt`, which 0.6.0 can read.
 
-**What failed.** The halt was first proposed from the leader's loop, which never got to it, apparently because it was waiting for a
-reservation. The watcher now proposes it.
+**Argument.** Each change only adds refusals, so none can make the log sign or lease more.
 
-**Cost.** A sequencer that leads at once after a restart may serve nothing for two seconds if a witness is dark. A witness that falsely
-says "closed for good" stops a log that lacks a majority of other seated witnesses, or that does not reserve, until it is emptied.
+- One witness of several cannot end a log, because the halt takes a majority. A log's only witness can, as it can already stop it.
+- One witness cannot stop a log that could otherwise sign, because the test for outvoting it is `Panel.Consents`, the test for signing.
+- One witness cannot reopen a log that reserves, and that is closed for good. A recovery closed most of the seats. An emptied witness is a new incarnation, so the open
+  ones are no quorum of the seats, and a hand-over without a quorum needs a witness of every name, the closed ones included.
+- A log that does not reserve has no seats. If its sequencers never saw most witnesses closed, one that missed the recovery and one that was
+  emptied still outvote the third. From where the sequencers stand, that cannot be told from one liar.
 
-**Tests.** `simtest/dead_log_test.go`. Only `TestEmptiedWitnessesDoNotReopenALogThatIsClosedForGood` was seen to fail, on the first
-attempt. The cases and fresh seeds were not run, and nobody has reviewed this.
+**What failed.** The halt was first proposed from the leader's loop, which never got to it while it waited for a reservation. The first
+rule let only seated witnesses outvote a closure for good. A log that does not reserve has none, so one liar stopped it. The second applied the
+present rule to closures that can be cancelled too. Two tests then failed: after a blackout, a witness that had missed a cancellation and died kept the log from being vouched for.
+
+**Cost.** A sequencer that leads at once after a restart may serve nothing for two seconds if a witness is dark. With three witnesses, one
+that falsely says "closed for good" and another that restarts stopped updates before. They now stop lookups too, until the first is emptied.
+
+**Tests.** The five in `simtest/dead_log_test.go` fail without the fix. `TestOneWitnessNeitherEndsNorReopensALog` has the rule as a table.

@@ -9,4 +9,6 @@ A closed log gives that refusal to renewals and to reports of a head that stands
 
 **Cost.** Lookups stop within a few periods of a closure, and no longer at the end of the lease.
 
-**Test.** `TestServersGiveUpTheirLeasesWhenTheLogEnds`. It was not run without the fix. The case was not rerun, and nobody has reviewed this.
+**Test.** `TestServersGiveUpTheirLeasesWhenTheLogEnds`. It fails without the fix, and the case passes.
+
+**A wrong guess.** We expected the servers to fail `/readyz` too. They rightly pass it, since no peer is better off and they still prove the past.

@@ -10,4 +10,4 @@ A copy is made after its last head, so it fails that test. This needs no stamp, 
 **Cost and limit.** A copied folder needs `--vouch` once, and so may one whose permissions were changed. A snapshot of the file system
 keeps the times of change, and is still not noticed.
 
-**Test.** `TestARestoredFolderStartsOnlyOnTheOperatorsWord`. It was not run without the fix, and the case was not rerun.
+**Test.** `TestARestoredFolderStartsOnlyOnTheOperatorsWord`. It fails without the fix, and the case passes.

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestOneWitnessCannotEndALog(t *testing.T) {
 	c.Sleep(5 * time.Second)
 	c.saveAndWait(label, 0)
 
-	// It stops the log once another has restarted, but only until it is replaced.
+	// Once another has restarted too, the log can neither sign nor tell who is right, until the first is replaced.
 	witnesses[1].Kill()
 	c.Sleep(7 * time.Second)
 	witnesses[1].Restart()
@@ -83,13 +84,22 @@ func TestARestartedSequencerGrantsNoLeaseBeforeItHasAskedTheWitnesses(t *testing
 
 func TestServersGiveUpTheirLeasesWhenTheLogEnds(t *testing.T) {
 	for _, closure := range []protocol.Closure{protocol.Closed, protocol.ClosedForGood} { // the second halts it
-		c, label, witnesses := startWitnessed(t, 1, 3)
+		shape := witnessed
+		shape.witnesses, shape.lookups = 3, 1
+		c := start(t, 1, shape)
+		label, witnesses := c.accounts(3)[0], c.machines(c.Layout.Log("old").Witnesses)
 		c.Layout.Log("old").IdleLease = 2 * time.Minute
 		c.Sleep(10 * time.Second)
 		c.setClosure(closure, witnesses...)
 		c.Sleep(7 * time.Second)
 		if _, err := c.newPhone().Lookup(ctx, []byte(label)); err == nil {
 			t.Errorf("after closure %d, a server gave a value as current", closure)
+		}
+		for _, n := range slices.Concat(c.Layout.Log("old").Replicas(), c.Layout.Log("old").Lookups) {
+			state, err := protocol.ReplicaStatus.Call(ctx, c.Operator.Net, n.Name, &rpc.None{}, time.Second)
+			if c.must(err); !state.Unleased {
+				t.Errorf("after closure %d, %s has a lease", closure, n.Name)
+			}
 		}
 	}
 }
