@@ -358,7 +358,7 @@ func TestRecoverFromAFork(t *testing.T) {
 	kept := d.phone("kept", "kim").update("1")
 	head := kept.lookUp("kim").Head
 	d.restore("old-seq-1", "old-a-1", "old-a-2", "old-witness-1")
-	d.run(0, "up")
+	d.run(0, "up", "--vouch")
 	clear(d.seen)
 	stray := d.phone("stray", "sue").update("1")
 	d.kill("old-")
