@@ -299,7 +299,8 @@ func TestFaults(t *testing.T) {
 		"the voter is silent": silenceTheVoter, "a file is lost": loseAnOperatorsFile,
 		"each object rots": rotEachObject, "the root rots": flipEachBitOfTheRoot, "the listing is blind": hideTheListing,
 		"the place is full": fillThePlace, "a late write": writeAfterBeingOvertaken, "a commit's reply is lost": loseTheCommitsReply,
-		"operators' files": copyEveryKindOfFile,
+		"the place is started afresh": startAfreshBesideAHungRun,
+		"operators' files":            copyEveryKindOfFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, place := *shared, Folder(t.TempDir())

@@ -82,16 +82,17 @@ func (o *object) Code(c *wire.Codec) {
 func objectName(run, number uint64) string { return fmt.Sprintf("%08d-%08d.kfb", run, number) }
 
 // objectPattern also matches the draft that a Folder leaves if it is killed in Put.
-var objectPattern = regexp.MustCompile(`^(\d{8,})-\d{8,}\.kfb(\.new)?$`)
+var objectPattern = regexp.MustCompile(`^(\d{8,})-(\d{8,})\.kfb(\.new)?$`)
 
-// runOf returns the run that wrote an object. It reports false for a name that no backup gives.
-func runOf(name string) (uint64, bool) {
+// parseObjectName undoes objectName. It reports false for a name that no backup gives.
+func parseObjectName(name string) (run, number uint64, ok bool) {
 	match := objectPattern.FindStringSubmatch(name)
 	if match == nil {
-		return 0, false
+		return 0, 0, false
 	}
-	run, err := strconv.ParseUint(match[1], 10, 64)
-	return run, err == nil
+	run, errRun := strconv.ParseUint(match[1], 10, 64)
+	number, errNumber := strconv.ParseUint(match[2], 10, 64)
+	return run, number, errRun == nil && errNumber == nil
 }
 
 func (o object) holds(content []byte) bool {

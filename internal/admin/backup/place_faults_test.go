@@ -163,6 +163,27 @@ func loseTheCommitsReply(r *rig, place Folder) {
 	}
 }
 
+// The numbers of runs start again in an emptied place, so a hung run shares its own with the run that follows it.
+func startAfreshBesideAHungRun(r *rig, _ Folder) {
+	place := Folder(r.TempDir())
+	var puts atomic.Int64
+	startAfresh := sync.OnceValue(func() error {
+		errMove := errors.Join(os.Rename(string(place), string(place)+".old"), os.Mkdir(string(place), 0o700))
+		_, err := r.job().To(r.Context(), place)
+		return errors.Join(errMove, err)
+	})
+	_, err := r.job().To(r.Context(), pausedPlace{hookedPlace{Place: place, beforePut: func([]byte) error {
+		if puts.Add(1) <= 3 {
+			return nil
+		}
+		return errors.Join(startAfresh(), context.Canceled)
+	}}, new(sync.Mutex)})
+	if r.must(startAfresh()); err == nil || !maps.Equal(r.accounts(place), r.want) {
+		r.Errorf("the hung run got %v, or spoilt the new backup", err)
+	}
+	r.must(r.open(place).Unpack(r.Context(), r.TempDir()))
+}
+
 func copyEveryKindOfFile(r *rig, place Folder) {
 	const stray = "erasures/leavers.txt"
 	files := map[string][]byte{"receipts/old/large": bytes.Repeat([]byte("roster "), chunkBytes/3), "archive/log/empty": {}, "recovery/new.notice": []byte("private"), stray: []byte("<a leaver>")}

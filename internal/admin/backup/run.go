@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,8 @@ type run struct {
 	// flaws are what the run reports once it has committed, since a backup with them is still better than the last.
 	flaws []error
 
+	// The numbers of its objects follow a random one, since those of runs start again if a place is emptied.
+	before     uint64
 	objects    atomic.Uint64 // that it has written
 	bytes      atomic.Int64
 	unreadable atomic.Int64 // how often mayKeep has refused
@@ -31,7 +35,7 @@ type run struct {
 
 // openRun reads the last backup, and changes nothing. The caller holds the place's lock.
 func openRun(ctx context.Context, place Place) (*run, error) {
-	r := &run{place: place}
+	r := &run{place: place, before: rand.Uint64N(1 << 62)}
 	listed, err := place.List(ctx)
 	if err != nil {
 		return nil, err
@@ -40,7 +44,7 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 		return nil, err
 	}
 	for name := range listed { // a run takes its number before it writes, so the root is lost or was put back
-		if wrote, ours := runOf(name); ours && wrote > r.root.Run {
+		if wrote, _, ours := parseObjectName(name); ours && wrote > r.root.Run {
 			return nil, fmt.Errorf("%w: %s is missing, or older than %s", ErrDamaged, rootName, name)
 		}
 	}
@@ -71,7 +75,7 @@ func (r *run) advance(ctx context.Context, next root, m *manifest) error {
 		return err
 	}
 	r.root, r.encoded = next, next.encode()
-	if err := r.sweep(ctx, next, m); err != nil {
+	if err := r.sweep(ctx, m); err != nil {
 		return fmt.Errorf("removing what earlier backups left, which may hold erased values: %w", err)
 	}
 	return nil
@@ -81,42 +85,54 @@ func (r *run) advance(ctx context.Context, next root, m *manifest) error {
 const abandonLimit = time.Minute
 
 // abandon removes what a failed run wrote. That takes up room, and may hold values that were erased while the run was paused.
-func (r *run) abandon(ctx context.Context) (err error) {
+func (r *run) abandon(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonLimit)
 	defer cancel()
-	current := r
-	if r.committing {
-		// The commit may have landed, or may yet, until a later run has replaced the root. That run's manifest then tells which.
-		if current, err = openRun(ctx, r.place); err == nil && current.root.Run <= r.root.Run {
-			return nil
-		}
-	}
-	if err == nil {
-		err = r.sweep(ctx, current.root, &current.last)
-	}
-	if err != nil {
+	if err := r.removeOwn(ctx); err != nil {
 		return fmt.Errorf("what this run wrote stays until the next run: %v", err) //nolint:errorlint // the run's own failure sets the exit code
 	}
 	return nil
 }
 
-// sweep removes the objects of this run, and of earlier ones, that a root and its manifest do not name.
+// removeOwn touches no other run's object, since the place may by now hold a backup that this run knows nothing of.
+func (r *run) removeOwn(ctx context.Context) error {
+	var needed []object
+	if r.committing {
+		// The commit may have landed, or may yet, until a later run has replaced the root. That run's manifest then tells which.
+		current, err := openRun(ctx, r.place)
+		if err != nil || current.root.Run <= r.root.Run {
+			return err
+		}
+		needed = append(current.last.objects(), current.root.Manifest)
+	}
+	listed, err := r.place.List(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(listed, func(name string, _ int64) bool {
+		_, number, _ := parseObjectName(name)
+		return number <= r.before || number > r.before+r.objects.Load()
+	})
+	return r.place.Remove(ctx, garbage(listed, r.root.Run, needed)...)
+}
+
+// sweep removes the objects of this run, and of earlier ones, that its root and that root's manifest do not name.
 // It fails if the listing lacks the root, or a manifest that this run has just committed, since it would then lack garbage too.
-func (r *run) sweep(ctx context.Context, top root, m *manifest) error {
+func (r *run) sweep(ctx context.Context, m *manifest) error {
 	listed, err := r.place.List(ctx)
 	if err != nil {
 		return err
 	}
 	written := []string{rootName}
-	if r.committing && top.Run == r.root.Run {
-		written = append(written, top.Manifest.Name)
+	if r.committing {
+		written = append(written, r.root.Manifest.Name)
 	}
 	for _, name := range written {
 		if _, shown := listed[name]; !shown {
 			return fmt.Errorf("the place does not list %s, which was just written. In a bucket, use a prefix with no doubled slash and no part that is only dots", name)
 		}
 	}
-	return r.place.Remove(ctx, garbage(listed, r.root.Run, append(m.objects(), top.Manifest))...)
+	return r.place.Remove(ctx, garbage(listed, r.root.Run, append(m.objects(), r.root.Manifest))...)
 }
 
 // garbage returns the objects of a run, and of earlier ones, that are not needed. A later manifest names only what the current one
@@ -127,7 +143,7 @@ func garbage(listed map[string]int64, run uint64, needed []object) (names []stri
 		keep[o.Name] = true
 	}
 	for name := range listed {
-		if wrote, ours := runOf(name); ours && wrote <= run && !keep[name] {
+		if wrote, _, ours := parseObjectName(name); ours && wrote <= run && !keep[name] {
 			names = append(names, name)
 		}
 	}
@@ -147,7 +163,7 @@ func (r *run) mayKeep(ctx context.Context, objects ...object) bool {
 // putAndCheck writes an object, and reads it back.
 func (r *run) putAndCheck(ctx context.Context, content []byte) (object, error) {
 	sum := sha256.Sum256(content)
-	o := object{objectName(r.root.Run, r.objects.Add(1)), int64(len(content)), sum[:]}
+	o := object{objectName(r.root.Run, r.before+r.objects.Add(1)), int64(len(content)), sum[:]}
 	if err := r.place.Put(ctx, o.Name, content); err != nil {
 		return o, fmt.Errorf("writing %s: %w", o.Name, err)
 	}
