@@ -1,13 +1,16 @@
 package bucket
 
 import (
+	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -128,4 +131,38 @@ func TestOnlyAStallEndsATransfer(t *testing.T) {
 			t.Errorf("the wait for a reply ended after %v with %v", time.Since(began), err)
 		}
 	})
+}
+
+// The renewals of the lock are such other requests.
+func TestOtherRequestsDoNotKeepAStalledOneAlive(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, q *http.Request) {
+		if q.URL.Path == "/stalled" {
+			<-q.Context().Done()
+		}
+	}))
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	client := newHTTPClient(time.Second).WithTransportOptions(func(transport *http.Transport) {
+		transport.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	get := func(path string) error {
+		q, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL+path, nil)
+		reply, err := client.Do(q)
+		if err != nil {
+			return err
+		}
+		return reply.Body.Close()
+	}
+	go func() {
+		for ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+			get("/lock")
+		}
+	}()
+	if err := get("/stalled"); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the stalled request ended with %v", err)
+	}
 }

@@ -14,6 +14,9 @@ import (
 // newHTTPClient returns a client whose requests may take any time, as long as they never stall for longer than a limit.
 func newHTTPClient(limit time.Duration) *awshttp.BuildableClient {
 	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		// Under HTTP/2 requests share a connection, so the others would keep a stalled one alive.
+		t.Protocols, t.TLSClientConfig.NextProtos = new(http.Protocols), nil
+		t.Protocols.SetHTTP1(true)
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, awshttp.DefaultDialConnectTimeout)
 			defer cancel()
