@@ -6,6 +6,6 @@
 
 **Fix.** It uses package `dial`.
 
-**Test:** none but the case itself. No new test was run against the code without the fix.
+**Test:** `TestKeysAreFetchedWhileTheNameServerIsDown`, which fails with the fetch of 0.6.0.
 
 **Cost,** not measured. None.
