@@ -2,7 +2,9 @@ package token
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -36,7 +38,7 @@ func (c *claims) UnmarshalJSON(text []byte) error {
 		return err
 	}
 	for name, field := range map[string]any{
-		"iss": &c.Issuer, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore,
+		"iss": &c.Issuer, "aud": &c.Audience, "exp": &date{&c.ExpiresAt}, "nbf": &date{&c.NotBefore},
 		"scope": &c.Scope, "scp": &c.Scp, "label": &c.Label, "lookup_labels": &c.Lookups, "rate": &c.Rate,
 	} {
 		if value, given := members[name]; given {
@@ -46,6 +48,22 @@ func (c *claims) UnmarshalJSON(text []byte) error {
 		}
 	}
 	return nil
+}
+
+// date reads a claim's time. It refuses one so distant that the library's conversion could wrap it from the future into the past.
+type date struct{ into **jwt.NumericDate }
+
+const mostSeconds = 1 << 62
+
+func (d *date) UnmarshalJSON(text []byte) error {
+	var number json.Number
+	if err := json.Unmarshal(text, &number); err != nil {
+		return err
+	}
+	if seconds, _ := number.Float64(); math.Abs(seconds) > mostSeconds { // a number that is out of range gives an infinity
+		return errors.New("the time is out of range")
+	}
+	return json.Unmarshal(text, d.into)
 }
 
 func (c *claims) grants(scope string) bool {

@@ -183,6 +183,8 @@ func TestWrongTokens(t *testing.T) {
 			"another issuer":   with(jwt.MapClaims{"iss": "other"}),
 			"no expiry":        with(jwt.MapClaims{"exp": nil}),
 			"not yet valid":    with(jwt.MapClaims{"nbf": time.Now().Add(time.Hour).Unix()}),
+			"never valid":      with(jwt.MapClaims{"nbf": 1e19}),
+			"nearly never":     with(jwt.MapClaims{"nbf": int64(1<<63 - 1<<20)}),
 			"another key":      sign(jwt.SigningMethodEdDSA, m.public.ID, NewMinter([32]byte{2}, Policy{}).private, nil),
 			"unsigned":         sign(jwt.SigningMethodNone, m.public.ID, jwt.UnsafeAllowNoneSignatureType, nil),
 			"symmetric":        sign(jwt.SigningMethodHS256, m.public.ID, []byte(m.public.X), nil),
