@@ -64,8 +64,8 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 		return api.Reply{}, err
 	}
 	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
-	if isUnseen(q, p.label) {
-		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(kt.ErrUnseen)))
+	if err := r.withhold(q, v, p.label); err != nil {
+		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(err)))
 	}
 	if q.OwnerClose.Replayed {
 		p.source.Replay = r.follower.Audits.Replay(at.Size)

@@ -3,15 +3,29 @@ package read
 import (
 	"crypto/subtle"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// isUnseen reports whether a query asks for a tombstone that its label does not have. All such labels get one
-// refusal before any proof is made, whether they exist, have changed or have not.
-func isUnseen(q *query.Query, label kt.LabelReader) bool {
-	return q.AsksTombstone() && (!endsWith(label, q.Search.Seen) || !isTombstoned(label))
+var errOutOfTouch = api.Errorf(api.Unavailable, "this server has had no lease for too long to know of erasures and dropped token keys, so it shows no value")
+
+// withhold returns why a query gets no proof, if its label's record alone decides that.
+func (r *Path) withhold(q *query.Query, v *follow.View, label kt.LabelReader) error {
+	switch {
+	case !q.NeedsHolder():
+	case q.AsksTombstone():
+		// All other labels get one refusal at one cost, whether they exist, have changed or have not.
+		if !endsWith(label, q.Search.Seen) || !isTombstoned(label) {
+			return kt.ErrUnseen
+		}
+	// A sealed log's holdings check the lease that they have from the running log.
+	case !v.Head.Final && showsValue(q, label) && !r.follower.Leases.InTouch():
+		return errOutOfTouch
+	}
+	return nil
 }
 
 func endsWith(label kt.LabelReader, commitment kt.Hash) bool {
@@ -27,4 +41,10 @@ func isTombstoned(label kt.LabelReader) bool {
 	_, stored, opens := label.Value(kt.Version(label.Count() - 1))
 	value, err := chain.ParseValue(stored)
 	return opens && err == nil && value.Kind == chain.KindTombstone
+}
+
+// showsValue reports whether a query names a version from which on the label has more than a tombstone.
+func showsValue(q *query.Query, label kt.LabelReader) bool {
+	first, shows := q.FirstShown()
+	return shows && uint64(first) < uint64(label.Count()) && (q.ShowsEarlier(uint64(label.Count())) || !isTombstoned(label))
 }

@@ -6,13 +6,11 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
 func TestAServerThatIsCutOffShowsNoValueByItsVersion(t *testing.T) {
-	knownbug.Expect(t, "showed the value after its lease")
 	k := startKeyed(t, sim.New(t, 1), keyedShape)
 	label := k.confide(1)[0]
 	for _, server := range []string{"old-lookup-1", "old-c-1"} {

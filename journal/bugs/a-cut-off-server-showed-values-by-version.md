@@ -1,0 +1,22 @@
+# A cut-off server showed values by their version
+
+**Found by** a tester, a model: admitted/13, which is part of K43.
+
+**How it showed.** A replica that only phones could reach refused lookups once its lease had ended. Six leases later it still gave
+an erased value, and another label's current key, to a token of a dropped key that asked for them by version.
+
+**Cause.** In a running log only a search for the current value needed a lease. But a lease is also how a server learns of dropped keys.
+
+**Fix.** A running log's server shows a user's value only within one `idle_lease` of asking for a lease that it got. `Path.withhold`
+checks that for every kind of request, once the label's record is open. Heads, tombstones and monitoring that shows no value need no lease.
+
+**Why it is safe.** The rule only adds refusals, and changes no lease. Each lease names the token keys, which the server learns before
+the lease counts. So a value goes only to a key that the leader trusted within the last `idle_lease`. In a move leases are shorter, but
+the rule keeps to `idle_lease`, so that an election does not stop owners' monitoring.
+
+**Test.** `TestAServerThatIsCutOffShowsNoValueByItsVersion` was an expected failure until this fix. The case passes.
+
+**Cost.** While a log has had no leader for `idle_lease`, or has halted, owners cannot read the versions that they have missed.
+Such a request also reads the clocks once, which was not measured.
+
+**What is left.** A server whose two clocks both stood still can show values for the rest of one lease.
