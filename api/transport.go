@@ -104,10 +104,33 @@ func (t *HTTPTransport) newPool(sessions tls.ClientSessionCache) *http.Transport
 		ReadBufferSize:      16 << 10,
 		DisableCompression:  true,
 	}
+	pool.TLSClientConfig.VerifyConnection = t.verifyResumed
 	if runtime.GOOS != "js" { // where a dialler would stop net/http from using the browser's fetch
 		pool.DialContext = dial.Context
 	}
 	return pool
+}
+
+// verifyResumed checks a resumed session's certificates again, since crypto/tls then applies none of the roots' constraints.
+func (t *HTTPTransport) verifyResumed(state tls.ConnectionState) error {
+	if !state.DidResume || t.options.Roots == nil {
+		return nil
+	}
+	intermediates := x509.NewCertPool()
+	for _, certificate := range state.PeerCertificates[1:] {
+		intermediates.AddCert(certificate)
+	}
+	_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: t.options.Roots, Intermediates: intermediates})
+	return err
+}
+
+// Forget gives up every connection and session, so that each later request goes to a server that has shown its certificate since.
+func (t *HTTPTransport) Forget() {
+	for url := range t.pools.Range {
+		open := t.connections(url.(string), false)
+		t.pools.Delete(url)
+		go open.CloseIdleConnections()
+	}
 }
 
 // Close closes the connections that are idle. The transport can still be used.

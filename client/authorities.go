@@ -21,6 +21,8 @@ type currentAuthorities struct {
 	mu    sync.Mutex
 	list  addresses.List
 	theft uint64
+	// changed is called when the authorities do, since a connection is checked only as it opens.
+	changed func()
 }
 
 // adopt compares revisions only between two thefts, since a thief can have signed any.
@@ -28,6 +30,9 @@ func (c *currentAuthorities) adopt(list *addresses.List, theft uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if list = cmp.Or(list, new(addresses.List)); theft > c.theft || theft == c.theft && list.Revision > c.list.Revision {
+		if !slices.EqualFunc(c.list.Authorities, list.Authorities, bytes.Equal) {
+			c.changed()
+		}
 		c.list, c.theft = *list, theft
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"runtime"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -53,7 +55,8 @@ func ParseBundle(content []byte) (*Bundle, error) {
 		return nil, bundleError(err)
 	}
 	options := file.options()
-	options.Transport, options.adopted = api.NewHTTPTransport(api.HTTPOptions{Roots: roots}), current.adopt
+	transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
+	options.Transport, options.adopted, current.changed = transport, current.adopt, transport.Forget
 	options.Archive, err = archiveAt(file.Archive, anyRoots)
 	if err != nil {
 		return nil, bundleError(err)
@@ -70,6 +73,9 @@ func archiveAt(address string, roots *x509.CertPool) (archive.Fetch, error) {
 		return archive.FS(os.DirFS(u.Path)), nil
 	case u.Scheme == "https", u.Scheme == "http":
 		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, IdleConnTimeout: time.Minute}
+		if runtime.GOOS != "js" { // where a dialler would stop net/http from using the browser's fetch
+			transport.DialContext = dial.Context
+		}
 		return api.FetchFrom(&http.Client{Transport: transport, Timeout: archiveTimeout}, address), nil
 	}
 	return nil, errNoArchive
