@@ -2,12 +2,13 @@ package client
 
 import (
 	"context"
+	"keyferry.example/keyferry/api"
 
 	"keyferry.example/keyferry/client/internal/state"
 )
 
 // Acknowledgeable is a [Report] or an [Answer].
-type Acknowledgeable interface{ acknowledge(*state.State) }
+type Acknowledgeable interface{ acknowledge(*state.State) error }
 
 // Acknowledge stores that the app has dealt with the result of a call. No other call does, since a process can
 // die between a call's return and the app's own record of it.
@@ -19,24 +20,41 @@ type Acknowledgeable interface{ acknowledge(*state.State) }
 // call. Until then, the first call with the same value after a restart counts as a repeat. That answer, or one from
 // Own, also becomes the base that Update follows after a restart.
 //
-// The zero Report, which Monitor never returns, stands for every Answer that this Client has returned so far.
-// It is for a program that has dealt with them all and is about to exit.
+// A Report must be one that Monitor returned, or a copy of it. One that the app has rebuilt from its fields is refused.
 func (c *Client) Acknowledge(ctx context.Context, result Acknowledgeable) error {
-	c.d.edit(result.acknowledge)
+	if err := read(c.d, result.acknowledge); err != nil {
+		return err
+	}
 	return c.d.flush(ctx)
 }
 
-func (r Report) acknowledge(s *state.State) {
-	// A report that the app has rebuilt has lost its serial, so it acknowledges nothing.
-	if r.through.Set || r.Logs != nil || r.Owned != nil || r.Changes != nil {
-		s.Acknowledge(r.through.Value)
-		return
-	}
-	for _, a := range s.Accounts {
-		s.Amend(a.Label, func(a *state.Account) { a.Writes.AcknowledgeAll() })
-	}
+// AcknowledgeAnswers is Acknowledge for every Answer that this Client has returned so far. It is for a program that has
+// dealt with them all and is about to exit.
+func (c *Client) AcknowledgeAnswers(ctx context.Context) error {
+	c.d.edit(func(s *state.State) {
+		for _, a := range s.Accounts {
+			s.Amend(a.Label, func(a *state.Account) { a.Writes.AcknowledgeAll() })
+		}
+	})
+	return c.d.flush(ctx)
 }
 
-func (a Answer) acknowledge(s *state.State) {
-	s.Amend(a.Label, func(owned *state.Account) { owned.Writes.Acknowledge(placed(s, &owned.Writes, a).Place, a.Outcome) })
+var errRebuiltReport = api.Errorf(api.Invalid, "only a report that Monitor returned can be acknowledged; to acknowledge every answer, call AcknowledgeAnswers")
+
+func (r Report) acknowledge(s *state.State) error {
+	if !r.through.Set {
+		return errRebuiltReport
+	}
+	s.Acknowledge(r.through.Value)
+	return nil
+}
+
+func (a Answer) acknowledge(s *state.State) error {
+	s.Amend(a.Label, func(owned *state.Account) {
+		at := placed(s, &owned.Writes, a).Place
+		if owned.Writes.Acknowledge(at, a.Outcome); a.Reverted {
+			owned.Writes.Warn(at, true)
+		}
+	})
+	return nil
 }

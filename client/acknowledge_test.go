@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -153,8 +154,10 @@ func TestARebuiltReportEndsNoRepeat(t *testing.T) {
 		p.own("alice")
 		report, err := p.Monitor(ctx)
 		check(t, err)
-		for _, rebuilt := range []client.Report{{Logs: report.Logs}, {Owned: report.Owned}, {Changes: report.Changes}} {
-			check(t, p.Acknowledge(ctx, rebuilt))
+		for _, rebuilt := range []client.Report{{}, {Logs: report.Logs}, {Owned: report.Owned}, {Changes: report.Changes}} {
+			if err := p.Acknowledge(ctx, rebuilt); !api.Is(err, api.Invalid) {
+				t.Errorf("acknowledging %+v returned %v", rebuilt, err)
+			}
 		}
 		p.restart()
 		expectConflict(t, p.try("a stolen key"), "revoked")
@@ -168,8 +171,10 @@ func TestAReportThatIsRebuiltFromNoChangesEndsNoRepeat(t *testing.T) {
 		report, err := p.Monitor(ctx)
 		check(t, err)
 		check(t, p.try("a stolen key"))
-		for _, rebuilt := range []client.Report{{Logs: report.Logs}, {Owned: report.Owned}, {Changes: report.Changes}} {
-			check(t, p.Acknowledge(ctx, rebuilt))
+		for _, rebuilt := range []client.Report{{}, {Logs: report.Logs}, {Owned: report.Owned}, {Changes: report.Changes}} {
+			if err := p.Acknowledge(ctx, rebuilt); !api.Is(err, api.Invalid) {
+				t.Errorf("acknowledging %+v returned %v", rebuilt, err)
+			}
 		}
 		d.set("alice", "revoked")
 		p.restart()

@@ -47,7 +47,7 @@ type testLog struct {
 	fenced bool     // an update moves its label first
 	sealed bool
 	down   bool
-	// redraws has the log act as release 0.5.0 does: it refuses a nonce, and its values get new openings when they are copied.
+	// redraws gives the log's values new openings when they are copied, as a move by release 0.5.0 did.
 	redraws bool
 }
 
@@ -398,8 +398,6 @@ func (d *directory) admit(log int, request *api.Request, token string) *api.Erro
 func (d *directory) admitWrite(log int, update kt.UpdateRequest) *api.Error {
 	l, label := d.logs[log], string(update.Label)
 	switch {
-	case l.redraws && update.Nonce != kt.Hash{}:
-		return api.Errorf(api.Invalid, "malformed update request")
 	case update.Next() != uint64(l.Count(update.Label)):
 	case l.sealed || l.tombstoned(label):
 		return api.Errorf(api.Moved, "it lives in the next log")

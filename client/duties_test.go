@@ -197,7 +197,7 @@ func TestStorageHoldsTheWholeStateAfterEveryCall(t *testing.T) {
 				func() error { // it leaves its base, which is in the account's record, for the next call to store
 					_, err := p.Own(ctx, []byte("alice"))
 					stored := maps.Clone(p.disk.records)
-					check(t, p.Acknowledge(ctx, client.Report{}))
+					check(t, p.AcknowledgeAnswers(ctx))
 					for key, record := range p.disk.records {
 						if !bytes.Equal(record, stored[key]) && !strings.HasSuffix(key, "alice") {
 							t.Fatalf("Own after step %d did not store %q", i, key)

@@ -81,7 +81,7 @@ func TestAFlagLastsUntilItsCaveatIsAcknowledged(t *testing.T) {
 	sequels := map[string]func(*phone){
 		"in the same process": func(*phone) {},
 		"after an empty report": func(p *phone) {
-			check(p.t, p.Acknowledge(ctx, client.Report{}))
+			check(p.t, p.AcknowledgeAnswers(ctx))
 			p.restart()
 		},
 		"after another call": func(p *phone) {
@@ -155,7 +155,7 @@ func TestEveryCallFlagsARevivedKeyThoughItsOwnerSavesItAgain(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withRecoveryKey)
 		kept := loseARevocation(p)
-		check(t, p.Acknowledge(ctx, client.Report{})) // or saving that key again would be a repeat
+		check(t, p.AcknowledgeAnswers(ctx)) // or saving that key again would be a repeat
 		p.recoverTo(kept)
 		copied, err := p.LookupVersion(ctx, 0, []byte("alice"), 0)
 		check(t, err)

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
 func TestATokenForLatestValuesFlagsNoKeyThatReplacedAKeptOne(t *testing.T) {
-	knownbug.Expect(t, "Reverted is true and the caveat is true, want false")
 	replaceAKeptKey(t, true)
 }
 

@@ -101,8 +101,7 @@ func TestAnAbsenceThatAnEarlierClientLeftUnjudged(t *testing.T) {
 	})
 	t.Run("is an alarm otherwise", func(t *testing.T) {
 		run(t, func(t *testing.T, d *directory) {
-			d.logs[0].redraws = true
-			d.phone(withRecoveryKey).update("alice", "mine")
+			d.set("alice", "mine")
 			d.sealWithoutMoving()
 			d.retire(0)
 			upgraded(t, d, "missing-copy").alarmed(client.LieCopy)

@@ -121,29 +121,6 @@ func TestAnEarlierValueThatArrivesLateInARetiredLogStopsNoRepeat(t *testing.T) {
 	})
 }
 
-func TestALogThatKnowsNoNonceTakesUpdates(t *testing.T) {
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "first")
-		d.logs[0].redraws = true
-		if trips, _ := d.cost(func() { p.update("alice", "second") }); trips != 3 {
-			t.Errorf("the update took %d round trips", trips)
-		}
-		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
-			if _, err := deliver(); err != nil {
-				return nil, err
-			}
-			return nil, errLost
-		})
-		_ = p.try("third")
-		p.network, d.logs[0].redraws = nil, false
-		p.restart()
-		p.update("alice", "third")
-		d.expectWritten("alice", "first", "second", "third")
-		p.monitor()
-	})
-}
-
 // Such a copy looks just like another device's write of the same bytes, unless the old log can still be read.
 func TestACopyWithANewOpeningCostsAtMostOneConflict(t *testing.T) {
 	for _, retired := range []bool{false, true} {
@@ -164,7 +141,7 @@ func TestACopyWithANewOpeningCostsAtMostOneConflict(t *testing.T) {
 	}
 }
 
-// Anything on the way can refuse a nonce. The device then knows that one slot only by its bytes.
+// Anything on the way can refuse a nonce. The device never sends its value without one, so even the same bytes are another's.
 func TestAForgedRefusalOfTheNonceHidesNoOtherValueOrVersion(t *testing.T) {
 	for name, written := range map[string][]string{
 		"other bytes in the slot": {"forged", "mine"},
@@ -192,9 +169,6 @@ func TestAForgedRefusalOfTheNonceHidesNoOtherValueOrVersion(t *testing.T) {
 				d.migrate()
 				p.restart()
 				expectConflict(t, p.try("mine"), "mine")
-				if written[0] == "mine" {
-					written = written[1:]
-				}
 				p.monitor(written...)
 			})
 		})

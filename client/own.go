@@ -48,7 +48,12 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 // tell notes that the app is being given an answer, which becomes the base of the next update. It is a call's last step.
 func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
-		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
+		s.Amend(answer.Label, func(a *state.Account) {
+			at := placed(s, &a.Writes, answer).Place
+			if note(&a.Writes, at); answer.Reverted {
+				a.Writes.Warn(at, false)
+			}
+		})
 	})
 }
 

@@ -275,14 +275,14 @@ func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 			p.restart()
 			return second(p.Replace(ctx, winner, []byte("mine")))
 		},
-		"Own": func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); return p.try("mine") },
+		"Own": func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); return p.try("merged") },
 		"Acknowledge": func(p *phone, winner client.Answer) error {
 			check(p.t, p.Acknowledge(ctx, winner))
 			p.restart()
 			return p.try("merged")
 		},
-		"Acknowledge with the zero report": func(p *phone, _ client.Answer) error {
-			check(p.t, p.Acknowledge(ctx, client.Report{}))
+		"AcknowledgeAnswers": func(p *phone, _ client.Answer) error {
+			check(p.t, p.AcknowledgeAnswers(ctx))
 			p.restart()
 			return p.try("mine")
 		},

@@ -7,8 +7,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Report is what Monitor found. Its lists may be empty and are never nil, so that no copy of one
-// is the zero Report, which means more to [Client.Acknowledge].
+// Report is what Monitor found. Its lists may be empty and are never nil.
 type Report struct {
 	Logs []LogReport
 	// Owned holds the current value of each owned label.

@@ -24,13 +24,17 @@ import (
 // written. Only after that outcome is the same value a new update. Once the app has recorded the
 // outcome, it should pass the answer or the conflict's Winner to [Client.Acknowledge]. Otherwise, after a restart,
 // the device takes the app to have died before it had the outcome.
+//
+// The device knows of a call once it has stored it, which is the call's first step. A value that the app has only queued
+// has no base yet, so an app that keeps an outbox should store the answer beside the value, and use [Client.Replace].
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: label}, d: c.d, value: value}).write(ctx)
 }
 
 // Replace is Update for a value that was derived from an earlier answer. It returns a
 // [*ConflictError] if any version has been written since that answer, even by this device, or may have been, in a log that is gone.
-// A repeat with the same answer and value succeeds if the first call saved the value, whatever other devices have written since.
+// A repeat with the same answer and value succeeds if the first call saved the value and this device has saved nothing since,
+// whatever other devices have written. If that version can no longer be read, the repeat conflicts, with MaybeSaved set.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: previous.Label}, d: c.d, value: value, previous: &previous}).write(ctx)
 }
@@ -67,10 +71,9 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	}
 	w.stored, w.header = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
 	rand.Read(w.Nonce[:])
-	writes := read(w.d, func(s *state.State) update.State {
-		return cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)).Writes
-	})
-	w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
+	if err := w.noteCall(ctx); err != nil {
+		return Answer{}, err
+	}
 	leave, err := w.d.enter(ctx, gateLabel+string(w.Label))
 	if err != nil {
 		return Answer{}, err
@@ -96,11 +99,34 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	switch a := w.d.account(w.Label); {
 	case w.Call.InDoubt(&cmp.Or(a, new(state.Account)).Writes): // Disown takes the account, but not what the call has sent
 		return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	case a != nil && !owned && a.Untouched(): // or a wrong token would leave a label that cannot be monitored
-		w.d.edit(func(s *state.State) { s.Disown(w.Label) })
+	case !owned: // or a wrong token would leave a label that cannot be monitored
+		w.d.edit(func(s *state.State) {
+			if a := s.Accounts[string(w.Label)]; a != nil && a.Untouched() {
+				s.Disown(w.Label)
+			}
+		})
 		return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
 	}
 	return Answer{}, err
+}
+
+// noteCall fixes the call's base. For an Update it stores that before anything is waited for, so that a repeat has the same.
+func (w *writer) noteCall(ctx context.Context) error {
+	var inDoubt bool
+	noted := read(w.d, func(s *state.State) bool {
+		writes := cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)).Writes
+		w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
+		inDoubt = w.Call.InDoubt(&writes)
+		return w.previous == nil && s.Amend(w.Label, func(a *state.Account) { w.Call.Begin(&a.Writes) })
+	})
+	if !noted {
+		return nil
+	}
+	err := w.d.flush(context.WithoutCancel(ctx))
+	if err != nil && inDoubt {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return err
 }
 
 // run starts from what is stored, as it does again after a recovery.
@@ -155,12 +181,14 @@ func (w *writer) begin(ctx context.Context) (err error) {
 	defer d.mu.Unlock()
 	s := &d.state
 	if s.Accounts[string(w.Label)] == nil {
-		s.SetAccount(state.NewAccount(w.Label, first))
+		a := state.NewAccount(w.Label, first)
+		a.Provisional = true
+		s.SetAccount(a)
 	}
 	writes := &s.Accounts[string(w.Label)].Writes
 	w.Call.Forget(max(len(writes.Forgotten)-w.forgotten, 0)) // those that a recovery has ended since the call began, or last started
 	if w.previous != nil && w.Answers == nil {
-		w.Call.Replace(placed(s, writes, *w.previous))
+		w.Call.Replace(placed(s, writes, *w.previous), w.previous.Reverted)
 	}
 	w.forgotten, w.Answers, w.sending = len(writes.Forgotten), map[update.Place]monitor.Sighting{}, nil
 	return nil
@@ -190,7 +218,7 @@ func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, e
 	}
 	copied, rests := w.Call.RestsOn(&a.Writes, step)
 	if !rests {
-		return step, nil
+		return w.heedList(ctx, step)
 	}
 	flagged, err := ownersAnswer(ctx, w.d, w.Answers[copied])
 	if err == nil && step.Action == update.Saved { // a saved value differs from the last one verified even if nothing was lost
@@ -200,6 +228,19 @@ func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, e
 		return step, err
 	}
 	w.d.amend(w.Label, func(a *state.Account) { w.Call.HeedLoss(&a.Writes, step, flagged.Reverted) })
+	return w.next()
+}
+
+// heedList lets no call build on a copy that the directory lists, until the app has been given that copy with its flag.
+func (w *writer) heedList(ctx context.Context, step update.Step) (update.Step, error) {
+	copied, unwarned := w.Call.Unwarned(step)
+	if !unwarned {
+		return step, nil
+	}
+	if listed, err := readDoubt(ctx, w.d, w.Answers[copied]); err != nil || !listed {
+		return step, err
+	}
+	w.Call.Overrule()
 	return w.next()
 }
 
@@ -234,7 +275,6 @@ func (w *writer) read(ctx context.Context, at update.Place) error {
 func (w *writer) send(ctx context.Context, slot update.Place, again bool) error {
 	if l, _ := w.d.snapshot(slot.Log); w.sending == nil || w.sending.log != l.Identity {
 		w.sending = w.d.deliver(ctx, l.Identity, fetch.Update, w.Label)
-		w.sending.Probing, w.Plain = true, false
 	}
 	if again {
 		if err := w.sending.Retry(ctx, w.unshown()); err != nil {
@@ -251,10 +291,6 @@ func (w *writer) send(ctx context.Context, slot update.Place, again bool) error 
 	// The intent is stored before the value is sent, so a crash from here on changes nothing.
 	if err = w.d.flush(ctx); err == nil {
 		err = w.d.run(ctx, r, w.sending)
-	}
-	if !w.Plain && api.Is(err, api.Invalid) { // which is how a server of release 0.5.0 meets the nonce
-		w.sending.Probing, w.Plain = false, true
-		return w.send(ctx, slot, false)
 	}
 	if w.redirect = nil; api.Is(err, api.Moved) || api.Is(err, api.NotMoved) { // which is unproven, so the device looks for itself
 		w.redirect, w.DoubtsSeal = api.AsError(err), true

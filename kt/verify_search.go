@@ -12,6 +12,8 @@ type Found struct {
 	Value      []byte
 	Opening    Opening
 	Commitment Hash
+	// FirstCommitment is that of version 0, which every search proves.
+	FirstCommitment Hash
 	// Terminal is the entry at which the search ended.
 	Terminal Position
 	// Watch is nil unless the user must monitor this version, to be sure that its owner sees it too.
@@ -45,7 +47,7 @@ func (v *Verifier) Search(b Basis, q SearchRequest, response []byte, absent bool
 	if err != nil {
 		return nil, err
 	}
-	found.firstKey = x.keys[0].leaf.Key
+	found.firstKey, found.FirstCommitment = x.keys[0].leaf.Key, x.keys[0].leaf.Commitment
 	return found, nil
 }
 

@@ -51,8 +51,6 @@ var errNoAnswer = api.Errorf(api.Unavailable, "no replica answered in time")
 // refuses, hedges one that is slow, and backs off when told to. One task uses it at a time.
 type Delivery struct {
 	*Network
-	// Probing says that the caller has a plainer request to fall back on, so one refusal as invalid ends a Send.
-	Probing bool
 
 	log      *Log
 	effort   Effort
@@ -352,7 +350,7 @@ func (d *Delivery) review(op api.Op, arrivals []arrival) (final *arrival) {
 		switch {
 		case refusal.Code.Temporary():
 			d.noteFrom(a.url, refusal)
-		case disputable(op, refusal.Code) && (!d.Probing || refusal.Code != api.Invalid):
+		case disputable(op, refusal.Code):
 			d.objections, d.source = objections{append(d.objections.urls, a.url), refusal}, a.url
 		case final == nil:
 			final = &arrivals[i]

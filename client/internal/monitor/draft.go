@@ -15,8 +15,9 @@ import (
 // takes note of it and goes on, since the owner has to be able to write over it.
 type draft struct {
 	*state.Account
-	r       *Round
-	notices []state.Notice
+	r        *Round
+	notices  []state.Notice
+	searched *Sighting // the call's latest search for the label, which may have no Found
 	// recoveredBy is the size by which a recovery promised version 0, until that is read. It is otherwise zero.
 	recoveredBy kt.Size
 }
@@ -113,6 +114,13 @@ func (d *draft) judge(u state.Added) error {
 
 // take takes the next version, which the entry at holds. stored is nil if the log says that it was erased.
 func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, commitment kt.Hash, at kt.Position) error {
+	// No signature covers the claim of an erasure, so the device uses any bytes that it has, and doubts a claim that cannot be true.
+	if found := d.searched.Found; stored == nil && found != nil && !found.Absent && found.Version == version && found.Commitment == commitment {
+		stored, opening = found.Value, found.Opening
+	}
+	if d.Reserved() && stored == nil {
+		return d.neverErased("a record")
+	}
 	if d.Reserved() {
 		d.Settled = true
 		return d.r.learnRecord(d.Label, version, stored, at)
@@ -130,6 +138,9 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 	sight.Place, sight.Content = update.Place{Log: d.r.Log.Index, Versions: uint64(version) + 1}, update.ContentOf(stored)
 	sight.Write = update.WriteOf(opening)
 	content := d.Writes.Recognise(sight)
+	if stored == nil && content.Kind == update.Tombstone {
+		return d.neverErased("a tombstone")
+	}
 	verdict := d.Writes.Meet(sight)
 	if verdict == update.Rewritten {
 		d.report(state.Notice{Version: version, Lie: state.LieRewritten})
@@ -151,6 +162,11 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
 	}
 	return nil
+}
+
+// neverErased returns the failure for an answer which shows something as erased that no honest log erases.
+func (d *draft) neverErased(what string) error {
+	return Suspicion{lied(d.r.Log, state.LieProof, d.Label, what+" is shown as erased")}
 }
 
 func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
@@ -189,7 +205,7 @@ func (d *draft) takeValue(news state.Notice, v update.Version, verdict update.Ve
 	copied := t.Copy != state.CopyNone && content.Same(d.Last)
 	if excused := d.excuses(v, copied); !copied && !excused {
 		// If either side has been erased there is nothing to compare, and the user is left to judge.
-		if t.Copy == state.CopyDue && (d.Last.Kind == update.Value || d.Last.Kind == update.Absent) && !news.Erased {
+		if t.Copy == state.CopyDue && (d.Last.Kind == update.Value || d.Last.Kind == update.Absent) && content.Kind == update.Value {
 			news.Lie = state.LieCopy
 		}
 		if verdict != update.Familiar || news.Lie != "" {
@@ -220,10 +236,12 @@ func (d *draft) agree(found Sighting) error {
 			d.report(state.Notice{Lie: state.LieCopy})
 		}
 		d.Writes.Meet(update.Sight{Version: update.Absence(t.Log)})
-	case !d.Settled, d.Last.Kind == update.Unknown: // ownership may have begun after this version
+	case !d.Settled, !d.Last.Same(found.content()): // ownership may have begun after this version
 		if err := d.take(found.Version, found.Value, found.Opening, found.Commitment, found.Terminal); err != nil || !d.LivesIn(t.Log) {
 			return err
 		}
+	default: // the ownership is past version 0, even if it began too late to read it
+		t.Copy = state.CopyNone
 	}
 	greatest := update.Place{Log: t.Log, Versions: found.Versions()}
 	if d.Writes.Withholds(greatest, found.View.Size()) {

@@ -24,7 +24,7 @@ type Query struct {
 	Sighting Sighting
 	Reverted bool // see JudgeLosses
 
-	copyAsked bool // see CompareCopies
+	copyAsked, copyWithheld bool // see CompareCopies
 }
 
 // Fail ends a query.
@@ -112,6 +112,7 @@ func (q *lookup) judge(r *Round) error {
 	}
 	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
 		shown.Value = sha256.Sum256(s.Value)
+		shown.Copy = state.CopyPrint(shown.Value, kt.Commit(s.Opening, q.label, 0, s.Value))
 	}
 	r.note(q.label, shown)
 	if !s.Absent && chain.IsReserved(q.label) {

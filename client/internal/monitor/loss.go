@@ -78,7 +78,8 @@ func turnsOnCopy(s *state.State, current Sighting) bool {
 }
 
 // CompareCopies clears each marked label whose copy is the value that the device last verified.
-// It is for the first log. A copy that the log will not show leaves the doubt standing.
+// It is for the first log. The token may not allow reading the copy, or the copy may be erased. A search for the greatest
+// version then shows its commitment. If the log will show neither, the doubt stands.
 func CompareCopies(queries []*Query) Task {
 	return askCopies(queries, func(r *Round, q *Query) bool { return q.Err == nil && turnsOnCopy(r.State, q.Sighting) })
 }
@@ -98,7 +99,11 @@ func askCopies(queries []*Query, needed func(*Round, *Query) bool) Task {
 				if q.Owned {
 					r.claimToken(q.Label)
 				}
-				r.ask(&copySearch{exactly(q.Label, 0), q})
+				search := exactly(q.Label, 0)
+				if q.copyWithheld {
+					search = greatest(q.Label)
+				}
+				r.ask(&copySearch{search, q})
 			}
 		}
 		return nil
@@ -122,8 +127,13 @@ func (q *copySearch) refused(r *Round, _ *api.Error) error {
 }
 
 func (q *copySearch) apply(s *state.State, _ *state.Log) {
+	mark, shown := s.Recovery.Marks[string(q.label)], q.found.Found != nil && !q.found.Absent
+	if q.found.Found == nil && q.version.Set && mark.Copy != (kt.Hash{}) {
+		q.query.copyWithheld = true
+		return
+	}
 	q.query.copyAsked = true
-	if shown := q.found.Found != nil && !q.found.Absent; shown && sha256.Sum256(q.found.Value) == s.Recovery.Marks[string(q.label)].Last {
+	if shown && (q.found.Version == 0 && sha256.Sum256(q.found.Value) == mark.Last || state.CopyPrint(mark.Last, q.found.FirstCommitment) == mark.Copy) {
 		s.Compared(string(q.label))
 	}
 }

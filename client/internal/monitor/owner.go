@@ -186,6 +186,8 @@ func (o *Owner) start(r *Round, a *state.Account) (start kt.Optional[kt.Position
 		return start, true
 	case t.Start.Set:
 		return t.Start, true
+	case a.Settled && !a.Reserved(): // a later start would skip the versions since the device's first sight
+		return start, true
 	case view == nil:
 		return start, false
 	case a.Reserved():

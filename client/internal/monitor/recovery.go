@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -19,6 +20,9 @@ func Adopt(s *state.State, notice *chain.Notice) error {
 		return err
 	}
 	if s.Find(successor.ID) == nil {
+		if next := unfetched(s); next.ID != (kt.Hash{}) && next.ID != successor.ID { // it is gone too, and was never read
+			s.Logs = append(s.Logs, &state.Log{Identity: &state.Identity{Name: next}})
+		}
 		s.Logs = append(s.Logs, &state.Log{Identity: successor})
 	}
 	left := s.Logs[:slices.Index(s.Logs, s.Find(successor.ID))]
@@ -33,6 +37,18 @@ func Adopt(s *state.State, notice *chain.Notice) error {
 	s.Recovery.Notice, s.Recovery.First, s.Recovery.Compared = notice, true, false
 	s.TouchRecovery()
 	return nil
+}
+
+// unfetched names the log after the last that the device knows, if a tombstone or a seal has sent an owned label there.
+// Its ID is otherwise zero.
+func unfetched(s *state.State) state.Name {
+	next := state.Name{Index: len(s.Logs)}
+	for _, label := range Owned(s) {
+		if w := &s.Accounts[label].Writes; w.Latest.Log == next.Index {
+			next.ID = cmp.Or(next.ID, w.Arrival.Successor, s.Logs[next.Index-1].Heir)
+		}
+	}
+	return next
 }
 
 // announce tells the user of a notice, and sets aside the device's heads of the logs that it has left.

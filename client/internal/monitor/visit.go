@@ -37,6 +37,7 @@ const (
 
 func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	v := &visit{task: o, base: r.State.Accounts[string(a.Label)], progress: o.progress, draft: draft{Account: a.Clone(), r: r}}
+	v.searched = &v.search
 	if v.here().Copy == state.CopyPossible && (a.Last.Kind == update.Value || v.awaitsValue()) {
 		v.recoveredBy = r.State.Recovery.FilledBy(r.Log.ID)
 	}

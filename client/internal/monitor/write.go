@@ -20,9 +20,8 @@ type Writer struct {
 	filledAt   sizeOf
 	DoubtsSeal bool
 
-	// Nonce is fresh for each call. Plain says that the log may not know such nonces, so offers go without one.
+	// Nonce is fresh for each call.
 	Nonce kt.Hash
-	Plain bool
 
 	answered kt.Size // the head at which the current Search has had an answer, or zero
 }
@@ -80,10 +79,8 @@ func (w *Writer) Offer(slot update.Place, stored []byte, header string) Task {
 		if a := r.State.Accounts[string(w.Label)]; a != nil && a.Writes.Latest.Next() == slot && !r.Log.Retired {
 			a = a.Clone()
 			body, write := updateAfter(r, w.Label, slot.Versions-1), update.WriteID{}
-			if body.Values = [][]byte{stored}; !w.Plain {
-				body.Nonce = w.Call.Nonce(&a.Writes, w.Nonce)
-			}
-			if body.Nonce != (kt.Hash{}) {
+			body.Values, body.Nonce = [][]byte{stored}, w.Call.Nonce(&a.Writes, w.Nonce)
+			if body.Nonce != (kt.Hash{}) { // or it repeats what an earlier release sent with none
 				write = update.WriteOf(body.Opening(r.Log.ID, 0))
 			}
 			w.Call.Offer(&a.Writes, body.Nonce, write)

@@ -28,6 +28,8 @@ type Account struct {
 	Writes update.State
 	// Expected has the values that the device expects its account service to write.
 	Expected expect.State
+	// Provisional says that an update in this process made the account, and that no other call has relied on it. It is not stored.
+	Provisional bool
 }
 
 // Track is the duty to monitor an account in one log. It ends when that log is closed.
@@ -163,14 +165,14 @@ func (a *Account) StartingAt(sight update.Sight, distinguished kt.Optional[kt.Po
 func (a *Account) Join() {
 	if !a.Settled && a.Writes.Joined.Set {
 		if a.Settled = true; a.LivesIn(a.Writes.Latest.Log) {
-			a.Last = a.Writes.Latest.Content
+			a.Last, a.Home().Copy = a.Writes.Latest.Content, CopyNone
 		}
 	}
 }
 
-// Untouched reports whether the device has only looked at the label.
+// Untouched reports whether only an update has used the account, and has only looked at the label.
 func (a *Account) Untouched() bool {
-	return a.Writes.Idle() && !slices.ContainsFunc(a.Tracks, func(t Track) bool { return t.Owner != nil })
+	return a.Provisional && a.Writes.Idle() && !slices.ContainsFunc(a.Tracks, func(t Track) bool { return t.Owner != nil })
 }
 
 // past returns an account once a log is gone. If it lived there it keeps its track, in case the
@@ -184,7 +186,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 	a.Home().Retract()
 	read := update.Place{Log: log, Versions: a.Home().Versions()}
 	if a.Home().Copy != CopyNone {
-		if a.Home().Copied = a.Last; a.Last.Kind != update.Absent {
+		if a.Home().Copied = a.Last; a.Last.Kind != update.Absent && !update.BeginsWithNews(&a.Writes, log, a.Last) {
 			read.Versions = 1 // the copy
 		}
 	}

@@ -83,7 +83,8 @@ func (k *Contact) Code(c *wire.Codec) {
 	codeOptional(c, &k.Watch, (*kt.Contact).Encode, kt.ParseContact)
 	wire.Uint(c, &k.Versions)
 	codeTombstone(c, &k.Tombstone)
-	forbidden := k.Checked.ForbiddenIn > 0
+	copied := k.Copy != kt.Hash{}
+	forbidden := copied || k.Checked.ForbiddenIn > 0
 	seen := forbidden || k.Seen != kt.Hash{}
 	checked := seen || k.Checked != Checked{}
 	if !ends(c) && (c.Reading() || checked || k.Value != kt.Hash{}) {
@@ -99,6 +100,9 @@ func (k *Contact) Code(c *wire.Codec) {
 	}
 	if !ends(c) && (c.Reading() || forbidden) {
 		wire.Uint(c, &k.Checked.ForbiddenIn)
+	}
+	if !ends(c) && (c.Reading() || copied) {
+		c.Fixed(k.Copy[:])
 	}
 }
 
@@ -129,6 +133,9 @@ func (a *Account) Code(c *wire.Codec) {
 	}
 	if !ends(c) {
 		a.codeFormat8(c)
+	}
+	if !ends(c) {
+		a.Writes.CodeFormat9(c)
 	}
 }
 
@@ -204,6 +211,9 @@ func (m *Mark) Code(c *wire.Codec) {
 	if !ends(c) {
 		wire.Slice(c, &m.Trusted, func(digest *kt.Hash, c *wire.Codec) { c.Fixed(digest[:]) })
 		c.Bool(&m.Met)
+	}
+	if !ends(c) {
+		c.Fixed(m.Copy[:])
 	}
 }
 

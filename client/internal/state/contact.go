@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"keyferry.example/keyferry/client/internal/update"
@@ -21,6 +22,14 @@ type Contact struct {
 	Checked Checked
 	// Seen is the tombstone's commitment, which proves to a server that the device was shown it. Formats before 5 did not keep it.
 	Seen kt.Hash
+	// Copy is the [CopyPrint] of Value, or zero. Formats before 9 did not keep it.
+	Copy kt.Hash
+}
+
+// CopyPrint joins a value's digest to the commitment that the value has as version 0. A copy keeps its opening, so a device
+// can work that out beforehand, and then know the copy without reading it.
+func CopyPrint(digest, commitment kt.Hash) kt.Hash {
+	return sha256.Sum256(append(digest[:], commitment[:]...))
 }
 
 // Checked says when a contact's duties were last seen to. Nothing else would say what is left of a pass, since
@@ -51,7 +60,7 @@ func (c Contact) Merge(shown Contact) (_ Contact, err error) {
 	case shown.Moved():
 		c.Value = c.verified()
 	case shown.Versions >= max(c.Versions, 1):
-		c.Value = shown.Value
+		c.Value, c.Copy = shown.Value, shown.Copy
 	}
 	if shown.Watch != nil && (c.Watch == nil || shown.Versions == 0 || shown.Versions > c.Versions) {
 		c.Checked.WatchedIn = 0 // there is more to watch than was checked
@@ -102,7 +111,7 @@ func (s *State) carryValues(from, to *Log) {
 	for label, known := range from.Contacts {
 		if value := known.verified(); value != (kt.Hash{}) && !chain.IsReserved([]byte(label)) && !s.VerifiedAfter(from, label) {
 			carried := to.Contacts[label]
-			carried.Value = value
+			carried.Value, carried.Copy = value, known.Copy
 			s.SetContact(to, label, carried)
 		}
 	}

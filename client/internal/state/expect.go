@@ -13,6 +13,11 @@ func OwnNew(s *State, label []byte) error {
 		if a.Writes.Joined.Value.Versions > 0 {
 			return api.Errorf(api.Invalid, "this device already owns the label from a later version; disown it first")
 		}
+		if a.Provisional {
+			a = a.Clone()
+			a.Provisional = false
+			s.SetAccount(a)
+		}
 		return nil
 	}
 	log := 0
@@ -41,6 +46,7 @@ func Expect(s *State, label []byte, digest kt.Hash, deadline, now kt.Timestamp) 
 		return api.Errorf(api.TooLarge, "a label can await at most %d values; monitor first", expect.MostAwaited)
 	default:
 		a = a.Clone()
+		a.Provisional = false
 		a.Expected.Add(digest, deadline, a.Writes.Latest.Place)
 		s.SetAccount(a)
 	}

@@ -21,6 +21,8 @@ type Mark struct {
 	// Met says that Last was the latest version that the device's updates knew. They can then tell by themselves whether
 	// the copy is older, or is a value that they sent to follow it.
 	Met bool
+	// Copy is the [CopyPrint] of Last, if a lookup verified that value.
+	Copy kt.Hash
 }
 
 // Uncompared reports whether the device has yet to compare the recovered label with Last.
@@ -41,7 +43,7 @@ func (s *State) Mark(label string, last kt.Hash, met bool) {
 	if earlier := s.Recovery.Marks[label]; earlier.Uncompared() && earlier.Last != last || s.Recovery.Suspects([]byte(label), last) {
 		last, met = unkept, false
 	}
-	setMark(s, label, Mark{Last: last, Met: met})
+	setMark(s, label, Mark{Last: last, Met: met, Copy: s.Logs[0].Contacts[label].Copy})
 }
 
 // Compared ends the duty to compare a label. The caller must first have raised the caveat, if there was a loss.
@@ -54,7 +56,7 @@ func (s *State) Compared(label string) {
 // TrustSent notes the digest of a value that the device is about to send for a label, if that is marked.
 func (s *State) TrustSent(label []byte, digest kt.Hash) {
 	if m := s.Recovery.Marks[string(label)]; s.Recovery.Suspects(label, digest) {
-		setMark(s, string(label), Mark{m.Last, append(slices.Clip(m.Trusted), digest), m.Met})
+		setMark(s, string(label), Mark{m.Last, append(slices.Clip(m.Trusted), digest), m.Met, m.Copy})
 	}
 }
 

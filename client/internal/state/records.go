@@ -36,7 +36,7 @@ const (
 // has the next save rewrite the whole state.
 var formats = []string{
 	"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n", "keyferry client 6\n",
-	"keyferry client 7\n", "keyferry client 8\n",
+	"keyferry client 7\n", "keyferry client 8\n", "keyferry client 9\n",
 }
 
 // legacyFormats is how many of them have other records for accounts.
@@ -222,7 +222,11 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 	case kind == kindAccount:
 		a := &Account{Label: []byte(label)}
 		put(&s.Accounts, label, a)
-		return parseAccount(value, a, legacy) == nil && s.plausible(a)
+		err := parseAccount(value, a, legacy)
+		if a.Last.Kind == update.Tombstone { // 0.6.0 stored this for one that was shown as erased; the next search follows it
+			a.Last = update.Content{}
+		}
+		return err == nil && s.plausible(a)
 	case kind == kindNotice && label == "":
 		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), max(s.lastNotice, n)
 		return wire.Parse(value, &s.Notices[len(s.Notices)-1]) == nil

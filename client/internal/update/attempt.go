@@ -98,6 +98,8 @@ func (s *State) Acknowledge(at Place, digest kt.Hash) {
 		s.Base = later(s.Base, at)
 	}
 	value := Content{Value, digest}
+	// A call that began with that answer for its base is a later one.
+	s.Begun = slices.DeleteFunc(slices.Clone(s.Begun), func(b Begun) bool { return b.Digest == digest && (b.returned || at.After(b.Base)) })
 	if a := s.Attempts.of(value); a.Set && !a.Value.Slot.After(at) { // or a later call has offered the value again
 		s.release(value)
 	}
@@ -105,7 +107,8 @@ func (s *State) Acknowledge(at Place, digest kt.Hash) {
 
 // AcknowledgeAll is Acknowledge for every answer that this process has returned.
 func (s *State) AcknowledgeAll() {
-	s.Base = s.base()
+	s.Base, s.Warned = s.base(), later(s.Warned, s.warned)
+	s.Begun = slices.DeleteFunc(slices.Clone(s.Begun), func(b Begun) bool { return b.returned })
 	for _, a := range s.Attempts {
 		if a.Stage == Returned {
 			s.release(Content{Value, a.Digest})

@@ -39,10 +39,12 @@ type Step struct {
 // Call is one call to Update or Replace. It holds only its arguments and what it has been shown,
 // so losing it loses nothing.
 type Call struct {
-	value    Content
-	base     Version
-	replaces bool
-	began    kt.Optional[Attempt] // of its value, as the app called
+	value     Content
+	base      Version
+	replaces  bool
+	began     kt.Optional[Attempt] // of its value, as the app called
+	warned    bool                 // the app was given the base with the flag of a recovery, or was given no base
+	overruled bool                 // the call must not write, although no other device may have: see [Begun] and [Call.Overrule]
 
 	tip    kt.Optional[Sight] // the last search for the greatest version
 	sights []Sight            // of every search
@@ -55,11 +57,25 @@ type Call struct {
 // Update begins a call that follows the last version that the app was given. It must be made as the app calls,
 // since what another call tells the app while this one waits for its turn came too late for it.
 func (s *State) Update(value Content) Call {
-	return Call{value: value, base: Version{Place: s.base()}, began: s.Attempts.repeatedBy(value)}
+	c := Call{value: value, base: Version{Place: s.base()}, began: s.Attempts.repeatedBy(value)}
+	c.warned = !c.base.After(later(s.Warned, s.warned))
+	c.resume(s)
+	return c
 }
 
-// Replace makes the call follow a version of the app's choice.
-func (c *Call) Replace(previous Version) { c.base, c.replaces = previous, true }
+// Replace makes the call follow a version of the app's choice. flagged says that the app's answer had the flag of a recovery.
+func (c *Call) Replace(previous Version, flagged bool) {
+	c.base, c.replaces, c.warned, c.overruled = previous, true, flagged, false
+}
+
+// Unwarned returns the version 0 that a step would write over, unless the app was given the call's base with the flag of a
+// recovery. A recovery can list a copy in a log that goes on, and so one that the app has read before the notice.
+func (c *Call) Unwarned(step Step) (copied Place, ok bool) {
+	return Place{step.At.Log, 1}, step.Action == Send && step.At.Versions == 2 && !c.warned
+}
+
+// Overrule makes the call conflict instead of sending its value.
+func (c *Call) Overrule() { c.overruled = true }
 
 // Forget is State.Forget for a call that a recovery has interrupted. What the call was shown is void. Its base
 // stands, whatever monitoring has told the app since, and a value that it offered may be among the copies.
@@ -269,7 +285,7 @@ func (c *Call) HeedLoss(s *State, step Step, replaced bool) {
 func (c *Call) barred(s *State) bool {
 	a := s.Attempts.repeatedBy(c.value)
 	disowned := c.slot.Set && !a.Set // since the call's own offer, and owned again
-	return disowned || a.Value.Overtaken || c.began.Value.Overtaken
+	return disowned || c.overruled || a.Value.Overtaken || c.began.Value.Overtaken
 }
 
 // Nonce returns the nonce to offer the value with: the one that it already has for this slot, or else a fresh one.
@@ -292,7 +308,11 @@ func (c *Call) Offer(s *State, nonce kt.Hash, write WriteID) {
 	}
 	if !c.replaces { // so that a repeat in another process follows the same base
 		s.Base = later(s.Base, c.base.Place)
+		if c.base.Place == s.warned {
+			s.Warned = s.warned
+		}
 	}
+	dropBegun(s, c.value)
 	c.fresh = !earlier.Set || c.fresh && c.slot == slot
 	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
 	s.dropLanded(c.value)
@@ -310,6 +330,7 @@ func (c *Call) Withdraw(s *State) {
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 		if c.fresh {
 			s.release(c.value)
+			c.Begin(s)
 		}
 	}
 }
@@ -330,6 +351,7 @@ func (c *Call) MaybeSaved(s *State) bool {
 // base and the value is a new update. A later process knows so only after [State.Acknowledge].
 func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
+	s.editBegun(func(b *Begun) { b.returned = b.returned || b.Digest == c.value.Digest })
 	// While the value may yet land, this call's conflict has not said how an earlier one ends.
 	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
 		if a.Digest == c.value.Digest && !a.Slot.After(at) {

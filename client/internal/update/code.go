@@ -32,7 +32,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Slice(c, &s.Forgotten, codeHash)
 	c.Require(s.Latest.Log >= 0)
 	if c.Reading() {
-		s.told, s.Own = nowhere, nowhere
+		s.told, s.Own, s.Warned, s.warned = nowhere, nowhere, nowhere, nowhere
 	}
 	if c.Reading() && c.Unread() == 0 { // from release 0.4.0
 		s.InferAttempts()
@@ -79,6 +79,17 @@ func (s *State) CodeFormat7(c *wire.Codec) {
 			c.Fixed(a.Nonce[:])
 		}
 	}
+}
+
+// CodeFormat9 codes the fields that format 9 added.
+func (s *State) CodeFormat9(c *wire.Codec) {
+	s.Warned.code(c)
+	wire.Slice(c, &s.Begun, func(b *Begun, c *wire.Codec) {
+		c.Fixed(b.Digest[:])
+		b.Base.code(c)
+		c.Bool(&b.Warned)
+		c.Bool(&b.Overtaken)
+	})
 }
 
 func (v *Version) code(c *wire.Codec) {

@@ -29,8 +29,9 @@ type memory struct {
 
 // standing is where an app stands with its updates.
 type standing struct {
-	base  Place        // the last version that Own, a save or a conflict returned
-	first [2]firstCall // for each value
+	base  Place                 // the last version that Own, a save or a conflict returned
+	first [2]firstCall          // for each value
+	begun [2]kt.Optional[Place] // for each value, the base of an Update that has sent nothing and has had no outcome
 }
 
 // firstCall is a call that may have sent its value, and that the next call with that value repeats.
@@ -47,10 +48,22 @@ type callMemory struct {
 	base     Place              // the app's, when the call began
 	tip      Place              // the latest version that the device has been shown during the call
 	offered  kt.Optional[Place] // the slot of the call's last offer, unless that was refused
+	resumed  bool               // it repeats an Update that sent nothing
 	doubtful bool               // some request of the call was not refused
 }
 
 func (d *device) first() firstCall { return d.running.first[d.value-'x'] }
+
+// calling notes an Update. A repeat has the base of the first call, even if that sent nothing.
+func (d *device) calling() {
+	if d.previous.Set || d.first().open {
+		return
+	}
+	if first := d.running.begun[d.value-'x']; first.Set {
+		d.base, d.resumed = first.Value, true
+	}
+	d.running.begun[d.value-'x'], d.lasting.begun[d.value-'x'] = kt.Some(d.base), kt.Some(d.base)
+}
 
 // observe notes a new device's first sight.
 func (d *device) observe() {
@@ -71,6 +84,9 @@ func (d *device) offering(slot Place, mayArrive bool) {
 	for _, s := range []*standing{&d.running, &d.lasting} {
 		other := &s.first['y'-d.value]
 		s.first[d.value-'x'], other.outbid = first, other.outbid || other.open && first.open
+		if first.open || d.previous.Set {
+			s.begun[d.value-'x'] = kt.Optional[Place]{}
+		}
 	}
 	if !d.previous.Set {
 		d.lasting.base = later(d.lasting.base, d.base)
@@ -82,6 +98,7 @@ func (d *device) offering(slot Place, mayArrive bool) {
 
 // hear notes an outcome. It is not that of an earlier call whose slot is still empty.
 func (s *standing) hear(at Place, value byte) {
+	s.begun[value-'x'] = kt.Optional[Place]{}
 	if s.base = later(s.base, at); !s.first[value-'x'].slot.After(at) {
 		s.first[value-'x'] = firstCall{}
 	}
@@ -147,7 +164,7 @@ func (t trial) byBase() (must, may bool) {
 		return false
 	})
 	must = t.lost(base) || w.anyWritten(base, t.latest, t.binding)
-	return must, must || t.obscured(base)
+	return must, must || t.obscured(base) || t.resumed && base != later(t.base, t.joined.Value) // its own later value may be a revocation
 }
 
 // firstSaved reports whether the call, or the one that it repeats, has saved the value.

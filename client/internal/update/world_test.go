@@ -288,8 +288,10 @@ func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 		if at.Log < 0 {
 			at.Log = d.state.Recall(kt.Hash{byte(previous.at.Log)})
 		}
-		d.call.Value.Replace(Version{Place: at, Content: contentFor(previous.value)})
+		d.call.Value.Replace(Version{Place: at, Content: contentFor(previous.value)}, false)
 	}
+	d.call.Value.Begin(&d.state)
+	d.calling()
 }
 
 // mishap is what goes wrong with a step.
@@ -413,6 +415,7 @@ func (w *world) restart(i int, savedNothing bool) {
 			a.Stage = ReturnedEarlier
 		}
 	})
+	d.state.editBegun(func(b *Begun) { b.returned = false })
 	require(stored.Equal(&d.state), "a restart changes more than what this process has returned")
 	d.state, d.running = stored, d.lasting
 }
@@ -423,6 +426,7 @@ type record struct{ *State }
 func (r record) Code(c *wire.Codec) {
 	r.State.Code(c)
 	r.CodeFormat7(c)
+	r.CodeFormat9(c)
 }
 
 func (w *world) end(i int, savedNothing bool) {
@@ -519,7 +523,10 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), record{&d.state})
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken)))
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken, c.overruled, d.resumed)))
+		for _, b := range d.state.Begun {
+			out = append(out, bits(b.returned))
+		}
 		for _, p := range []Place{d.read, d.offered.Value, d.knew, d.tip, d.state.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
@@ -528,6 +535,9 @@ func (w *world) key(out []byte) []byte {
 		}
 		for _, s := range []standing{d.running, d.lasting} {
 			place(s.base, c.write[3])
+			for _, base := range s.begun {
+				place(base.Value, bits(base.Set))
+			}
 			for _, first := range s.first {
 				place(first.slot, bits(first.open, first.outbid))
 				place(first.previous.Value.at, bits(first.previous.Set))

@@ -1,0 +1,107 @@
+package client_test
+
+// An update follows the version that its value was made from, whatever happens before it is sent.
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+func TestARepeatOfACallThatSentNothingKeepsItsBase(t *testing.T) {
+	const stale = "with a stolen key, and another"
+	dies := func(p *phone) {
+		var stored map[string][]byte
+		p.network = func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
+			if stored == nil {
+				stored = maps.Clone(p.disk.records)
+			}
+			return nil, errLost
+		}
+		expectRefusal(p.t, p.try(stale))
+		p.disk.records, p.network = stored, nil
+		p.restart()
+	}
+	for name, story := range map[string]func(*phone){
+		"another device revokes": func(p *phone) { dies(p); p.d.set("alice", "revoked") },
+		"this device revokes":    func(p *phone) { dies(p); p.update("alice", "revoked") },
+		"across a recovery":      func(p *phone) { dies(p); p.d.set("alice", "revoked"); p.d.recover() },
+		"the app dies before it has the conflict": func(p *phone) {
+			p.d.set("alice", "revoked")
+			_ = p.try(stale)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				check(t, p.Acknowledge(ctx, p.update("alice", "with a stolen key")))
+				story(p)
+				p.restart()
+				check(t, p.Acknowledge(ctx, p.own("alice")))
+				expectConflict(t, p.try(stale), "revoked")
+				p.update("alice", stale)
+			})
+		})
+	}
+}
+
+func TestNoUpdateBuildsOnAListedCopyThatItReadBeforeTheNotice(t *testing.T) {
+	for _, replaces := range []bool{false, true} {
+		t.Run(fmt.Sprint("Replace: ", replaces), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "with a thief's key")
+				d.declare()
+				d.move("alice")
+				p, next := d.phone(withRecoveryKey), d.logs[1]
+				base := p.own("alice")
+				write := func() error {
+					if replaces {
+						return second(p.Replace(ctx, base, []byte("edited")))
+					}
+					return p.try("edited")
+				}
+				notice := d.end()
+				next.down, next.sealed = false, false
+				next.record(chain.TopicDoubts, next, []byte("a record that lists everything"))
+				notice.Ends, notice.FilledBy = notice.Ends[:1], next.Size()
+				notice.Successor = chain.Successor{Configuration: next.Config.Encode(), URLs: urls(1)}
+				d.postNotice(*notice, offlineKey)
+				time.Sleep(2 * time.Hour)
+
+				conflict, ok := errors.AsType[*client.ConflictError](write())
+				if !ok || !conflict.Winner.Reverted {
+					t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
+				}
+				base = conflict.Winner
+				check(t, p.Acknowledge(ctx, base))
+				p.restart()
+				check(t, write())
+			})
+		})
+	}
+}
+
+func TestReplaceConflictsAcrossALostLogThatTheDeviceNeverFetched(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for saves := 1; saves <= 4; saves++ {
+			d := start.fork()
+			p := d.phone(withRecoveryKey)
+			p.update("alice", "with a stolen key")
+			base, kept := p.own("alice"), d.fork()
+			d.declare()
+			d.move("alice")
+			p.disk.failAt = p.disk.saves + saves
+			_, _ = p.Own(ctx, []byte("alice"))
+			p.disk.failAt = 0
+			d.set("alice", "revoked")
+			p.recoverTo(kept)
+			expectConflict(t, second(p.Replace(ctx, base, []byte("edited"))), "with a stolen key")
+		}
+	})
+}

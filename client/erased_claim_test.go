@@ -1,0 +1,83 @@
+package client_test
+
+// Anything on the way can show an owner a version as erased, since the proof covers only its commitment.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// showAsErased alters the first answer to an owner that opens a version in the first log.
+func (p *phone) showAsErased(label []byte, version kt.Version) {
+	l, request := p.d.logs[0], kt.SearchRequest{Label: label, Version: kt.Some(version)}
+	verifier, err := kt.NewVerifier(l.Config, memo)
+	check(p.t, err)
+	response, _, _ := l.Answer("search", request.Encode(), false)
+	found, err := verifier.Search(kt.Basis{AnyAge: true}, request, response, false)
+	check(p.t, err)
+	shown := func(opening kt.Opening, value []byte) []byte {
+		return append(binary.BigEndian.AppendUint32(opening[:], uint32(len(value))), value...)
+	}
+	opened, erased, n := shown(found.Opening, found.Value), shown(kt.Opening{}, found.Commitment[:]), len(found.Opening)
+	var altered atomic.Bool
+	p.network = tamper(func(request *api.Request, result *api.BatchResult) {
+		if request.Op != api.OpSearch && bytes.Contains(result.Body, opened[:n]) && !altered.Swap(true) {
+			result.Body = bytes.Replace(bytes.Replace(result.Body, opened[:n], erased[:n], 1), opened[n:], erased[n:], 1)
+		}
+	})
+	p.t.Cleanup(func() {
+		if !altered.Load() {
+			p.t.Error("no answer was altered")
+		}
+	})
+}
+
+func TestATombstoneThatIsShownAsErasedIsFollowed(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		d.set("alice", "first")
+		d.logs[0].Advance(10, time.Second) // so that the tombstone comes after the last distinguished entry
+		d.declare()
+		d.move("alice")
+		p := d.phone()
+		p.update("alice", "mine")
+		p.showAsErased([]byte("alice"), 1)
+		p.monitor()
+		d.set("alice", "forged")
+		p.restart()
+		p.monitor("forged")
+	})
+}
+
+func TestATombstoneThatIsShownAsErasedExcusesNoWrongCopy(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.monitor()
+		d.declare()
+		d.moveAs("alice", user("forged"))
+		p.showAsErased([]byte("alice"), 1)
+		if got := valuesOf(p.alarmed(client.LieCopy)); !slices.Equal(got, []string{"forged"}) {
+			t.Errorf("the changes are %q", got)
+		}
+	})
+}
+
+func TestARecordThatIsShownAsErasedAccusesNoLog(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.phone()
+		p.monitor()
+		d.declare()
+		p.showAsErased(chain.TopicSuccessor.Label(d.logs[0].Config.Hash()), 0)
+		p.monitor()
+		p.update("alice", "mine")
+	})
+}

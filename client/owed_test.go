@@ -1,0 +1,178 @@
+package client_test
+
+// Each version that another device writes is owed to the app, until a change or a caveat names it.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+// Every short order of these events is played, and then the phone monitors.
+func TestEveryForeignVersionThatAnUpdatePassesIsNamed(t *testing.T) {
+	events := []string{"theft", "merge", "lost merge", "move", "retirement", "recovery"}
+	for _, first := range []string{"theft", "move"} {
+		for _, next := range events {
+			t.Run(first+", "+next, func(t *testing.T) {
+				run(t, func(t *testing.T, start *directory) {
+					for i := range len(events) * len(events) * 2 {
+						n := len(events)
+						playOwed(t, start.fork(), first, next, events[i%n], events[i/n%n], events[n-1-i/n/n])
+					}
+				})
+			})
+		}
+	}
+}
+
+func playOwed(t *testing.T, d *directory, story ...string) {
+	theft := slices.Index(story, "theft")
+	if theft < 0 || !slices.Contains(story[theft:], "merge") && !slices.Contains(story[theft:], "lost merge") {
+		return
+	}
+	p, moving := d.phone(withRecoveryKey), false
+	p.update("alice", "mine")
+	p.monitor()
+	var ledger []client.Answer
+	written := map[string]placedVersion{}
+	for i, event := range story {
+		if !moving && (event == "move" || event == "retirement") {
+			d.declare()
+			d.move("alice")
+			moving = true
+		}
+		switch value := fmt.Sprint(event, i); event {
+		case "theft":
+			home := d.home("alice")
+			written[value] = placedVersion{home.Config.Hash(), kt.Version(home.Count([]byte("alice")))}
+			d.set("alice", value)
+		case "retirement":
+			d.finish()
+			d.retire(len(d.logs) - 2)
+			moving = false
+		case "recovery":
+			d.recover()
+			moving = false
+		case "merge", "lost merge":
+			if event == "lost merge" {
+				p.loseReplies(-1, true)
+			}
+			if conflict, ok := errors.AsType[*client.ConflictError](p.try(value)); ok {
+				if bytes.HasPrefix(conflict.Winner.Value, []byte("theft")) {
+					ledger = append(ledger, conflict.Winner)
+				}
+				_, _ = p.Replace(ctx, conflict.Winner, []byte(value))
+			}
+			p.network = nil
+			p.restart()
+		}
+	}
+	report, err := p.Monitor(ctx)
+	for _, owed := range ledger {
+		if !slices.ContainsFunc(report.Changes, func(c client.Change) bool {
+			origin := written[string(owed.Value)]
+			unread := c.Caveat == client.CaveatUnread && (c.Log.ID == owed.Log.ID && c.Version <= owed.Version || c.Log.ID == origin.log && c.Version <= origin.version)
+			return string(c.Label) == "alice" && (unread || bytes.Equal(c.Value, owed.Value))
+		}) {
+			t.Errorf("after %q nothing names %q, and Monitor returns %v", story, owed.Value, err)
+		}
+	}
+}
+
+// pausingDisk runs a function in the middle of one save.
+type pausingDisk struct {
+	*disk
+	at        int
+	meanwhile func()
+}
+
+func (d *pausingDisk) Save(changes []client.Record) error {
+	if d.saves+1 == d.at {
+		d.meanwhile()
+	}
+	return d.disk.Save(changes)
+}
+
+// Monitor starts at each save of the update in turn, and loses the network once it has left the old log.
+func TestAMonitorBesideAFirstUpdateSkipsNoLaterVersion(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		start.set("alice", "first")
+		start.declare()
+		start.move("alice")
+		for at := 1; at <= 4; at++ {
+			for delay := range 8 {
+				d := start.fork()
+				slow, monitored := &pausingDisk{at: at}, make(chan struct{})
+				p := d.phone()
+				slow.disk, p.tune = p.disk, []func(*client.Options){func(o *client.Options) { o.Storage = slow }}
+				p.restart()
+				slow.meanwhile = func() {
+					limited, stop := context.WithCancel(ctx)
+					go func() {
+						defer close(monitored)
+						defer stop()
+						_, _ = p.MonitorWithin(limited, client.Budget{Progress: func(now client.Progress) {
+							if now.Log.Index > 0 || now.RoundTrips > delay {
+								stop()
+							}
+						}})
+					}()
+					synctest.Wait()
+				}
+				p.update("alice", "mine")
+				<-monitored
+				d.set("alice", "forged")
+				d.sleep(20)
+				p.restart()
+				p.monitor("forged")
+			}
+		}
+	})
+}
+
+func TestAFailedFirstUpdateUndoesNoOtherCall(t *testing.T) {
+	for _, searched := range []bool{false, true} {
+		t.Run(fmt.Sprint("after its search: ", searched), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if searched && request.Op != api.OpUpdate {
+						return deliver()
+					}
+					check(t, p.OwnNew(ctx, []byte("alice")))
+					return nil, api.Errorf(api.Forbidden, "not yet")
+				}
+				if err := p.try("mine"); !api.Is(err, api.Forbidden) {
+					t.Fatal(err)
+				}
+				p.network = nil
+				d.set("alice", "forged")
+				p.monitor("forged")
+			})
+		})
+	}
+}
+
+func TestALostFirstUpdateAfterARetirementLeavesExpectationsArmed(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "stolen")
+		d.migrate()
+		d.retire(0)
+		d.sleep(20)
+		p := d.phone()
+		p.lose("mine", false)
+		p.own("alice")
+		check(t, p.Expect(ctx, []byte("alice"), []byte("revoked"), d.now().Add(time.Hour)))
+		d.sleep(1)
+		p.alarmed(client.LieUnpublished)
+	})
+}
