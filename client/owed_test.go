@@ -43,7 +43,6 @@ func playOwed(t *testing.T, d *directory, story ...string) {
 	p.update("alice", "mine")
 	p.monitor()
 	var ledger []client.Answer
-	written := map[string]placedVersion{}
 	for i, event := range story {
 		if !moving && (event == "move" || event == "retirement") {
 			d.declare()
@@ -52,8 +51,6 @@ func playOwed(t *testing.T, d *directory, story ...string) {
 		}
 		switch value := fmt.Sprint(event, i); event {
 		case "theft":
-			home := d.home("alice")
-			written[value] = placedVersion{home.Config.Hash(), kt.Version(home.Count([]byte("alice")))}
 			d.set("alice", value)
 		case "retirement":
 			d.finish()
@@ -79,13 +76,24 @@ func playOwed(t *testing.T, d *directory, story ...string) {
 	report, err := p.Monitor(ctx)
 	for _, owed := range ledger {
 		if !slices.ContainsFunc(report.Changes, func(c client.Change) bool {
-			origin := written[string(owed.Value)]
-			unread := c.Caveat == client.CaveatUnread && (c.Log.ID == owed.Log.ID && c.Version <= owed.Version || c.Log.ID == origin.log && c.Version <= origin.version)
+			unread := c.Caveat == client.CaveatUnread && d.holdsFrom(c, owed.Value)
 			return string(c.Label) == "alice" && (unread || bytes.Equal(c.Value, owed.Value))
 		}) {
 			t.Errorf("after %q nothing names %q, and Monitor returns %v", story, owed.Value, err)
 		}
 	}
+}
+
+// holdsFrom reports whether the log that a change names has a value at that change's version, or after it.
+func (d *directory) holdsFrom(c client.Change, value []byte) bool {
+	for _, l := range d.logs {
+		for v := c.Version; l.Config.Hash() == c.Log.ID && v < kt.Version(l.Count(c.Label)); v++ {
+			if bytes.Equal(l.Value(c.Label, v), user(string(value))) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // pausingDisk runs a function in the middle of one save.
