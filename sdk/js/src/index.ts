@@ -11,5 +11,5 @@ export {
   StateError,
   UnsupportedError,
 } from "./errors.js";
-export { indexedDBStorage, memoryStorage } from "./storage.js";
+export { deleteIndexedDBStorage, indexedDBStorage, memoryStorage } from "./storage.js";
 export type * from "./types.js";

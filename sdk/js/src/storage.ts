@@ -25,10 +25,11 @@ export function memoryStorage(): StateStorage {
 /**
  * Keeps the state in an IndexedDB database. Two clients on one state would undo each other's saves,
  * so while one has it open, in any tab or worker, this rejects with a StateError after a few seconds.
+ * It also does if the database has existed and is gone, since a browser deletes one that it finds damaged.
  */
 export async function indexedDBStorage(name: string): Promise<StateStorage> {
   const unlock = await lock(name);
-  let database = await openDatabase(name, { create: true }).catch(async (error) => {
+  let database = await openFirst(name).catch(async (error) => {
     await unlock();
     throw new StateError({ kind: "state", code: "invalid", message: `cannot open "${name}": ${error}`, cause: error });
   });
@@ -40,7 +41,7 @@ export async function indexedDBStorage(name: string): Promise<StateStorage> {
     } catch (error) {
       if (closed) throw error;
       database.close();
-      database = await openDatabase(name, { create: false });
+      database = await openDatabase(name, `"${name}" was deleted while it was in use`);
       if (closed) database.close();
       return use(database);
     }
@@ -54,6 +55,33 @@ export async function indexedDBStorage(name: string): Promise<StateStorage> {
       return unlock();
     },
   };
+}
+
+/**
+ * Deletes a state, or the note of one that is lost, so that the next client is a new device. That device takes
+ * whatever keys it finds on trust, so tell the user first.
+ */
+export async function deleteIndexedDBStorage(name: string): Promise<void> {
+  const unlock = await lock(name);
+  try {
+    await result(indexedDB.deleteDatabase(name));
+    await caches.delete(markOf(name));
+  } finally {
+    await unlock();
+  }
+}
+
+/** An empty cache of this name says that the database has existed. Damage to IndexedDB leaves it in place. */
+const markOf = (name: string) => `keyferry:${name}`;
+
+async function openFirst(name: string): Promise<IDBDatabase> {
+  const lost = "it is gone, as after damage on the disk; tell the user, and call deleteIndexedDBStorage to start again";
+  const database = await openDatabase(name, (await caches.has(markOf(name))) ? lost : undefined);
+  await caches.open(markOf(name)).catch((error) => {
+    database.close();
+    throw error;
+  });
+  return database;
 }
 
 /** Resolves to the function that releases the lock. The browser releases it when the page goes. */
@@ -76,13 +104,13 @@ function lock(name: string): Promise<() => Promise<void>> {
   });
 }
 
-/** A client saves only what has changed, so a database that was deleted under it must not be made again. */
-function openDatabase(name: string, { create }: { create: boolean }): Promise<IDBDatabase> {
+/** Makes a database that is missing, unless it is given the message to reject with instead. */
+function openDatabase(name: string, ifMissing?: string): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
     const request = indexedDB.open(name, 1);
     request.onupgradeneeded = () => {
-      if (create) return request.result.createObjectStore(STORE, { keyPath: "key" });
-      reject(new Error(`"${name}" was deleted while it was in use`));
+      if (!ifMissing) return request.result.createObjectStore(STORE, { keyPath: "key" });
+      reject(new Error(ifMissing));
       return request.transaction?.abort();
     };
     result(request).then(resolve, reject);

@@ -197,6 +197,20 @@ test("the storage opens a database again that was closed, but not one that was d
   assert.deepEqual(await onPage(origin, (page) => page.evaluate(outcomes)), [2, deleted, deleted]);
 });
 
+test("a database that the browser has dropped is no new device until the app says so", needsBrowser, async () => {
+  const outcomes = async () => {
+    const { deleteIndexedDBStorage, indexedDBStorage } = await import("keyferry");
+    await (await indexedDBStorage("dropped")).close();
+    await new Promise((deleted) => Object.assign(indexedDB.deleteDatabase("dropped"), { onsuccess: deleted }));
+    const refusal = () => indexedDBStorage("dropped").catch((error) => `${error.name} ${error.code}`);
+    const refusals = [await refusal(), await refusal()];
+    await deleteIndexedDBStorage("dropped");
+    return [...refusals, await (await indexedDBStorage("dropped")).load()];
+  };
+  const lost = "StateError invalid";
+  assert.deepEqual(await onPage(origin, (page) => page.evaluate(outcomes)), [lost, lost, []]);
+});
+
 test("the storage waits for a holder that is about to go", needsBrowser, async () => {
   const reopen = async () => {
     const { indexedDBStorage } = await import("keyferry");
