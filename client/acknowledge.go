@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"keyferry.example/keyferry/api"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 )
 

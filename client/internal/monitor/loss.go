@@ -16,15 +16,18 @@ import (
 // A copy does not say how old it is, so one that differs is taken to have gone back. A later version
 // excuses nothing unless it restores the value, since it may come from a device that slept through the loss.
 
-// rememberOwned notes the last value that the device verified of each label that it owns in the first logs.
-func rememberOwned(s *state.State, left int) {
+// ownedMarks returns the last value that the device verified of each label that it owns in the first logs.
+// It also tells each account's updates of a version that only a lookup has shown.
+func ownedMarks(s *state.State, left int) map[string]state.Mark {
+	marks := map[string]state.Mark{}
 	for label, a := range s.Accounts {
 		if a.Reserved() || !a.Settled || a.Home().Log >= left && a.Home().Copy == state.CopyNone {
 			continue
 		}
 		if latest := a.Writes.Latest; latest.Log < left || latest.Versions == 0 {
 			last := s.LastVerified(a, left)
-			if s.Mark(label, last, last == latest.Digest); lookedPast(s, a, last) {
+			marks[label] = state.Mark{Last: last, Met: last == latest.Digest}
+			if lookedPast(s, a, last) {
 				s.Amend(a.Label, func(a *state.Account) { a.Writes.Lose(left) })
 			}
 			continue
@@ -33,8 +36,9 @@ func rememberOwned(s *state.State, left int) {
 		if unread, ok := a.Writes.Unread(a.Home().Log); ok && a.Home().Log < left {
 			last = unread.Content
 		}
-		s.Mark(label, state.DigestOf(last), false)
+		marks[label] = state.Mark{Last: state.DigestOf(last)}
 	}
+	return marks
 }
 
 // lookedPast reports whether a lookup may have shown another device's version that an account's updates have yet to meet.

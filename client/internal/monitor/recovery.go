@@ -26,9 +26,12 @@ func Adopt(s *state.State, notice *chain.Notice) error {
 		s.Logs = append(s.Logs, &state.Log{Identity: successor})
 	}
 	left := s.Logs[:slices.Index(s.Logs, s.Find(successor.ID))]
-	rememberOwned(s, len(left))
+	marks := ownedMarks(s, len(left))
 	if err := s.StartFrom(len(left), successor); err != nil {
 		return err
+	}
+	for label, m := range marks { // only now, since leaving a log goes by the marks of earlier notices
+		s.Mark(label, m.Last, m.Met)
 	}
 	rememberContacts(s)
 	// A record that only those logs have shown may be a thief's.

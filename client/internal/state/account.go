@@ -186,7 +186,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 	a.Home().Retract()
 	read := update.Place{Log: log, Versions: a.Home().Versions()}
 	if a.Home().Copy != CopyNone {
-		if a.Home().Copied = a.Last; a.Last.Kind != update.Absent && !update.BeginsWithNews(&a.Writes, log, a.Last) {
+		if a.Home().Copied = a.Last; a.Last.Kind != update.Absent && !beginsWithNews(s, a, log) {
 			read.Versions = 1 // the copy
 		}
 	}
@@ -217,6 +217,17 @@ func (s *State) past(a *Account, l *Log) *Account {
 		a.Expected.Overtake(update.Place{Log: log + 1, Versions: 1})
 	}
 	return a
+}
+
+// beginsWithNews reports whether an update has met a version 0 in a log that is neither this device's nor the copy that
+// was due. If it has skipped that version, it has met a later one of another device's, which Missed then names.
+// A value that an open mark suspects may be the device's own, revived by a recovery. It gets CaveatReverted instead,
+// before any call returns it.
+func beginsWithNews(s *State, a *Account, log int) bool {
+	return slices.ContainsFunc(a.Writes.Duties, func(d update.Duty) bool {
+		reverted := s.Recovery.Marks[string(a.Label)].Uncompared() && s.Recovery.Suspects(a.Label, d.Digest)
+		return d.Place == update.Place{Log: log, Versions: 1} && d.Author != update.ThisDevice && !d.Same(a.Last) && !reverted
+	})
 }
 
 // SetAccount puts an account in place, and takes it past any logs that are retired. On the way it judges each absence

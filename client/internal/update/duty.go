@@ -127,12 +127,6 @@ func (s *State) Unread(log int) (Duty, bool) {
 	return Duty{}, false
 }
 
-// BeginsWithNews reports whether an update has met a version 0 in a log that is neither this device's nor the given content.
-// If it has skipped that version, it has met a later one of another device's, which Missed then names.
-func BeginsWithNews(s *State, log int, known Content) bool {
-	return slices.ContainsFunc(s.Duties, func(d Duty) bool { return d.Place == Place{log, 1} && d.Author != ThisDevice && !d.Same(known) })
-}
-
 // Missed returns the first of other devices' versions that updates have gone past in a log, and that monitoring, which
 // has read up to some place, can now never report. It leaves out the last if that is an erasure, which the caller reports as one.
 func (s *State) Missed(read Place) (Place, bool) {
