@@ -283,7 +283,7 @@ func TestWrongCopyIsAnAlarmUntilAcknowledged(t *testing.T) {
 				owner.alarmed(client.LieCopy)
 				owner.restart()
 				report := owner.alarmed(client.LieCopy)
-				expectLie(t, second(owner.Update(ctx, []byte("alice"), []byte("too early"))), client.LieCopy)
+				expectLie(t, second(owner.Update(ctx, []byte("alice"), []byte("repaired"))), client.LieCopy)
 				check(t, owner.Acknowledge(ctx, report))
 				owner.own("alice")
 				owner.update("alice", "repaired")

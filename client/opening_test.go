@@ -121,6 +121,29 @@ func TestAnEarlierValueThatArrivesLateInARetiredLogStopsNoRepeat(t *testing.T) {
 	})
 }
 
+// Servers of 0.5.0 call a nonce malformed.
+func TestALogThatKnowsNoNonceIsSentNoValueWithoutOne(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if update, _ := kt.ParseUpdateRequest(request.Body); request.Op == api.OpUpdate && update.Nonce != (kt.Hash{}) {
+				return nil, api.Errorf(api.Invalid, "malformed update request")
+			}
+			return deliver()
+		}
+		if err := p.try("second"); !api.Is(err, api.Invalid) {
+			t.Errorf("got %v", err)
+		}
+		d.expectWritten("alice", "first")
+		p.network = nil
+		p.restart()
+		p.update("alice", "second")
+		d.expectWritten("alice", "first", "second")
+		p.monitor()
+	})
+}
+
 // Such a copy looks just like another device's write of the same bytes, unless the old log can still be read.
 func TestACopyWithANewOpeningCostsAtMostOneConflict(t *testing.T) {
 	for _, retired := range []bool{false, true} {

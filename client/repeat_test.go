@@ -276,6 +276,12 @@ func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 			return second(p.Replace(ctx, winner, []byte("mine")))
 		},
 		"Own": func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); return p.try("merged") },
+		"Own, with the same value": func(p *phone, _ client.Answer) error {
+			p.restart()
+			p.own("alice")
+			expectConflict(p.t, p.try("mine"), "theirs") // since the app may have died before it had the first
+			return p.try("mine")
+		},
 		"Acknowledge": func(p *phone, winner client.Answer) error {
 			check(p.t, p.Acknowledge(ctx, winner))
 			p.restart()

@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-func expectConflict(t *testing.T, err error, winner string) {
+func expectConflict(t testing.TB, err error, winner string) {
 	t.Helper()
 	conflict, ok := errors.AsType[*client.ConflictError](err)
 	if !ok || string(conflict.Winner.Value) != winner || errors.Is(err, client.ErrOutcomeUnknown) {

@@ -351,7 +351,7 @@ func (c *Call) MaybeSaved(s *State) bool {
 // base and the value is a new update. A later process knows so only after [State.Acknowledge].
 func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
-	s.editBegun(func(b *Begun) { b.returned = b.returned || b.Digest == c.value.Digest })
+	c.End(s)
 	// While the value may yet land, this call's conflict has not said how an earlier one ends.
 	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
 		if a.Digest == c.value.Digest && !a.Slot.After(at) {

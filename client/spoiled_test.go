@@ -1,0 +1,46 @@
+package client_test
+
+// Each testdata/state-8-NAME is what release 0.6.0 exported after one of its bugs had struck.
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/client"
+)
+
+func (d *directory) spoiled(name string) *phone {
+	state, err := os.ReadFile("testdata/state-8-" + name)
+	check(d.t, err)
+	restored, err := d.phone().Restore(state)
+	check(d.t, err)
+	return &phone{Client: restored, t: d.t}
+}
+
+// The device's first update was lost. A reply to its Monitor then showed the tombstone as erased.
+func TestAStateThatTookATombstoneForErasedIsMended(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		d.set("alice", "first")
+		d.logs[0].Advance(10, time.Second)
+		d.declare()
+		d.move("alice")
+		p := d.spoiled("erased-tombstone")
+		d.set("alice", "forged")
+		p.monitor("forged")
+	})
+}
+
+// The device's first update was lost, and it then called Own.
+func TestAStateThatStillAwaitsACopyIsMended(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "stolen")
+		d.migrate()
+		d.retire(0)
+		d.sleep(20)
+		p := d.spoiled("awaited-copy")
+		check(t, p.Expect(ctx, []byte("alice"), []byte("revoked"), d.now().Add(time.Hour)))
+		d.sleep(1)
+		p.alarmed(client.LieUnpublished)
+	})
+}

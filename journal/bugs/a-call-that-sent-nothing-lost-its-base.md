@@ -1,0 +1,16 @@
+# A call that had sent nothing lost its base
+
+**Found** by a tester, a model: ledger/05, which is K58. An app died in an update's first search, called `Own`, repeated the update, and revived a revoked key.
+
+**Cause.** The device stored a call only when it sent the value, and `Own` moved the base meanwhile.
+
+**Fix.** `Update` stores its value's digest and its base as its first step (`update.Begun`). A repeat follows that base, and conflicts if this device has saved since. The note ends once the value is sent, or the app has been given a conflict or a proven alarm.
+
+**Argument.** A note can only move a call's base back, so it can add a conflict and never a write. A crash before the first save leaves the state of an app that never called. `Own` and then `Update` is also what an app does with a value that it has just derived, and that must succeed. So no client can tell the two apart, and only `Replace` is safe for a queued value. The manual now says so.
+
+**A test was wrong.** `TestTheWaysOnFromAConflictOutlastARestart` required that a conflict, a restart, `Own` and the same value be saved. The state is the same if the app died before it had that conflict, so this was the bug itself. It now requires that a merged value is saved at once, and the same value after exactly one conflict.
+We first changed `TestWrongCopyIsAnAlarmUntilAcknowledged` too. That test was right, so it is restored, and an alarm ends the note.
+
+**Test:** `TestARepeatOfACallThatSentNothingKeepsItsBase`, which fails on 0.6.0. The model in `client/internal/update` has the new rule.
+
+**Cost.** One more save for each `Update`, and state format 9. After a refusal and `Own`, the same value meets one conflict if another device has written.

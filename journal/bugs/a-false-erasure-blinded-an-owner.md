@@ -1,0 +1,13 @@
+# A false erasure blinded an owner
+
+**Found** by a tester, a model: phone/01 and phone/04. A gateway showed a tombstone as erased, and the owner stayed in the old log with a state that no longer opened. A record that was shown so left a proven alarm against an honest log.
+
+**Cause.** A proof covers only the commitment, so "erased" is an unsigned claim. The client took it as a fact.
+
+**Fix.** `draft.take` judges the claim. It uses the bytes if the same call's search opened that commitment, and returns a suspicion for a record or a known tombstone. `agree` takes any current version that differs from the last one read. `Load` opens the spoiled states.
+
+**Argument.** A tombstone is its label's greatest version, and monitoring succeeds only after a search has opened the greatest. So the claim can hide no tombstone. For an earlier value it yields a change that is marked as erased, which still tells the user.
+
+**Test:** the three in `client/erased_claim_test.go`, and `TestAStateThatTookATombstoneForErasedIsMended`. Each fails on 0.6.0.
+
+**Cost.** None.
