@@ -37,6 +37,13 @@ type traceRecoveries struct {
 	backedUp   *traceWrite // the last write in it
 	backedUpAt traceMoment
 	lossy      bool // some recovery has started from a backup
+	putBack    []putBackValue
+}
+
+// putBackValue is one that a recovery has written over a later value, with no loss to explain that.
+type putBackValue struct {
+	value  string
+	before []*testLog // the logs that came before that recovery
 }
 
 type traceRecovery struct {
@@ -68,7 +75,10 @@ func (w *traceWorld) recover(m traceMove) string {
 	first := w.newLog(w.era()+1, 0, 0)
 	if home := homeOf(kept); home != nil && home.latest(tracedLabel) != nil {
 		if first.copy(tracedLabel, home, home.latest(tracedLabel)); variant == staleRecovery {
-			kept = copyDirectory(w.branches[0])
+			value := valueAt(kept)
+			if kept = copyDirectory(w.branches[0]); value != valueAt(kept) {
+				w.putBack = append(w.putBack, putBackValue{value, slices.Concat(w.ended, kept.logs)})
+			}
 		}
 	}
 	w.ended = append(w.ended, kept.logs...)
