@@ -31,3 +31,20 @@ func replaceAKeptKey(t *testing.T, latestOnly bool) {
 		p.expectReverted("its replacement", 0, false)
 	})
 }
+
+func TestAnOwnerReadsItsOwnPastWithItsOwnToken(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.update("alice", "second")
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if search, _ := kt.ParseSearchRequest(request.Body); search.Version.Set && request.Token != "owner of alice" {
+				return nil, api.Errorf(api.Forbidden, "only the latest")
+			}
+			return deliver()
+		}
+		answer, err := p.LookupVersion(ctx, 0, []byte("alice"), 0)
+		check(t, err)
+		expectAnswer(t, answer, "first", 0)
+	})
+}

@@ -65,7 +65,7 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 
 // LookupVersion returns one version of a label in one log. It says nothing of what is current.
 // The answer is not monitored afterwards if the client has closed that log.
-// The request carries the lookup token, even for a label that the device owns, so the scope lookup-latest forbids it.
+// The scope lookup-latest forbids it, unless the device owns the label, in which case it uses the owner's token.
 func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, version kt.Version) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
@@ -76,6 +76,9 @@ func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, versi
 		}
 		var found monitor.Sighting
 		if err := c.d.work(ctx, log, fetch.Lookup, monitor.LookUpVersion(label, version, &found)); err != nil {
+			return Answer{}, err
+		}
+		if err := c.d.work(ctx, log, fetch.Lookup, monitor.Bind(label)); err != nil { // now, before an erasure can prevent it
 			return Answer{}, err
 		}
 		answer, err := c.d.answer(ctx, found)

@@ -94,6 +94,7 @@ func (c *consumer) lookup(p Position, v Version) bool {
 		c.fail("an entry holds a version that the log has not declared")
 	default:
 		c.lookups = append(c.lookups, PrefixLookup{c.keys[i].leaf, included})
+		c.keys[i].unbound = c.keys[i].unbound && !included
 		return included
 	}
 	return false

@@ -85,9 +85,44 @@ func (c *Contact) Seen(view *View) Hash {
 	return Hash{}
 }
 
-// Encode returns the contact as bytes to store.
+// Unbound returns the versions whose commitments monitoring needs, but that no proof has covered. A search leaves some if its
+// version was never the greatest. Were one altered on the way, every page would fail. So search for each, and pass that to Bind.
+func (c *Contact) Unbound() (versions []Version) {
+	if c == nil {
+		return nil
+	}
+	for _, known := range c.keys {
+		if known.unbound {
+			versions = append(versions, known.version)
+		}
+	}
+	return versions
+}
+
+// Bind returns c with the commitment that a search for one of its Unbound versions has proven.
+func (c *Contact) Bind(found *Found) *Contact {
+	if found.Absent || !slices.Contains(c.Unbound(), found.Version) {
+		return c
+	}
+	bound := newContact(c.label, c.entries, c.keys)
+	bound.keys.commit(found.Version, found.Commitment)
+	return bound
+}
+
+// mayBeUnbound reports whether any search could have left a version's commitment unbound. Each search proves its target,
+// and the first steps of its ladder, which are one less than a power of two.
+func (c *Contact) mayBeUnbound(known knownVersion) bool {
+	v := known.version
+	return v&(v+1) != 0 && !slices.ContainsFunc(c.entries, func(e MapEntry) bool { return e.Version == v })
+}
+
+// Encode returns the contact as bytes to store. They end in the Unbound versions, if it could have any.
 func (c *Contact) Encode() []byte {
-	return appendKeyring(appendRising(appendOpaque[uint8]([]byte(contactMagic), c.label), c.entries), c.keys)
+	out := appendKeyring(appendRising(appendOpaque[uint8]([]byte(contactMagic), c.label), c.entries), c.keys)
+	if slices.ContainsFunc(c.keys, c.mayBeUnbound) {
+		out = appendVector[uint32](out, c.Unbound(), appendNumber)
+	}
+	return out
 }
 
 // ParseContact is the inverse of Encode.
@@ -95,6 +130,14 @@ func ParseContact(in []byte) (*Contact, error) {
 	r := stateReader(in, contactMagic)
 	c := &Contact{slices.Clone(readOpaque[uint8](r)), readRising(r), readKeyring(r)}
 	r.require(len(c.entries) > 0)
+	var unbound []Version
+	listed := len(r.rest) > 0 && slices.ContainsFunc(c.keys, c.mayBeUnbound) // releases up to 0.6.0 did not say
+	if listed {
+		unbound = readVector[uint32](r, nil, readNumber[Version])
+	}
+	for i, known := range c.keys {
+		c.keys[i].unbound = c.mayBeUnbound(known) && (!listed || slices.Contains(unbound, known.version))
+	}
 	if err := r.end(); err != nil {
 		return nil, err
 	}

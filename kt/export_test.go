@@ -38,7 +38,7 @@ func CheckPrefix(encoded []byte, lookups []PrefixLookup, root Hash) error {
 func ContactWith(label []byte, entries []MapEntry, record LabelReader) *Contact {
 	c := &Contact{label: label, entries: entries}
 	for v := range Version(record.Count()) {
-		c.keys.add(knownVersion{v, Leaf{record.Step(v).Key, record.Commitment(v)}, true})
+		c.keys.add(knownVersion{v, Leaf{record.Step(v).Key, record.Commitment(v)}, true, false})
 	}
 	return c
 }

@@ -12,13 +12,19 @@ type knownVersion struct {
 	version   Version
 	leaf      Leaf
 	committed bool // the leaf has its commitment, and not only its key
+	// unbound says that the commitment was only sent, and that no proof has covered it. Anything on the way could have changed it.
+	unbound bool
 }
 
 func (k keyring) find(v Version) (int, bool) {
 	return slices.BinarySearchFunc(k, v, func(known knownVersion, v Version) int { return cmp.Compare(known.version, v) })
 }
 
-// add records a version. It reports false if that contradicts what was known.
+// proven reports whether the version has a commitment that is not unbound.
+func (k knownVersion) proven() bool { return k.committed && !k.unbound }
+
+// add records a version. It reports false if that contradicts what was known. An unbound commitment contradicts nothing,
+// and gives way to any later one.
 func (k *keyring) add(known knownVersion) bool {
 	i, ok := k.find(known.version)
 	if !ok {
@@ -26,10 +32,10 @@ func (k *keyring) add(known knownVersion) bool {
 		return true
 	}
 	old := &(*k)[i]
-	if old.leaf.Key != known.leaf.Key || old.committed && known.committed && old.leaf != known.leaf {
+	if old.leaf.Key != known.leaf.Key || old.proven() && known.proven() && old.leaf != known.leaf {
 		return false
 	}
-	if known.committed {
+	if known.committed && !old.proven() {
 		*old = known
 	}
 	return true
@@ -38,7 +44,17 @@ func (k *keyring) add(known knownVersion) bool {
 // commit records the commitment of a version whose key is known.
 func (k keyring) commit(v Version, commitment Hash) {
 	if i, ok := k.find(v); ok {
-		k[i].leaf.Commitment, k[i].committed = commitment, true
+		k[i].leaf.Commitment, k[i].committed, k[i].unbound = commitment, true, false
+	}
+}
+
+// forgetAfter drops the commitments of the versions after the greatest one. A page may send those without proving them,
+// and any later page that needs one sends it again.
+func (k keyring) forgetAfter(greatest Optional[Version]) {
+	for i := range k {
+		if uint64(k[i].version) >= countThrough(greatest) {
+			k[i].leaf.Commitment, k[i].committed = Hash{}, false
+		}
 	}
 }
 

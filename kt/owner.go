@@ -24,6 +24,7 @@ func (o Owner) trimmed() *Owner {
 		needed = AppendLadder(needed, entry.Version)
 	}
 	o.keys = o.keys.only(needed)
+	o.keys.forgetAfter(o.Greatest())
 	return &o
 }
 
@@ -150,5 +151,6 @@ func ParseOwner(in []byte) (*Owner, error) {
 	if err := r.end(); err != nil {
 		return nil, err
 	}
+	o.keys.forgetAfter(o.Greatest()) // which release 0.6.0 kept
 	return o, nil
 }

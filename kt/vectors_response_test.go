@@ -81,7 +81,7 @@ func runServed(t *testing.T, file string, check func(*served)) {
 			}
 		}
 		for _, l := range slices.Concat(in.Known, in.Ladder) {
-			s.keys.add(knownVersion{l.Version, l.leaf(), l.Commitment != nil})
+			s.keys.add(knownVersion{l.Version, l.leaf(), l.Commitment != nil, false})
 		}
 		check(s)
 	})
@@ -99,7 +99,7 @@ func (s *served) learn(versions []Version) {
 		step := s.want.Steps[i]
 		key, err := s.verifier.searchKey(s.in.Label, v, step.Proof)
 		noError(s.T, err)
-		s.keys.add(knownVersion{v, vectorLeaf{v, key[:], step.Commitment}.leaf(), step.Commitment != nil})
+		s.keys.add(knownVersion{v, vectorLeaf{v, key[:], step.Commitment}.leaf(), step.Commitment != nil, false})
 		s.proofs[v] = step.Proof
 	}
 }

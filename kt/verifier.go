@@ -219,6 +219,8 @@ func (x *exchange) learnSteps(label []byte, versions []Version, mayCommit func(V
 		if step.commitment.Set && !mayCommit(versions[i]) {
 			x.fail("a ladder step has a commitment where none belongs")
 		}
-		x.keys.add(knownVersion{versions[i], Leaf{key, step.commitment.Value}, step.commitment.Set})
+		if !x.keys.add(knownVersion{version: versions[i], leaf: Leaf{key, step.commitment.Value}, committed: step.commitment.Set}) {
+			x.fail("a ladder step contradicts an earlier one")
+		}
 	}
 }

@@ -82,6 +82,9 @@ func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
 	if x.err != nil {
 		return x.err
 	}
+	for i := range x.keys {
+		x.keys[i].unbound = x.keys[i].committed // until the search finds that version in an entry
+	}
 	found.Opening, found.Commitment = opening, Commit(opening, found.label, target, found.Value)
 	x.keys.commit(target, found.Commitment)
 	if fixed.Set {

@@ -63,6 +63,7 @@ type contacts struct {
 
 	switches  map[string]int        // see right
 	forbidden map[string]*api.Error // those that the token may not monitor
+	binder    binder
 }
 
 // begin takes the number of a new pass or, in parts, of the one that is paused.
@@ -118,6 +119,7 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 		known.Watch = nil
 		r.State.SetContact(r.Log, label, known)
 		return false
+	case c.binder.plan(r, known.Watch.Label()):
 	case !users || !awaitsWord:
 		r.ask(&contactWatch{watching(known.Watch), c, c.rightTo(label, known.Watch.Seen(r.Basis.View))})
 	}

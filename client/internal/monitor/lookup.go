@@ -148,7 +148,12 @@ func (f failed) apply(*state.State, *state.Log) { f.query.Fail(f.refusal) }
 
 // LookUpVersion puts one version of a label in found.
 func LookUpVersion(label []byte, version kt.Version, found *Sighting) Task {
-	return once(func(r *Round) { r.ask(&versionSearch{exactly(label, version), found}) })
+	return once(func(r *Round) {
+		if r.State.Accounts[string(label)] != nil { // a lookup token may be for the latest values only
+			r.claimToken(label)
+		}
+		r.ask(&versionSearch{exactly(label, version), found})
+	})
 }
 
 type versionSearch struct {

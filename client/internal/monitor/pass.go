@@ -37,7 +37,7 @@ const (
 func NewPass(pace Pace) *Pass {
 	return &Pass{pace: pace, owners: map[string]*Owner{}, contacts: contacts{
 		inParts: pace != Whole, aside: map[string]bool{}, watched: map[string]bool{},
-		switches: map[string]int{}, forbidden: map[string]*api.Error{},
+		switches: map[string]int{}, forbidden: map[string]*api.Error{}, binder: binder{},
 	}}
 }
 
