@@ -55,6 +55,7 @@ func (*manifest) formats() []string { return []string{manifestFormat, sharingMan
 func (m *manifest) tokens() token.Policy {
 	policy := m.Accounts
 	policy.Keys.Keys = slices.Concat(policy.Keys.Keys, m.OperatorKeys)
+	policy.Own = token.Policy{Keys: token.KeySet{Keys: m.OperatorKeys}}.KeysAt(0).Keys
 	return policy
 }
 

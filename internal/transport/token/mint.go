@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"keyferry.example/keyferry/internal/model/tokenkey"
 )
 
 // Policy says which tokens a node accepts.
@@ -18,6 +20,9 @@ type Policy struct {
 	Issuer   string  `json:"issuer,omitempty"`   // any, if empty
 	Audience string  `json:"audience"`
 	Rate     float64 `json:"rate"` // requests a second, for one token at one replica
+	// Own names those of the Keys that are the cluster's, and not the account service's. An edge's token
+	// from one of them lasts a year, and so is held to neither Issuer nor Audience, which may change meanwhile.
+	Own []tokenkey.ID `json:"own,omitempty"`
 }
 
 // Minter signs tokens, as an account service would.
