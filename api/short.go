@@ -88,13 +88,46 @@ func (r *Reply) ExpandBatch(landmarks []*kt.Top) (named []kt.TopName, err error)
 	return named, err
 }
 
-func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopName) ([]byte, error) {
+// BatchRefusals returns the refusal, or nil, of each result in the answer to a batch. The answer may be in the short form.
+func (r *Reply) BatchRefusals() (refusals []*Error, err error) {
+	body := r.Body
+	if r.Short {
+		if _, body, err = splitShortBatch(body, MaxReply); err != nil {
+			return nil, err
+		}
+	}
+	results, err := ParseBatchResults(body)
+	for _, result := range results {
+		refusals = append(refusals, result.Err)
+	}
+	return refusals, err
+}
+
+// splitShortBatch returns the encoded tops and results that AppendShortBatch joined.
+func splitShortBatch(short []byte, limit int) (tops [][]byte, results []byte, _ error) {
 	body, err := Expand(short, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	in, count := cryptobyte.String(body), uint8(0)
+	if !in.ReadUint8(&count) {
+		return nil, nil, errMalformedShort
+	}
+	tops = make([][]byte, count)
+	for i := range tops {
+		if !readBody(&in, &tops[i]) {
+			return nil, nil, errMalformedShort
+		}
+	}
+	return tops, in, nil
+}
+
+func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopName) ([]byte, error) {
+	encodedTops, in, err := splitShortBatch(short, limit)
 	if err != nil {
 		return nil, err
 	}
-	in := cryptobyte.String(body)
-	tops, err := readTops(&in)
+	tops, err := parseTops(encodedTops)
 	if err != nil {
 		return nil, err
 	}
@@ -123,19 +156,10 @@ func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopNa
 	return AppendBatchResults(nil, results), nil
 }
 
-func readTops(in *cryptobyte.String) (tops []*kt.Top, err error) {
-	var count uint8
-	if !in.ReadUint8(&count) {
-		return nil, errMalformedShort
-	}
-	tops = make([]*kt.Top, count)
+func parseTops(encoded [][]byte) (tops []*kt.Top, err error) {
+	tops = make([]*kt.Top, len(encoded))
 	for i := range tops {
-		var encoded []byte
-		if !readBody(in, &encoded) {
-			return nil, errMalformedShort
-		}
-		tops[i], err = kt.ParseTop(encoded)
-		if err != nil {
+		if tops[i], err = kt.ParseTop(encoded[i]); err != nil {
 			return nil, err
 		}
 	}

@@ -3,12 +3,15 @@ package edge
 import (
 	"cmp"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
@@ -27,7 +30,8 @@ type learned struct {
 	Authorities string   `json:"authorities"`
 }
 
-func (e *Edge) given() learned {
+// initial returns what the edge was started with.
+func (e *Edge) initial() learned {
 	l := learned{Format: learnedFormat, Servers: slices.Clip(e.options.Servers), Authorities: string(e.options.Authorities)}
 	l.Given = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", l.Servers, l.Authorities)))
 	return l
@@ -36,24 +40,51 @@ func (e *Edge) given() learned {
 // recall returns what an earlier run saved, or else what the edge was given.
 func (e *Edge) recall() learned {
 	var saved learned
-	given := e.given()
+	given := e.initial()
 	content, err := e.load(learnedFile)
-	if cmp.Or(err, json.Unmarshal(content, &saved)) != nil || saved.Format != given.Format || saved.Given != given.Given || len(saved.Servers) == 0 {
+	if cmp.Or(err, json.Unmarshal(content, &saved)) != nil || saved.Format != given.Format || saved.Given != given.Given || !saved.isSound() {
 		return given
 	}
 	return saved
 }
 
+// isSound reports whether a saved file can be relied on. Each authority has signed its own certificate, which
+// serves as a checksum. A damaged URL is only one more server that does not answer.
+func (l *learned) isSound() bool {
+	var whole []byte
+	for block, rest := pem.Decode([]byte(l.Authorities)); block != nil; block, rest = pem.Decode(rest) {
+		c, err := x509.ParseCertificate(block.Bytes)
+		if err != nil || c.CheckSignatureFrom(c) != nil {
+			return false
+		}
+		whole = append(whole, pem.EncodeToMemory(block)...)
+	}
+	return len(whole) > 0 && slices.Equal(strings.Fields(string(whole)), strings.Fields(l.Authorities)) && areServers(l.Servers)
+}
+
+// union returns the URLs of two lists, in order and once each.
+func union(first, second []string) []string {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(slices.Concat(first, second), func(url string) bool {
+		repeated := seen[url]
+		seen[url] = true
+		return repeated
+	})
+}
+
 func (e *Edge) remember(c *relay.Cluster) error {
-	l := e.given()
-	l.Authorities = c.Authorities
+	var servers []string
 	for _, log := range c.Logs {
 		for _, server := range log.Servers {
-			if !slices.Contains(l.Servers, server.URL) {
-				l.Servers = append(l.Servers, server.URL)
-			}
+			servers = append(servers, server.URL)
 		}
 	}
+	if c.Registrar != "" {
+		servers = append(servers, c.Registrar)
+	}
+	l := e.initial()
+	l.Servers, l.Authorities = union(l.Servers, servers), c.Authorities
+	e.learned.Store(&l)
 	content, err := json.MarshalIndent(l, "", "  ")
 	if err != nil {
 		return err

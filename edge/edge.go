@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,8 @@ type Edge struct {
 	relay    *relay.Relay
 	tokens   *token.Source
 	upstream *upstream
+	given    atomic.Pointer[learned] // at the start, or since by SetServers
+	learned  atomic.Pointer[learned]
 	ctx      context.Context
 	cancel   context.CancelFunc
 }
@@ -63,8 +66,8 @@ type Edge struct {
 func New(o Options) (*Edge, error) {
 	o.Memory, o.Logger = cmp.Or(o.Memory, DefaultMemory), cmp.Or(o.Logger, slog.Default())
 	switch {
-	case len(o.Servers) == 0 || slices.ContainsFunc(o.Servers, func(url string) bool { return !strings.HasPrefix(url, "https://") }):
-		return nil, errors.New("an edge needs at least one server, and an https URL for each")
+	case !areServers(o.Servers):
+		return nil, errServers
 	case o.Token == nil:
 		return nil, errors.New("an edge needs a token")
 	case o.Memory < LeastMemory:
@@ -77,6 +80,8 @@ func New(o Options) (*Edge, error) {
 		Save: func(content []byte) error { return e.save(token.ProviderKeysFile, content) },
 	})
 	known := e.recall()
+	e.given.Store(new(e.initial()))
+	e.learned.Store(&known)
 	e.upstream = &upstream{memory: o.Memory / 2, intercept: o.Intercept, token: func() string { return e.relay.OwnToken() }}
 	if err := e.upstream.trust(known.Authorities); err != nil {
 		return nil, err
@@ -84,12 +89,37 @@ func New(o Options) (*Edge, error) {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	_ = e.tokens.Follow(e.ctx, token.Policy{}) // a policy with no keys is valid, and accepts no token
 	e.relay = relay.New(relay.Options{
-		Host: host.OS{}, Send: e.upstream.send, Seeds: known.Servers, Token: o.Token, Adopt: e.adopt,
+		Host: host.OS{}, Send: e.upstream.send, Seeds: e.seeds, Token: o.Token, Adopt: e.adopt,
 		Region: o.Region, Order: uint16(rand.Uint32()), Logger: o.Logger, Metrics: o.Metrics,
 	})
 	go e.relay.Run(e.ctx)
 	return e, nil
 }
+
+var errServers = errors.New("an edge needs at least one server, and an https URL for each")
+
+func areServers(urls []string) bool {
+	return len(urls) > 0 && !slices.ContainsFunc(urls, func(url string) bool { return !strings.HasPrefix(url, "https://") })
+}
+
+// SetServers gives a running edge later values of Options.Servers and Options.Authorities. It needs them only if every
+// server that it knows has gone. An edge that is ready keeps the authorities that its cluster names.
+func (e *Edge) SetServers(servers []string, authorities []byte) error {
+	if !areServers(servers) {
+		return errServers
+	}
+	next := &learned{Servers: slices.Clone(servers), Authorities: string(authorities)}
+	if next.Authorities != e.given.Load().Authorities && !e.Ready() {
+		if err := e.upstream.trust(next.Authorities); err != nil {
+			return err
+		}
+	}
+	e.given.Store(next)
+	return nil
+}
+
+// seeds implements relay.Options.Seeds.
+func (e *Edge) seeds() []string { return union(e.given.Load().Servers, e.learned.Load().Servers) }
 
 // adopt implements relay.Options.Adopt.
 func (e *Edge) adopt(c *relay.Cluster) error {

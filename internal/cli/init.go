@@ -39,8 +39,12 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 				advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine.\n" + copyAdvice
 			}
 			return a.redeploy(advice, func() error {
+				seeds := edgeSeeds(a.dir)
 				if err := deploy.Init(a.dir, spec, o); err != nil || !existed {
 					return err
+				}
+				if len(seeds) > 0 && !slices.Equal(seeds, edgeSeeds(a.dir)) {
+					fmt.Fprintln(a.log, "keyferry: the servers that edges start from have changed:", deploy.RenewEdges)
 				}
 				pinned, err := pinSeals(cmd.Context(), a.dir)
 				fmt.Fprint(a.log, pinned)
@@ -51,6 +55,19 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "make every check, print what would change, and write nothing")
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed `log` whose data is lost, so that its cells may go although it cannot retire")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
+}
+
+// edgeSeeds returns the servers that a folder would give to edges, or nil if it has no edges or cannot be read.
+func edgeSeeds(dir string) []string {
+	f, err := deploy.Open(dir)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	if len(f.Edges()) == 0 {
+		return nil
+	}
+	return f.EdgeSeeds()
 }
 
 func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {

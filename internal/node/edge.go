@@ -54,10 +54,11 @@ type edgeProcess struct {
 // RunEdge runs the edge whose folder is given. When ctx ends, it finishes what it was asked and returns nil.
 func RunEdge(ctx context.Context, dir string, o EdgeOptions) error {
 	p := &edgeProcess{EdgeOptions: o, dir: dir}
-	if err := p.readFiles(); err != nil {
+	file, err := deploy.ReadEdge(dir)
+	if err := cmp.Or(err, p.readCertificate()); err != nil {
 		return err
 	}
-	file := p.file.Load()
+	p.file.Store(file)
 	p.Listen, p.Metrics = cmp.Or(p.Listen, file.Listen), cmp.Or(p.Metrics, file.Metrics)
 	p.Data, p.Memory = cmp.Or(p.Data, deploy.Data(dir)), cmp.Or(p.Memory, edge.DefaultMemory)
 	p.Logger = cmp.Or(p.Logger, slog.New(slog.NewTextHandler(os.Stderr, nil)))
@@ -95,13 +96,19 @@ func (p *edgeProcess) limitRuntime() {
 	}
 }
 
-// readFiles takes up the folder's token and the certificate. After an error the earlier one stays in force.
-func (p *edgeProcess) readFiles() error {
+// reloadFile takes up the folder's token and servers. After an error the earlier ones stay in force.
+func (p *edgeProcess) reloadFile() error {
 	file, err := deploy.ReadEdge(p.dir)
 	if err != nil {
 		return err
 	}
-	if p.file.Store(file); p.Cleartext {
+	p.file.Store(file)
+	return p.edge.SetServers(file.Servers, []byte(file.Authorities))
+}
+
+// readCertificate does the same for the certificate that phones are shown.
+func (p *edgeProcess) readCertificate() error {
+	if p.Cleartext {
 		return nil
 	}
 	path := cmp.Or(p.Certificate, filepath.Join(p.dir, deploy.EdgeCertificateFile))
@@ -162,7 +169,7 @@ func (p *edgeProcess) ready() bool {
 func (p *edgeProcess) reload(ctx context.Context) {
 	var logged string
 	for host.Sleep(ctx, host.OS{}, 4*reloadInterval) == nil {
-		if err := p.readFiles(); err == nil {
+		if err := errors.Join(p.reloadFile(), p.readCertificate()); err == nil {
 			logged = ""
 		} else if err.Error() != logged {
 			logged = err.Error()

@@ -61,7 +61,7 @@ func (n *node) newService(env *role.Env) (*service, error) {
 		}
 		return lookupService(folder, env, folder.Keys())
 	case layout.Registrar:
-		return registrarService(env)
+		return registrarService(folder, env)
 	case layout.Mover:
 		return &service{run: func(ctx context.Context) error { return move.RunMover(ctx, env) }, ready: always}, nil
 	case layout.Auditor:
@@ -173,14 +173,15 @@ func backendOf(folder *deploy.Folder, router *route.Router) gateway.Backend {
 	}
 }
 
-func registrarService(env *role.Env) (*service, error) {
+func registrarService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	r, err := retire.NewRegistrar(env)
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: api.RegistrarOps, backend: func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+	phones := func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
 		reply, err := r.Answer(ctx, request)
 		reply.Body = append(out, reply.Body...)
 		return reply, err
-	}}, nil
+	}
+	return &service{run: r.Run, ready: r.Ready, ops: append([]api.Op{api.OpRoutes}, api.RegistrarOps...), backend: describingCluster(folder, phones)}, nil
 }

@@ -22,11 +22,17 @@ func DescribeForEdges(folder *deploy.Folder) *relay.Cluster {
 
 // serverBackend is backendOf, and also answers the operations that only edges may make.
 func serverBackend(folder *deploy.Folder, env *role.Env, router *route.Router, ready func() bool) gateway.Backend {
-	phones := backendOf(folder, router)
-	guide := &relay.Guide{
-		Log: env.Self.Log, Router: router, Ready: ready, TokenKeys: env.TokenKeys,
-		Revision: folder.Revision, Cluster: func() *relay.Cluster { return DescribeForEdges(folder) },
-	}
+	return withRoutes(folder, &relay.Guide{Log: env.Self.Log, Router: router, Ready: ready, TokenKeys: env.TokenKeys}, backendOf(folder, router))
+}
+
+// describingCluster lets a backend that serves no log describe the cluster to edges. The registrar and the shared lookup
+// servers outlast any log, so they can lead an edge on when every log that it knows has died or retired.
+func describingCluster(folder *deploy.Folder, phones gateway.Backend) gateway.Backend {
+	return withRoutes(folder, &relay.Guide{TokenKeys: folder.NewTokenKeys()}, phones)
+}
+
+func withRoutes(folder *deploy.Folder, guide *relay.Guide, phones gateway.Backend) gateway.Backend {
+	guide.Revision, guide.Cluster = folder.Revision, func() *relay.Cluster { return DescribeForEdges(folder) }
 	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		switch {
 		case (request.Op == api.OpRoutes || request.Op == api.OpSealSource) && !pass.Edge:

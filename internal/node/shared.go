@@ -24,7 +24,8 @@ import (
 type sharedServer struct {
 	*shared.Server
 	node    *node
-	running sync.Map // *instance by log
+	running sync.Map       // *instance by log
+	idle    *gateway.Mount // of every log whose instance is not running
 }
 
 // instance is one that is running.
@@ -37,7 +38,7 @@ type instance struct {
 }
 
 func (n *node) sharedService(env *role.Env) *service {
-	s := &sharedServer{node: n}
+	s := &sharedServer{node: n, idle: &gateway.Mount{Backend: describingCluster(n.folder, notServing)}}
 	s.Server = shared.New(env, shared.Options{
 		Open: s.open, Delete: n.deleteInstance,
 		Stopped: func(log string) bool { return IsStopped(deploy.InstanceData(n.Data, log)) },
@@ -131,9 +132,9 @@ func (s *sharedServer) callee(name string) (*rpc.Mux, *pki.Credentials) {
 
 // notServing answers for a log whose instance is not running. Phones of every release take this refusal as they
 // take a closed port: they ask another server, and look for the log's archive or a recovery's notice.
-var notServing = &gateway.Mount{Backend: func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+func notServing(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
 	return api.Reply{}, api.Errorf(api.Unavailable, "this server is not serving that log")
-}}
+}
 
 // mount implements gateway.Config.Mount.
 func (s *sharedServer) mount(at gateway.Address) *gateway.Mount {
@@ -142,7 +143,7 @@ func (s *sharedServer) mount(at gateway.Address) *gateway.Mount {
 	case i != nil:
 		return i.mount
 	case log != "", len(at.Path) > 0: // the path may be of a log that a revision is about to bring
-		return notServing
+		return s.idle
 	}
 	return nil
 }

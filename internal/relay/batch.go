@@ -74,3 +74,22 @@ func (c *call) forwardAtFinalHead(ctx context.Context, parts []api.Request) ([]a
 	}
 	return results, nil
 }
+
+// failureIn returns a refusal within the answer to a batch that another server might not give, or nil.
+// A sound server is behind for the few labels that have just moved, but not for most of a batch.
+func (c *call) failureIn(reply *api.Reply) error {
+	refusals, _ := reply.BatchRefusals() // the phone judges a malformed answer
+	behind := 0
+	for _, refusal := range refusals {
+		switch {
+		case refusal == nil, api.ReasonOf(refusal) == api.Leaderless, api.ReasonOf(refusal) == api.NotHeld:
+		case refusal.Code == api.Unavailable:
+			return refusal
+		case refusal.Code == api.Behind && !c.traits.ahead:
+			if behind++; 2*behind > len(refusals) {
+				return refusal
+			}
+		}
+	}
+	return nil
+}

@@ -28,6 +28,10 @@ type call struct {
 
 	class   class
 	outcome atomic.Pointer[outcome] // the first of a call and its hedge
+	// partial is the last answer to a batch of which the server could not do its part. It stands if no other server does better.
+	partial *outcome
+	// refusers are the servers that have refused the phone's token.
+	refusers []string
 }
 
 type outcome struct {
@@ -41,6 +45,9 @@ var (
 	errNoServer = api.Errorf(api.Unavailable, "no server answered this edge")
 	errOwnToken = api.Errorf(api.Unavailable, "a server has refused this edge's own token")
 )
+
+// mostRefusers is how many servers must refuse a token that the edge has accepted, before the phone is told so.
+const mostRefusers = 3
 
 // passedOn returns the request that a server gets. The nonce has the phone's time, which the server's lease is held to.
 func passedOn(q *api.Request, pass *token.Pass) api.Request {
@@ -103,11 +110,22 @@ func (c *call) include(q *query.Query) {
 }
 
 // forward has a server answer the call, and another if the first is late or fails.
+//
+// A server that refuses the phone's token may only lack its key. It has saved nothing, so even an update goes to another.
+// It is not judged by that refusal, or a token at the end of its life could have every server passed over.
 func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
 	hedge := c.class == lookupClass
-	err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, HedgeAbroad: hedge && c.Region != ""})
-	return c.result(ctx, c.outcome.Load(), err)
+	for {
+		err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, HedgeAbroad: hedge && c.Region != ""})
+		c.outcome.CompareAndSwap(nil, c.partial)
+		first := c.outcome.Load()
+		if first == nil || !api.Is(first.err, api.Unauthenticated) || len(c.refusers)+1 >= min(mostRefusers, len(c.table.Load().servers)) {
+			return c.result(ctx, first, err)
+		}
+		c.refusers = append(c.refusers, first.server)
+		c.outcome.Store(nil)
+	}
 }
 
 func (r *Relay) result(ctx context.Context, first *outcome, err error) (*api.Reply, error) {
@@ -140,7 +158,7 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 			}
 		}
 	}
-	share := c.peers().Choose(tried, tiers...)
+	share := c.peers().Choose(append(slices.Clip(tried), c.refusers...), tiers...)
 	share.Preferred = false // a server that fails promptly may have tried its peers or saved an update, so every attempt counts
 	return []rpc.Share{share}
 }
@@ -156,7 +174,15 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 		request.Progress, request.Received = nil, func(bytes int) { received += bytes }
 	}
 	reply, err := c.Send(ctx, s.Node, &request, limit)
+	if err == nil {
+		c.noteContact(s.Node)
+	}
 	switch {
+	case err == nil && request.Op == api.OpBatch: // which is never hedged
+		if err := c.failureIn(reply); err != nil {
+			c.partial = &outcome{reply, nil, s.Node}
+			return err
+		}
 	case err == nil:
 		c.noteHead(reply)
 	case vouched && api.Is(err, api.Unauthenticated): // the next attempt carries the phone's token
@@ -176,8 +202,8 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 }
 
 func (c *call) noteHead(reply *api.Reply) {
-	switch op := c.request.Op; {
-	case op == api.OpBatch, op == api.OpTop:
+	switch {
+	case c.request.Op == api.OpTop:
 	case reply.Short:
 		c.sawHead(kt.UnverifiedShortSize(reply.Body))
 	default:

@@ -35,16 +35,33 @@ func (r *Relay) Run(ctx context.Context) {
 				return "", true
 			}
 		}
-		return r.Seeds[turn%len(r.Seeds)], true
+		return inTurn(r.Seeds(), turn), true
 	}, func() {})
 }
 
 // follow asks a log's servers in turn, so that none with old files can keep the edge behind. It ends when the log leaves the cluster.
 func (r *Relay) follow(ctx context.Context, l *log) {
 	r.poll(ctx, l.name, func(turn int) (url string, more bool) {
-		servers := l.table.Load().servers
-		return servers[turn%len(servers)], r.view.Load().logs[l.name] == l
+		return inTurn(l.table.Load().servers, turn), r.view.Load().logs[l.name] == l
 	}, func() { l.asked.Store(true) })
+}
+
+// inTurn returns each server once in as many turns as there are servers. It strides through the list, because
+// neighbours in the cluster file often share a cell or a zone, and fall silent together.
+func inTurn(servers []string, turn int) string {
+	n := len(servers)
+	stride := n * 5 / 8 // near the golden ratio, which spreads successive turns best
+	for !coprime(stride, n) {
+		stride++
+	}
+	return servers[turn%n*stride%n]
+}
+
+func coprime(a, b int) bool {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a == 1
 }
 
 // poll asks for routes at each URL that next gives, and skips a turn for an empty one. It logs only a lasting failure, and only once.
@@ -75,7 +92,10 @@ func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url s
 	}
 }
 
-var errNotReady = errors.New("the server is not ready")
+var (
+	errNotReady = errors.New("the server is not ready")
+	errNoLog    = errors.New("the server serves no log at that URL")
+)
 
 func (r *Relay) askRoutes(ctx context.Context, url string) error {
 	own, err := r.Token(ctx)
@@ -86,7 +106,7 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
 	if rpc.Answered(err) {
-		r.heard.Store(int64(r.Host.Uptime() + reach))
+		defer r.noteContact(url) // after the adoption, which may show that this is the registrar
 	}
 	if err != nil {
 		return err
@@ -101,7 +121,9 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 			return err
 		}
 	}
-	r.keys.Learn(routes.TokenKeys)
+	if r.keys.Learn(routes.TokenKeys); routes.Log == "" {
+		return errNoLog
+	}
 	l := r.view.Load().logs[routes.Log]
 	if l == nil {
 		return fmt.Errorf("log %q has left the cluster", routes.Log)
@@ -119,6 +141,14 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 		l.kept.fetchSeal(ctx, l, url, routes.Size)
 	}
 	return nil
+}
+
+// noteContact keeps the edge ready after an answer from one of a log's servers.
+func (r *Relay) noteContact(url string) {
+	until := int64((r.Host.Uptime() + reach).Truncate(hurriedPoll)) // so that a busy edge's cores seldom write it
+	if until > r.heard.Load() && url != r.Cluster().Registrar {
+		r.heard.Store(until)
+	}
 }
 
 // contradicts reports whether a server's token keys lack one that the edge holds for the same revision.

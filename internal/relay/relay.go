@@ -26,8 +26,8 @@ type Options struct {
 	// Send makes one call to one server, within a limit. It must keep an Anonymous request apart from every token.
 	// Its error is an *api.Error only if the server answered.
 	Send func(ctx context.Context, url string, request *api.Request, limit time.Duration) (*api.Reply, error)
-	// Seeds are the URLs of the servers that are asked first. One that answers is enough.
-	Seeds []string
+	// Seeds returns the URLs of the servers that are asked while no log is under a lease. One that answers is enough.
+	Seeds func() []string
 	// Token returns the edge's own token. It is called before each request for routes.
 	Token func(context.Context) (string, error)
 	// Adopt is given each later revision before that is put in force, and may refuse it.

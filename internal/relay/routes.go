@@ -27,7 +27,8 @@ type routesRequest struct {
 // Routes is one server's answer to api.OpRoutes, as JSON.
 type Routes struct {
 	Format string `json:"format"`
-	Log    string `json:"log"`
+	// Log is empty if the server serves none at the URL that was asked. The answer then only describes the cluster.
+	Log string `json:"log"`
 	// Placement is the salt of the hash that gives each of the log's labels its partition.
 	Placement []byte `json:"placement"`
 	// Size is that of the server's latest head, and Final says that the head is the seal's. Both are zero unless the server is ready.
@@ -109,7 +110,7 @@ func (s *Shares) check() error {
 	return nil
 }
 
-// Guide answers api.OpRoutes for one server of one log.
+// Guide answers api.OpRoutes for one server. Log, Router and Ready are left out where it serves no log.
 type Guide struct {
 	Log       string
 	TokenKeys *tokenkey.Latest
@@ -129,9 +130,12 @@ func (g *Guide) Answer(ctx context.Context, request *api.Request, signer tokenke
 	if err := json.Unmarshal(request.Body, &q); err != nil {
 		return api.Reply{}, api.Errorf(api.Invalid, "malformed %s request", api.OpRoutes)
 	}
-	routes := Routes{Format: RoutesFormat, Log: g.Log, Placement: g.Router.Placement[:]}
-	if v, err := g.Router.Follower.Await(ctx, 0, 0); err == nil && g.Ready() {
-		routes.Size, routes.Final = v.Size(), v.Head.Final
+	routes := Routes{Format: RoutesFormat, Log: g.Log, Placement: new(epoch.PlacementKey)[:]}
+	if g.Router != nil {
+		routes.Placement = g.Router.Placement[:]
+		if v, err := g.Router.Follower.Await(ctx, 0, 0); err == nil && g.Ready() {
+			routes.Size, routes.Final = v.Size(), v.Head.Final
+		}
 	}
 	routes.TokenKeys = g.TokenKeys.Get() // after Head, so these are no older than the lease that made the server ready
 	if g.Revision() > q.Revision {

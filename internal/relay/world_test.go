@@ -46,6 +46,8 @@ type world struct {
 	refuse   func(url string, request *api.Request) error
 	damaging []string // the URLs of the servers that give damaged closings
 	calls    []sent   // all but those for routes
+
+	refuseItems map[string]*api.Error // by URL, the one result of every batch
 }
 
 type sent struct {
@@ -58,7 +60,7 @@ func start(t *testing.T) *world {
 	w.Layout, w.refuse = new(layout.Cluster), func(string, *api.Request) error { return nil }
 	w.addLog("old")
 	w.Relay = relay.New(relay.Options{
-		Host: w.Operator.Host, Send: w.send, Seeds: []string{"https://gone", "https://old-0"}, Logger: slog.New(slog.DiscardHandler),
+		Host: w.Operator.Host, Send: w.send, Seeds: func() []string { return []string{"https://gone", "https://old-0"} }, Logger: slog.New(slog.DiscardHandler),
 		Token: func(context.Context) (string, error) { return "edge's", nil }, Adopt: func(*relay.Cluster) error { return nil },
 	})
 	if _, err := w.search("alice", phone); !errors.Is(err, relay.ErrNoRoutes) || w.Ready() {
@@ -117,6 +119,9 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 	}
 	if err := w.refuse(url, q); err != nil {
 		return nil, err
+	}
+	if refusal := w.refuseItems[url]; refusal != nil && q.Op == api.OpBatch {
+		return &api.Reply{Body: api.AppendShortBatch(nil, nil, []api.BatchResult{{Err: refusal}}), Short: true}, nil
 	}
 	reply, err := w.serve(name, q)
 	if err == nil && slices.Contains(w.damaging, url) && q.Op == api.OpOwnerClose {

@@ -22,6 +22,8 @@ const (
 	EdgeCertificateFile = "web.pem"
 	// EdgeLife and EdgeRate are the defaults for an edge's token. The rate is more than one server can answer.
 	EdgeLife, EdgeRate = 365 * 24 * time.Hour, 1e6
+	// RenewEdges tells an operator how to give edges the cluster's present servers.
+	RenewEdges = "run `keyferry edge init` again, and copy " + EdgeFile + " to each edge, which takes it up while it runs"
 )
 
 // Edge is what an edge needs in order to find its cluster.
@@ -61,12 +63,19 @@ func (e *Edge) Save(dir string) error {
 
 // NewEdge returns the file for an edge of the operator's cluster, with a new token.
 func (f *Folder) NewEdge(life time.Duration, rate float64) *Edge {
-	e := &Edge{Authorities: f.Authorities(), Token: f.Minter().Edge(life, rate)}
+	return &Edge{Servers: f.EdgeSeeds(), Authorities: f.Authorities(), Token: f.Minter().Edge(life, rate)}
+}
+
+// EdgeSeeds returns the servers that an edge's file lists. The registrar is one, since it outlasts every log.
+func (f *Folder) EdgeSeeds() (urls []string) {
 	for _, l := range f.Layout().Logs {
 		servers := layout.AcrossRegions(l.Entrances())
-		e.Servers = append(e.Servers, layout.URLs(servers[:min(len(servers), layout.MaxURLs)])...)
+		urls = append(urls, layout.URLs(servers[:min(len(servers), layout.MaxURLs)])...)
 	}
-	return e
+	if registrar := f.Layout().Registrar; registrar != nil {
+		urls = append(urls, registrar.URL())
+	}
+	return urls
 }
 
 // Authorities returns the certificates of the deployment's authorities, as PEM.

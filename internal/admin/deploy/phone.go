@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -117,6 +118,9 @@ func (f *Folder) probeURLs(ctx context.Context, log *layout.Log, try probe) ([]e
 	failures := make([]error, len(urls))
 	_ = host.Each(host.OS{}, len(urls), len(urls), func(i int) error { // each has its own failure
 		err := try(ctx, via, log, urls[i])
+		if api.ReasonOf(err) == api.UnknownPath && slices.Contains(edgeURLs(f.Edges(), "/"+log.Name), urls[i]) {
+			err = fmt.Errorf("%w. If the edges can reach no server that knows this log, %s", err, RenewEdges)
+		}
 		if err != nil { // not wrapped: a URL that leads to another log is the operator's mistake, and no lie
 			failures[i] = api.Errorf(api.Unfinished, "a phone could not use the %s log at %s: %v", log.Name, urls[i], err)
 		}

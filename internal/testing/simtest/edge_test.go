@@ -61,9 +61,9 @@ type edge struct {
 }
 
 func (c *cluster) startEdge() *edge {
-	e := &edge{cluster: c}
+	e, seeds := &edge{cluster: c}, layout.URLs(c.Layout.Logs[0].Entrances())
 	e.relay = relay.New(relay.Options{
-		Region: c.home, Host: c.Operator.Host, Send: e.send, Seeds: layout.URLs(c.Layout.Logs[0].Entrances()), Order: uint16(c.Rand.Uint32()),
+		Region: c.home, Host: c.Operator.Host, Send: e.send, Seeds: func() []string { return seeds }, Order: uint16(c.Rand.Uint32()),
 		Token: func(context.Context) (string, error) { return "", nil }, Adopt: func(*relay.Cluster) error { return nil }, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.Operator.Host.Go(func() { e.relay.Run(ctx) })

@@ -70,10 +70,10 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 }
 
 func (g *Gateway) openPipe(pipe *connection, serverName, hello string, end func()) (rpc.Clerk, error) {
-	search := g.routes[hello]
-	if search == nil || search.op != api.OpSearch {
+	if hello != string(api.OpSearch) {
 		return nil, errPath
 	}
+	search := g.routes[hello] // nil at the registrar, which edges ask for routes
 	var dismissal atomic.Pointer[api.Error]
 	dismiss := func(refusal *api.Error) {
 		if dismissal.CompareAndSwap(nil, refusal) {
