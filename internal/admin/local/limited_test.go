@@ -192,9 +192,10 @@ func probes(label string, size kt.Size, guesses ...kt.Hash) (requests []api.Requ
 
 func TestALimitedTokenCannotCountAnotherLabelsVersions(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1, Replicas: 2, Lookups: 1})
-	transport, limited, log := r.ClientOptions().Transport, r.Minter().Limited(token.Only()).Lookup(time.Hour, 0), r.Layout().Logs[0]
+	transport, asked, log := r.ClientOptions().Transport, 0, r.Layout().Logs[0]
 	ask := func(server *layout.Node, request api.Request) (reply *api.Reply, err error) {
-		request.Token = limited
+		asked++ // each request has a token of its own, since one that has often guessed wrong gets no answer to compare
+		request.Token = r.Minter().Limited(token.Only(fmt.Append(nil, "contact ", asked))).Lookup(time.Hour, 0)
 		r.eventually("it is answered or refused for good", func() bool {
 			reply, err = transport.RoundTrip(t.Context(), server.URL(), &request)
 			return err == nil || !api.AsError(err).Code.Temporary()
