@@ -104,6 +104,11 @@ func startKeepers(t *testing.T) *sim.World {
 	return w
 }
 
+// pullFrom takes all that one keeper has.
+func pullFrom(w *sim.World, into *Set, keeper string) Answers {
+	return Peers{w.Operator.Host, w.Operator.Net}.Pull(context.Background(), into, w.Layout, []*layout.Node{w.Layout.Node(keeper)}, func([]byte) bool { return true })
+}
+
 func empty(m *sim.Machine) {
 	m.Kill()
 	m.Disk.Wipe()
@@ -143,14 +148,14 @@ func TestKeepersMendEachOther(t *testing.T) {
 	peers.Send(ctx, all, []string{"a"})
 	w.Sleep(time.Minute)
 	w.Machine("b").Disk.FlipBit(FileName, 8000)
-	if len(recordsIn(t, w.Machine("b").Disk)) != 11 || len(peers.Pull(ctx, new(Set), []string{"b"})) > 0 {
+	if len(recordsIn(t, w.Machine("b").Disk)) != 11 || len(pullFrom(w, new(Set), "b")) > 0 {
 		t.Error("a damaged line costs more than its record, or goes unnoticed")
 	}
 	empty(w.Machine("4"))
 	w.Sleep(10 * time.Second)
 	for _, n := range Keepers(w.Layout) {
 		held := new(Set)
-		if answers := peers.Pull(ctx, held, []string{n.Name}); !answers[n.Name].Refilled || !slices.EqualFunc(held.Records(), all.Records(), bytes.Equal) {
+		if answers := pullFrom(w, held, n.Name); !answers[n.Name].Refilled || !slices.EqualFunc(held.Records(), all.Records(), bytes.Equal) {
 			t.Errorf("%s has %d records, and says %+v", n.Name, len(held.Records()), answers)
 		}
 	}

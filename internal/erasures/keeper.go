@@ -58,23 +58,27 @@ func Keep(ctx context.Context, env *role.Env, serving func() bool) error {
 	}
 }
 
-// pull copies from every other keeper until this one is refilled. After that it copies from one keeper in each round,
-// which brings a witness the records that were confirmed without it.
+// pull copies from every other keeper until this one is refilled. After that it copies from one replica, or one log's witnesses,
+// in each round, which brings a witness the records that were confirmed without it.
 func (k *keeper) pull(ctx context.Context, round int) {
 	cluster, peers := k.env.Layout(), Peers{k.env.Host, k.env.Net}
-	names := layout.Names(Keepers(cluster))
-	own := slices.Index(names, k.env.Self.Name)
+	keepers := Keepers(cluster)
+	own := slices.Index(layout.Names(keepers), k.env.Self.Name)
 	if own < 0 { // it has left the cluster file, so erasures no longer wait for it
 		k.refilled.Store(false)
 		return
 	}
-	others := slices.Concat(names[own+1:], names[:own])
+	others := slices.Concat(keepers[own+1:], keepers[:own])
 	if !k.refilled.Load() {
-		answers := peers.Pull(ctx, k.set, others)
+		answers := peers.Pull(ctx, k.set, cluster, others, nil)
 		answers[k.env.Self.Name] = k.standing()
 		k.refilled.Store(answers.Whole(cluster))
 	} else if len(others) > 0 {
-		peers.Pull(ctx, k.set, []string{others[round%len(others)]})
+		next := others[round%len(others)]
+		asked := slices.DeleteFunc(others, func(n *layout.Node) bool {
+			return n != next && (n.Role != layout.Witness || next.Role != layout.Witness || n.Log != next.Log)
+		})
+		peers.Pull(ctx, k.set, cluster, asked, nil)
 	}
 }
 

@@ -24,18 +24,6 @@ type Peers struct {
 	Net  rpc.Network
 }
 
-// Pull adds to a set the records of some keepers.
-func (p Peers) Pull(ctx context.Context, into *Set, keepers []string) Answers {
-	answers := Answers{}
-	for i, theirs := range p.each(keepers, func(keeper string) (*comparison, error) { return p.compare(ctx, into, keeper) }) {
-		// The fetches go one after another, so that a record which every keeper has is fetched once.
-		if theirs != nil && p.fetch(ctx, into, keepers[i], into.lacking(theirs.digests)) == nil {
-			answers[keepers[i]] = theirs.Standing
-		}
-	}
-	return answers
-}
-
 // Push gives each of some keepers the records of a set that it lacks.
 func (p Peers) Push(ctx context.Context, from *Set, keepers []string) Answers {
 	return answersOf(keepers, p.each(keepers, func(keeper string) (*comparison, error) {
@@ -96,24 +84,6 @@ func answersOf(keepers []string, results []*comparison) Answers {
 
 func (p Peers) compare(ctx context.Context, own *Set, keeper string) (*comparison, error) {
 	return compareCall.Call(ctx, p.Net, keeper, own.summarise(), compareLimit)
-}
-
-func (p Peers) fetch(ctx context.Context, into *Set, keeper string, wanted digestList) error {
-	for len(wanted) > 0 {
-		page, err := fetchCall.Call(ctx, p.Net, keeper, new(wanted[:min(len(wanted), pageBytes>>8)]), pageLimit)
-		if err == nil {
-			err = into.Add(*page...)
-		}
-		if err != nil {
-			return err
-		}
-		given := min(len(*page), len(wanted))
-		if given == 0 || len(into.lacking(wanted[:given])) > 0 {
-			return errNotHeld
-		}
-		wanted = wanted[given:]
-	}
-	return nil
 }
 
 // send returns the keeper's standing at the first page.

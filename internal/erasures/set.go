@@ -145,7 +145,8 @@ func (s *Set) Add(records ...[]byte) error {
 	}
 	if len(lines) > 1 {
 		if err := durable.WriteAt(s.file, lines, s.end); err != nil {
-			return err
+			// After a failed sync the lines may be only in the page cache, where the next process would take them for stored.
+			return errors.Join(err, s.file.Truncate(s.end))
 		}
 		s.end += int64(len(lines))
 	}
@@ -221,11 +222,17 @@ func (s *Set) differences(other *summary) (buckets uint64, digests []digest) {
 	return buckets, digests
 }
 
-// lacking returns those of a keeper's digests that the set does not have.
-func (s *Set) lacking(theirs []digest) []digest {
+// lacking returns those of a keeper's digests that the set does not have, each once.
+func (s *Set) lacking(theirs []digest) (digests []digest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(theirs), func(d digest) bool { _, held := s.places[d]; return held })
+	listed := map[digest]bool{}
+	for _, d := range theirs {
+		if _, held := s.places[d]; !held && !listed[d] {
+			digests, listed[d] = append(digests, d), true
+		}
+	}
+	return digests
 }
 
 // beyond returns the set's digests that a keeper does not have.

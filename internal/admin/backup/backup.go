@@ -181,7 +181,7 @@ func (b *Backup) copyErasures(ctx context.Context, r *run, next *manifest) error
 	if err := set.Add(had...); err != nil {
 		return err
 	}
-	answers := erasures.Peers{Host: host.OS{}, Net: b.Net}.Pull(ctx, set, layout.Names(erasures.Keepers(cluster)))
+	answers := erasures.Peers{Host: host.OS{}, Net: b.Net}.Pull(ctx, set, cluster, erasures.Keepers(cluster), nil)
 	switch {
 	case lost != nil && !errors.Is(lost, ErrDamaged):
 		return lost

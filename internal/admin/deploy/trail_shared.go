@@ -208,12 +208,15 @@ func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool)
 	for _, disk := range folders {
 		_ = t.gathered.AddFolder(disk) // a folder can only add to the set, and never counts towards its being whole
 	}
-	cluster := t.operator.Layout()
-	whole = t.peers().Pull(ctx, t.gathered, layout.Names(erasures.Keepers(cluster))).Whole(cluster)
 	c, err := t.folder.trailCipher()
 	if err != nil {
 		return false, err
 	}
+	cluster := t.operator.Layout()
+	whole = t.peers().Pull(ctx, t.gathered, cluster, erasures.Keepers(cluster), func(sealed []byte) bool {
+		record, errFormat := c.open(sealed)
+		return record != nil || errFormat != nil
+	}).Whole(cluster)
 	var records []sourced
 	for _, sealed := range t.gathered.Records() {
 		record, err := c.open(sealed)
