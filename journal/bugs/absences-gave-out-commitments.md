@@ -1,11 +1,20 @@
 # Absences gave out commitments
 
-**Found** by a tester, a model: edge/15 (in part). A limited token collected commitments from made-up reserved labels, and so learned which accounts exist.
+**Found** by a tester, a model: edge/15. A limited token collected commitments from made-up reserved labels, tried each on unlisted labels, and so learned which accounts exist.
 
-**Cause.** A proof of absence shows a neighbour's commitment.
+**Cause.** A proof of absence shows a neighbour's commitment, and a commitment is the proof that a token may monitor an unlisted label. A wrong one cost nothing.
 
-**Fix.** Such tokens get absences only for reserved labels that phones need. Their own and listed labels still show a few neighbours. Charging wrong guesses and a stronger proof were not tried, for lack of time.
+**Fix.** Such tokens get absences only for reserved labels that phones need. Their own and listed labels still show a few neighbours, so a server
+also counts each token's wrong commitments. After 16, and then one a minute, right and wrong ones get the same `rate-limited`.
+The count is taken just before each answer leaves, so a batch or parallel requests get no more.
 
-**Test:** TestALimitedTokenGetsNoProofAboutAMadeUpReservedLabel. No new test was run against the code without the fix.
+**Why phones lose nothing.** An honest phone sends only commitments that it has verified, and right ones are not counted. The refusal is
+temporary, so a phone that meets it keeps its duty, and reports that monitoring did not finish.
+
+**Tests.** `TestALimitedTokenGetsNoProofAboutAMadeUpReservedLabel` was not run without its fix. `TestATokenThatGuessesCommitmentsIsSoonToldNothing`
+fails without the count. `TestALimitedTokenCannotCountAnotherLabelsVersions` made over 16 wrong guesses with one token, and now has a token for each request.
+
+**What is left.** A collected commitment fits a chosen label and version about once in as many tries as the log has versions. A token gets 76 tries
+in its first hour at each server, where its rate allowed 3.6 million. A proof that binds the label would close that, but phones must send it first. It was not built.
 
 **Cost,** not measured. Edges pass such searches on with the phone's token. The branch for a split list of doubts was not run.

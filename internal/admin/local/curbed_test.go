@@ -32,3 +32,35 @@ func TestALimitedTokenGetsNoProofAboutAMadeUpReservedLabel(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenThatGuessesCommitmentsIsSoonToldNothing(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1})
+	label, server := r.users(1)[0], r.Layout().Logs[0].Replicas()[0].URL()
+	guesses := make([]api.Request, 100)
+	for i := range guesses {
+		body := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Hash{1, byte(i)}}.Encode()
+		if guesses[i] = (api.Request{Op: api.OpContactMonitor, Body: body}); i%2 == 1 {
+			guesses[i] = api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: label, Seen: kt.Hash{1, byte(i)}}.Encode()}
+		}
+	}
+	ask := func(request api.Request, with string) (*api.Reply, error) {
+		request.Token = with
+		return r.ClientOptions().Transport.RoundTrip(r.Context(), server, &request)
+	}
+	guesser := r.Minter().Limited(token.Only()).Lookup(time.Hour, 0)
+	reply, err := ask(api.Request{Op: api.OpBatch, Body: api.EncodeBatch(guesses)}, guesser)
+	r.must(err)
+	results, err := api.ParseBatchResults(reply.Body)
+	r.must(err)
+	for i, result := range results {
+		if told := result.Err.Code == api.Forbidden; told != (i < 16) || !told && result.Err.Code != api.RateLimited {
+			t.Fatalf("guess %d gave %v", i, result.Err)
+		}
+	}
+	if _, err := ask(guesses[0], guesser); !api.Is(err, api.RateLimited) {
+		t.Errorf("a later guess gave %v", err)
+	}
+	if _, err := ask(guesses[0], r.Minter().Limited(token.Only([]byte("another"))).Lookup(time.Hour, 0)); !api.Is(err, api.Forbidden) {
+		t.Errorf("another token's first guess gave %v", err)
+	}
+}

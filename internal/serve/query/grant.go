@@ -47,21 +47,22 @@ func (q *Query) authorise(grant *Grant) error {
 	case !q.Labelled, grant.Lookups.Allow(q.Label):
 		return nil
 	}
-	return q.authoriseUnlisted()
+	return q.authoriseUnlisted(grant.Lookups)
 }
 
 // authoriseUnlisted lets a token monitor what an earlier search has shown its holder, or a log could hide a forgery by
 // taking the label off the victim's list. The prover checks the proof of that search. Monitoring also repeats the
 // searches that met a tombstone.
-func (q *Query) authoriseUnlisted() error {
+func (q *Query) authoriseUnlisted(listed token.Labels) error {
 	switch {
 	case q.Contact.Seen != kt.Hash{}:
-		return nil
 	case q.Search.Seen != kt.Hash{} && !q.Search.Version.Set:
 		q.Unlisted = true
-		return nil
+	default:
+		return errUnlisted
 	}
-	return errUnlisted
+	q.Guesser = new(listed)
+	return nil
 }
 
 // Screen takes the outcome of an Unlisted search, whose reply must not be in the short form. It lets a tombstone

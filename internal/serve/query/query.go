@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/serve/lease"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -33,6 +34,8 @@ type Query struct {
 	Remote bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
 	Unlisted bool
+	// Guesser has the token's labels, if the query is about another and its commitment is all that allows it.
+	Guesser *token.Labels
 	// Curbed marks a query about a reserved label by a token with a list of labels. The router answers it only if phones need that label.
 	Curbed bool
 

@@ -134,6 +134,9 @@ func (x *request) screen(ctx context.Context, it *item) {
 	if it.Unlisted {
 		it.err = query.Screen(x.Configuration, it.reply, it.err)
 	}
+	if it.Guesser != nil {
+		it.err = cmp.Or(it.Guesser.JudgeGuess(x.env.Host.Uptime(), api.Is(it.err, api.Forbidden)), it.err)
+	}
 }
 
 // route gives each of some items a reply or a refusal, and overwrites open. An item that meets an obstacle

@@ -11,11 +11,12 @@ type Labels struct {
 	limited    bool
 	latestOnly bool // which the scope says, and not the claim
 	sorted     []Base64URL
+	guesses    *guesses // nil unless limited, and shared by every copy
 }
 
 // Only returns the limit to some labels, or to none.
 func Only(labels ...Base64URL) Labels {
-	return Labels{limited: true, sorted: slices.SortedFunc(slices.Values(labels), compareLabels)}
+	return Labels{limited: true, sorted: slices.SortedFunc(slices.Values(labels), compareLabels), guesses: new(guesses)}
 }
 
 // Allow reports whether the token may look a label up.
