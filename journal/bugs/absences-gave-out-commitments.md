@@ -13,6 +13,9 @@ temporary, so a phone that meets it keeps its duty, and reports that monitoring 
 
 **Tests.** `TestALimitedTokenGetsNoProofAboutAMadeUpReservedLabel` was not run without its fix. `TestATokenThatGuessesCommitmentsIsSoonToldNothing`
 fails without the count. `TestALimitedTokenCannotCountAnotherLabelsVersions` made over 16 wrong guesses with one token, and now has a token for each request.
+The case edge/02 did too, so its set-up now fails. A copy with a token for each label, which also requires that none runs out of guesses, passes.
+The case edge/03 passes, but its token now runs out of guesses, so it shows less. So does the script of the clients' tester, a model, who
+showed that an owner collects about one commitment an epoch through its own label.
 
 **What is left.** A collected commitment fits a chosen label and version about once in as many tries as the log has versions. A token gets 76 tries
 in its first hour at each server, where its rate allowed 3.6 million. A proof that binds the label would close that, but phones must send it first. It was not built.
