@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -9,16 +10,22 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 // carryRowsLost comes before any label moves, since that record says how a log is to treat labels that it lacks.
 func (o Operator) carryRowsLost(ctx context.Context, logs pair) error {
-	if _, err := o.Read(ctx, logs.from.Name, protocol.RowsLost().Label); api.Is(err, api.NotFound) {
+	loss, err := o.Read(ctx, logs.from.Name, protocol.RowsLostLabel())
+	if api.Is(err, api.NotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return o.record(ctx, logs.to, protocol.Record, protocol.RowsLost())
+	err = o.record(ctx, logs.to, protocol.Record, protocol.RecordItem(protocol.TopicRowsLost, kt.Hash{}, loss))
+	if errors.Is(err, errRecorded) { // release 0.6.0 has carried it, in the form that it knows
+		return nil
+	}
+	return err
 }
 
 // UnfinishedUpgrade says what keeps a log from taking revisions, which release 0.5.0 cannot read.

@@ -167,7 +167,8 @@ func (w *writer) decide(v *follow.View, c *change, s *standing, full error) erro
 	}
 	c.due = draft != nil
 	switch {
-	case c.due && (c.proposal == nil || c.proposal.Kind != draft.Kind || c.proposal.First != draft.First || len(c.proposal.Values) != len(draft.Values)):
+	case c.due && (c.proposal == nil || c.proposal.Kind != draft.Kind || c.proposal.First != draft.First || len(c.proposal.Values) != len(draft.Values) ||
+		c.proposal.Published != draft.Published):
 		c.proposal = propose(draft, c.hash, &s.Record)
 	case c.settled: // not sooner, or a mover's retry would cost the VRF just when the log is slow
 		w.precomputations.drop(c.hash)

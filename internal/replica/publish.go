@@ -67,16 +67,22 @@ func partly(results *protocol.RowResults, err error) (*protocol.RowResults, erro
 	return results, nil
 }
 
-// premises returns the size from which rows may be judged, and whether the log has protocol.RowsLost.
-func (w *writer) premises(ctx context.Context) (least kt.Size, rowsLost bool, _ error) {
+// premises returns the size from which rows may be judged, and what the log's protocol.RowsLost says.
+func (w *writer) premises(ctx context.Context) (least kt.Size, _ protocol.Loss, _ error) {
 	// At an old head, a row that has since been overwritten would pass for unchanged.
 	v, err := w.follower.Freshest(ctx)
 	if err != nil {
-		return 0, false, err
+		return 0, 0, err
 	}
 	// A log has this record before any label lives in it, and a row is sent only to the log where its label lives.
-	rowsLost, err = w.hasRecord(ctx, protocol.RowsLost().Label, v.Size())
-	return v.Size(), rowsLost, err
+	found, err := w.fetchReserved(ctx, &reservedQuestion{protocol.RowsLostLabel(), v.Size()})
+	switch {
+	case err != nil || len(found.value) == 0:
+		return v.Size(), protocol.NoLoss, err
+	case bytes.Equal(found.value, protocol.RowsLost(protocol.MarkedLoss).Value):
+		return v.Size(), protocol.MarkedLoss, nil
+	}
+	return v.Size(), protocol.UnmarkedLoss, nil
 }
 
 func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
@@ -102,12 +108,6 @@ func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*pro
 	return partly(results, failure)
 }
 
-// hasRecord reports whether the log has a record at a head of at least some size.
-func (n *node) hasRecord(ctx context.Context, label []byte, size kt.Size) (bool, error) {
-	found, err := n.fetchReserved(ctx, &reservedQuestion{label, size})
-	return err == nil && len(found.value) > 0, err
-}
-
 // publish is add for values that come with a publication. A tombstone in their place has none.
 func (s *standing) publish(values []epoch.OpenedValue, published epoch.Publication) *write.Draft {
 	draft := s.add(values)
@@ -119,17 +119,17 @@ func (s *standing) publish(values []epoch.OpenedValue, published epoch.Publicati
 
 // publishing is one row on its way round the write loop.
 type publishing struct {
-	row      *protocol.Row
-	rowsLost bool
-	result   *protocol.RowResult
+	row    *protocol.Row
+	loss   protocol.Loss
+	result *protocol.RowResult
 }
 
 // state returns what a row is judged by. It reports false if the store has applied a later row or erasure, whose head is not signed yet.
-func (s *standing) state(rowsLost bool) (label labelState, signed bool) {
+func (s *standing) state(loss protocol.Loss) (label labelState, signed bool) {
 	published, since := s.Published()
 	label = labelState{
 		versions: kt.Version(s.Count()), published: published,
-		left: s.Tombstoned() || s.head.Final, frozen: s.frozen, rowsLost: rowsLost,
+		left: s.Tombstoned() || s.head.Final, frozen: s.frozen, loss: loss,
 	}
 	opens := true
 	if label.versions > 0 {
@@ -141,7 +141,7 @@ func (s *standing) state(rowsLost bool) (label labelState, signed bool) {
 // rule writes a revision in the same write as its value. The sequencers admit that write only if the label has had no
 // other since the head that the rule saw, so the comparison of revisions is atomic with it.
 func (p publishing) rule(s *standing) *write.Draft {
-	label, signed := s.state(p.rowsLost)
+	label, signed := s.state(p.loss)
 	if !signed {
 		return nil
 	}

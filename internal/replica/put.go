@@ -65,7 +65,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
-	case protocol.Erase, protocol.Precompute:
+	case protocol.Erase, protocol.Precompute, protocol.Distrust, protocol.Doubt:
 		return nil
 	default:
 		return query.CheckValue(item.Value, chain.KindRecord)
@@ -84,14 +84,15 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 		least = v.Size()
 	}
-	var rowsLost bool
+	var loss protocol.Loss
 	if puts.Intent == protocol.Create {
 		var err error
-		if least, rowsLost, err = w.premises(ctx); err != nil {
+		if least, loss, err = w.premises(ctx); err != nil {
 			return nil, err
 		}
 	}
-	cleared := puts.Intent == protocol.Copy
+	isCopy := puts.Intent == protocol.Copy || puts.Intent == protocol.Distrust || puts.Intent == protocol.Doubt
+	cleared := isCopy
 	if puts.Intent == protocol.Erase {
 		var err error
 		if cleared, err = w.filled(ctx); err != nil {
@@ -100,8 +101,8 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
-		p := put{puts.Intent, item.Value, item.Opening, item.Published, rowsLost, &results[i]}
-		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: puts.Intent == protocol.Copy}
+		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, &results[i]}
+		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy}
 		if puts.Intent == protocol.Erase && item.Opening != (kt.Opening{}) {
 			changes[i].rule = p.eraseAndBar
 		}
@@ -178,7 +179,7 @@ type put struct {
 	value     []byte
 	opening   kt.Opening // or zero
 	published epoch.Publication
-	rowsLost  bool // known only for a Create
+	loss      protocol.Loss // known only for a Create
 	result    *protocol.PutResult
 }
 
@@ -190,6 +191,8 @@ func (p put) rule(s *standing) *write.Draft {
 		return p.erase(s)
 	case protocol.Create:
 		return p.load(s)
+	case protocol.Distrust, protocol.Doubt:
+		return p.mark(s)
 	default:
 		return p.create(s)
 	}
@@ -203,7 +206,10 @@ func (p put) end(s *standing, outcome protocol.Outcome) *write.Draft {
 // load takes one record of an import.
 func (p put) load(s *standing) *write.Draft {
 	// A value with no publication is not the account service's, and leaves its label out of step, as a phone's does.
-	label, signed := s.state(p.rowsLost && !p.published.IsZero())
+	if p.published.IsZero() {
+		p.loss = protocol.NoLoss
+	}
+	label, signed := s.state(p.loss)
 	if !signed {
 		return nil
 	}
@@ -246,12 +252,34 @@ func (p put) compare(s *standing) *write.Draft {
 		return p.end(s, protocol.Refused)
 	case !bytes.Equal(value, p.value):
 		return p.end(s, protocol.Differs)
-	case p.intent == protocol.Copy:
+	case p.intent == protocol.Copy, p.intent == protocol.Doubt:
 		step, _ := s.StoredStep(0)
 		p.result.Opening, p.result.Leaf = opening, kt.Leaf{Key: step.Key, Commitment: s.Commitment(0)}
 		p.result.Proof = bytes.Clone(step.Proof)
 	}
 	return p.end(s, protocol.Saved)
+}
+
+// mark changes a label's publication for a recovery. Each change leaves the label out of step, so no late row gains by it.
+func (p put) mark(s *standing) *write.Draft {
+	if s.Count() == 0 {
+		return p.end(s, protocol.Absent)
+	}
+	had, since := s.Published()
+	marked := had
+	switch _, value, _ := s.Value(0); {
+	case since > s.head.Size():
+		return nil
+	case had.IsZero() || s.frozen || s.head.Final:
+	case p.intent == protocol.Doubt && s.Count() == 1 && bytes.Equal(value, p.value):
+		marked.Versions = epoch.Doubted
+	case p.intent == protocol.Distrust && since == s.Position(0).Size() && had.Next != p.published.Next:
+		marked = epoch.Publication{Next: p.published.Next, Versions: epoch.Recovered}
+	}
+	if marked != had {
+		return s.publish(nil, marked)
+	}
+	return p.compare(s)
 }
 
 func (p put) tombstone(s *standing) *write.Draft {

@@ -16,7 +16,7 @@ type labelState struct {
 	published epoch.Publication
 	left      bool // it has a tombstone, or the log is sealed
 	frozen    bool
-	rowsLost  bool // the log has protocol.RowsLost
+	loss      protocol.Loss // of the log
 }
 
 // rowStep is what to do next about a row.
@@ -33,7 +33,7 @@ const (
 func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome) {
 	next, same := row.Revision+1, bytes.Equal(row.Value, label.value)
 	// A label is in step while nothing but rows can have changed it.
-	inStep := label.published.Versions == label.versions && (label.versions > 0 || !label.rowsLost)
+	inStep := label.published.Versions == label.versions && (label.versions > 0 || label.loss == protocol.NoLoss)
 	overrules := row.Overrules(label.versions, label.published.Next)
 	switch {
 	case label.left:
@@ -52,7 +52,7 @@ func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome
 		return awaitTombstone, protocol.RowUnsettled
 	case !inStep && (!row.Replaces || row.Versions != label.versions):
 		return answerRow, label.conflict()
-	case same:
+	case same && (label.versions > 1 || label.published.Versions != epoch.Doubted):
 		return reviseOnly, protocol.RowUnsettled
 	default:
 		return addVersion, protocol.RowUnsettled
@@ -80,7 +80,7 @@ func (l labelState) conflict() protocol.RowOutcome {
 	switch value, _ := chain.ParseValue(l.value); {
 	case value.Kind == chain.KindErased:
 		return protocol.RowErased
-	case l.rowsLost && l.versions <= 1:
+	case l.versions == 0, l.versions == 1 && (l.published.Marked() || l.loss == protocol.UnmarkedLoss):
 		return protocol.RowRecovered
 	default:
 		return protocol.RowWritten

@@ -39,9 +39,10 @@ func TestJudgeRow(t *testing.T) {
 		"erased, and named by a late row": {row: naming(a, 4, 2), label: labelState{versions: 2, value: erased, published: five}, outcome: protocol.RowStale},
 		"a phone wrote the same value":    {row: row(a, 5), label: labelState{versions: 2, value: a, published: five}, outcome: protocol.RowWritten},
 		"a phone wrote again":             {row: naming(a, 6, 2), label: labelState{versions: 3, value: b, published: five}, outcome: protocol.RowWritten},
-		"perhaps lost":                    {row: row(a, 1), label: labelState{rowsLost: true}, outcome: protocol.RowRecovered},
-		"perhaps lost, and named":         {row: naming(a, 1, 0), label: labelState{rowsLost: true}, step: addVersion},
-		"published since the loss":        {row: row(b, 6), label: labelState{versions: 1, value: a, published: five, rowsLost: true}, step: addVersion},
+		"perhaps lost":                    {row: row(a, 1), label: labelState{loss: protocol.UnmarkedLoss}, outcome: protocol.RowRecovered},
+		"perhaps lost, and named":         {row: naming(a, 1, 0), label: labelState{loss: protocol.UnmarkedLoss}, step: addVersion},
+		"copied by release 0.6.0":         {row: row(a, 1), label: labelState{versions: 1, value: a, loss: protocol.UnmarkedLoss}, outcome: protocol.RowRecovered},
+		"published since the loss":        {row: row(b, 6), label: labelState{versions: 1, value: a, published: five, loss: protocol.UnmarkedLoss}, step: addVersion},
 	} {
 		if step, outcome := judgeRow(&c.row, c.label); step != c.step || outcome != c.outcome {
 			t.Errorf("%s: got step %d and outcome %d, want %d and %d", name, step, outcome, c.step, c.outcome)

@@ -120,13 +120,13 @@ func (s *source) doubted(record *store.Record) bool {
 	})
 }
 
-// listDoubts makes those copies again, which changes nothing and returns their commitments.
+// listDoubts marks those copies, which also gives their commitments. That comes last, since a label that is marked keeps its revision.
 func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) error {
 	moved, err := r.Doubts(ctx, r.Target, r.Layout().Log(r.Target.Predecessor)) // which a move has brought, with some of those copies
 	if err != nil {
 		return err
 	}
-	commitments := moved.Listed
+	var doubted []protocol.Item
 	superseded := map[string]bool{} // in a source or in those after it
 	for _, s := range plan.sources {
 		maps.Copy(superseded, s.superseded)
@@ -143,16 +143,27 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 		if err != nil {
 			return err
 		}
-		err = r.putAll(ctx, protocol.Copy, append(items, untrusted...), p, func(_ protocol.Item, result protocol.PutResult) {
-			if result.Outcome == protocol.Saved {
-				commitments = append(commitments, result.Leaf.Commitment)
-			}
-		})
-		if err != nil {
-			return err
+		doubted = slices.Concat(doubted, items, untrusted)
+	}
+	commitments := moved.Listed
+	err = r.markAll(ctx, protocol.Doubt, doubted, p, func(_ protocol.Item, result protocol.PutResult) {
+		if result.Outcome == protocol.Saved {
+			commitments = append(commitments, result.Leaf.Commitment)
 		}
+	})
+	if err != nil {
+		return err
 	}
 	return r.recordDoubts(ctx, commitments, p)
+}
+
+// markAll is putAll for the intents that release 0.6.0 cannot read.
+func (r *Recovery) markAll(ctx context.Context, intent protocol.Intent, items []protocol.Item, p *progress, each func(protocol.Item, protocol.PutResult)) error {
+	err := r.putAll(ctx, intent, items, p, each)
+	if api.Is(err, api.Invalid) {
+		return fmt.Errorf("%w. If a replica of log %q runs an earlier release, upgrade it and run this again", err, r.Target.Name)
+	}
+	return err
 }
 
 // recordDoubts writes the list, which can be written only once. An earlier run's may be longer, since an erased copy is no longer listed.

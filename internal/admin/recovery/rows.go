@@ -18,20 +18,28 @@ func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
 	if len(r.Lost) == 0 && !r.Stolen && !slices.ContainsFunc(p.abandoned, func(log string) bool { return !r.isComplete(ctx, p.source(log)) }) {
 		return r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Lossless: true})
 	}
-	for _, s := range p.sources {
-		s.rowsLost = true
+	loss := protocol.MarkedLoss
+	if r.UnfinishedUpgrade(ctx, r.Target, r.Survey(ctx, r.Target)) != "" { // it would refuse a mark
+		loss = protocol.UnmarkedLoss
 	}
-	_, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RowsLost()})
+	for _, s := range p.sources {
+		s.loss = loss
+	}
+	_, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RowsLost(loss)})
 	return err
 }
 
 // publicationOfCopy returns the publication for the copy of a version. The copy is intact unless a mark of erasure takes its place.
 // A revision from after the source's end still outranks the earlier ones, unless a thief may have written it.
 func (s *source) publicationOfCopy(record *store.Record, copied kt.Version, intact bool) epoch.Publication {
-	switch published, since := record.Published(); {
-	case s.stolen && since > s.end.Size:
-		return epoch.Publication{}
-	case s.rowsLost || !intact:
+	published, since := record.Published()
+	if s.stolen && since > s.end.Size {
+		published = epoch.Publication{}
+	}
+	switch {
+	case s.loss == protocol.MarkedLoss:
+		return epoch.Publication{Next: published.Next, Versions: epoch.Recovered}
+	case s.loss == protocol.UnmarkedLoss || !intact:
 		return published.WithoutValue()
 	default:
 		return published.OfCopy(copied)

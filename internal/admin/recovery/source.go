@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -67,7 +68,7 @@ type source struct {
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it
 
-	rowsLost   bool            // the recovery may lose entries, of this log or another
+	loss       protocol.Loss   // whether the recovery may lose entries, of this log or another
 	stolen     bool            // its key may have been, so nothing after its end is trusted
 	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value
 

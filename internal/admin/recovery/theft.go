@@ -17,7 +17,7 @@ import (
 )
 
 // A mover copies whatever its log has, so a later log may hold what a thief wrote after the trusted head.
-// No fill overwrites that, so the target lists it among its doubts.
+// No fill overwrites that, so the target lists it among its doubts. The revision that came with it is taken back.
 
 // findUntrusted returns the full target's first versions that had not moved as of a stolen log's end, and are not what that log then had.
 func (r *Recovery) findUntrusted(ctx context.Context, plan *plan, s *source, p *progress) (items []protocol.Item, _ error) {
@@ -27,6 +27,13 @@ func (r *Recovery) findUntrusted(ctx context.Context, plan *plan, s *source, p *
 	changed, errChanged := r.findChanged(ctx, s, p)
 	signUps, errSignUps := r.findSignUps(ctx, plan.sources[slices.Index(plan.sources, s):], p.filledBy)
 	if err := cmp.Or(errChanged, errSignUps); err != nil {
+		return nil, err
+	}
+	strangers := make([]protocol.Item, len(signUps))
+	for i, label := range signUps {
+		strangers[i].Label = label
+	}
+	if err := r.markAll(ctx, protocol.Distrust, strangers, p, func(protocol.Item, protocol.PutResult) {}); err != nil {
 		return nil, err
 	}
 	labels := append(changed, signUps...)
@@ -40,15 +47,12 @@ func (r *Recovery) findUntrusted(ctx context.Context, plan *plan, s *source, p *
 }
 
 // findChanged returns a source's unmoved labels that have another value in the target.
-// The fill has only counted those, so it makes each copy again, which changes nothing.
+// It takes the revision of each unmoved label back to the one that the fill would have copied, even if the value is the same.
 func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (labels [][]byte, failure error) {
-	if p.Diverged == 0 {
-		return nil, nil
-	}
 	var copies []protocol.Item
 	compare := func() {
 		if failure == nil {
-			failure = r.putAll(ctx, protocol.Copy, copies, p, func(item protocol.Item, result protocol.PutResult) {
+			failure = r.markAll(ctx, protocol.Distrust, copies, p, func(item protocol.Item, result protocol.PutResult) {
 				if result.Outcome == protocol.Differs {
 					labels = append(labels, item.Label)
 				}
@@ -61,7 +65,7 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 			return
 		}
 		if value := r.lastValue(s, v, label, record); v.Err() == nil {
-			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
+			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Published: s.publicationOfCopy(record, 0, false)})
 		}
 		if len(copies) == batchItems {
 			compare()

@@ -1,6 +1,8 @@
 package epoch
 
 import (
+	"math"
+
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -15,6 +17,15 @@ type Publication struct {
 	Versions kt.Version
 }
 
+// A recovery marks a label's version 0 by giving Publication.Versions one of these, which no label reaches.
+// Release 0.6.0 stores them, and rightly takes such a label to be out of step.
+const (
+	// Recovered says that a recovery may have lost the label's later rows.
+	Recovered kt.Version = math.MaxUint32 - 1
+	// Doubted says too that phones flag that version, so a row must add another even for the same value.
+	Doubted kt.Version = math.MaxUint32
+)
+
 // Code implements wire.Message.
 func (p *Publication) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Next)
@@ -24,10 +35,15 @@ func (p *Publication) Code(c *wire.Codec) {
 // IsZero reports whether nothing was published.
 func (p Publication) IsZero() bool { return p == Publication{} }
 
+// Marked reports whether a recovery has marked the label.
+func (p Publication) Marked() bool { return p.Versions >= Recovered }
+
 // OfCopy returns the publication for another log, whose version 0 is a copy of the given version.
 func (p Publication) OfCopy(copied kt.Version) Publication {
 	if p.Versions == copied+1 {
 		return Publication{Next: p.Next, Versions: 1}
+	} else if copied == 0 && p.Marked() {
+		return p
 	}
 	return p.WithoutValue()
 }

@@ -25,8 +25,21 @@ const MaxRevision = math.MaxInt64
 // A label with no version may then have had one. Like TopicFilling, it is not for phones.
 const TopicRowsLost chain.Topic = "rows-lost"
 
-// RowsLost returns that record. It is the same in every log.
-func RowsLost() Item { return RecordItem(TopicRowsLost, kt.Hash{}, []byte{1}) }
+// Loss is that record's only byte.
+type Loss byte
+
+// The kinds of loss.
+const (
+	NoLoss       Loss = iota // the log has no such record
+	UnmarkedLoss             // any version 0 may be a recovery's copy, as in release 0.6.0
+	MarkedLoss               // the copies have epoch.Recovered or epoch.Doubted
+)
+
+// RowsLostLabel returns that record's label, which is the same in every log.
+func RowsLostLabel() []byte { return TopicRowsLost.Label(kt.Hash{}) }
+
+// RowsLost returns that record.
+func RowsLost(loss Loss) Item { return RecordItem(TopicRowsLost, kt.Hash{}, []byte{byte(loss)}) }
 
 // Row is a label's value at one revision of its source.
 type Row struct {

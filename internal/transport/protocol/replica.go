@@ -121,6 +121,11 @@ const (
 	// the result for a Copy or a Tombstone that is soon to come. Value is unused. For a label with no version, the
 	// result has the Proof that a Copy will have, unless the holder lacks room for it or runs release 0.5.0.
 	Precompute
+	// Distrust compares version 0 as Copy does, and adds no version. If the label still has the publication that
+	// came with that version, and its revision is not the item's, it takes the item's revision and epoch.Recovered.
+	Distrust
+	// Doubt compares likewise. If that is the label's only version and has the item's value, any publication becomes epoch.Doubted.
+	Doubt
 )
 
 // MaxPuts bounds the items in one Put.
@@ -199,7 +204,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	if intent&publishedIntent != 0 {
 		codePublications(c, p.Items)
 	}
-	c.Require(p.Intent <= Precompute && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= Doubt && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.
@@ -211,7 +216,7 @@ const (
 	Differs                // the version exists with another value
 	Refused                // the fence, the seal or the predecessor forbids it
 	Present                // in place of Saved, for a Create that found its value there before it wrote anything
-	Absent                 // the label that was to be erased has no version
+	Absent                 // the label that was to be erased or compared has no version
 )
 
 // PutResult is the fate of one item, and what a mover needs to check a copy against a head.

@@ -1,0 +1,76 @@
+package simtest
+
+import (
+	"testing"
+
+	"keyferry.example/keyferry/internal/move"
+)
+
+func TestAThiefsRevisionThatAMoveCarriedIsTakenBack(t *testing.T) {
+	for _, to := range []string{"new", "third"} {
+		t.Run(to, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.expectRows("alice A 1 = saved old:0", "bob A 1 = saved old:0")
+			trusted := r.backUp("old")
+			r.expectRows("alice forged 999 = saved old:1", "bob A 999 = unchanged old:0", "cy forged 999 = saved old:0")
+			r.moveAll("old")
+			copies := []backup{r.kill("old")}
+			if to == "third" {
+				copies = append(copies, r.kill("new"))
+				r.addLog()
+			}
+			r.recover(stolen(trusting(r.job(to, copies...), copies[len(copies)-1]), trusted))
+			for _, label := range []string{"alice", "bob", "cy"} {
+				r.expectRows(label + " B 2 = conflict recovered " + to + ":0")
+				r.expectRows(label + " B 2 " + to + ":0 = saved " + to + ":1")
+				r.expectRows(label + " A 1 = stale")
+			}
+		})
+	}
+}
+
+func TestPublishingAFlaggedValueAgainEndsItsFlag(t *testing.T) {
+	for name, recoverFrom := range map[string]func(r *rescue, trusted backup) (log string){
+		"that moved after a theft": func(r *rescue, trusted backup) string {
+			r.expectRows("alice B 2 = saved old:1")
+			r.moveAll("old")
+			r.expectRows("alice B 3 = unchanged new:0")
+			r.recover(stolen(r.job("new", r.kill("old")), trusted))
+			r.expectRows("alice A 2 new:0 = stale") // the new log's own revision stands
+			return "new"
+		},
+		"that has moved on since": func(r *rescue, _ backup) string {
+			r.expectRows("alice B 2 = saved old:1")
+			trusted := r.backUp("old")
+			r.expectRows("alice C 3 = saved old:2")
+			r.recover(trusting(r.job("new", r.kill("old")), trusted))
+			r.addLog()
+			r.migrate("new", move.Pace{})
+			return "third"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.expectRows("alice A 1 = saved old:0")
+			log := recoverFrom(r, r.backUp("old"))
+			r.expectFlagged("alice", true)
+			r.expectRows("alice B 4 = conflict recovered " + log + ":0")
+			r.expectRows("alice B 4 " + log + ":0 = saved " + log + ":1")
+			r.expectRows("alice B 4 " + log + ":0 = unchanged " + log + ":1")
+			r.expectFlagged("alice", false)
+		})
+	}
+}
+
+func TestOnlyARecoverysCopyIsInConflictAsRecovered(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice A 1 = saved old:0", "cy A 1 = saved old:0")
+	r.set("dee", "P")
+	r.recover(r.job("new", r.kill("old")))
+	r.set("alice", "P")
+	r.addLog()
+	r.migrate("new", move.Pace{})
+	r.set("bob", "P")
+	r.expectRows("alice A 1 = conflict written third:0", "bob A 1 = conflict written third:0")
+	r.expectRows("cy A 1 = conflict recovered third:0", "dee A 1 = conflict recovered third:0")
+}
