@@ -37,7 +37,10 @@ func checkFolders(cluster *layout.Cluster, self *layout.Node, data, mirror strin
 // settings of overflow or mirror_data.
 func unusedFolders(cluster *layout.Cluster, self *layout.Node, data, mirror string, former []string) ([]string, error) {
 	if self.Role == layout.Replica {
-		return otherFolders(former, []string{data, filepath.Join(data, store.OverflowFolder)}), nil
+		return slices.DeleteFunc(otherFolders(former, []string{data, filepath.Join(data, store.OverflowFolder)}), func(folder string) bool {
+			var mark owner // another node may have taken the folder since, and then answers for its files
+			return ownerFile.Load(host.ReadOnlyDir{Dir: host.Dir(folder)}, &mark) == nil && mark != ownerOf(cluster, self.Identity)
+		}), nil
 	}
 	owners, all, used := []*layout.Node{self}, []string(nil), []string{data, MirrorFolder(mirror, self)}
 	for _, instance := range cluster.Instances(self.Name) {
@@ -82,9 +85,11 @@ func refuseFiles(folder string, ofStore func(name string) bool) error {
 	names, err := host.Dir(folder).List()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return fmt.Errorf("this node has kept values in a folder that it cannot read: make that readable, or remove or unmount it: %w", err)
 	}
 	if i := slices.IndexFunc(names, ofStore); i >= 0 {
 		return fmt.Errorf("%s has files that this node no longer uses, such as %s, and no erasure reaches the values in them: delete them", folder, names[i])
 	}
-	return err
+	return nil
 }

@@ -30,9 +30,12 @@ func wantRefusalFor(t *testing.T, check func() error, path ...string) {
 
 func TestAReplicaConfirmsNoErasureBesideFilesThatItDoesNotUse(t *testing.T) {
 	self := &layout.Node{Identity: layout.Identity{Name: "a-1", Role: layout.Replica, Log: "old"}}
-	data, second, former := t.TempDir(), t.TempDir(), t.TempDir()
-	check := func() error { return checkFolders(new(layout.Cluster), self, data, "", []string{former, data}) }
+	data, second, former, passedOn := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "old"}}}
+	check := func() error { return checkFolders(cluster, self, data, "", []string{former, data, passedOn}) }
+	neighbour := &layout.Node{Identity: layout.Identity{Name: "b-1", Role: layout.Replica, Log: "old"}}
 	if err := errors.Join(pair(data, second, filepath.Join(data, store.OverflowFolder)),
+		Claim(former, cluster, self), Claim(passedOn, cluster, neighbour), deploy.Save(filepath.Join(passedOn, shardFile), nil),
 		deploy.Save(filepath.Join(data, shardFile), nil), deploy.Save(filepath.Join(second, shardFile), nil)); err != nil {
 		t.Fatal(err)
 	}

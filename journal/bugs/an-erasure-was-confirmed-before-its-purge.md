@@ -24,7 +24,12 @@ stores now purge early, but a requested purge makes that passing state more like
 `TestAnUnattachedCopyHoldsBackTheErasureUntilItHasGone`: the files still wait for a hand-over, but nothing is confirmed meanwhile.
 `node/leftovers_test.go` and `TestANodeIsToldEachSecondFolderThatItHasHad` cover the folders.
 
-**Not run.** Fresh seeds, a real roll from 0.6.0, the load cases, leads/09, and the new tests against the old code.
+**The fix caused a bug,** which a reviewer, a model, showed. A former overflow that another replica had since taken held back every erasure, and `erase`
+advised deleting that replica's files. A folder whose `owner` names another node is now passed over.
+
+**Run.** The cases load/01, 04, 05 and 06 pass, and so do 16 fresh seeds and a roll from 0.6.0 under load. So the same change mends the stall after
+a large `erase` (load/01), where sweeps always chose an erased shard, and the heap that a scrub kept (load/04).
+leads/09 has no script. The new tests were not run against the old code.
 
 **Cost.** `erase` waits for a rewriting on every holder, which was not measured. It exits with 3 until unused folders are deleted. There is
 one new call, and an optional `former_folders` in the configuration. Servers of 0.6.0 still confirm early, and sequencers are not asked.
