@@ -16,7 +16,13 @@ the rule keeps to `idle_lease`, so that an election does not stop owners' monito
 
 **Test.** `TestAServerThatIsCutOffShowsNoValueByItsVersion` was an expected failure until this fix. The case passes.
 
-**Cost.** While a log has had no leader for `idle_lease`, or has halted, owners cannot read the versions that they have missed.
+**The fix caused a bug,** which a reviewer, a model, showed. An owner that has missed a version reads it in the old log before it updates a
+moved label. So an old log with no leader stopped updates in the new one. A moving log's server now takes the next log's lease
+while its own has no leader. That names the token keys, and is refused to a server that has left the cluster file, so the argument holds.
+The allowance that took "unknown call" from a replica of 0.5.0 for such a lease is gone, since a replica that is starting says that too.
+`TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease` fails without this, and the reviewer's case passes.
+
+**Cost.** While neither a log nor its successor has had a leader for `idle_lease`, owners cannot read the versions that they have missed.
 Such a request also reads the clocks once, which was not measured.
 
 **What is left.** A server whose two clocks both stood still can show values for the rest of one lease.

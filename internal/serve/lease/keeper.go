@@ -74,6 +74,7 @@ type state struct {
 	lostAt    time.Duration // the uptime of the first failure since then, or zero
 	revokedAt time.Duration // the uptime at which the log was last found to have halted
 
+	inTouchUntil  instant // see KeepInTouch
 	sealedUntil   instant // the end of the lease from the running log, once this one is sealed
 	sealedFailure error   // of the last attempt to renew that
 }

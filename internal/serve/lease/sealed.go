@@ -63,9 +63,6 @@ func (k *Keeper) askRunningLog(ctx context.Context) error {
 			continue
 		}
 		promise, err := protocol.SealedLease.CallBest(ctx, k.env.Net, &k.successors, place.Counterparts(later), &rpc.None{}, runningLimit)
-		if protocol.SealedLease.Unknown(err) { // no replica that answers has been upgraded from 0.5.0, so the erasures must do
-			promise, err = new(protocol.Promise), nil
-		}
 		if err != nil {
 			failure = err
 		} else if k.learnTokenKeys(promise); promise.Fenced < epoch.EndRank {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -20,6 +21,23 @@ func TestAServerThatIsCutOffShowsNoValueByItsVersion(t *testing.T) {
 		k.Net.Isolate(k.Machine(server))
 		if k.Sleep(k.Layout.Log("old").IdleLease); k.showsFirstValue(server, "leaked", label) {
 			t.Errorf("%s showed the value after its lease", server)
+		}
+	}
+}
+
+// An owner that has missed a version must read it here before it can update its moved label.
+func TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease(t *testing.T) {
+	k := startKeyed(t, sim.New(t, 1), keyedShape)
+	label := k.confide(1)[0]
+	k.must(k.operator.Start(ctx, "old", move.Pace{}))
+	k.must(second(k.operator.Await(ctx, "old", func(move.Progress) {})))
+	k.Sleep(5 * time.Second)
+	k.eachSequencer((*sim.Machine).Kill)
+	k.drop("old-c-1", "old-lookup-1")
+	k.Sleep(3 * k.Layout.Log("old").IdleLease)
+	for _, server := range []string{"old-c-1", "old-lookup-1"} {
+		if k.showsFirstValue(server, "leaked", label) || !k.showsFirstValue(server, "kept", label) {
+			t.Errorf("%s did not refuse the dropped key alone", server)
 		}
 	}
 }
