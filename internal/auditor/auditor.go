@@ -84,7 +84,7 @@ func (a *Auditor) Ready() bool { return a.config.Auditor == nil || a.signed.Load
 // voters returns the replicas that the auditor calls.
 func (a *Auditor) voters() []*layout.Node { return layout.ReplicasOf(a.env.Log().VotingCells()) }
 
-// audit stays with a replica for as long as that brings progress.
+// audit stays with a replica for as long as that brings progress, and about as fast as the log grows.
 func (a *Auditor) audit(ctx context.Context) error {
 	if err := a.recall(ctx); err != nil {
 		return err
@@ -94,8 +94,9 @@ func (a *Auditor) audit(ctx context.Context) error {
 	if a.state.Checkpoint.Log.Size > r.Log.Size {
 		r.Audit = a.state.Checkpoint
 	}
+	var lost time.Duration // by how much the log has outrun the present replica
 	for choice, failures := 0, 0; ; {
-		before, voters := r.Log.Size, a.voters()
+		before, voters, began := r.Log.Size, a.voters(), a.env.Host.Uptime()
 		if len(voters) > 0 {
 			err := a.pull(ctx, r, voters[choice%len(voters)].Name, limit)
 			switch {
@@ -107,7 +108,10 @@ func (a *Auditor) audit(ctx context.Context) error {
 				if err := a.commit(r); err != nil {
 					return err
 				}
-				continue
+				lost = max(lost+a.env.Host.Uptime()-began-time.Duration(r.Log.Size-before)*a.env.Log().Period, 0)
+				if lost < limit { // which is what trying a dead replica would cost
+					continue
+				}
 			case errors.Is(err, errRefused):
 				r = a.newReplay()
 			case errors.Is(err, host.ErrTimeout):
@@ -117,7 +121,7 @@ func (a *Auditor) audit(ctx context.Context) error {
 				}
 			}
 		}
-		choice++
+		choice, lost = choice+1, 0
 		if err := host.Sleep(ctx, a.env.Host, pause); err != nil {
 			return err
 		}

@@ -187,3 +187,21 @@ func TestAPowerCutForgetsNoSignature(t *testing.T) {
 		}
 	}
 }
+
+// A page has three entries, so the slow replica gives fewer than the log adds.
+func TestTheAuditorLeavesAReplicaThatIsSlowerThanTheLog(t *testing.T) {
+	w, log := newWorld(t)
+	w.Layout.Logs[0].Period = 250 * time.Millisecond
+	w.Net.Delay = func(m sim.Message) time.Duration {
+		if m.To.Name == "replica-0" {
+			return 2 * time.Second
+		}
+		return 0
+	}
+	for range 240 {
+		w.Sleep(250 * time.Millisecond)
+		if lag := grown(log, 1).Size() - w.latest.Size; lag > 32 {
+			t.Fatalf("the auditor is %d entries behind", lag)
+		}
+	}
+}
