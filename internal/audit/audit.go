@@ -29,6 +29,9 @@ type Auditor struct {
 	// Only the task that calls Await uses these.
 	proven string // the last replica to give it a head, unless that has since failed
 	owed   int    // the calls that go to that replica before the next goes to the one whose turn it is
+	// gained is the uptime at its latest head, and waiting says that a later call has found none.
+	gained  time.Duration
+	waiting bool
 }
 
 // New returns an auditor of the node's own log.
@@ -46,7 +49,9 @@ func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.Witn
 // Await is Follow, except that the replica first waits a moment for a head later than held. At least every
 // other call goes to one that has been giving heads, so that no number of silent ones leaves it behind.
 func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
-	replica, detour := a.proven, a.owed == 0 || a.proven == ""
+	// A silence that began just before a head would span two.
+	headIsDue := a.waiting && a.env.Host.Uptime()-a.gained < a.env.Log().Period
+	replica, detour := a.proven, a.owed <= 0 && !headIsDue || a.proven == ""
 	if a.owed--; detour {
 		replica, a.owed = a.next(), 1
 	}
@@ -60,8 +65,8 @@ func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.Witne
 	if api.Is(err, api.Unavailable) && held.Size > 0 { // it may lack a lease, or its auditor may be too far behind
 		next, err = a.extend(ctx, replica, held)
 	}
-	if next.Head.Size > held.Size {
-		a.proven = replica
+	if a.waiting = next.Head.Size <= held.Size; !a.waiting {
+		a.proven, a.gained = replica, a.env.Host.Uptime()
 	} else if err != nil && replica == a.proven {
 		a.proven = ""
 	}
