@@ -90,7 +90,9 @@ type Node struct {
 	State   string  `json:"state"`
 	Error   string  `json:"error,omitempty"`   // why it counts as down
 	Waiting string  `json:"waiting,omitempty"` // what a replica waits for
-	Lag     kt.Size `json:"lag"`               // heads that a replica lacks
+	Lag     kt.Size `json:"lag"`               // heads that a server or a sequencer lacks
+	// Voteless says that a replica of a voting cell has yet to join, or to earn its vote on all its partitions.
+	Voteless bool `json:"voteless,omitempty"`
 	// RestartRisk says why its process should not be stopped now. It is empty if that is safe.
 	RestartRisk string `json:"restart_risk,omitempty"`
 
@@ -307,6 +309,11 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 			l.Move = &p
 		}
 	}
+	for _, name := range layout.Names(of.Sequencers) { // one applies only what its own disk holds
+		if n := nodes[name]; n.Sequencer != nil && !n.Sequencer.Recovering && !l.Sealed {
+			n.Lag = l.TreeSize - n.Sequencer.Head.Size
+		}
+	}
 	return l
 }
 
@@ -356,7 +363,7 @@ func (l *Log) noteReplicas(of *layout.Log, nodes map[string]*Node) (freshest *pr
 			n := nodes[name]
 			n.Cell = cell.Name
 			if n.Replica != nil {
-				answered = append(answered, n)
+				answered, n.Voteless = append(answered, n), cell.Upstream == "" && !n.Replica.Sealed && !n.Replica.Voting
 				l.noteHead(n.Replica.Head, n.Replica.Timestamp, n.Replica.Sealed)
 			}
 		}

@@ -46,7 +46,7 @@ func (r *Report) RestartRisks(cluster *layout.Cluster) func(processes ...string)
 // canRelyOn reports whether a node does its part in the log now.
 func (l *Log) canRelyOn(n *Node) bool {
 	seated := func(w protocol.WitnessStanding) bool { return w.Name == n.Name && w.Standing == protocol.Seated }
-	return n.State == "ready" && n.Waits() == "" && n.Lag <= lagLimit && (n.Role != layout.Witness || slices.ContainsFunc(l.Witnesses, seated))
+	return n.State == "ready" && n.Waits() == "" && n.Lag <= lagLimit && !n.Voteless && (n.Role != layout.Witness || slices.ContainsFunc(l.Witnesses, seated))
 }
 
 func describeRisk(log string, s layout.Shortage) string {
