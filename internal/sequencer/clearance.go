@@ -102,10 +102,13 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 	}
 	now := l.machine.view()
 	l.clearance.heed(heard, now)
+	if err := heard.clears(&now.Snapshot, l.env.Self.Log, l.clearance.vouchedFor(now)); err != nil {
+		return err // a later attempt may find the log warm after all
+	}
 	if now.Pending != nil && heard.reservedBeyond(&now.Snapshot) {
 		l.clearance.reserved.Store(uint64(now.Cursor().Epochs))
 	}
-	return heard.clears(&now.Snapshot, l.env.Self.Log, l.clearance.vouchedFor(now))
+	return nil
 }
 
 // hearWitnesses asks each witness what it holds, and halts the log if that is a signed head which it lacks.

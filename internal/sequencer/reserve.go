@@ -94,7 +94,7 @@ func (l *leader) yieldIfCutFromWitnesses(ctx context.Context, own poll) {
 	}
 	l.env.Host.Go(func() {
 		defer l.yielding.Store(false)
-		peers := slices.DeleteFunc(slices.Clone(l.env.Log().Sequencers), func(n *layout.Node) bool { return n.Name == l.env.Self.Name })
+		peers := l.peers()
 		answers, _ := askAll(ctx, l.env.Host, l.env.Net, witnessReachCall, peers, 2*witnessLimit) // a silent one is not fit
 		var fit []string
 		for i, answer := range answers {

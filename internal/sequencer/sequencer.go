@@ -57,7 +57,7 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach, s.watchClosure); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach, s.watchProgress, s.watchClosure); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -100,6 +100,7 @@ func (s *sequencer) handle() {
 	})
 	protocol.AwaitsSeat.HandleFrom(s.env.Mux, s.awaitsSeat)
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
+	fitnessCall.Handle(s.env.Mux, s.serveFitness)
 	timeCall.Handle(s.env.Mux, s.serveTime)
 	reachCall.Handle(s.env.Mux, func(ctx context.Context, q *rivalry) (*reach, error) {
 		_, inTouch := s.inTouch(ctx, q.Heard)

@@ -21,6 +21,23 @@ func (n *Node[Result]) HandOverTo(ctx context.Context, names []string) error {
 	return n.handOverAmong(ctx, slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !slices.Contains(names, p.name) }))
 }
 
+// HandOverInTurn is HandOverTo the one that comes next in the layout, of those heard lately, after passing over some.
+func (n *Node[Result]) HandOverInTurn(ctx context.Context, names []string, passOver int) error {
+	n.mu.Lock()
+	heard := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
+		_, lately := n.clockOf(p)
+		return !lately || !slices.Contains(names, p.name)
+	})
+	n.mu.Unlock()
+	if len(heard) == 0 {
+		return nil
+	}
+	next := max(slices.IndexFunc(heard, func(p *peer) bool { return p.id > n.id }), 0)
+	heir := heard[(next+passOver)%len(heard)]
+	n.env.Logger.Warn("handing over, since the log makes no progress under this leader", "peer", heir.name)
+	return n.handOverAmong(ctx, []*peer{heir})
+}
+
 func (n *Node[Result]) handOverAmong(ctx context.Context, peers []*peer) error {
 	var heir *peer
 	n.drive(func() {

@@ -1,0 +1,97 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Each other reason for handing over recognises one fault, and is quicker for it. This one needs no cause: a leader that
+// signs nothing passes the lead round the sequencers, so the log resumes if any of them could lead it. The burden of proof
+// is reversed here, since the fault may keep the followers' answers from the leader: only one that says it is unfit is passed over.
+
+// A leader has fruitlessLooks, a progressPause apart. Counting looks leaves out the time for which its machine was frozen.
+const fruitlessLooks, progressPause = 10, time.Second
+
+// fitnessCall asks a sequencer whether most witnesses answer it, and most voting cells of its own layout.
+var fitnessCall = rpc.Method[discounted, reach]{Name: "sequencer-fitness", Callers: []layout.Role{layout.Sequencer}}
+
+// discounted names the replicas whose answers show nothing, since any leader may refuse their ballots.
+type discounted struct {
+	Doubled []string `json:"doubled"`
+}
+
+func (s *sequencer) serveFitness(ctx context.Context, d *discounted) (*reach, error) {
+	log := s.env.Log()
+	voters := slices.DeleteFunc(votingReplicas(log), func(n *layout.Node) bool { return slices.Contains(d.Doubled, n.Name) })
+	states, _ := askAll(ctx, s.env.Host, s.env.Net, protocol.ReplicaStatus, voters, askLimit) // a silent one stays nil
+	return &reach{inMostCells(log, voters, func(i int) bool { return states[i] != nil }) && s.reachesWitnesses(ctx)}, nil
+}
+
+func (s *sequencer) reachesWitnesses(ctx context.Context) bool {
+	return len(s.env.Log().Witnesses) == 0 || s.pollWitnesses(ctx, askLimit).mostAnswer()
+}
+
+// watchProgress has a leader that should be signing heads, and is not, hand over to the next sequencer in turn.
+func (s *sequencer) watchProgress(ctx context.Context) error {
+	var (
+		last   *leader
+		size   kt.Size
+		looks  int
+		rounds contest
+	)
+	for host.Sleep(ctx, s.env.Host, progressPause) == nil {
+		l, now := s.leading.Load(), s.machine.view()
+		if l == nil || l != last || now.Frontier.Size != size || now.halted != "" || now.Sealed() || l.closed() != nil {
+			last, size, looks, rounds = l, now.Frontier.Size, 0, contest{}
+			continue
+		}
+		if heirs := rounds.winners(); len(heirs) > 0 && s.node.MayHandOver() && l.isReplaceable(ctx, now) {
+			_ = s.node.HandOverInTurn(ctx, heirs, looks-fruitlessLooks) // the next look tries the next follower
+		}
+		if looks++; looks > fruitlessLooks-reachRounds {
+			rounds = s.askFitness(ctx, rounds)
+		}
+	}
+	return ctx.Err()
+}
+
+// askFitness plays one more round, which each follower wins unless it says that it is unfit.
+func (s *sequencer) askFitness(ctx context.Context, before contest) contest {
+	peers, after := s.peers(), contest{wins: map[string]int{}}
+	answers, question := make([]*reach, len(peers)), &discounted{s.status().Doubled}
+	_ = host.Each(s.env.Host, len(peers), len(peers), func(i int) error { // a silent one stays nil
+		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i].Name, question, 4*askLimit)
+		if err == nil {
+			answers[i] = answer
+		}
+		return err
+	})
+	for i, answer := range answers {
+		if name := peers[i].Name; answer == nil || answer.InTouch {
+			after.wins[name] = before.wins[name] + 1
+		}
+	}
+	return after
+}
+
+func (s *sequencer) peers() []*layout.Node {
+	return slices.DeleteFunc(slices.Clone(s.env.Log().Sequencers), func(n *layout.Node) bool { return n.Name == s.env.Self.Name })
+}
+
+// isReplaceable reports whether an heir might gain something, and would lose nothing with this leader's memory. That holds the
+// operator's word. It also holds the clearance by which lookups go on, which an heir is sure to get only if the log is warm.
+func (l *leader) isReplaceable(ctx context.Context, now *view) bool {
+	cause, cleared := l.clearance.pending.Load(), l.clearance.granted.Load()
+	if cause != nil && (cleared || errors.Is(*cause, errUnwitnessed)) && l.reachesWitnesses(ctx) {
+		return false // they would tell any leader the same
+	}
+	return !l.clearance.vouchedFor(now) && (!cleared || l.warm(ctx))
+}

@@ -1,0 +1,86 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+func startWithThreeOfEach(t *testing.T) *cluster {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, cells: []int{1, 1, 1}, bits: 1})
+	c.accounts(3)
+	c.unattended = true
+	return c
+}
+
+func (c *cluster) awaitFurtherHeads(within time.Duration) {
+	c.t.Helper()
+	size := c.logState("old").Head.Size
+	c.eventually(within, "the log signs again", func() bool { return c.logState("old").Head.Size > size+1 })
+}
+
+// shakeHands gives the sequencers' calls to each other a round trip, and a process's first of each method three.
+func (c *cluster) shakeHands(roundTrip time.Duration) {
+	type connection struct {
+		from, to any
+		method   string
+	}
+	sequencers, opened := c.machines(c.Layout.Log("old").Sequencers), map[connection]time.Duration{}
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.From == m.To || !slices.Contains(sequencers, m.From) || !slices.Contains(sequencers, m.To) || !m.From.Up() || !m.To.Up() {
+			return 0
+		} else if m.Answer {
+			return roundTrip / 2
+		}
+		key := connection{m.From.Env(), m.To.Env(), m.Method}
+		if _, open := opened[key]; !open {
+			opened[key] = c.Elapsed() + 2*roundTrip
+		}
+		return roundTrip/2 + max(opened[key]-c.Elapsed(), 0)
+	}
+}
+
+// The leader is in touch with every node by small calls, so no test of its links shows a fault.
+func TestALeaderThatGetsNoBallotsHandsOver(t *testing.T) {
+	c := startWithThreeOfEach(t)
+	deaf := c.leader("old")
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.To != deaf || m.Method != protocol.Vote.Name && m.Method != "sequencer-reach"
+	}
+	c.Sleep(2 * time.Second)
+	c.awaitFurtherHeads(20 * time.Second)
+}
+
+func TestAColdStartEndsIfAnySequencerReachesTheWitnesses(t *testing.T) {
+	for able := range 3 {
+		t.Run("", func(t *testing.T) {
+			c := startWithThreeOfEach(t)
+			log := c.Layout.Log("old")
+			sequencers := c.machines(log.Sequencers)
+			c.Net.Partition(slices.Delete(slices.Clone(sequencers), able, able+1), c.machines(log.Witnesses))
+			restartAll(sequencers)
+			c.Sleep(5 * time.Second)
+			c.awaitFurtherHeads(30 * time.Second)
+		})
+	}
+}
+
+// The new leader's first call to its peers is late, so it first takes the log for one that has had a cold start.
+func TestLeasesOutlastDistantElectionsWhileMostWitnessesAreDown(t *testing.T) {
+	c := startWithThreeOfEach(t)
+	c.shakeHands(150 * time.Millisecond)
+	c.Sleep(5 * time.Second)
+	for _, m := range c.machines(c.Layout.Log("old").Witnesses[:2]) {
+		m.Kill()
+	}
+	c.Sleep(3 * time.Second)
+	c.leader("old").Kill()
+	c.Sleep(6 * time.Second)
+	if _, err := protocol.Lease.Call(ctx, c.Machine("old-a-1").Env().Net, c.leader("old").Name, &rpc.None{}, time.Second); err != nil {
+		t.Errorf("the new leader grants no lease: %v", err)
+	}
+}
