@@ -65,15 +65,15 @@ func (d hangingDisk) linger() {
 // group is three nodes that have recovered in term 1. Whichever leads keeps proposing its own name.
 type group struct {
 	*sim.World
+	nodes     map[string]*Node[[]byte] // each machine's latest
 	hung      map[string]*bool
 	slow      map[string]time.Duration // while any disk is, proposals overlap
 	committed []string
 }
 
 func newGroup(t *testing.T) *group {
-	g, log := &group{World: sim.New(t, 1), hung: map[string]*bool{}}, &layout.Log{Name: "log"}
+	g, log := &group{World: sim.New(t, 1), nodes: map[string]*Node[[]byte]{}, hung: map[string]*bool{}}, &layout.Log{Name: "log"}
 	g.Layout = &layout.Cluster{Logs: []*layout.Log{log}}
-	var nodes []*Node[[]byte]
 	for _, name := range []string{"a", "b", "c"} {
 		self := layout.Identity{Name: name, Role: layout.Sequencer, Log: "log"}
 		log.Sequencers, g.hung[name] = append(log.Sequencers, &layout.Node{Identity: self}), new(false)
@@ -87,7 +87,7 @@ func newGroup(t *testing.T) *group {
 			if err != nil {
 				return err
 			}
-			nodes = append(nodes, n)
+			g.nodes[name] = n
 			return n.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) {
 				for host.Sleep(ctx, env.Host, tick) == nil {
 					propose := func() {
@@ -105,7 +105,9 @@ func newGroup(t *testing.T) *group {
 		})
 	}
 	recovering := func(n *Node[[]byte]) bool { return n.Status().Recovering }
-	if !g.Until(3*tick, func() bool { return len(nodes) == 3 && !slices.ContainsFunc(nodes, recovering) }) {
+	if !g.Until(3*tick, func() bool {
+		return len(g.nodes) == 3 && !slices.ContainsFunc(slices.Collect(maps.Values(g.nodes)), recovering)
+	}) {
 		t.Fatal("the nodes are still recovering")
 	}
 	return g

@@ -24,7 +24,7 @@ func TestARecoveredLogHasNoEntryOfALaterTermThanIsSaved(t *testing.T) {
 		if m.Method == fetch.Name && !m.Answer && !fetching {
 			fetching, g.Net.MinDelay, g.Net.MaxDelay = true, 5*time.Second, 5*time.Second
 		}
-		return m.To != emptied || m.Answer // or Raft's next message would raise the term
+		return m.To != emptied || m.Answer || m.Method == "identify-process" // or Raft's next message would raise the term
 	}
 	emptied.Restart()
 	g.Until(time.Second, func() bool { return fetching })
