@@ -10,26 +10,35 @@ func (m *Machine) Clone() *Machine {
 }
 
 // resolve returns the machine that a call to a node reaches, or nil if there is no such node. A process keeps
-// a connection for as long as that works. When it dials afresh it may get any copy of the node that it can
-// reach, since each side of a partition may have its own name server.
+// a connection for as long as that works.
 func (p *process) resolve(node string) *Machine {
-	w := p.machine.world
-	works := func(m *Machine) bool {
-		return m.Up() && !w.Net.cut[link{p.machine, m}] && !w.Net.cut[link{m, p.machine}]
-	}
-	named := w.machines[node]
-	if named == nil {
-		return nil
-	}
-	if kept := p.connected[node]; kept != nil && !kept.dead && works(kept.machine) {
+	if kept := p.connected[node]; kept != nil && !kept.dead && p.reaches(kept.machine) && p.machine.world.machines[node] != nil {
 		return kept.machine
 	}
-	reached := named
-	for m := named.original; m != nil; m = m.original {
-		if works(m) && (!works(reached) || w.Chance(w.Net.StaleNames)) {
+	reached := p.dial(node)
+	if reached != nil {
+		p.connected[node] = reached.process
+	}
+	return reached
+}
+
+// dial is resolve for a new connection. That may get any copy of the node that the process can
+// reach, since each side of a partition may have its own name server.
+func (p *process) dial(node string) *Machine {
+	w := p.machine.world
+	reached := w.machines[node]
+	if reached == nil {
+		return nil
+	}
+	for m := reached.original; m != nil; m = m.original {
+		if p.reaches(m) && (!p.reaches(reached) || w.Chance(w.Net.StaleNames)) {
 			reached = m
 		}
 	}
-	p.connected[node] = reached.process
 	return reached
+}
+
+func (p *process) reaches(m *Machine) bool {
+	cut := p.machine.world.Net.cut
+	return m.Up() && !cut[link{p.machine, m}] && !cut[link{m, p.machine}]
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // Network is what lies between the machines. Its fields may be changed at any time.
@@ -105,7 +106,11 @@ func (p *process) Call(ctx context.Context, node, method string, request []byte,
 	if p.dead {
 		panic(killed{})
 	}
-	callee := p.resolve(node)
+	reach := p.resolve
+	if rpc.IsAfresh(ctx) {
+		reach = p.dial
+	}
+	callee := reach(node)
 	if callee == nil {
 		return nil, api.Errorf(api.Unavailable, "there is no node %s", node)
 	}

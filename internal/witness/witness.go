@@ -134,17 +134,14 @@ func (w *witness) join(ctx context.Context) error {
 	}
 }
 
-// awaitsSeat takes silence for a yes. A log reserves no heads if it has no sequencers, or has one of release 0.5.0.
+// awaitsSeat takes silence for a yes. A log reserves no heads if it has no sequencers.
 func (w *witness) awaitsSeat(ctx context.Context, turn int) bool {
 	sequencers := w.env.Log().Sequencers
 	if len(sequencers) == 0 {
 		return false
 	}
 	awaits, err := protocol.AwaitsSeat.Call(ctx, w.env.Net, sequencers[turn%len(sequencers)].Name, &w.seen.Load().Incarnation, callLimit)
-	if err != nil {
-		return !protocol.AwaitsSeat.Unknown(err)
-	}
-	return *awaits
+	return err != nil || *awaits
 }
 
 func joined(held protocol.WitnessState) protocol.WitnessState {

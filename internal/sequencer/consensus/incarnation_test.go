@@ -31,7 +31,7 @@ func TestCheckSurvey(t *testing.T) {
 		{3, []standing{running, empty}, errTooFew},
 		{3, []standing{starting, starting}, nil},
 		{5, []standing{running, running, running}, nil},
-		{5, []standing{running, running, legacy}, nil},
+		{5, []standing{running, running, legacy}, errNeedsAll},
 		{5, []standing{running, running, starting}, errNeedsAll},
 		{5, []standing{starting, starting, starting, empty}, nil},
 		{5, []standing{running, running, unaware, starting}, errUnsettled},

@@ -30,6 +30,9 @@ const (
 	termLeap   = 1000
 	retryPause = 100 * time.Millisecond
 	fetchLimit = 10 * time.Second
+	// A peer flushes its disk before it answers a survey, and that disk may be slow. So each attempt doubles the limit.
+	// After surveyLimits attempts it starts again from the least, since the peer may instead be down.
+	surveyLimits = 4
 	// leapPause comes before each leap. A leap deposes the leader, and a node may be restarting in a loop.
 	leapPause = 2 * time.Second
 )
@@ -50,7 +53,7 @@ func (n *Node[Result]) recover(ctx context.Context) error {
 	const attemptsPerWarning = 50
 	consult := func(leap bool) (verdict, error) {
 		return retry.Do(ctx, n.env.Host, retry.Policy{Pause: retryPause, If: func(error) bool { return n.roster.Err() == nil }}, func(attempt int) (verdict, error) {
-			v, err := n.consultPeers(ctx, leap)
+			v, err := n.consultPeers(ctx, leap, callLimit<<(attempt%surveyLimits))
 			if err != nil && (attempt+1)%attemptsPerWarning == 0 {
 				n.env.Logger.Warn("still recovering", "cause", err)
 			}
@@ -78,8 +81,8 @@ type verdict struct {
 	binding bool
 }
 
-// consultPeers makes the peers leap if that is needed and allowed.
-func (n *Node[Result]) consultPeers(ctx context.Context, leap bool) (v verdict, err error) {
+// consultPeers makes the peers leap if that is needed and allowed. The limit is on each survey.
+func (n *Node[Result]) consultPeers(ctx context.Context, leap bool, limit time.Duration) (v verdict, err error) {
 	if leap {
 		if err := host.Sleep(ctx, n.env.Host, leapPause); err != nil {
 			return v, err
@@ -88,14 +91,14 @@ func (n *Node[Result]) consultPeers(ctx context.Context, leap bool) (v verdict, 
 	if err := n.roster.Claim(ctx); err != nil {
 		return v, err
 	}
-	standings, err := n.surveyPeers(ctx, n.peers, 0)
+	standings, err := n.surveyPeers(ctx, n.peers, 0, limit)
 	v.binding = leap || len(standings) == len(n.peers)
 	if err == nil && leap && len(standings) < len(n.peers) {
 		var reachable []*peer
 		for _, s := range standings {
 			reachable = append(reachable, s.peer)
 		}
-		standings, err = n.surveyPeers(ctx, reachable, n.highestTerm(standings)+termLeap)
+		standings, err = n.surveyPeers(ctx, reachable, n.highestTerm(standings)+termLeap, limit)
 	}
 	if err != nil {
 		return v, err
@@ -117,11 +120,13 @@ func (n *Node[Result]) highestTerm(standings []standing) uint64 {
 }
 
 // surveyPeers returns the answers of the peers, if they are enough. A superseded process counts as silent.
-func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uint64) ([]standing, error) {
+func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uint64, limit time.Duration) ([]standing, error) {
 	standings, q := make([]standing, len(peers)), &question{floor, n.roster.Stamp()}
 	silence := host.Each(n.env.Host, len(peers), len(peers), func(i int) error {
-		answer, err := survey.Call(ctx, n.env.Net, peers[i].name, q, callLimit)
-		if err == nil {
+		answer, err := survey.Call(ctx, n.env.Net, peers[i].name, q, limit)
+		if err == nil && answer.stamp.ID.Legacy() {
+			return errOutdated(peers[i].name)
+		} else if err == nil {
 			standings[i] = standing{peers[i], *answer}
 			n.roster.Learn(answer.stamp.Known)
 		}
@@ -156,7 +161,7 @@ func checkSurvey(size int, known incarnation.Table, standings []standing) error 
 		}
 		// A peer that had not heard of some start may since have taken entries from the process before that one.
 		names := slices.Collect(maps.Keys(known))
-		settled = settled && (s.stamp.ID.Legacy() || maps.Equal(s.stamp.Known.Only(names...), known))
+		settled = settled && maps.Equal(s.stamp.Known.Only(names...), known)
 	}
 	switch needed := min(size-1, size-size/2); {
 	case logs < needed:

@@ -56,15 +56,16 @@ func (p *position) Code(c *wire.Codec) {
 func (p *position) hasLog() bool { return p.last != wal.ID{} }
 
 func (n *Node[Result]) answerSurvey(ctx context.Context, caller layout.Identity, q *question) (*position, error) {
-	if n.roster.Learn(q.stamp.Known); q.stamp.ID.Legacy() {
-		n.roster.LearnRollback(caller.Name)
+	if q.stamp.ID.Legacy() {
+		return nil, errOutdated(caller.Name)
 	}
+	n.roster.Learn(q.stamp.Known)
 	n.roster.Hear(caller.Name, q.stamp.ID)
 	stamp := n.roster.Stamp()
 	if err := cmp.Or(n.roster.Sync(ctx), n.roster.Err()); err != nil {
 		return nil, err
 	}
-	if !n.hasLog() && !q.stamp.ID.Legacy() {
+	if !n.hasLog() {
 		return &position{stamp: stamp}, nil
 	}
 	running, err := n.raiseTerm(q.floor)
@@ -86,6 +87,11 @@ func (n *Node[Result]) answerSurvey(ctx context.Context, caller layout.Identity,
 	index, _ := n.storage.LastIndex() // never fails in memory
 	term, err := n.storage.Term(index)
 	return &position{n.saved.Load(), wal.ID{Term: term, Index: index}, stamp}, err
+}
+
+// errOutdated refuses a sequencer that has no incarnation, and so refuses no replaced process.
+func errOutdated(name string) error {
+	return api.Errorf(api.Forbidden, "%s runs release 0.5.0 or earlier, which cannot run beside this one: upgrade every node to 0.6.0 first", name)
 }
 
 func (n *Node[Result]) hasLog() bool {

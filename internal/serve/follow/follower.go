@@ -54,8 +54,7 @@ type Follower struct {
 	outage  atomic.Bool // neither this server nor the cells above it can get a lease
 	showing atomic.Bool // a phone's head is on its way to the leader
 
-	roster   *incarnation.Roster
-	admitted atomic.Bool // the replica may earn its vote. See tryJoin.
+	roster *incarnation.Roster
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 

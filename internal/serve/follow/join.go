@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -27,11 +28,10 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 	}
 	votes := func() bool { return f.Place().Votes() && !f.State().Sealed }
 	for !f.roster.Stamp().Joined {
-		wait := time.Second // nothing signals a change of layout, or of the sequencers' release
+		wait := time.Second // nothing signals a change of layout
 		switch {
 		case !votes():
 		case f.tryJoin(ctx):
-			f.admitted.Store(true)
 			f.changed.Fire()
 		default:
 			wait = pause
@@ -43,32 +43,28 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 	return f.roster.Watch(ctx, votes)
 }
 
-// tryJoin makes one attempt to join, and reports whether the replica may go on to earn its vote.
+// tryJoin makes one attempt to join, and reports whether it has.
 //
 // Most sequencers store the ID, and then the leader confirms its office by heartbeats that carry the ID. So every later
-// leader is elected by a sequencer that has it. While a sequencer of release 0.5.0 may be the leader, the replica
-// votes without having joined, as it did under that release.
+// leader is elected by a sequencer that has it.
 func (f *Follower) tryJoin(ctx context.Context) bool {
 	if err := f.roster.Claim(ctx); err != nil {
 		f.env.Logger.Debug("not joining yet", "cause", err) // a full disk may still serve a sealed log, or be freed by a re-cut
 		return false
 	}
 	id := f.roster.Stamp().ID
-	if !f.roster.Announce(ctx) {
+	if !f.roster.Announce(ctx) || !f.confirmJoin(ctx, f.Place().Log.Sequencers, id) {
 		return false
 	}
-	confirmed, legacy := f.confirmJoin(ctx, f.Place().Log.Sequencers, id)
-	if confirmed {
-		f.roster.Join()
-	}
-	return confirmed || legacy
+	f.roster.Join()
+	return true
 }
 
 // joinLimit has room for a distant leader's own round trip to its followers.
 const joinLimit = time.Second
 
-// confirmJoin asks every sequencer at once, since one of release 0.5.0 does not name the leader in its refusal.
-func (f *Follower) confirmJoin(ctx context.Context, sequencers []*layout.Node, id incarnation.ID) (confirmed, legacy bool) {
+// confirmJoin asks every sequencer at once, so that a silent one costs no time.
+func (f *Follower) confirmJoin(ctx context.Context, sequencers []*layout.Node, id incarnation.ID) bool {
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
 	outcomes := make([]error, len(sequencers))
@@ -80,8 +76,5 @@ func (f *Follower) confirmJoin(ctx context.Context, sequencers []*layout.Node, i
 		}
 		return err
 	})
-	for _, err := range outcomes {
-		confirmed, legacy = confirmed || err == nil, legacy || protocol.JoinVoter.Unknown(err)
-	}
-	return confirmed && !f.roster.Stamp().Known.Supersedes(f.env.Self.Name, id), legacy
+	return slices.Contains(outcomes, nil) && !f.roster.Stamp().Known.Supersedes(f.env.Self.Name, id)
 }

@@ -29,7 +29,7 @@ func (l *life) keepVoteEarned(ctx context.Context) error {
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			kept = l.files.Keeps()
-			return l.admitted.Load() && kept.Len() > 0 && !l.earned.Covers(kept)
+			return l.roster.Stamp().Joined && kept.Len() > 0 && !l.earned.Covers(kept)
 		})
 		if err == nil {
 			err = l.earnVote(ctx, kept)
@@ -56,10 +56,7 @@ func (l *life) vote(ctx context.Context) error {
 			return err
 		}
 		ballot := l.cut(pending)
-		ballot.Cell = l.Place().Own().Name
-		if own := l.roster.Stamp(); own.Joined {
-			ballot.Incarnation = own.ID
-		}
+		ballot.Cell, ballot.Incarnation = l.Place().Own().Name, l.roster.Stamp().ID
 		if _, err := ToLeader(ctx, l.Follower, protocol.Vote, &ballot, callLimit); err != nil {
 			l.env.Logger.Debug("vote not delivered", "error", err)
 		}

@@ -6,13 +6,10 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // The host names point at the replacements, so the layout is unchanged and no call reaches the old machines.
 func TestAReplacedMachineWithTheSameHostNameHarmsNobody(t *testing.T) {
-	const symptom = "has stopped its replacement"
-	knownbug.Expect(t, symptom)
 	c := start(t, 1, shape{logs: 1, sequencers: 3, witnesses: 3, cells: []int{1, 1, 1}, bits: 1})
 	c.unattended = true
 	label, lost := c.accounts(3)[0], c.region("old", 0)
@@ -27,7 +24,7 @@ func TestAReplacedMachineWithTheSameHostNameHarmsNobody(t *testing.T) {
 	c.saveAndWait(label, 5*time.Second)
 
 	for _, m := range replacements {
-		m.OnExit = func(err error) { c.fail("the old %s %s: %v", m.Name, symptom, err) }
+		m.OnExit = func(err error) { c.fail("the old %s has stopped its replacement: %v", m.Name, err) }
 	}
 	restartAll(lost)
 	c.saveAndWait(label, 15*time.Second)

@@ -8,12 +8,10 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // A voter has checked its address, and is cut off before it announces its ID. It is still running when it comes back.
 func TestAMachineThatWasReplacedWhileJoiningHarmsNobody(t *testing.T) {
-	knownbug.Expect(t, "the replacement has stopped")
 	c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 1})
 	label, lost := c.accounts(3)[0], c.Machine("old-a-1")
 	c.Net.Intercept = func(m sim.Message) bool { return m.From != lost || m.Method != "announce-incarnation" }

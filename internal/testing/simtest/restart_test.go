@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -61,12 +62,16 @@ func TestADeadStartWithAFastClockDoesNotSupersedeAnEmptyReplacement(t *testing.T
 	startUndoubled(t).restartAfterAHalfHeardStart("old-a-1", (*sim.Disk).Wipe)
 }
 
-// A peer that was paused reads a survey from before the upgrade, which has no ID and so looks like a rollback.
-func TestALateSurveyOfAnEarlierReleaseCostsOnlyARestart(t *testing.T) {
+// A replaced machine that still has release 0.5.0 sends surveys with no ID.
+func TestASurveyOfAnEarlierReleaseIsRefusedAndHarmsNobody(t *testing.T) {
 	c := startUndoubled(t)
-	c.must(second(c.Machine("old-seq-1").Env().Net.Call(ctx, "old-seq-2", "raft-survey", []byte{0}, time.Second)))
+	m := c.Machine("old-seq-1")
+	m.OnExit = func(err error) { c.fail("the sequencer has stopped: %v", err) }
+	if _, err := m.Env().Net.Call(ctx, "old-seq-2", "raft-survey", []byte{0}, time.Second); !api.Is(err, api.Forbidden) {
+		t.Errorf("the survey got %v", err)
+	}
 	c.Sleep(10 * time.Second)
 	if !status(c, protocol.SequencerStatus, "old-seq-1").Warm {
-		t.Error("the sequencer has not rejoined")
+		t.Error("the sequencer is out of the log")
 	}
 }

@@ -10,34 +10,84 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // A machine that was lost and replaced may be switched on again. It is then the later start, and would supersede its
-// replacement from an address that no other node calls. So a process joins only from where most sequencers expect it.
+// replacement although no other node calls it. So before each attempt to join, a process has most sequencers
+// dial the address that they list for its node, and find that very process there.
 
-// addressLimit is short, since the caller tries again.
-const addressLimit = time.Second
+const (
+	// addressLimit is short, since the caller tries again.
+	addressLimit = time.Second
+	// sightingMemory lets such a later try use a call back that outlasted the earlier one.
+	sightingMemory = 2 * callLimit
+)
 
-// askAddress returns the caller's address in a sequencer's layout.
-var askAddress = rpc.Method[rpc.None, string]{Name: "listed-address", Callers: announce.Callers}
+var (
+	// askAddress returns the caller's address in a sequencer's layout. It fails unless the given process answers there.
+	askAddress = rpc.Method[process, string]{Name: "listed-address", Callers: announce.Callers}
+	// identify returns the process that answers it.
+	identify = rpc.Method[rpc.None, process]{Name: "identify-process", Callers: []layout.Role{layout.Sequencer}}
+)
 
-func (r *Roster) answerAddress(_ context.Context, caller layout.Identity, _ *rpc.None) (*string, error) {
-	return r.addressOf(caller.Name)
-}
+// process is a random number that a process keeps for life, while its ID may change until it joins.
+// It is zero for release 0.6.0, which neither sends one nor knows the call identify.
+type process uint64
 
-func (r *Roster) addressOf(name string) (*string, error) {
-	if n := r.env.Layout().Node(name); n != nil {
-		return &n.Address, nil
+func (p *process) Code(c *wire.Codec) {
+	if !c.Reading() || c.Unread() > 0 {
+		wire.Uint(c, p)
 	}
-	return nil, api.Errorf(api.Forbidden, "the layout has no node called %s", name)
 }
 
-// checkAddress succeeds once most sequencers have listed the node at the address that its own layout has.
-// A sequencer of release 0.5.0 is taken to agree.
+// sighting is the process that a sequencer last found at a node's address.
+type sighting struct {
+	address string
+	process process
+	uptime  time.Duration
+}
+
+func (r *Roster) answerAddress(ctx context.Context, caller layout.Identity, asking *process) (*string, error) {
+	address, err := r.addressOf(caller.Name)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	last := r.sightings[caller.Name]
+	r.mu.Unlock()
+	if last.address == address && last.process == *asking && r.env.Host.Uptime()-last.uptime < sightingMemory {
+		return &address, nil
+	}
+	// An earlier connection may still lead to the machine that the address used to name.
+	found, err := identify.Call(rpc.Afresh(context.WithoutCancel(ctx)), r.env.Net, caller.Name, &rpc.None{}, callLimit)
+	if identify.Unknown(err) {
+		found, err = new(process), nil
+	}
+	switch {
+	case err != nil:
+		return nil, api.Errorf(api.Unavailable, "%s cannot reach this node at %s: %v", r.env.Self.Name, address, err)
+	case *found != *asking:
+		return nil, api.Errorf(api.Unavailable, "%s reaches another process at %s, so this machine seems to have been replaced", r.env.Self.Name, address)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sightings[caller.Name] = sighting{address, *found, r.env.Host.Uptime()}
+	return &address, nil
+}
+
+func (r *Roster) addressOf(name string) (string, error) {
+	if n := r.env.Layout().Node(name); n != nil {
+		return n.Address, nil
+	}
+	return "", api.Errorf(api.Forbidden, "the layout has no node called %s", name)
+}
+
+// checkAddress succeeds if most sequencers list the node at the address that its own layout has, and reach this process there.
 func (r *Roster) checkAddress(ctx context.Context) error {
 	own, err := r.addressOf(r.env.Self.Name)
-	if err != nil || r.listed.Load() {
+	if err != nil {
 		return err
 	}
 	ctx, finish := context.WithCancel(ctx)
@@ -49,28 +99,24 @@ func (r *Roster) checkAddress(ctx context.Context) error {
 	}
 	objections := make([]error, len(names))
 	_ = host.Each(r.env.Host, len(names), len(names), func(i int) error { // objections has the errors
-		if objections[i] = r.compareAddress(ctx, names[i], *own); objections[i] == nil && 2*int(agreeing.Add(1)) > len(names) {
-			r.listed.Store(true)
+		if objections[i] = r.compareAddress(ctx, names[i], own); objections[i] == nil && 2*int(agreeing.Add(1)) > len(names) {
 			finish()
 		}
 		return nil
 	})
-	if r.listed.Load() {
+	if 2*int(agreeing.Load()) > len(names) {
 		return nil
 	}
-	return fmt.Errorf("too few sequencers have answered that they expect this node at %s: %w", *own, errors.Join(objections...))
+	return fmt.Errorf("too few sequencers have answered that they expect this node at %s: %w", own, errors.Join(objections...))
 }
 
 func (r *Roster) compareAddress(ctx context.Context, sequencer, own string) error {
 	if sequencer == r.env.Self.Name {
 		return nil
 	}
-	listed, err := askAddress.Call(ctx, r.env.Net, sequencer, &rpc.None{}, addressLimit)
-	switch {
-	case err == nil && *listed != own:
+	listed, err := askAddress.Call(ctx, r.env.Net, sequencer, new(r.process), addressLimit)
+	if err == nil && *listed != own {
 		return fmt.Errorf("the config/ of %s has it at %s", sequencer, *listed)
-	case askAddress.Unknown(err):
-		return nil
 	}
 	return err
 }

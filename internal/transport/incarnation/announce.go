@@ -44,7 +44,7 @@ func (r *Roster) answer(ctx context.Context, caller layout.Identity, a *announce
 }
 
 // Announce has the sequencers put the process's ID on disk, and learns the greatest that they have of its node.
-// It reports whether most of them answered. A sequencer of release 0.5.0 counts, though it stores nothing.
+// It reports whether most of them answered.
 func (r *Roster) Announce(ctx context.Context) bool {
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
@@ -55,11 +55,11 @@ func (r *Roster) Announce(ctx context.Context) bool {
 		if sequencers[i].Name == r.env.Self.Name {
 			return nil
 		}
-		if latest, err := announce.Call(ctx, r.env.Net, sequencers[i].Name, a, callLimit); err == nil {
-			r.Learn(Table{r.env.Self.Name: *latest})
-		} else if !announce.Unknown(err) {
+		latest, err := announce.Call(ctx, r.env.Net, sequencers[i].Name, a, callLimit)
+		if err != nil {
 			return err
 		}
+		r.Learn(Table{r.env.Self.Name: *latest})
 		if 2*int(answers.Add(1)) > len(sequencers) {
 			finish()
 		}

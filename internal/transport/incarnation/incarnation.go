@@ -113,7 +113,7 @@ func (s *Stamp) Code(c *wire.Codec) {
 func Enough(members int, peers []Stamp) bool {
 	joined := 0
 	for _, s := range peers {
-		if s.Joined || s.ID.Legacy() {
+		if s.Joined {
 			joined++
 		}
 	}

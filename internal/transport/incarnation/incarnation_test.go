@@ -63,9 +63,6 @@ func TestARefusalOutlastsAPowerCutAndAClockThatGoesBack(t *testing.T) {
 	if second.Admit("peer", ID{1, 1}) == nil || second.Admit("peer", ID{}) == nil || second.Admit("peer", ID{2, 1}) != nil {
 		t.Error("it does not admit just the peer's latest process")
 	}
-	if second.LearnRollback("peer"); second.Admit("peer", ID{}) != nil || second.Admit("peer", ID{2, 1}) == nil {
-		t.Error("it does not admit just the peer's process of the earlier release")
-	}
 	if first.Learn(second.Stamp().Known); !errors.Is(first.Err(), ErrSuperseded) {
 		t.Errorf("the first process got %v", first.Err())
 	}

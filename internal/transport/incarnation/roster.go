@@ -8,19 +8,15 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
-	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // ErrSuperseded ends a process whose node has been started again elsewhere.
 var ErrSuperseded = errors.New("another process has since started as this node, so this one no longer counts")
-
-// errRolledBack ends a process that a start of release 0.5.0 has superseded. It is not ErrSuperseded, because the evidence may be
-// a late message from before the upgrade. Restarting is harmless, since a process of that release never exits in return.
-var errRolledBack = errors.New("a process of release 0.5.0 was heard starting as this node, so this one must start again")
 
 // maxWriters bounds the calls that wait for a Roster's disk.
 const maxWriters = 4096
@@ -32,7 +28,7 @@ type Roster struct {
 	writer    *host.Slots // one, for whoever writes the file
 	changed   host.Signal
 	contacted host.Signal // fired at each change to contacts
-	listed    atomic.Bool // whether checkAddress has succeeded
+	process   process
 
 	mu     sync.Mutex
 	own    ID
@@ -43,12 +39,24 @@ type Roster struct {
 	failure        error // of the last write to the file
 	doubles        map[string]double
 	contacts       map[string]contact
+	sightings      map[string]sighting
 }
 
 // New returns a Roster that is kept in the named file, and has yet to Load it.
 func New(env *role.Env, name string) *Roster {
-	file := durable.File{Name: name, Magic: "keyferry incarnations 1\n"}
-	return &Roster{env: env, file: file, writer: host.NewSlots(env.Host, 1, maxWriters), doubles: map[string]double{}, contacts: map[string]contact{}}
+	r := &Roster{
+		env: env, file: durable.File{Name: name, Magic: "keyferry incarnations 1\n"}, writer: host.NewSlots(env.Host, 1, maxWriters), process: process(newNonce()),
+		doubles: map[string]double{}, contacts: map[string]contact{}, sightings: map[string]sighting{},
+	}
+	identify.Handle(env.Mux, func(context.Context, *rpc.None) (*process, error) { return new(r.process), nil })
+	return r
+}
+
+// newNonce never returns zero.
+func newNonce() uint64 {
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	return binary.BigEndian.Uint64(nonce[:]) | 1
 }
 
 // Load reads the Roster's file. A lost or damaged file counts as empty, since a process that joins learns the table from its peers.
@@ -77,13 +85,13 @@ func Open(env *role.Env, name string) (*Roster, error) {
 
 // Claim gives a process that has not joined an ID above every other that is known of its node, and stores it.
 // The process sends an ID only after that, so the next start from this disk outranks it whoever has heard of it.
-// Claim fails unless most sequencers expect the node at this machine's address.
+// Claim fails unless most sequencers reach this process at the node's address.
 func (r *Roster) Claim(ctx context.Context) error {
-	r.chooseID()
-	if err := r.Sync(ctx); err != nil {
+	if err := r.checkAddress(ctx); err != nil {
 		return err
 	}
-	return r.checkAddress(ctx)
+	r.chooseID()
+	return r.Sync(ctx)
 }
 
 func (r *Roster) chooseID() {
@@ -93,11 +101,9 @@ func (r *Roster) chooseID() {
 	if r.joined || latest == r.own && !latest.Legacy() {
 		return
 	}
-	var nonce [8]byte
-	rand.Read(nonce[:])
 	// Safety does not rest on the clock. If the disk was lost, the clock outruns an earlier start that only a silent peer heard of.
 	now := uint64(max(r.env.Host.Now().UnixMilli(), 0))
-	r.own = ID{max(latest.Number+1, now), binary.BigEndian.Uint64(nonce[:]) | 1}
+	r.own = ID{max(latest.Number+1, now), newNonce()}
 	r.learn(Table{r.env.Self.Name: r.own})
 }
 
@@ -133,15 +139,6 @@ func (r *Roster) learn(t Table) {
 	if merged, changed := r.known.merge(t); changed {
 		r.known, r.version = merged, r.version+1
 		r.changed.Fire()
-	}
-}
-
-// LearnRollback notes that a node has started with release 0.5.0, so that messages with no ID are taken from it again.
-func (r *Roster) LearnRollback(name string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if latest := r.known[name]; !latest.Legacy() {
-		r.learn(Table{name: {Number: latest.Number + 1}})
 	}
 }
 
@@ -181,11 +178,8 @@ func (r *Roster) progress() (known Table, version, saved uint64) {
 func (r *Roster) Err() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch name := r.env.Self.Name; {
-	case !r.joined || !r.known.Supersedes(name, r.own):
-		return r.failure
-	case r.known[name].Legacy():
-		return errRolledBack
+	if r.joined && r.known.Supersedes(r.env.Self.Name, r.own) {
+		return ErrSuperseded
 	}
-	return ErrSuperseded
+	return r.failure
 }

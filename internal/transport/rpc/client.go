@@ -94,8 +94,16 @@ var waiters = sync.Pool{New: func() any { return &waiter{answer: make(chan frame
 
 // Call implements Network.
 func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	return c.CallAs(ctx, node, method, request, Manner{Limit: limit})
+	return c.CallAs(ctx, node, method, request, Manner{Limit: limit, Afresh: IsAfresh(ctx)})
 }
+
+type afreshKey struct{}
+
+// Afresh returns a context in which a Network makes each call as Manner.Afresh says.
+func Afresh(ctx context.Context) context.Context { return context.WithValue(ctx, afreshKey{}, true) }
+
+// IsAfresh reports whether a context comes from Afresh.
+func IsAfresh(ctx context.Context) bool { return ctx.Value(afreshKey{}) != nil }
 
 // Manner is how a call is made.
 type Manner struct {
