@@ -58,8 +58,8 @@ func (m *mover) keepGuard(ctx context.Context) error {
 
 // look counts the limit from the sweep, since the servers' memory may not yet show any label above it.
 func (m *mover) look(ctx context.Context, logs pair, state *protocol.Move) outlook {
-	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
-	m.scheduler.seen.Store(&survey)
+	survey, wider := Operator{Host: m.Host, Net: m.Net}.surveyWithPools(ctx, logs)
+	m.scheduler.seen.Store(&wider)
 	pace := m.askBearable(ctx, logs, survey)
 	m.guard.ceiling.Store(m.guard.ceiling.Load().next(m.Host.Uptime(), pace, m.guard.move.Load(), logs.from.Period))
 	room, obstacle := survey.Room(logs.from, logs.to)

@@ -10,10 +10,10 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// timeMove returns how long a move takes, if each step of the feed reaches the nodes with some prefix 1.5 s late, as with a slow disk.
-func timeMove(t *testing.T, slow string) (took time.Duration) {
+// timeMove returns how long a move takes, and how many labels it keeps frozen, if each step of the feed reaches the nodes with some prefix 1.5 s late, as with a slow disk.
+func timeMove(t *testing.T, slow string, followers int) (took time.Duration, meanFrozen uint64) {
 	t.Run("slow="+slow, func(t *testing.T) {
-		c := start(t, 8, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+		c := start(t, 8, shape{logs: 2, sequencers: 3, movers: 1, followers: followers, cells: []int{1, 1, 1}, bits: 2})
 		c.accounts(300)
 		c.Net.Delay = func(m sim.Message) time.Duration {
 			if m.Method == protocol.Pull.Name && m.Answer && strings.HasPrefix(m.To.Name, slow) {
@@ -30,17 +30,26 @@ func timeMove(t *testing.T, slow string) (took time.Duration) {
 			frozen, looks = frozen+p.Frozen, looks+1
 			return p.Done
 		})
-		took = c.Elapsed() - began
-		t.Logf("the move took %v, with %d labels frozen on average", took, frozen/looks)
+		took, meanFrozen = c.Elapsed()-began, frozen/looks
+		t.Logf("the move took %v, with %d labels frozen on average", took, meanFrozen)
 	})
-	return took
+	return took, meanFrozen
 }
 
 func TestOneSlowCellDoesNotSlowAMove(t *testing.T) {
-	usual := timeMove(t, "none")
+	usual, _ := timeMove(t, "none", 0)
 	for _, cell := range []string{"old-c", "new-c"} {
-		if took := timeMove(t, cell); took*8/10 > usual {
+		if took, _ := timeMove(t, cell, 0); took*8/10 > usual {
 			t.Errorf("with %s slow the move took %v, and otherwise %v", cell, took, usual)
+		}
+	}
+}
+
+func TestOneSlowFollowerCellKeepsNoLabelsFrozen(t *testing.T) {
+	_, usual := timeMove(t, "none", 1)
+	for _, cell := range []string{"old-d", "new-d"} {
+		if _, frozen := timeMove(t, cell, 1); frozen > 2*usual {
+			t.Errorf("with %s slow, %d labels were frozen on average, and otherwise %d", cell, frozen, usual)
 		}
 	}
 }
