@@ -134,6 +134,8 @@ func (w *witness) join(ctx context.Context) error {
 	}
 }
 
+const turnsPerWarning = 20
+
 // awaitsSeat takes silence for a yes. A log reserves no heads if it has no sequencers.
 func (w *witness) awaitsSeat(ctx context.Context, turn int) bool {
 	sequencers := w.env.Log().Sequencers
@@ -141,6 +143,9 @@ func (w *witness) awaitsSeat(ctx context.Context, turn int) bool {
 		return false
 	}
 	awaits, err := protocol.AwaitsSeat.Call(ctx, w.env.Net, sequencers[turn%len(sequencers)].Name, &w.seen.Load().Incarnation, callLimit)
+	if protocol.AwaitsSeat.Unknown(err) && turn%turnsPerWarning == turnsPerWarning-1 {
+		w.env.Logger.Warn("not joining, since a sequencer seems to run release 0.5.0 or earlier: upgrade every node to 0.6.0 first")
+	}
 	return err != nil || *awaits
 }
 

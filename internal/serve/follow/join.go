@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -27,14 +28,14 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 		return err
 	}
 	votes := func() bool { return f.Place().Votes() && !f.State().Sealed }
-	for !f.roster.Stamp().Joined {
+	for attempt := 1; !f.roster.Stamp().Joined; attempt++ {
 		wait := time.Second // nothing signals a change of layout
-		switch {
-		case !votes():
-		case f.tryJoin(ctx):
-			f.changed.Fire()
-		default:
-			wait = pause
+		if votes() {
+			if err := f.tryJoin(ctx); err == nil {
+				f.changed.Fire()
+			} else if wait = pause; attempt%attemptsPerWarning == 0 { // it goes on, since a full disk may be freed by a re-cut
+				f.env.Logger.Warn("this replica has no vote, since it cannot join", "cause", err)
+			}
 		}
 		if err := host.Sleep(ctx, f.env.Host, wait); err != nil {
 			return err
@@ -43,21 +44,22 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 	return f.roster.Watch(ctx, votes)
 }
 
-// tryJoin makes one attempt to join, and reports whether it has.
+const attemptsPerWarning = 50
+
+// tryJoin makes one attempt to join.
 //
 // Most sequencers store the ID, and then the leader confirms its office by heartbeats that carry the ID. So every later
 // leader is elected by a sequencer that has it.
-func (f *Follower) tryJoin(ctx context.Context) bool {
+func (f *Follower) tryJoin(ctx context.Context) error {
 	if err := f.roster.Claim(ctx); err != nil {
-		f.env.Logger.Debug("not joining yet", "cause", err) // a full disk may still serve a sealed log, or be freed by a re-cut
-		return false
+		return err
 	}
 	id := f.roster.Stamp().ID
 	if !f.roster.Announce(ctx) || !f.confirmJoin(ctx, f.Place().Log.Sequencers, id) {
-		return false
+		return errors.New("too few sequencers have stored its ID, or no leader has confirmed that")
 	}
 	f.roster.Join()
-	return true
+	return nil
 }
 
 // joinLimit has room for a distant leader's own round trip to its followers.

@@ -117,6 +117,8 @@ func (r *Roster) compareAddress(ctx context.Context, sequencer, own string) erro
 	listed, err := askAddress.Call(ctx, r.env.Net, sequencer, new(r.process), addressLimit)
 	if err == nil && *listed != own {
 		return fmt.Errorf("the config/ of %s has it at %s", sequencer, *listed)
+	} else if askAddress.Unknown(err) {
+		return fmt.Errorf("%s is still starting, or runs a release before 0.6.0, to which every node must be upgraded first", sequencer)
 	}
 	return err
 }
