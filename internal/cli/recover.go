@@ -40,6 +40,7 @@ type recovering struct {
 	erasures            []string
 	stolen, revive, dry bool
 	unwitnessed, cancel bool
+	gathered            bool
 
 	folder  *deploy.Folder
 	cluster *local.Cluster // nil unless the nodes are on this machine
@@ -71,6 +72,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
 	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that the command has asked about, and that is to be applied, or \"all\"; may be repeated")
 	flags.BoolVar(&r.unwitnessed, "without-witnesses", false, "go on although most witnesses are lost; a value comes back if no record of its erasure is found")
+	flags.BoolVar(&r.gathered, "erasures-gathered", false, "this folder has every operator's erasures/, which a log that was vouched for may lack")
 	flags.BoolVar(&r.cancel, "cancel", false, "give up a recovery whose notice is not recorded, so that the old logs can run again")
 	flags.BoolVar(&r.revive, "revive", false, "keep moved values that the log before has erased, if their erasure is not in the trail")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
@@ -179,7 +181,7 @@ func adviseOnCopies(err error) error {
 // parse reads the flags, before anything is stopped.
 func (r *recovering) parse() (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
-		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed,
+		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed, Gathered: r.gathered,
 		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}

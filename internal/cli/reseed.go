@@ -55,6 +55,9 @@ func (a *app) reseed(ctx context.Context, f *deploy.Folder, log *layout.Log, cho
 		}
 		disks = append(disks, host.Dir(d.Data))
 	}
+	if err := f.CheckNoLaterHead(ctx, log, 0); err != nil {
+		return err
+	}
 	head, err := sequencer.Reseed(ctx, host.OS{}, f.Net(), log, disks...)
 	if errors.Is(err, sequencer.ErrExists) {
 		return fmt.Errorf("%w: move its files aside first", err)

@@ -148,6 +148,9 @@ func viewersFolder(_ context.Context, f *deploy.Folder) error {
 	return nil
 }
 
+// headKeepers are the commands that tell the operator of a head or of a saved write. The folder then remembers each log's head, for `vouch`.
+var headKeepers = []string{"status", "import", "publish", "backup", "seal"}
+
 // with runs a command on the folder that --dir names.
 func (a *app) with(check need, run func(ctx context.Context, f *deploy.Folder, args []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
@@ -160,6 +163,9 @@ func (a *app) with(check need, run func(ctx context.Context, f *deploy.Folder, a
 			return err
 		}
 		defer a.startNewLogs(cmd.Context(), f, f.Layout().Logs...)()
+		if slices.Contains(headKeepers, cmd.Name()) {
+			defer f.NoteHeads(cmd.Context())
+		}
 		return run(cmd.Context(), f, args)
 	}
 }

@@ -3,18 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 func (a *app) vouchCommand() *cobra.Command {
@@ -30,7 +25,9 @@ So does a running log, if one witness is down and most of the others' processes 
 "keyferry status" gives the size that the sequencers have. Compare it with the last size in your monitoring
 first: if the log has gone back, or another copy of it runs, vouching for it forks it and loses updates.
 Turn off any witness that was cloned or replaced, or it could later let a restored log start.
-Never run this from a start-up script.`,
+Never run this from a start-up script.
+
+It refuses if this folder or the record of erasures knows of a later head, or if a seal or a recovery has ended the log.`,
 		RunE: a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 			return a.vouch(ctx, f, args, voucherDeleted)
 		}),
@@ -48,7 +45,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 	if err != nil {
 		return usagef("%q is not a size", args[1])
 	}
-	if err := cmp.Or(checkNoNotice(ctx, f, log), checkReopened(ctx, f, log)); err != nil {
+	if err := cmp.Or(f.CheckNotEnded(ctx, log), checkReopened(ctx, f, log)); err != nil {
 		return err
 	}
 	if size == 0 {
@@ -56,27 +53,18 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 			return err
 		}
 	}
-	_, err = protocol.Vouch.CallAny(ctx, f.Net(), new(rpc.Rotation), layout.Names(log.Sequencers), new(kt.Size(size)), 2*time.Second)
+	state, err := operator(f).Leader(ctx, log)
 	if err != nil {
+		return err
+	} else if state.Head.Size != kt.Size(size) && (state.Waiting != "" || !state.Warm) {
+		return api.Errorf(api.Invalid, "the sequencers' latest head has size %d, not %d", state.Head.Size, size)
+	}
+	if err := f.CheckNoLaterHead(ctx, log, state.Head.Size); err != nil {
+		return err
+	}
+	if err := f.Trail(operator(f)).Vouch(ctx, log, state); err != nil {
 		return err
 	}
 	return a.print(map[string]any{"log": log.Name, "tree_size": size},
 		"Log %s goes on from size %d as soon as its voting cells agree.", log.Name, size)
-}
-
-// checkNoNotice refuses a log that a notice has ended, which no earlier cancellation undoes. It does not
-// wait long for a later log, since that may be down in the same blackout.
-func checkNoNotice(ctx context.Context, f *deploy.Folder, log *layout.Log) error {
-	shipped, err := deploy.ReadRecovery(f.Dir)
-	if err != nil {
-		return err
-	}
-	for _, later := range f.Layout().After(log.Name) {
-		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
-		_, unread := operator(f).Read(asking, later.Name, chain.TopicRecovery.Label(later.ID()))
-		if cancel(); unread == nil || shipped.LeadsTo(later) {
-			return fmt.Errorf("a recovery has sent phones to log %q, so %q has ended for good: stop its nodes", later.Name, log.Name)
-		}
-	}
-	return nil
 }

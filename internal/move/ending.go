@@ -20,6 +20,11 @@ const (
 	Ended            // they hold its final head, so it can have a receipt even after such a notice
 )
 
+// Unsealed is the trouble and the way on for a log that has Ended, although its own nodes lack the seal.
+const Unsealed = "a later log records its seal, so its disks are from before that, and hold keys that have since been replaced. " +
+	"Stop its nodes, take its sequencers out of the cluster file, and give its replicas sealed copies, as with `keyferry backup unpack --replica`. " +
+	"If there is none, take its cells out too, with `keyferry init --lost`"
+
 // Ending asks some logs that come after one, each once. Each seal hands the records on, so any of them may be the one
 // that knows. Beside what those that answered know, it returns the error of any that did not.
 func (o Operator) Ending(ctx context.Context, log *layout.Log, later []*layout.Log) (Ending, error) {

@@ -231,6 +231,20 @@ func (o Operator) amend(ctx context.Context, log *layout.Log, a *protocol.Amendm
 	return err
 }
 
+// Leader returns the state of a sequencer that says it leads a log, whether or not that log can sign.
+func (o Operator) Leader(ctx context.Context, log *layout.Log) (*protocol.SequencerState, error) {
+	return race(ctx, o.Host, layout.Names(log.Sequencers), 0, func(ctx context.Context, name string) (*protocol.SequencerState, error) {
+		state, err := protocol.SequencerStatus.Call(ctx, o.Net, name, &rpc.None{}, readLimit)
+		if err == nil && state.Leader != name {
+			err = errors.New("it does not lead")
+		}
+		if err != nil {
+			return nil, api.Errorf(api.Unavailable, "no leader of log %q answered: %s: %v", log.Name, name, err)
+		}
+		return state, nil
+	})
+}
+
 // moveState asks the leader, with a report of no progress.
 func (o Operator) moveState(ctx context.Context, log *layout.Log) (*protocol.Move, error) {
 	return o.sweep(ctx, log, &protocol.Swept{})

@@ -21,6 +21,7 @@ type TrailIndex struct {
 	entries   map[[fingerprintSize]byte][]mention
 	withdrawn map[string]withdrawal // by ID
 	bases     []recovery.Basis
+	vouches   []recovery.Vouch
 	suspects  []string // the IDs of the entries that a thief may have made
 }
 
@@ -72,6 +73,8 @@ func indexRecords(records []sourced) TrailIndex {
 	x := TrailIndex{byID: map[string]*TrailEntry{}, parts: map[string]map[int]int{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
 	for _, r := range records {
 		switch {
+		case r.Vouch != nil:
+			x.vouches = append(x.vouches, *r.Vouch)
 		case r.Basis != nil:
 			x.bases = append(x.bases, *r.Basis)
 			for _, id := range r.Basis.Withdrawn { // that fill has copied the values, whoever withdrew their erasure
@@ -160,6 +163,9 @@ func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 
 
 // Bases implements recovery.Trail.
 func (x *TrailIndex) Bases() []recovery.Basis { return x.bases }
+
+// Vouches implements recovery.Trail.
+func (x *TrailIndex) Vouches() []recovery.Vouch { return x.vouches }
 
 // Missed implements recovery.Trail.
 func (x *TrailIndex) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []string) {

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 )
 
-// trailRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, or a basis with its suspects.
+// trailRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, a vouch, or a basis with its suspects.
 type trailRecord struct {
 	Version int `json:"version"`
 	// Entry has some of an erasure's labels, and Part is the place of the first among them all.
@@ -22,6 +22,7 @@ type trailRecord struct {
 
 	Withdrawn string          `json:"withdrawn,omitempty"` // the ID of an erasure that the operator has given up
 	Basis     *recovery.Basis `json:"basis,omitempty"`
+	Vouch     *recovery.Vouch `json:"vouch,omitempty"` // which release 0.6.0 passes over
 	// Suspects has the IDs of the erasures that a recovery from a theft found only outside its folder.
 	// A thief can date a record as he likes, so every later recovery asks about these too.
 	Suspects []string `json:"suspects,omitempty"`

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -36,6 +37,12 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 			return false, fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
 		case state.Unwitnessed && !vouch && !state.Unused && !c.witnessesInPlace(log, state):
 			return false, fmt.Errorf("log %s stopped at size %d, and its files have since been copied, so %w", log.Name, state.Head.Size, ErrUnwitnessed)
+		case state.Unwitnessed:
+			err := cmp.Or(c.CheckNoLaterHead(ctx, log, state.Head.Size), c.CheckNotEnded(ctx, log))
+			if errors.As(err, new(deploy.OvertakenError)) {
+				return false, nil
+			}
+			return true, err
 		}
 		return true, nil
 	})
@@ -78,7 +85,7 @@ func (c *Cluster) watchLogs(ctx context.Context, judge verdict) error {
 				return err
 			}
 			if vouch && state.Unwitnessed {
-				_, _ = protocol.Vouch.Call(ctx, c.Net(), state.Leader, &state.Head.Size, time.Second) // a leader that missed it asks again
+				_ = c.Trail(move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Vouch(ctx, log, &state) // a leader that missed it asks again
 			}
 		}
 		if err := host.Sleep(ctx, host.OS{}, 10*pollInterval); err != nil {

@@ -45,6 +45,8 @@ type Trail interface {
 	Note(context.Context, Basis) error
 	// Bases returns all that has been noted.
 	Bases() []Basis
+	// Vouches returns the cold starts that rested on an operator's word.
+	Vouches() []Vouch
 	// Missed returns the IDs of the erasures that one of some fills lacked, unless all their labels have been erased again.
 	Missed(fills []Basis, repeats Repeats) []string
 	// MissedOf returns those that named one label, unless a complete erasure has repeated them for it.

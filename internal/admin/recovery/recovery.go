@@ -33,6 +33,8 @@ type Recovery struct {
 	Stolen bool
 	// Unwitnessed is the operator's waiver: go on although an erasure may be unknown, or a log cannot be closed at its witnesses.
 	Unwitnessed bool
+	// Gathered is the operator's word that the folder has every operator's records of erasures.
+	Gathered bool
 	// Stopped is set only for a trial cluster, whose earlier logs the command has itself stopped.
 	// It has the data folder of every replica and witness, by name.
 	Stopped map[string]host.Disk
@@ -120,7 +122,7 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 		err = r.readFilling(ctx, planned)
 	}
 	if err == nil {
-		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole), r.checkStillLossless(ctx, planned))
+		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole), r.checkVouches(planned), r.checkStillLossless(ctx, planned))
 	}
 	return p, planned, err
 }

@@ -38,6 +38,8 @@ type Report struct {
 	Regions []*Region `json:"regions,omitempty"`
 	// Troubles is what needs attention, the worst first.
 	Troubles []Trouble `json:"troubles"`
+
+	cluster *layout.Cluster // that was asked, since a folder may be reloaded at any time
 }
 
 // Log is one log's latest head, and the move out of it.
@@ -109,7 +111,7 @@ type Node struct {
 
 // Collect asks every node at once. One that does not answer is reported as down.
 func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Report {
-	r := &Report{Time: time.Now()}
+	r := &Report{Time: time.Now(), cluster: cluster}
 	nodes := slices.DeleteFunc(cluster.NodesAndInstances(), (*layout.Node).IsShared) // its instances speak for it
 	r.Nodes = make([]*Node, len(nodes))
 	_ = host.Each(host.OS{}, len(nodes), callers, func(i int) error { // failures are in the report

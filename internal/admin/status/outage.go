@@ -107,10 +107,24 @@ func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
 	})
 }
 
+const abandoned = "a recovery has left it, so whatever it saves is lost: keep its nodes stopped, and take them out of the cluster file once the notice is published"
+
+// hasJustBeenSealed looks again, since the seal may have come after the nodes were asked. It also holds if none of them answers.
+func (l *Log) hasJustBeenSealed(ctx context.Context, o move.Operator, of *layout.Log) bool {
+	for _, server := range o.Survey(ctx, of) {
+		if server.State != nil && server.State.Sealed {
+			return true
+		}
+	}
+	return l.TreeSize == 0
+}
+
 func (l *Log) checkAbandoned(ctx context.Context, o move.Operator, of *layout.Log, later []*layout.Log) error {
 	ending, err := o.Ending(ctx, of, later)
 	if ending == move.Abandoned {
-		l.Outage = "a recovery has left it, so whatever it saves is lost: keep its nodes stopped, and take them out of the cluster file once the notice is published"
+		l.Outage = abandoned
+	} else if ending == move.Ended && !l.hasJustBeenSealed(ctx, o, of) {
+		l.Outage, l.Waiting = move.Unsealed, ""
 	}
 	return err
 }

@@ -15,12 +15,13 @@ import (
 // A server that is down is reported as such, so its own URL is not named unless no other works.
 func (r *Report) ProbeURLs(ctx context.Context, f *deploy.Folder) {
 	_ = host.Each(host.OS{}, len(r.Logs), len(r.Logs), func(i int) error { // failures are in the report
-		if l, of := r.Logs[i], f.Layout().Log(r.Logs[i].Name); l.Outage == "" && len(of.Cells) > 0 {
+		if l, of := r.Logs[i], r.cluster.Log(r.Logs[i].Name); l.Outage == "" && len(of.Cells) > 0 {
 			l.probeURLs(ctx, f, of)
 		}
 		return nil
 	})
-	r.diagnose(f.Layout())
+	r.probeArchive(ctx, f)
+	r.diagnose(r.cluster)
 }
 
 func (l *Log) probeURLs(ctx context.Context, f *deploy.Folder, of *layout.Log) {
@@ -42,5 +43,14 @@ func (l *Log) probeURLs(ctx context.Context, f *deploy.Folder, of *layout.Log) {
 	}
 	if l.unreached = !reached; l.unreached {
 		l.Outage = "its nodes work, but it answers at no URL that phones are given. If only this machine cannot reach those, add --direct"
+	}
+}
+
+// probeArchive reads what phones find at the archive's URL.
+func (r *Report) probeArchive(ctx context.Context, f *deploy.Folder) {
+	for _, end := range f.PublishedEnds(ctx) {
+		if of := r.cluster.LogWithID(end.Log); of != nil && len(of.Sequencers) > 0 && r.Log(of.Name).TreeSize > 0 && !r.Log(of.Name).Sealed {
+			r.Log(of.Name).Outage, r.Log(of.Name).Waiting = abandoned, ""
+		}
 	}
 }

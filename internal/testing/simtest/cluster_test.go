@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -54,6 +55,8 @@ type cluster struct {
 	oracle   *oracle
 	memo     *kt.Memo
 	secrets  map[string][32]byte
+
+	vouchesFrom func() *deploy.Folder // nil if the operator has no folder
 
 	audited map[headID]kt.Hash // all that auditors have signed
 
@@ -106,7 +109,11 @@ func (c *cluster) keepVouching() {
 			leader := c.leader(log.Name).Name
 			state := status(c, protocol.SequencerStatus, leader)
 			if state.Unwitnessed && !c.unattended && (!c.truthful || state.Head.Size == c.oracle.last[log.Name]) {
-				protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)
+				if c.vouchesFrom != nil {
+					c.vouchesFrom().Trail(c.operator).Vouch(ctx, log, state)
+				} else {
+					protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)
+				}
 			}
 		}
 	}

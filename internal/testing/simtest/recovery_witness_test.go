@@ -109,8 +109,8 @@ func TestMostWitnessesKeepAnErasureAndFewerNeedAWaiver(t *testing.T) {
 	}
 }
 
-// A log is restored with its witnesses to before a colleague's erasure. The record is lost with no refusal only if
-// no other log has a keeper and the operator vouches, wrongly. The manual then says to bring the trails.
+// A log is restored with its witnesses to before a colleague's erasure. If the operator vouches for it, its keepers
+// are soon sure of a record that lacks the erasure. A recovery must ask for the trails all the same.
 func TestAnErasureOutlastsARestoreOfAWholeLog(t *testing.T) {
 	for name, c := range map[string]struct{ vouched, spared bool }{
 		"nobody vouches":             {false, false},
@@ -138,11 +138,13 @@ func TestAnErasureOutlastsARestoreOfAWholeLog(t *testing.T) {
 				r.Sleep(refillTime)
 				if !c.vouched {
 					r.refuses(r.job("third", stale), "may be incomplete")
+				} else {
+					r.refuses(r.job("third", stale), "--erasures-gathered")
 				}
 				bringTrail()
 			}
 			job := r.job("third", stale)
-			job.Unwitnessed = !c.vouched
+			job.Unwitnessed, job.Gathered = !c.vouched, c.vouched
 			r.recover(job)
 			r.expect("alice", "erased")
 			r.expect("bob", secretOf("bob"))

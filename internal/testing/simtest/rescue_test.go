@@ -64,6 +64,7 @@ func startWitnessedRescue(t *testing.T, seed uint64, witnesses int) *rescue {
 func startRescueOf(t *testing.T, seed uint64, s shape) *rescue {
 	folder := newFolder(t)
 	r := &rescue{cluster: start(t, seed, s), shape: lean, folder: folder, state: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
+	r.vouchesFrom = func() *deploy.Folder { return r.folder }
 	r.addMover(r.Layout.Logs[1])
 	return r
 }

@@ -19,7 +19,6 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
@@ -37,8 +36,7 @@ import (
 // then keep its values. Some reach a sealed log only through a recovery.
 //
 // A log has no witness, one or three. Operators' trails are lost, and witnesses are stopped, emptied and restored. A lost trail
-// is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound,
-// or if the operator has vouched for a restore of every keeper: see bringTrailsSince.
+// is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound, unless a log was vouched for.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -75,7 +73,6 @@ type moment struct {
 	backup
 	held     map[string]*version
 	tookOver bool
-	distant  []*deploy.Folder // had the trails that the operator lacked by then
 }
 
 // logModel is a log as the model has it.
@@ -325,7 +322,8 @@ func (s *saga) waiving(job *recovery.Recovery) bool {
 	if job.Unwitnessed && !s.harmed && s.shape.witnesses > 0 {
 		s.t.Fatalf("the witnesses are sound, and yet %v", err)
 	}
-	return job.Unwitnessed
+	job.Gathered = err != nil && strings.Contains(err.Error(), "--erasures-gathered")
+	return job.Unwitnessed || job.Gathered
 }
 
 // eraseAgain follows the advice about trails that were brought after the fill.
@@ -363,7 +361,7 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 }
 
 func (s *saga) now(log string) moment {
-	return moment{s.backUp(log), maps.Clone(s.logs[log].held), s.logs[log].tookOver, slices.Clone(s.distant)}
+	return moment{s.backUp(log), maps.Clone(s.logs[log].held), s.logs[log].tookOver}
 }
 
 func (s *saga) backUpAll() {
@@ -553,22 +551,6 @@ func (s *saga) eraseOnAFork(root moment, dead []string) {
 		}
 	}
 	s.stop(dead...)
-	spared := slices.ContainsFunc(erasures.Keepers(s.Layout), func(n *layout.Node) bool { return n.Log != dead[0] })
-	if !spared && s.shape.witnesses > 0 { // with no witness, the recovery must still ask for the waiver
-		s.bringTrailsSince(root)
-	}
-}
-
-// bringTrailsSince follows the advice for an operator who has vouched for a restore of every keeper. No node then has a trace of
-// the erasures since the backup, so no recovery can ask for their trails. The trails that were distant before it stay so.
-func (s *saga) bringTrailsSince(root moment) {
-	s.distant = slices.DeleteFunc(s.distant, func(folder *deploy.Folder) bool {
-		later := !slices.Contains(root.distant, folder)
-		if later {
-			s.gatherTrail(folder)
-		}
-		return later
-	})
 }
 
 // choose draws the operator's flags, and returns where the model then says that each log that is read ends.

@@ -1,0 +1,116 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// No node can tell a restore of its whole log from a blackout, which is why the log asks for the operator's word.
+// That word is first checked against all that has outlived the restore, and it leaves a record.
+
+// CheckNotEnded refuses a log that a seal or a notice has ended, which no cancellation undoes. It does not
+// wait long for a later log or for the archive, since those may be down in the same blackout.
+func (f *Folder) CheckNotEnded(ctx context.Context, log *layout.Log) error {
+	shipped, err := ReadRecovery(f.Dir)
+	if err != nil {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	ending, silence := f.operator().Ending(asking, log, f.Layout().After(log.Name))
+	ends := func(e chain.End) bool { return e.Log == log.ID() }
+	switch {
+	case ending == move.Ended:
+		return fmt.Errorf("log %q cannot go on: %s", log.Name, move.Unsealed)
+	case ending == move.Abandoned, slices.ContainsFunc(shipped.Ends(), ends), slices.ContainsFunc(f.PublishedEnds(ctx), ends):
+		return fmt.Errorf("a recovery has sent phones to a later log, so %q has ended for good: stop its nodes", log.Name)
+	case silence != nil:
+		return f.checkNotOvertaken(ctx, log)
+	}
+	return ctx.Err()
+}
+
+// OvertakenError says that a later log must start first.
+type OvertakenError struct{ error }
+
+// checkNotOvertaken is for a log whose successor cannot show its records, as it cannot until it has been vouched for itself.
+// Its sequencers can still tell that it has accounts, and only a move or a recovery puts any there.
+func (f *Folder) checkNotOvertaken(ctx context.Context, log *layout.Log) error {
+	next := f.Layout().Successor(log.Name)
+	own, errOwn := f.operator().Leader(ctx, log)
+	later, errLater := f.operator().Leader(ctx, next)
+	if errOwn != nil || errLater != nil || own.Move.Plan.Successor != (kt.Hash{}) || later.Move.Census.Labels == 0 || later.Warm || later.Halted != "" {
+		return ctx.Err()
+	}
+	return OvertakenError{fmt.Errorf("log %q has accounts that %q does not remember moving, and may record its end: start %[1]q first, or stop its sequencers if it is lost", next.Name, log.Name)}
+}
+
+// CheckNoLaterHead refuses to let a log go on from a size, if the folder or the record of erasures knows of a later head.
+func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.Size) error {
+	known, source := slices.Max(append(f.seenSizes(log), 0)), "this folder has seen"
+	for _, pin := range readPins(f.Dir) {
+		if kt.Hash(pin.Log) == log.ID() && pin.Size > known {
+			known, source = pin.Size, PublicFile+" pins"
+		}
+	}
+	var latest protocol.ReplicaState
+	for _, server := range f.operator().Survey(ctx, log) {
+		if server.State != nil && server.State.Cursor.Epochs > latest.Cursor.Epochs {
+			latest = *server.State
+		}
+	}
+	for _, e := range f.Trail(f.operator()).readable(ctx) {
+		for _, in := range e.Logs {
+			// An erasure names logs, and an earlier one may have had this name.
+			if in.Log == log.Name && in.Size > known && latest.Timestamp > 0 && in.Time >= latest.Timestamp {
+				known, source = in.Size, "erasure "+e.ID+" records"
+			}
+		}
+	}
+	if known <= max(size, latest.Cursor.Epochs) { // an epoch that the cells hold gets the same head again
+		return nil
+	}
+	return fmt.Errorf("%s head %d of log %q, and its nodes show only %d, so going on would fork it and lose updates. "+
+		"Start every replica on its latest disk. If those are lost, run `keyferry recover`", source, known, log.Name, max(size, latest.Head.Size))
+}
+
+// readable lists the erasures that the folder and the keepers have. If a file of the folder's is damaged, it lists the keepers'.
+func (t *Trail) readable(ctx context.Context) []TrailEntry {
+	if _, err := t.Browse(ctx); err != nil {
+		_, _ = t.addOthers(ctx, nil, false) // a node's bundle can read none
+	}
+	return t.List(nil)
+}
+
+// Vouch gives the operator's word to a leader, for the head in its state.
+//
+// If the word is false, the log's keepers have forgotten erasures, and will yet seem sure of the record once it serves.
+// So they first get the folder's records, and a note at which any later recovery asks for the other operators'.
+func (t *Trail) Vouch(ctx context.Context, log *layout.Log, state *protocol.SequencerState) error {
+	if !state.Warm && !state.Unused {
+		if err := t.note(trailRecord{Vouch: &recovery.Vouch{Log: log.ID(), Size: state.Head.Size, Time: state.Timestamp}}); err != nil {
+			return err
+		}
+		set, err := t.own()
+		if err != nil { // a damaged entry must not keep a log down
+			set = t.gathered
+		}
+		took := t.peers().Push(ctx, set, t.keepers())
+		if !slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { _, has := took[n.Name]; return has }) {
+			return cmp.Or(ctx.Err(), error(api.Errorf(api.Unavailable, "no replica of log %q has stored the record of your word: start them, and run this again", log.Name)))
+		}
+	}
+	_, err := protocol.Vouch.Call(ctx, t.operator.Net, state.Leader, &state.Head.Size, 2*time.Second)
+	return err
+}

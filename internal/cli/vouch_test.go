@@ -1,0 +1,103 @@
+package cli_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+var oldKeepers = []string{"old-seq-1", "old-a-1", "old-a-2", "old-witness-1"}
+
+// startCold starts every node with no word given, and returns the size that a log's leader asks a word for.
+func (d *recoveryDrill) startCold(log string) string {
+	d.each("", func(c *local.Cluster, node string) error {
+		c.Program, c.Detach = "keyferry", true
+		return c.Start(d.Context(), node)
+	})
+	for asks, began := regexp.MustCompile(`vouch \w+ (\d+)`), time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		f, err := deploy.Open(d.dir)
+		d.must(err)
+		state, err := protocol.SequencerStatus.Call(d.Context(), f.Net(), log+"-seq-1", &rpc.None{}, time.Second)
+		if f.Close(); err == nil && asks.MatchString(state.Waiting) {
+			return asks.FindStringSubmatch(state.Waiting)[1]
+		}
+	}
+	d.Fatal("the log asked for no word")
+	return ""
+}
+
+func TestNoWordStartsALogWhoseLaterHeadTheFolderKnows(t *testing.T) {
+	for evidence, command := range map[string][]string{"this folder has seen": {"status"}, "erasure": {"erase", "account-1"}} {
+		t.Run(command[0], func(t *testing.T) {
+			d := startRecoveryDrill(t)
+			d.backUp()
+			for _, value := range []string{"one", "two"} {
+				d.run(0, "update", "--device=phone", "alice", value)
+			}
+			d.run(0, command...)
+			d.restore(oldKeepers...)
+			d.says(1, evidence, "up", "--vouch")
+			d.says(1, evidence, "vouch", "old", d.startCold("old"))
+			d.destroy("old-seq-1")
+			d.says(1, evidence, "reseed", "old-seq-1")
+		})
+	}
+}
+
+func TestNoWordStartsALogWhoseSealIsRecorded(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.backUp()
+	d.run(0, "migrate", "start", "--percent=100")
+	d.run(0, "migrate", "wait")
+	d.run(0, "migrate", "seal")
+	d.restore(oldKeepers...)
+	d.must(os.RemoveAll(d.path("seen"))) // as in a colleague's folder
+	size := d.startCold("old")
+	next := d.startCold("new")
+	d.says(1, `start "new" first`, "vouch", "old", size)
+	d.run(0, "vouch", "new", next)
+	d.each("new-a-", func(c *local.Cluster, node string) error { return awaitServing(d.Context(), c, node) })
+	d.says(1, "records its seal", "vouch", "old", size)
+	d.says(3, "records its seal", "status")
+	d.says(1, "records its seal", "up", "--vouch")
+}
+
+func awaitServing(ctx context.Context, c *local.Cluster, replica string) error {
+	return retry.Run(ctx, host.OS{}, retry.Policy{Pause: 100 * time.Millisecond, Patience: time.Minute, If: func(error) bool { return true }}, func(int) error {
+		state, err := protocol.ReplicaStatus.Call(ctx, c.Net(), replica, &rpc.None{}, time.Second)
+		if err == nil && state.Phase != protocol.Serving {
+			err = fmt.Errorf("%s is %s", replica, state.Phase)
+		}
+		return err
+	})
+}
+
+// publishAt gives the cluster an archive URL, at which a folder is served.
+func (d *recoveryDrill) publishAt(folder string) {
+	web := httptest.NewServer(http.FileServer(http.Dir(folder)))
+	d.Cleanup(web.Close)
+	d.must(os.WriteFile(d.path("local.toml"), fmt.Appendf(nil, "archive = %q\n%s", web.URL, d.read("local.toml")), 0o600))
+	d.run(0, "up")
+}
+
+func TestNoWordStartsALogThatThePublishedNoticeEnds(t *testing.T) {
+	d, colleague := startRecoveryDrill(t), &recoveryDrill{T: t, dir: t.TempDir()}
+	d.publishAt(d.path(deploy.ArchiveDir))
+	d.must(os.CopyFS(colleague.path("config"), os.DirFS(d.path("config"))))
+	d.kill("old-")
+	d.run(0, "recover")
+	d.run(0, "down")
+	colleague.says(1, "ended for good", "vouch", "old", "1")
+}
