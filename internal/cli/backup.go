@@ -29,7 +29,7 @@ A place holds one backup, and each run adds what has changed. A run that is kill
 Values that were erased before a run began are gone from the place once it has succeeded.
 
 A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and may need AWS_REGION and AWS_SESSION_TOKEN.`,
-		RunE: a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
+		RunE: a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			if job.KeepErased < 0 {
 				return usagef("--keep-erased cannot be negative")
 			}

@@ -159,6 +159,9 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 			label, err = bytesOf(args[0])
 		}
 		trail := f.Trail(operator(f))
+		if err == nil && (len(*withdraw) > 0 || *share) {
+			err = a.checkHeard(ctx, f)
+		}
 		if err == nil && len(*withdraw) > 0 {
 			err = trail.Withdraw(ctx, *withdraw...)
 		}

@@ -113,6 +113,9 @@ func startMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace
 	if err == nil && (!p.Declared || pace.Percent > p.Until+rounding) {
 		_, err = rehearse(ctx, f, log, pace)
 	}
+	if err == nil && !p.Declared {
+		err = operator(f).ClaimForMove(ctx, f.Layout().Successor(log), f.Revision())
+	}
 	if err != nil {
 		return err
 	}

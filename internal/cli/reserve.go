@@ -23,7 +23,7 @@ From then on most of its witnesses store each head before it is signed. The log 
 "keyferry vouch" while they keep running, and it takes no update while most of them are down, so give
 it three first. Every sequencer, witness and voting replica must be up and run this release,
 and none can go back afterwards.`,
-		RunE: a.with(currentFolder, a.reserve),
+		RunE: a.with(a.heardFolder, a.reserve),
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 type app struct {
 	dir  string
 	json bool
+	nodesDown bool // see heardFlag
 
 	out, log io.Writer
 	started  bool // the command line was understood
@@ -70,10 +71,10 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.expectCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
 		{"As the operator", []*cobra.Command{
 			a.statusCommand(), a.dashboardCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
-			a.eraseCommand(), a.erasuresCommand(), a.backupCommand(), a.tokenCommand(),
+			a.eraseCommand(), a.heardFlag(a.erasuresCommand()), a.heardFlag(a.backupCommand()), a.tokenCommand(),
 		}},
 		{"As the account service", []*cobra.Command{a.publishCommand(), a.publisherCommand(), a.diffCommand()}},
-		{"Deploying", []*cobra.Command{a.initCommand(), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.lookupServersCommand(), a.witnessCommand(), a.auditorCommand(), a.rotateCommand(), a.fsckCommand(), a.reseedCommand(), a.recoverCommand(), a.noticeCommand(), a.vouchCommand(), a.reserveCommand()}},
+		{"Deploying", []*cobra.Command{a.heardFlag(a.initCommand()), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.heardFlag(a.lookupServersCommand()), a.witnessCommand(), a.auditorCommand(), a.heardFlag(a.rotateCommand()), a.fsckCommand(), a.heardFlag(a.reseedCommand()), a.heardFlag(a.recoverCommand()), a.noticeCommand(), a.heardFlag(a.vouchCommand()), a.heardFlag(a.reserveCommand())}},
 	} {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})
 		for _, cmd := range g.commands {
@@ -130,6 +131,27 @@ func currentFolder(ctx context.Context, f *deploy.Folder) error {
 		return err
 	}
 	return f.CheckCurrent(ctx)
+}
+
+// heardFolder is currentFolder for a step that may be a way out of a disaster. It takes the nodes' silence for consent only by the operator's word.
+func (a *app) heardFolder(ctx context.Context, f *deploy.Folder) error {
+	if err := operatorsFolder(ctx, f); err != nil {
+		return err
+	}
+	return a.checkHeard(ctx, f)
+}
+
+func (a *app) checkHeard(ctx context.Context, f *deploy.Folder) error {
+	if a.nodesDown {
+		return f.CheckCurrent(ctx)
+	}
+	return f.CheckHeard(ctx)
+}
+
+// heardFlag adds the flag that gives that word to a command and all below it.
+func (a *app) heardFlag(cmd *cobra.Command) *cobra.Command {
+	cmd.PersistentFlags().BoolVar(&a.nodesDown, "nodes-down", false, "your word that the nodes which do not answer are down or lost, and that no operator has a later config/")
+	return cmd
 }
 
 // confirmedFolder is currentFolder for a command that is no way out of a disaster, and so does not take silence for consent.

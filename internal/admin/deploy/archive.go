@@ -4,27 +4,72 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"net/url"
+	"os"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/peer/dial"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/tile"
 )
 
-// archiveLimit bounds the fetch of one published file.
-const archiveLimit = 5 * time.Second
+const (
+	// archiveLimit bounds the fetch of one published file.
+	archiveLimit = 5 * time.Second
+	// archiveReaders read a long log's tiles side by side.
+	archiveReaders = 16
+)
 
-// published reads the files at an archive's URL, as a phone would.
-func (f *Folder) published(url string) archive.Fetch {
-	return func(ctx context.Context, name string) ([]byte, error) {
-		roots, err := f.phoneRoots()
-		if err != nil {
-			return nil, err
+// published reads the files at an archive's URL as a phone would, or those in a folder. Its connections end when they are idle.
+func (f *Folder) published(place string) archive.Fetch {
+	if u, err := url.Parse(place); err != nil || u.Scheme == "" {
+		return archive.FS(os.DirFS(place))
+	} else if u.Scheme == "file" {
+		return archive.FS(os.DirFS(u.Path))
+	}
+	roots, _ := f.phoneRoots() // the handshake then says that it lacks an authority
+	return api.FetchFrom(&http.Client{Timeout: archiveLimit, Transport: &http.Transport{
+		DialContext: dial.Context, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12},
+		MaxIdleConnsPerHost: archiveReaders, IdleConnTimeout: time.Second,
+	}}, place)
+}
+
+// verifyArchive checks a log's index, and a proof through each of its tiles.
+func (f *Folder) verifyArchive(ctx context.Context, place string, log *layout.Log) error {
+	fetch := f.published(place)
+	index, err := archive.Open(ctx, fetch, log.Config())
+	if err != nil {
+		return err
+	}
+	const run = tile.Width * tile.Width // leaves whose proofs share all their upper tiles
+	final := index.Final
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	_ = host.Each(host.OS{}, int((final.Size+run-1)/run), archiveReaders, func(i int) error { // the first failure ends ctx
+		tiles := archive.Ended(remembering(fetch), log.ID(), final.Size, final.Root)
+		for size := kt.Size(i)*run + 1; size <= min(kt.Size(i+1)*run, final.Size) && ctx.Err() == nil; size += tile.Width {
+			if _, err := tiles.Extension(ctx, size); err != nil {
+				fail(err)
+			}
 		}
-		transport := &http.Transport{DialContext: dial.Context, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
-		defer transport.CloseIdleConnections()
-		return api.FetchFrom(&http.Client{Transport: transport, Timeout: archiveLimit}, url)(ctx, name)
+		return nil
+	})
+	return context.Cause(ctx)
+}
+
+// remembering fetches each file once. It is not safe for concurrent use.
+func remembering(fetch archive.Fetch) archive.Fetch {
+	files := map[string][]byte{}
+	return func(ctx context.Context, name string) (_ []byte, err error) {
+		if files[name] == nil {
+			files[name], err = fetch(ctx, name)
+		}
+		return files[name], err
 	}
 }
 
@@ -32,8 +77,18 @@ func (f *Folder) published(url string) archive.Fetch {
 // since a folder that has missed the recovery may have missed its keys too. The result serves only to refuse a step.
 func (f *Folder) PublishedEnds(ctx context.Context) []chain.End {
 	var latest Recovery
-	if url := f.config.Load().Archive; url != "" {
-		latest.Notice, _ = f.published(url)(ctx, archive.NoticeName)
+	if place := f.config.Load().Archive; place != "" {
+		latest.Notice, _ = f.published(place)(ctx, archive.NoticeName)
 	}
 	return latest.Ends()
+}
+
+// ProbeArchive fails if the cluster file has an archive URL, and a log's index does not verify there.
+func (f *Folder) ProbeArchive(ctx context.Context, log *layout.Log) error {
+	place := f.config.Load().Archive
+	if place == "" {
+		return nil
+	}
+	_, err := archive.Open(ctx, f.published(place), log.Config())
+	return err
 }

@@ -18,7 +18,7 @@ func TestOnlyADirectoryThatThisReleaseMadeIsKnownToHaveEveryCohort(t *testing.T)
 			if f := open(t, dir); f.MayHaveLostCohorts(f.Layout().Logs[0]) != earlier {
 				t.Errorf("made by an earlier release: %v, but not so at revision %d", earlier, f.Revision())
 			}
-			must(0, RenewCertificates(dir))
+			must(0, asking.RenewCertificates(dir))
 		}
 	}
 }

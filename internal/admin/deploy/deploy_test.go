@@ -213,7 +213,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 	dir := deployed(t)
 	bundle := Bundle(dir, "a-1")
 	past := files(bundle)
-	if err := RenewCertificates(dir); err != nil {
+	if err := asking.RenewCertificates(dir); err != nil {
 		t.Fatal(err)
 	}
 	f, good := open(t, bundle), files(bundle)

@@ -46,7 +46,7 @@ func TestAnOldAppStopsTrustingADroppedAuthority(t *testing.T) {
 	shipped := must(os.ReadFile(filepath.Join(dir, PublicFile)))
 	var sleepers []*x509.CertPool
 	for i := range 6 {
-		must(0, RotateAuthority(dir, []Step{Add, Switch, Drop}[i%3]))
+		must(0, asking.RotateAuthority(dir, []Step{Add, Switch, Drop}[i%3]))
 		roots := readList(t, shipped, dir)
 		if err := accepts(roots, stolen); (err != nil) != (i >= 2) {
 			t.Errorf("after step %d, the first authority's certificate gave %v", i, err)
@@ -82,7 +82,7 @@ func robbed(t *testing.T, suite string) (dir, stolen string, shipped []byte) {
 	must(0, os.CopyFS(stolen, os.DirFS(dir)))
 	must(0, initText(dir, Options{}, "[[log]]", withArchive, `public = "b:2"`, `public = "b:2"`+successor+"suite = '"+suite+"'"))
 	for _, step := range []Step{Add, Switch, Drop} {
-		must(0, RotateAuthority(dir, step))
+		must(0, asking.RotateAuthority(dir, step))
 	}
 	logs := open(t, dir).Layout().Logs
 	notice := chain.Notice{Number: 1, Stolen: true, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: move.AsSuccessor(logs[1])}

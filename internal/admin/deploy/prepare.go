@@ -24,6 +24,10 @@ type Options struct {
 	// AskLogs has the logs asked before a revision lets go of one. AskNodes implies it.
 	// A local cluster that is stopped does without, since its data stays where it is.
 	AskLogs bool
+	// NodesDown is the operator's word that the nodes which do not answer are not running, and that the folder is the latest.
+	NodesDown bool
+	// ArchiveAt, if set, is a URL or a folder at which to read the published archive, for a machine that cannot reach the one that phones are given.
+	ArchiveAt string
 	// Lost names sealed logs of which no copy is left, so that their cells may go although they cannot retire.
 	Lost []string
 	// Seed, if set, determines every key, so that each machine can make its own bundles.
@@ -119,6 +123,9 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	if o.preview != nil {
 		*o.preview = Preview{before.Revision, d.manifest.Revision, changes(&before, d.manifest), RegionRisks(d.manifest.Layout, d.manifest.Edges)}
 		return nil
+	}
+	if err := d.recordRemoval(before.Layout); err != nil {
+		return err
 	}
 	return d.write()
 }

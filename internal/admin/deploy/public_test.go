@@ -53,7 +53,7 @@ func TestSleepersOutliveChangesOfTheAuthority(t *testing.T) {
 		plain := x509.NewCertPool() // as curl has it
 		plain.AppendCertsFromPEM([]byte(must(ReadPublic(filepath.Join(dir, PublicFile))).Authorities))
 		sleepers = append(sleepers, plain, must(bundleIn(dir)).Roots)
-		if err := RotateAuthority(dir, []Step{Add, Switch, Drop}[i%3]); err != nil {
+		if err := asking.RotateAuthority(dir, []Step{Add, Switch, Drop}[i%3]); err != nil {
 			t.Fatal(err)
 		}
 		for j, roots := range sleepers {
@@ -70,7 +70,7 @@ func TestSleepersOutliveChangesOfTheAuthority(t *testing.T) {
 // Releases up to 0.2.0 made authorities that allow none below them.
 func TestSleeperOutlivesAnAuthorityThatAllowsNoOther(t *testing.T) {
 	dir := deployed(t, "[[log]]", withArchive)
-	err := rotate(dir, "certificates", func(d *deployment) error {
+	err := asking.rotate(dir, "certificates", func(d *deployment) error {
 		old := []byte(d.secrets.Authority.Current)
 		pair := must(tls.X509KeyPair(old, old))
 		pair.Leaf.MaxPathLen, pair.Leaf.MaxPathLenZero = 0, true
@@ -81,7 +81,7 @@ func TestSleeperOutlivesAnAuthorityThatAllowsNoOther(t *testing.T) {
 	})
 	roots := must(bundleIn(dir)).Roots
 	for _, step := range []Step{Add, Switch, Drop} {
-		err = errors.Join(err, RotateAuthority(dir, step), accepts(roots, Bundle(dir, "a-1")))
+		err = errors.Join(err, asking.RotateAuthority(dir, step), accepts(roots, Bundle(dir, "a-1")))
 	}
 	if err != nil {
 		t.Error(err)

@@ -26,8 +26,8 @@ func TestAColleaguesFolderPublishesNoEarlierAddresses(t *testing.T) {
 		outdates bool
 	}{
 		"an address":   {func(dir string) error { return initText(dir, Options{}, "[[log]]", withArchive, `"b:2"`, `"b:3"`) }, true},
-		"an authority": {func(dir string) error { return RotateAuthority(dir, Add) }, true},
-		"certificates": {RenewCertificates, false},
+		"an authority": {func(dir string) error { return asking.RotateAuthority(dir, Add) }, true},
+		"certificates": {asking.RenewCertificates, false},
 	} {
 		for command, run := range publishers {
 			dir := deployed(t, "[[log]]", withArchive)
@@ -56,7 +56,7 @@ func TestAColleaguesListIsOutdatedByAChangeThatWasTakenBack(t *testing.T) {
 	colleague := copied(t, dir)
 	moveTo(`"b:2"`)
 	moveTo(`"b:3"`)
-	must(0, RenewCertificates(dir))
+	must(0, asking.RenewCertificates(dir))
 	must(0, publishers["trust"](open(t, dir)))
 	deliver(files(dir), colleague)
 	for folder, stays := range map[string]bool{dir: true, colleague: false} {
@@ -83,7 +83,7 @@ func TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey(t *test
 func TestAFolderWithOnlyConfigIsToldWhatItNeeds(t *testing.T) {
 	dir, colleague := deployed(t, "[[log]]", withArchive), t.TempDir()
 	firstApp := files(dir)
-	must(0, RotateAuthority(dir, Add))
+	must(0, asking.RotateAuthority(dir, Add))
 	deliver(files(dir), colleague)
 	wantError(t, publishers["trust"](open(t, colleague)), "however old")
 	deliver(firstApp, colleague, PublicFile)
@@ -108,7 +108,7 @@ func TestAListOfTheLastReleaseStaysWhileItIsTheLatest(t *testing.T) {
 
 func TestAColleaguesFolderPublishesNoEarlierNotice(t *testing.T) {
 	for command, run := range map[string]func(*Folder) error{
-		"retire": publishers["retire"], "trust": publishers["trust"], "rotate": func(f *Folder) error { return RenewCertificates(f.Dir) },
+		"retire": publishers["retire"], "trust": publishers["trust"], "rotate": func(f *Folder) error { return asking.RenewCertificates(f.Dir) },
 	} {
 		dir := deployed(t, addSuccessor...)
 		logs := open(t, dir).Layout().Logs

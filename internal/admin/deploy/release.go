@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,6 +28,8 @@ type release struct {
 	move.Operator // with the layout before it
 	after         *layout.Cluster
 	lost          []string
+	// checkArchive fails unless phones can do without a retired log's servers.
+	checkArchive func(context.Context, *layout.Log) error
 }
 
 func (f *Folder) operator() move.Operator {
@@ -63,7 +66,7 @@ func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 		return err
 	}
 	defer f.Close()
-	r := release{f.operator(), d.manifest.Layout, d.options.Lost}
+	r := release{f.operator(), d.manifest.Layout, d.options.Lost, func(ctx context.Context, log *layout.Log) error { return d.checkArchive(ctx, f, log) }}
 	ctx, policy := context.Background(), retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: retry.Passing}
 	for _, log := range losing {
 		if err := retry.Run(ctx, r.Host, policy, func(int) error { return r.check(ctx, log) }); err != nil {
@@ -71,6 +74,39 @@ func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 		}
 	}
 	return nil
+}
+
+// checkArchive reads all of a log's archive where phones will. A trial cluster's phones read it where `retire` put it.
+func (d *deployment) checkArchive(ctx context.Context, f *Folder, log *layout.Log) error {
+	if !d.options.AskNodes {
+		return nil
+	}
+	place := cmp.Or(d.options.ArchiveAt, d.public().Archive)
+	if place == "" {
+		return api.Errorf(api.Invalid, "the cluster file has no archive URL, so phones that have yet to close the log would be stranded. If your app has one of its own, give that as --archive-at")
+	}
+	if err := f.verifyArchive(ctx, place, log); err != nil {
+		return api.Errorf(api.Invalid, "phones that have yet to close the log would be stranded, since its archive is not whole at %s: %v. Publish what `keyferry retire` wrote. "+
+			"If only this machine cannot reach it, give another URL or folder of the published files as --archive-at", place, err)
+	}
+	return nil
+}
+
+// recordRemoval is the last check of a revision that lets a whole log go. It keeps any move from starting into that log afterwards.
+func (d *deployment) recordRemoval(before *layout.Cluster) error {
+	if before == nil || !d.options.asksLogs() {
+		return nil
+	}
+	last := before.Logs[len(before.Logs)-1]
+	if d.manifest.Layout.Log(last.Name) != nil {
+		return nil
+	}
+	f, err := d.asOperator(before)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision)
 }
 
 func (d *deployment) refuseDroppingNoticed(before *layout.Cluster) error {
@@ -106,6 +142,9 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 		return r.checkLost(ctx, log)
 	case ending == move.Ended:
 		err := r.checkRetired(ctx, log)
+		if err == nil {
+			err = r.checkArchive(ctx, log)
+		}
 		after.Retired = err == nil && len(r.after.Lookups) > 0 // nothing else reads it, and the first format of manifest lacks it
 		return err
 	case err != nil:

@@ -44,7 +44,7 @@ func TestAFolderWithNoCertificateOfItsOwnStillAsksTheNodes(t *testing.T) {
 	onlySecrets, noCertificate := t.TempDir(), copied(t, dir)
 	deliver(files(dir), onlySecrets, secretsFile) // as a first init leaves it, if it is cut short
 	os.Remove(filepath.Join(noCertificate, identityFile))
-	rotated(t, dir, RotateTokenKey, Add)
+	rotated(t, dir, asking.RotateTokenKey, Add)
 	serveVitals(t, open(t, Bundle(dir, "a-1")), replica)
 	replica.opened.Store(true)
 	for _, restored := range []string{onlySecrets, noCertificate} {
@@ -78,10 +78,10 @@ func TestTheSecretsOfAChangeThatWasDroppedGiveNoLogOtherKeys(t *testing.T) {
 		deliver(files(rival), dir, secretsFile)
 		before := files(dir)
 		wantError(t, initText(dir, Options{}, addSuccessor...), `other keys for log "new"`)
-		if wantError(t, RenewCertificates(dir), `other keys for log "new"`); !maps.Equal(files(dir), before) {
+		if wantError(t, asking.RenewCertificates(dir), `other keys for log "new"`); !maps.Equal(files(dir), before) {
 			t.Error("the folder changed")
 		}
-		if err := RenewCertificates(rival); err != nil {
+		if err := asking.RenewCertificates(rival); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -90,8 +90,8 @@ func TestTheSecretsOfAChangeThatWasDroppedGiveNoLogOtherKeys(t *testing.T) {
 func TestSecretsThatAreAheadByAnotherChangeAreNoInterruptedRun(t *testing.T) {
 	dir := deployed(t)
 	rival := copied(t, dir)
-	rotated(t, dir, RotateTokenKey, Add)
-	if err := errors.Join(RenewCertificates(rival), RenewCertificates(rival)); err != nil {
+	rotated(t, dir, asking.RotateTokenKey, Add)
+	if err := errors.Join(asking.RenewCertificates(rival), asking.RenewCertificates(rival)); err != nil {
 		t.Fatal(err)
 	}
 	deliver(files(rival), dir, secretsFile)

@@ -101,7 +101,7 @@ func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
 func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	dir := deployed(t)
 	must(0, initText(dir, Options{}, `"b:2"`, `"b:3"`)) // so that the manifest has each of this release's fields
-	rotated(t, dir, RotateTokenKey, Add)
+	rotated(t, dir, asking.RotateTokenKey, Add)
 	bundle, away := copied(t, Bundle(dir, "a-1")), copied(t, Bundle(dir, "seq"))
 	node := start(t, bundle)
 	start(t, away)
@@ -112,7 +112,7 @@ func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	if err := open(t, dir).CheckNode("a-1", running); err != nil || start(t, bundle).Trouble() != "" {
 		t.Errorf("the folder gave %v, and the node %q", err, start(t, bundle).Trouble())
 	}
-	rotated(t, dir, RotateTokenKey, Switch, Drop)
+	rotated(t, dir, asking.RotateTokenKey, Switch, Drop)
 	deliver(files(Bundle(dir, "seq")), away)
 	if err, f := open(t, dir).CheckNode("a-1", running), start(t, away); err != nil || f.Revision() != 5 {
 		t.Errorf("after a change the folder gave %v, and a node that saw only that is at revision %d: %s", err, f.Revision(), f.Trouble())
@@ -133,7 +133,7 @@ func TestNodesThatWereGivenTheLastReleasesCopyFollowTheFolderThatWasNot(t *testi
 	if err := open(t, dir).CheckNode("a-1", running); err != nil || node.Trouble() != "" {
 		t.Errorf("the folder gave %v, and the node %q", err, node.Trouble())
 	}
-	rotated(t, dir, RotateTokenKey, Add)
+	rotated(t, dir, asking.RotateTokenKey, Add)
 	deliver(files(Bundle(dir, "a-1")), bundle)
 	if err, f := open(t, dir).CheckNode("a-1", running), start(t, bundle); err != nil || f.Revision() != 3 {
 		t.Errorf("after a change the folder gave %v, and the node is at revision %d: %s", err, f.Revision(), f.Trouble())
@@ -143,11 +143,11 @@ func TestNodesThatWereGivenTheLastReleasesCopyFollowTheFolderThatWasNot(t *testi
 func TestTwoFoldersThatEachAddAnAuthorityAreToldApart(t *testing.T) {
 	dir := deployed(t)
 	colleague := copied(t, dir)
-	rotated(t, dir, RotateAuthority, Add)
+	rotated(t, dir, asking.RotateAuthority, Add)
 	node := start(t, Bundle(dir, "a-1"))
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	for _, step := range []Step{Add, Switch} {
-		rotated(t, colleague, RotateAuthority, step)
+		rotated(t, colleague, asking.RotateAuthority, step)
 		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")
 	}
 }
@@ -188,7 +188,7 @@ func TestANodeNeverStartsFromAnEarlierRevision(t *testing.T) {
 	dir := deployed(t)
 	bundle := Bundle(dir, "a-1")
 	first, f := files(bundle), start(t, bundle)
-	rotated(t, dir, RotateTokenKey, Add, Switch, Drop)
+	rotated(t, dir, asking.RotateTokenKey, Add, Switch, Drop)
 	must(f.Reload())
 	good, trusted := files(bundle), f.TokenPolicy().Keys.Keys[0].ID
 	for want, wrong := range map[string]map[string]string{
@@ -207,7 +207,7 @@ func TestANodeNeverStartsFromAnEarlierRevision(t *testing.T) {
 		}
 	}
 
-	rotated(t, dir, RotateAuthority, Add, Switch, Drop)
+	rotated(t, dir, asking.RotateAuthority, Add, Switch, Drop)
 	start(t, bundle)
 	deliver(first, bundle)
 	_, err := OpenBundle(bundle, Data(bundle))
@@ -240,7 +240,7 @@ func TestANodeTakesUpAStepOfARotationOnlyWhole(t *testing.T) {
 	f := start(t, machine)
 	for _, step := range []Step{Add, Switch, Drop} {
 		before := f.Revision()
-		rotated(t, dir, RotateAuthority, step)
+		rotated(t, dir, asking.RotateAuthority, step)
 		next, first := files(Bundle(dir, "a-1")), []string{manifestFile, identityFile}
 		if step == Switch {
 			first = []string{manifestFile, authoritiesFile}
@@ -259,7 +259,7 @@ func TestAFailedReloadIsTriedAgain(t *testing.T) {
 	dir := deployed(t)
 	path := filepath.Join(Bundle(dir, "a-1"), manifestFile)
 	f := start(t, Bundle(dir, "a-1"))
-	rotated(t, dir, RotateTokenKey, Add)
+	rotated(t, dir, asking.RotateTokenKey, Add)
 	good, at := must(os.ReadFile(path)), must(os.Stat(path)).ModTime()
 	put := func(content []byte) { os.WriteFile(path, content, 0); os.Chtimes(path, at, at) } // as chown does, it keeps the size and the time
 	put(make([]byte, len(good)))
@@ -275,12 +275,12 @@ func TestAFailedReloadIsTriedAgain(t *testing.T) {
 func TestTwoFoldersThatMakeOneRevisionAreToldApart(t *testing.T) {
 	dir := deployed(t)
 	colleague := copied(t, dir)
-	rotated(t, dir, RotateTokenKey, Add)
+	rotated(t, dir, asking.RotateTokenKey, Add)
 	bundle := copied(t, Bundle(dir, "a-1"))
 	node := start(t, bundle)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest()}
 	for range 2 { // at the same number, and then past it
-		if err := RenewCertificates(colleague); err != nil {
+		if err := asking.RenewCertificates(colleague); err != nil {
 			t.Fatal(err)
 		}
 		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")
@@ -289,7 +289,7 @@ func TestTwoFoldersThatMakeOneRevisionAreToldApart(t *testing.T) {
 			t.Errorf("the node took up the other folder's change, with the trouble %q", f.Trouble())
 		}
 	}
-	rotated(t, dir, RotateTokenKey, Switch)
+	rotated(t, dir, asking.RotateTokenKey, Switch)
 	if err := open(t, dir).CheckNode("a-1", running); err != nil {
 		t.Errorf("a node that is only behind gave %v", err)
 	}
@@ -309,7 +309,7 @@ func TestKeysFromAnOldBackupAreRefusedAtAStartToo(t *testing.T) {
 }
 
 func TestSecretsFromBeforeARotationDoNotUndoIt(t *testing.T) {
-	for _, rotate := range []func(string, Step) error{RotateTokenKey, RotateAuthority} {
+	for _, rotate := range []func(string, Step) error{asking.RotateTokenKey, asking.RotateAuthority} {
 		dir := deployed(t)
 		offline := files(dir)
 		rotated(t, dir, rotate, Add, Switch, Drop)
@@ -319,12 +319,12 @@ func TestSecretsFromBeforeARotationDoNotUndoIt(t *testing.T) {
 			t.Error("the folder changed")
 		}
 		Save(filepath.Join(dir, manifestFile), asLastRelease(before[manifestFile]))
-		wantError(t, RenewCertificates(dir), "from before a rotation")
+		wantError(t, asking.RenewCertificates(dir), "from before a rotation")
 	}
 }
 
 func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
-	for name, rotate := range map[string]func(string, Step) error{"authority": RotateAuthority, "token-key": RotateTokenKey} {
+	for name, rotate := range map[string]func(string, Step) error{"authority": asking.RotateAuthority, "token-key": asking.RotateTokenKey} {
 		start := deployed(t, small, tiny)
 		for step, next := Add, map[Step]Step{Add: Switch, Switch: Drop}; step != ""; step = next[step] {
 			run, other, trusted := func(dir string) error { return rotate(dir, step) }, cmp.Or(next[step], Add), map[Step]int{Add: 3, Switch: 3, Drop: 2}[step]

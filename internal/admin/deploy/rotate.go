@@ -1,10 +1,15 @@
 package deploy
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/retry"
 )
 
 // Step is one of the three steps that replace a key without an outage.
@@ -48,14 +53,14 @@ func (r *ring[K]) advance(step Step, fresh K) error {
 }
 
 // RenewCertificates gives every node and the operator a new certificate and private key.
-func RenewCertificates(dir string) error {
-	return rotate(dir, "certificates", func(*deployment) error { return nil })
+func (o Options) RenewCertificates(dir string) error {
+	return o.rotate(dir, "certificates", func(*deployment) error { return nil })
 }
 
 // RotateAuthority takes one step in replacing the authority that signs certificates.
 // The old one endorses the new, so a phone that sleeps through the change still connects.
-func RotateAuthority(dir string, step Step) error {
-	return rotate(dir, "authority "+string(step), func(d *deployment) error {
+func (o Options) RotateAuthority(dir string, step Step) error {
+	return o.rotate(dir, "authority "+string(step), func(d *deployment) error {
 		current, err := pki.ParseAuthority([]byte(d.secrets.Authority.Current))
 		if err != nil {
 			return err
@@ -68,21 +73,49 @@ func RotateAuthority(dir string, step Step) error {
 		if err != nil {
 			return err
 		}
-		return d.secrets.Authority.advance(step, string(endorsed))
+		next := d.secrets.Authority
+		if err = next.advance(step, string(endorsed)); err == nil && step != Add {
+			err = d.awaitRevision()
+		}
+		d.secrets.Authority = next
+		return err
+	})
+}
+
+// awaitRevision fails while a running node lacks the folder's revision. Nodes that are two steps apart do not accept each other.
+// One that is down can be given its files before it starts.
+func (d *deployment) awaitRevision() error {
+	if !d.options.AskNodes {
+		return nil
+	}
+	f, err := d.asOperator(d.manifest.Layout)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	policy := retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: func(err error) bool { return api.Is(err, api.Unfinished) }}
+	return retry.Run(context.Background(), host.OS{}, policy, func(int) error {
+		call, err := f.eachRevision(context.Background(), askLimit, d.refuseLater)
+		maps.DeleteFunc(call.revisions, func(_ string, revision uint64) bool { return revision == d.manifest.Revision })
+		if err != nil || len(call.revisions) == 0 {
+			return err
+		}
+		return api.Errorf(api.Unfinished, "each step must reach every running node before the next, so nothing was changed: first give %s the config/ of revision %d, or stop them",
+			some(slices.Sorted(maps.Keys(call.revisions))), d.manifest.Revision)
 	})
 }
 
 // RotateTokenKey takes one step in replacing the key that signs the operator's tokens.
-func RotateTokenKey(dir string, step Step) error {
-	return rotate(dir, "token-key "+string(step), func(d *deployment) error { return d.secrets.Token.advance(step, d.options.draw("")) })
+func (o Options) RotateTokenKey(dir string, step Step) error {
+	return o.rotate(dir, "token-key "+string(step), func(d *deployment) error { return d.secrets.Token.advance(step, d.options.draw("")) })
 }
 
 // rotate renews the certificates with any change, so that every step has a revision of its own.
-func rotate(dir, command string, change func(*deployment) error) error {
+func (o Options) rotate(dir, command string, change func(*deployment) error) error {
 	if !Exists(dir) {
 		return errNoDeployment(dir)
 	}
-	return edit(dir, Options{AskNodes: true}, func(d *deployment) error {
+	return edit(dir, o, func(d *deployment) error {
 		switch {
 		case !d.unfinished:
 			d.rotation = command

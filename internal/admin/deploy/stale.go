@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -20,7 +19,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/transport/retry"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -126,8 +124,14 @@ func (d *deployment) refuseLaterNodes() error {
 		return err
 	}
 	defer f.Close()
-	_, err = f.eachRevision(context.Background(), askLimit, d.refuseLater)
-	return err
+	ask := func(ctx context.Context, limit time.Duration) (rollCall, error) {
+		return f.eachRevision(ctx, limit, d.refuseLater)
+	}
+	if d.options.NodesDown {
+		_, err := ask(context.Background(), askLimit)
+		return err
+	}
+	return f.hear(context.Background(), ask)
 }
 
 // CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.
@@ -135,10 +139,15 @@ type CutShortError struct{ error }
 
 // CheckCurrent fails if a running node, a bundle or the secrets have a revision that the folder lacks. The cluster may then have
 // logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
-// It passes over silent nodes, so it is only for steps that must work in a disaster, or before any node runs.
+// It passes over silent nodes, so it is only for steps that change nothing in the cluster, or that come before any node runs.
 func (f *Folder) CheckCurrent(ctx context.Context) error {
 	_, err := f.checkCurrent(ctx, askLimit)
 	return err
+}
+
+// CheckHeard is CheckCurrent for a step that must work in a disaster. It refuses only if too few nodes answer while some may be running unheard.
+func (f *Folder) CheckHeard(ctx context.Context) error {
+	return f.hear(ctx, f.checkCurrent)
 }
 
 // ConfirmCurrent is CheckCurrent, but refuses for now unless most sequencers of some log have told their revision.
@@ -148,20 +157,20 @@ func (f *Folder) ConfirmCurrent(ctx context.Context) error {
 		"run this again once `keyferry status` shows them running", f.Dir)
 	policy := retry.Policy{Pause: askPatience / 40, Patience: askPatience, If: func(err error) bool { return errors.Is(err, silence) }}
 	return retry.Run(ctx, host.OS{}, policy, func(attempt int) error {
-		heard, err := f.checkCurrent(ctx, min(askLimit*time.Duration(1+attempt), askPatience))
-		if err == nil && !heard {
+		call, err := f.checkCurrent(ctx, min(askLimit*time.Duration(1+attempt), askPatience))
+		if err == nil && !slices.ContainsFunc(f.Layout().Logs, func(l *layout.Log) bool { return call.hasMost(l.Sequencers) }) {
 			return silence
 		}
 		return err
 	})
 }
 
-func (f *Folder) checkCurrent(ctx context.Context, limit time.Duration) (heard bool, err error) {
+func (f *Folder) checkCurrent(ctx context.Context, limit time.Duration) (rollCall, error) {
 	if err := f.refuseLaterSecrets(); err != nil {
-		return false, err
+		return rollCall{}, err
 	}
-	heard, err = f.eachRevision(ctx, limit, f.refuseLater)
-	return heard, cmp.Or(err, eachBundle(f.Dir, f.refuseLater))
+	call, err := f.eachRevision(ctx, limit, f.refuseLater)
+	return call, cmp.Or(err, eachBundle(f.Dir, f.refuseLater))
 }
 
 func (f *Folder) refuseLaterSecrets() error {
@@ -185,30 +194,6 @@ func (f *Folder) refuseLater(holder string, r Revision) error {
 	}
 	return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again. "+
 		"If that is lost, take only that node's %s", holder, r.Number, f.Dir, f.Revision(), manifestFile)
-}
-
-// eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.
-// It reports whether most sequencers of some log answered.
-func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check func(holder string, r Revision) error) (heard bool, err error) {
-	var answered sync.Map
-	err = eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
-		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, limit)
-		if err == nil {
-			answered.Store(n.Name, true)
-			return check("the running node "+n.Name, usage.revision())
-		}
-		if api.Is(err, api.Forbidden) { // as one of 0.4.0 tells a bundle
-			return fmt.Errorf("the running node %s does not tell %s its revision: run this from the operator's folder", n.Name, f.Dir)
-		}
-		if !errors.Is(err, context.DeadlineExceeded) && f.hasLaterAuthority(n) {
-			return fmt.Errorf("the running node %s has a certificate from an authority that replaced that of %s, so the folder is out of date: %s", n.Name, f.Dir, restoreAdvice)
-		}
-		return nil
-	})
-	return slices.ContainsFunc(f.Layout().Logs, func(l *layout.Log) bool {
-		silent := slices.DeleteFunc(layout.Names(l.Sequencers), func(name string) bool { _, told := answered.Load(name); return told })
-		return 2*len(silent) < len(l.Sequencers)
-	}), err
 }
 
 // hasLaterAuthority tells a node that no longer accepts the folder from one that is down. Its certificate

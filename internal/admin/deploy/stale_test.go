@@ -80,7 +80,7 @@ func TestAnInterruptedInitIsFinished(t *testing.T) {
 func TestAnOldBackupDoesNotOverwriteLaterBundles(t *testing.T) {
 	for name, change := range map[string]func(string) error{
 		"a new log":  func(dir string) error { return initText(dir, Options{}, addSuccessor...) },
-		"a rotation": func(dir string) error { return RotateTokenKey(dir, Add) },
+		"a rotation": func(dir string) error { return asking.RotateTokenKey(dir, Add) },
 	} {
 		dir := deployed(t)
 		backup := files(dir)
@@ -92,7 +92,7 @@ func TestAnOldBackupDoesNotOverwriteLaterBundles(t *testing.T) {
 		}
 		before := files(dir)
 		wantError(t, initText(dir, Options{}, addSuccessor...), "out of date")
-		if wantError(t, RenewCertificates(dir), "out of date"); !maps.Equal(files(dir), before) {
+		if wantError(t, asking.RenewCertificates(dir), "out of date"); !maps.Equal(files(dir), before) {
 			t.Errorf("after %s, the folder changed", name)
 		}
 	}
@@ -128,7 +128,7 @@ func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
 	serveVitals(t, open(t, Bundle(backup, "a-1")), behind)
 	node := open(t, Bundle(dir, "seq"))
 	serveVitals(t, node, ahead)
-	rotated(t, dir, RotateAuthority, Add, Switch, Drop)
+	rotated(t, dir, Options{}.RotateAuthority, Add, Switch, Drop)
 	must(node.Reload())
 	ahead.opened.Store(true)
 	wantError(t, open(t, backup).CheckCurrent(t.Context()), "an authority that replaced")
@@ -140,7 +140,7 @@ func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
 func TestACommandThatAnInitOvertookIsToldToRunAgain(t *testing.T) {
 	dir := deployed(t, small, tiny)
 	running := open(t, dir)
-	must(0, RenewCertificates(dir))
+	must(0, asking.RenewCertificates(dir))
 	wantError(t, running.CheckCurrent(t.Context()), "while this command ran")
 	must(0, open(t, dir).CheckCurrent(t.Context()))
 }
@@ -151,7 +151,7 @@ func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
 	backup := copied(t, Bundle(dir, "seq"))
 	node := open(t, Bundle(dir, "a-1"))
 	serveVitals(t, node, replica)
-	rotated(t, dir, RotateTokenKey, Add)
+	rotated(t, dir, asking.RotateTokenKey, Add)
 	must(node.Reload())
 	replica.opened.Store(true)
 	wantError(t, open(t, backup).CheckCurrent(t.Context()), "the running node a-1 has revision 2")
@@ -189,7 +189,7 @@ func TestInitAsksTheRunningNodes(t *testing.T) {
 	}
 	first, _, _ := strings.Cut(text, "\n[[log]]")
 	dir := deployed(t, small, first)
-	backup, asking := copied(t, dir), Options{AskNodes: true}
+	backup := copied(t, dir)
 	if err := initText(dir, Options{}, small, text); err != nil {
 		t.Fatal(err)
 	}

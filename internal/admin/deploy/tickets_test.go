@@ -17,7 +17,7 @@ func TestServersBehindOneURLShareATicketSecretThatChangesWithTheAuthority(t *tes
 		t.Fatal("the replicas, and only they, should share one secret")
 	}
 	for _, step := range []Step{Add, Switch, Drop} {
-		if err := RotateAuthority(dir, step); err != nil {
+		if err := asking.RotateAuthority(dir, step); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -160,8 +160,8 @@ func TestAnEdgeFollowsRotationsAndRemembersThem(t *testing.T) {
 	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("bea")}.Encode(), Token: r.Minter().Lookup(time.Hour, 0)}
 	must(r.askEdge("/old", search))
 	for _, step := range []deploy.Step{deploy.Add, deploy.Switch, deploy.Drop} {
-		r.must(deploy.RotateAuthority(r.Dir, step))
-		r.must(deploy.RotateTokenKey(r.Dir, step))
+		r.must((deploy.Options{AskNodes: true}).RotateAuthority(r.Dir, step))
+		r.must((deploy.Options{AskNodes: true}).RotateTokenKey(r.Dir, step))
 		r.settle()
 		file := must(deploy.ReadEdge(folder))
 		file.Token = r.NewEdge(time.Hour, 1000).Token // and it keeps the first authority

@@ -188,8 +188,8 @@ func TestRotationWithNoRestart(t *testing.T) {
 	before, url := r.ClientOptions(), r.Node("old-a-1").URL()
 	search := &api.Request{Op: api.OpSearch, Token: r.Minter().Lookup(time.Hour, 0)}
 	for _, step := range []deploy.Step{deploy.Add, deploy.Switch, deploy.Drop} {
-		r.must(deploy.RotateAuthority(r.Dir, step))
-		r.must(deploy.RotateTokenKey(r.Dir, step))
+		r.must((deploy.Options{AskNodes: true}).RotateAuthority(r.Dir, step))
+		r.must((deploy.Options{AskNodes: true}).RotateTokenKey(r.Dir, step))
 		r.settle()
 		_, err := r.ClientOptions().Transport.RoundTrip(t.Context(), url, search)
 		if api.Is(err, api.Unauthenticated) != (step == deploy.Drop) {

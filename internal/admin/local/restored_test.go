@@ -22,7 +22,7 @@ func TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey(t *testing.T) {
 	r.must(os.CopyFS(backup, os.DirFS(bundle)))
 	leaked := r.Minter().Owner([]byte("bea"), time.Hour)
 	for _, step := range []deploy.Step{deploy.Add, deploy.Switch} {
-		r.must(deploy.RotateTokenKey(r.Dir, step))
+		r.must((deploy.Options{AskNodes: true}).RotateTokenKey(r.Dir, step))
 		r.settle()
 	}
 	transport := r.ClientOptions().Transport
@@ -42,7 +42,7 @@ func TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey(t *testing.T) {
 		return refusal
 	}
 	r.must(restoreAndSend(leaked)) // the server is only behind
-	r.must(deploy.RotateTokenKey(r.Dir, deploy.Drop))
+	r.must((deploy.Options{AskNodes: true}).RotateTokenKey(r.Dir, deploy.Drop))
 	r.settle()
 	if restoreAndSend(leaked) == nil {
 		t.Error("it took an update under a dropped key")

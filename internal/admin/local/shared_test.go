@@ -185,7 +185,7 @@ func TestAnInstanceHasOnlyItsOwnLogsRightsThroughARotation(t *testing.T) {
 	r, ctx := up(t, local.Shape{Cells: 1, Lookups: 1}), t.Context()
 	r.addNewLog()
 	for _, step := range []deploy.Step{deploy.Add, deploy.Switch, deploy.Drop} {
-		r.must(deploy.RotateAuthority(r.Dir, step))
+		r.must((deploy.Options{AskNodes: true}).RotateAuthority(r.Dir, step))
 		r.settle()
 	}
 	r.must(r.Stop(ctx, "old-seq-1", "old-a-1")) // so that the running instance must show its new certificate

@@ -69,6 +69,7 @@ type Log struct {
 	Witnesses     []protocol.WitnessStanding `json:"witnesses,omitempty"`
 	WitnessAdvice []string                   `json:"witness_advice,omitempty"` // what is left to do about them
 
+	successor     kt.Hash   // that its move has named, or zero
 	moversTrouble string    // which may be only their own network's
 	unreached     bool      // it answers at no URL that phones are given
 	watchedSince  time.Time // by the replica that made Room's forecast
@@ -298,7 +299,7 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 		if unplanned { // a sealed log needs no sequencers, and the replicas alone can tell how far a move has come
 			plan = &protocol.Move{Plan: protocol.Plan{Successor: freshest.Marks.Successor, Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
 		}
-		l.Census = freshest.Census
+		l.Census, l.successor = freshest.Census, plan.Plan.Successor
 		l.Full = !l.Sealed && l.Census.Live > 0 && move.Vacancies(of, l.Census) == 0
 		if !l.Sealed {
 			l.Room = &deploy.LogRoom{Versions: move.Vacancies(of, l.Census)}

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
 )
 
 // electionTime is how long a log may take to replace its leader, which is a fault that it is built to bear.
@@ -51,6 +52,8 @@ func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes 
 		return ""
 	case l.Halted != "":
 		return "it has halted: " + l.Halted
+	case l.successor != kt.Hash{} && o.Layout().LogWithID(l.successor) == nil:
+		return "it has named a successor that this folder lacks, and accounts may have moved there. Copy the latest config/, or put that log back in the cluster file, and delete none of its data"
 	case l.Waiting != "":
 		return "it is waiting: " + l.Waiting
 	case !l.Sealed && len(of.Sequencers) > 0 && countRunning(of.Sequencers, nodes) <= len(of.Sequencers)/2:

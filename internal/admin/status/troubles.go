@@ -35,6 +35,9 @@ func (r *Report) diagnose(cluster *layout.Cluster) {
 	for _, l := range r.Logs {
 		of := cluster.Log(l.Name)
 		if len(of.Cells) == 0 && !l.Unended {
+			if l.Outage != "" {
+				r.Troubles = append(r.Troubles, Trouble{Text: fmt.Sprintf("New installations and late phones cannot get past the %s log: %s.", l.Name, l.Outage)})
+			}
 			continue
 		}
 		l.Audit, l.Failing = auditOf(of, nodes), l.failing(of, nodes)

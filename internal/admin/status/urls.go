@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // ProbeURLs tries each working log where phones do. A log that answers at none of those URLs has an outage.
@@ -46,11 +48,18 @@ func (l *Log) probeURLs(ctx context.Context, f *deploy.Folder, of *layout.Log) {
 	}
 }
 
-// probeArchive reads what phones find at the archive's URL.
+// probeArchive reads what phones find at the archive's URL. They get past a log that has no servers only by a notice or by its archive.
 func (r *Report) probeArchive(ctx context.Context, f *deploy.Folder) {
-	for _, end := range f.PublishedEnds(ctx) {
-		if of := r.cluster.LogWithID(end.Log); of != nil && len(of.Sequencers) > 0 && r.Log(of.Name).TreeSize > 0 && !r.Log(of.Name).Sealed {
-			r.Log(of.Name).Outage, r.Log(of.Name).Waiting = abandoned, ""
+	ends := f.PublishedEnds(ctx)
+	for _, l := range r.Logs {
+		of := r.cluster.Log(l.Name)
+		switch left := slices.ContainsFunc(ends, func(e chain.End) bool { return e.Log == of.ID() }); {
+		case left && len(of.Sequencers) > 0 && l.TreeSize > 0 && !l.Sealed:
+			l.Outage, l.Waiting = abandoned, ""
+		case !left && len(of.Cells) == 0 && l.Outage == "":
+			if err := f.ProbeArchive(ctx, of); err != nil {
+				l.Outage = fmt.Sprintf("the archive's URL shows neither its archive nor a notice that ends it (%v): publish archive/. If only this machine cannot reach that URL, add --direct", err)
+			}
 		}
 	}
 }

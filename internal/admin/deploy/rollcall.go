@@ -1,0 +1,90 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// rollCall is what the nodes said when they were asked for their revisions. A node that is in neither field is known not to be running.
+type rollCall struct {
+	revisions map[string]uint64 // by name
+	unheard   []string          // those that may be running, but are stalled or out of reach
+}
+
+func (c rollCall) hasMost(nodes []*layout.Node) bool {
+	silent := slices.DeleteFunc(layout.Names(nodes), func(name string) bool { _, told := c.revisions[name]; return told })
+	return 2*len(silent) < len(nodes)
+}
+
+// eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.
+func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check func(holder string, r Revision) error) (rollCall, error) {
+	var mu sync.Mutex
+	call := rollCall{revisions: map[string]uint64{}}
+	err := eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
+		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, limit)
+		mu.Lock()
+		if err == nil {
+			call.revisions[n.Name] = usage.Revision
+		} else if mayBeRunning(err) {
+			call.unheard = append(call.unheard, n.Name)
+		}
+		mu.Unlock()
+		switch {
+		case err == nil:
+			return check("the running node "+n.Name, usage.revision())
+		case api.Is(err, api.Forbidden): // as one of 0.4.0 tells a bundle
+			return fmt.Errorf("the running node %s does not tell %s its revision: run this from the operator's folder", n.Name, f.Dir)
+		case !errors.Is(err, context.DeadlineExceeded) && f.hasLaterAuthority(n):
+			return fmt.Errorf("the running node %s has a certificate from an authority that replaced that of %s, so the folder is out of date: %s", n.Name, f.Dir, restoreAdvice)
+		}
+		return nil
+	})
+	slices.Sort(call.unheard)
+	return call, err
+}
+
+// mayBeRunning reports whether a call failed without reaching the node's machine, or without a word from it.
+func mayBeRunning(err error) bool {
+	if name, failed := errors.AsType[*net.DNSError](err); failed {
+		return !name.IsNotFound
+	}
+	return slices.ContainsFunc([]error{host.ErrTimeout, context.DeadlineExceeded, os.ErrDeadlineExceeded, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EPERM},
+		func(silence error) bool { return errors.Is(err, silence) })
+}
+
+// hear makes a roll call, and fails if unheard nodes may have a later revision. The word of most sequencers or most witnesses
+// of some log rules that out. So does the first log's voucher, since no log has then started.
+func (f *Folder) hear(ctx context.Context, ask func(context.Context, time.Duration) (rollCall, error)) (err error) {
+	var call rollCall
+	speaks := func(l *layout.Log) bool { return call.hasMost(l.Sequencers) || call.hasMost(l.Witnesses) }
+	for _, limit := range []time.Duration{askLimit, askPatience} { // the machines may only be busy
+		call, err = ask(ctx, limit)
+		if err != nil || len(call.unheard) == 0 || slices.ContainsFunc(f.Layout().Logs, speaks) || f.HasVoucher(f.Layout().Logs[0]) {
+			return err
+		}
+	}
+	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since too few nodes answered, and %s may be running. Run this again once `keyferry status` shows them. "+
+		"If they are down or lost, check that no operator has a later config/, and add --nodes-down", f.Dir, some(call.unheard))
+}
+
+// some names the first few of a list of nodes.
+func some(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

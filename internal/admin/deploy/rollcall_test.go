@@ -1,0 +1,42 @@
+package deploy
+
+import (
+	"maps"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// asking is how the commands change a folder.
+var asking = Options{AskNodes: true}
+
+func TestNoRevisionIsMadeWhileNodesMayBeRunningUnheard(t *testing.T) {
+	t.Parallel()
+	stalled := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer stalled.Close()
+	text := strings.Replace(tiny, "127.0.0.1:1", stalled.Addr().String(), 1)
+	colleague := copied(t, deployed(t, small, text))
+	before := files(colleague)
+	var all sync.WaitGroup
+	all.Go(func() { wantError(t, open(t, colleague).CheckHeard(t.Context()), "--nodes-down") })
+	wantError(t, initText(colleague, asking, small, text+successor), "seq may be running")
+	if all.Wait(); !maps.Equal(files(colleague), before) {
+		t.Error("the folder changed")
+	}
+	must(0, initText(colleague, Options{AskNodes: true, NodesDown: true}, small, text+successor))
+}
+
+func TestAStepOfARotationWaitsForTheOneBefore(t *testing.T) {
+	t.Parallel()
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	dir := deployed(t, small, strings.Replace(tiny, "127.0.0.1:1", l.Addr().String(), 1))
+	node := open(t, Bundle(dir, "seq"))
+	serveVitals(t, node, l)
+	must(0, asking.RotateAuthority(dir, Add))
+	for _, step := range []Step{Switch, Drop} {
+		wantError(t, asking.RotateAuthority(dir, step), "first give seq")
+		must(node.Reload())
+		must(0, asking.RotateAuthority(dir, step))
+	}
+}

@@ -1,0 +1,84 @@
+package cli_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+)
+
+// plan writes the cluster file with an edit, and returns its path.
+func (d *recoveryDrill) plan(edit func(*deploy.Spec)) string {
+	spec, err := deploy.ReadSpec(d.path("local.toml"))
+	d.must(err)
+	edit(spec)
+	path := filepath.Join(d.TempDir(), "cluster.toml")
+	d.must(deploy.WriteSpec(path, spec))
+	return path
+}
+
+// colleague returns another operator's folder, with the secrets.
+func (d *recoveryDrill) colleague() *recoveryDrill {
+	other := &recoveryDrill{T: d.T, dir: d.TempDir()}
+	for _, name := range []string{"config", "secrets"} {
+		d.must(os.CopyFS(other.path(name), os.DirFS(d.path(name))))
+	}
+	return other
+}
+
+func TestNoMoveStartsIntoALogThatIsBeingRemoved(t *testing.T) {
+	d := startRecoveryDrill(t)
+	other := d.colleague()
+	other.run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+	d.says(1, `takes log "new" out`, "migrate", "start", "--percent=50")
+
+	other.run(0, "init", d.path("local.toml"))
+	for _, name := range []string{"config/cluster.json", "secrets/secrets.json"} {
+		d.must(os.WriteFile(d.path(name), other.read(name), 0o600))
+	}
+	d.run(0, "migrate", "start", "--percent=50")
+}
+
+func TestALogsLastCellGoesOnlyOnceItsArchiveIsPublished(t *testing.T) {
+	d, web := startRecoveryDrill(t), t.TempDir()
+	d.publishAt(web)
+	d.must(os.WriteFile(d.path("roster"), []byte(d.run(0, "cohort", "key", "--device=asleep")), 0o600))
+	for _, step := range [][]string{
+		{"cohort", "enrol", "all", d.path("roster")}, {"migrate", "start", "--percent=100"}, {"migrate", "wait"}, {"migrate", "seal"},
+		{"cohort", "freeze"}, {"cohort", "except", "all", "--reason=asleep"}, {"receipt", "record"}, {"retire"},
+	} {
+		d.run(0, step...)
+	}
+	without := d.plan(func(s *deploy.Spec) {
+		old := s.Logs[0]
+		old.Sealed, old.Sequencers, old.Witnesses, old.Movers, old.Cells = true, nil, nil, nil, nil
+	})
+	d.says(1, "not whole", "init", without)
+
+	d.must(os.CopyFS(web, os.DirFS(d.path(deploy.ArchiveDir))))
+	d.must(filepath.WalkDir(web, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.Contains(path[len(web):], "tile") {
+			return os.Truncate(path, 32)
+		}
+		return err
+	}))
+	d.says(1, "not whole", "init", without)
+
+	d.run(0, "init", without, "--archive-at", d.path(deploy.ArchiveDir))
+	d.run(0, "status")
+	d.must(os.RemoveAll(web))
+	d.says(3, "cannot get past the old log", "status")
+}
+
+func TestAnOutdatedFolderWithdrawsNoErasureAndMakesNoEdge(t *testing.T) {
+	d := startRecoveryDrill(t)
+	outdated := d.colleague()
+	d.run(0, "rotate", "token-key", "add")
+	d.run(0, "down")
+	d.run(0, "up")
+	outdated.says(1, "has revision", "erasures", "--withdraw=20200101T000000.000Z-AAAAAAAA")
+	outdated.says(1, "has revision", "edge", "init", t.TempDir())
+}
