@@ -114,7 +114,7 @@ func (d Dir) Free() (int64, error) {
 	if err := unix.Statfs(string(d), &info); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
 	}
-	return int64(info.Bavail) * int64(info.Bsize), nil //nolint:unconvert // the fields' types differ between systems
+	return freeBytes(&info), nil
 }
 
 type osFile struct {
