@@ -92,8 +92,9 @@ func (v voucher) spend(log *layout.Log) (bool, error) {
 	if err := flushPath(filepath.Dir(v.file)); err != nil {
 		return false, err
 	}
-	err := Save(v.stampFile, encode(&voucherStamp{Log: log.ID(), Spent: true}))
-	return err == nil, err
+	// The voucher is gone, so it must be sent even if the disk is full. Without this, other folders only stay cautious until it would have expired.
+	_ = Save(v.stampFile, encode(&voucherStamp{Log: log.ID(), Spent: true}))
+	return true, nil
 }
 
 // voucherMayBeOut reports whether another folder may have a valid voucher for a log, as far as the one in dir can tell.

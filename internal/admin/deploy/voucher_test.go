@@ -86,3 +86,12 @@ func TestAFolderWithNoStampAssumesThatTheVoucherIsOut(t *testing.T) {
 	share(voucherOf(f.Dir, added.Name).stampFile)
 	must(0, other.ForgoVoucher(added, false))
 }
+
+func TestAVoucherIsStillSentIfNothingCanBeSaved(t *testing.T) {
+	f := open(t, deployed(t))
+	log := f.Layout().Logs[0]
+	block(voucherOf(f.Dir, log.Name).stampFile)
+	if spent, err := voucherOf(f.Dir, log.Name).spend(log); !spent || err != nil || f.HasVoucher(log) {
+		t.Errorf("it gave %t and %v", spent, err)
+	}
+}
