@@ -53,10 +53,11 @@ restart() {
 	fi
 }
 
+# Replicas go before lookup servers, which may make calls that only the new release answers.
 # Sequencers go late, so that a release that cannot start is found on a node that matters less. Witnesses go last:
 # a restarted one is ready only once its log signs heads, and a log that does not needs those that have kept running.
 nodes=() revisions=()
-for role in mover registrar lookup replica sequencer witness; do
+for role in mover registrar replica lookup sequencer witness; do
 	found=$(k get statefulsets -l "keyferry/role=$role" -o 'jsonpath={.items[*].metadata.name}')
 	for node in $found; do
 		retry "the StatefulSet $node" observed "$node"
