@@ -34,7 +34,8 @@ type conversionNeeds struct {
 	passing int64                     // for each partition that is under way
 }
 
-// needsToConvert also counts, while the manifest is an earlier release's, the first files of the partitions that only the journal has.
+// needsToConvert also counts, while the manifest is an earlier release's, the files that the journal's writes will go into.
+// The journal stays until those are saved, and any of its writes may be beyond its partition's files.
 func needsToConvert(disk host.Disk, m manifest, earlier bool, names []string) (n conversionNeeds, err error) {
 	if n.lengths, err = unconvertedLengths(disk, m.bits, names); err != nil {
 		return n, err
@@ -48,9 +49,10 @@ func needsToConvert(disk host.Disk, m manifest, earlier bool, names []string) (n
 	journaled, err := lengthOf(disk, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !journal.IsSegment(name) }))
 	for p := m.held.First; p < m.held.End; p++ {
 		if len(PartitionFiles(p, names)) == 0 {
-			n.growth += partitionOverhead + roomToConvert(journaled)/int64(m.held.Len())
+			n.growth += partitionOverhead
 		}
 	}
+	n.growth += roomToConvert(journaled)
 	return n, err
 }
 

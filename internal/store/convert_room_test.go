@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/legacy"
 	"keyferry.example/keyferry/internal/store/tree"
 )
@@ -75,4 +76,18 @@ func TestOnlyAnEarlierFolderNeedsATemporaryOneForARecovery(t *testing.T) {
 	v, err := OpenSurvivor(host.OS{}, disk, 1)
 	must(t, err)
 	must(t, errors.Join(v.Close(), second(Check(host.OS{}, disk, 1))))
+}
+
+func TestTheJournalCountsAlsoForPartitionsThatHaveFiles(t *testing.T) {
+	files := stackedFolder.disk(t, 1).Snapshot()
+	for name := range files {
+		if journal.IsSegment(name) {
+			files[name] = make([]byte, 20<<20)
+		}
+	}
+	disk := diskOf(files)
+	disk.Fill(15 << 20)
+	if err := CheckRoomToConvert(disk); err == nil || !strings.Contains(err.Error(), "make room") {
+		t.Errorf("it gave %v", err)
+	}
 }
