@@ -97,6 +97,11 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 			return fmt.Errorf("log %s is from release 0.2.0 or earlier, and %w", log.Name, ErrUnwitnessed)
 		}
 	}
+	if allStopped { // or a running edge's ports would seem taken by a stranger
+		if err := c.Stop(ctx, c.edgeFolders()...); err != nil {
+			return err
+		}
+	}
 	err := c.change(allStopped, func(spec *deploy.Spec) {
 		if upgrading {
 			addWitnesses(spec)

@@ -176,3 +176,19 @@ func TestAnEdgeFollowsRotationsAndRemembersThem(t *testing.T) {
 	r.must(r.Start(ctx, firstEdge))
 	must(r.app().Lookup(ctx, []byte("bea")))
 }
+
+func TestUpKeepsThePortsIfOnlyAnEdgeIsRunning(t *testing.T) {
+	r := up(t, local.Shape{Sequencers: 1, Cells: 1, Edges: 1})
+	before := r.LocalEdges()[firstEdge].Public
+	for _, n := range r.Layout().Nodes() {
+		r.must(r.Kill(n.Name))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	again, err := local.Up(ctx, r.Dir, local.Shape{})
+	r.must(err)
+	defer again.Close()
+	if again.LocalEdges()[firstEdge].Public != before {
+		t.Error("the edge has moved")
+	}
+}
