@@ -92,12 +92,12 @@ func (o Operator) awaitAuditor(ctx context.Context, log *layout.Log) error {
 	if log.Config().Auditor == nil {
 		return nil
 	}
-	state, err := o.replicaState(ctx, log)
+	state, err := o.moveState(ctx, log) // the leader's, since a replica may be far behind
 	if err != nil {
 		return err
 	}
 	var audited kt.Size
-	for grown := o.Host.Uptime(); audited <= state.Head.Size; {
+	for grown := o.Host.Uptime(); audited <= state.Size; {
 		heads, err := race(ctx, o.Host, inTurn(log.VotingCells(), draw()), raceStagger+protocol.PullWait, func(ctx context.Context, replica string) (*protocol.Audits, error) {
 			return protocol.AuditorHeads.Call(ctx, o.Net, replica, new(audited), readLimit)
 		})

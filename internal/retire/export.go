@@ -66,7 +66,7 @@ func (d *retirement) export(ctx context.Context, dir string) error {
 		return err
 	}
 	index, err := d.PublishTree(dir, "exporting the log tree", w, func(span protocol.Span) ([]byte, error) {
-		leaves, err := askReplicas(ctx, d.Operator, d.log, protocol.Leaves, &span)
+		leaves, err := askReplicas(ctx, d.Operator, d.log, 0, protocol.Leaves, &span)
 		if err != nil {
 			return nil, err
 		}

@@ -104,12 +104,14 @@ func (d *retirement) accept(record []byte) (*receipt.Receipt, error) {
 	return r, r.Settles(d.records[chain.TopicEnrolment], final)
 }
 
-// askReplicas makes a call on any replica of a log.
-func askReplicas[Q, A any](ctx context.Context, o Operator, log *layout.Log, m rpc.Method[Q, A], q *Q) (*A, error) {
+// askReplicas makes a call on any replica of a log. Each turn begins at another cell, since one that is behind may answer all the same.
+func askReplicas[Q, A any](ctx context.Context, o Operator, log *layout.Log, turn int, m rpc.Method[Q, A], q *Q) (*A, error) {
 	if len(log.Cells) == 0 {
 		return nil, api.Errorf(api.Retired, "log %q has no replica left in the cluster file to ask", log.Name)
 	}
-	a, err := m.CallAny(ctx, o.Net, new(rpc.Rotation), layout.Names(log.Replicas()), q, callLimit)
+	turn %= len(log.Cells)
+	replicas := layout.ReplicasOf(slices.Concat(log.Cells[turn:], log.Cells[:turn]))
+	a, err := m.CallAny(ctx, o.Net, new(rpc.Rotation), layout.Names(replicas), q, callLimit)
 	if err != nil {
 		return nil, fmt.Errorf("log %q: %w", log.Name, err)
 	}
@@ -130,11 +132,11 @@ func (o Operator) prove(ctx context.Context, in, about *layout.Log, topics ...ch
 func (o Operator) askAll(ctx context.Context, in *layout.Log, requests ...api.Request) (responses [][]byte, err error) {
 	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}}
 	policy := retry.Policy{Pause: in.Period / 4, Patience: callLimit, If: retry.Passing}
-	return retry.Do(ctx, o.Host, policy, func(int) ([][]byte, error) { return o.tryToProve(ctx, in, &question, len(requests)) })
+	return retry.Do(ctx, o.Host, policy, func(turn int) ([][]byte, error) { return o.tryToProve(ctx, in, turn, &question, len(requests)) })
 }
 
-func (o Operator) tryToProve(ctx context.Context, in *layout.Log, question *protocol.Question, count int) (responses [][]byte, err error) {
-	answer, err := askReplicas(ctx, o, in, protocol.Ask, question)
+func (o Operator) tryToProve(ctx context.Context, in *layout.Log, turn int, question *protocol.Question, count int) (responses [][]byte, err error) {
+	answer, err := askReplicas(ctx, o, in, turn, protocol.Ask, question)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package retire_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -10,7 +11,9 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -200,4 +203,22 @@ func TestRetireRefusesAReceiptForAnotherList(t *testing.T) {
 	if err := c.Retire(c.ctx, "old", t.TempDir()); !errors.Is(err, receipt.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAReceiptIsProvedPastAStaleReplica(t *testing.T) {
+	c := newCluster(t, 7, "old", "new")
+	c.seal("old")
+	c.must(errors.Join(c.enrol("phones", 1), c.Freeze(c.ctx, "old"), c.send(c.statement("phones", 0))))
+	stale, home := &layout.Node{Identity: layout.Identity{Name: "stale", Role: layout.Replica, Log: "new"}}, c.world.Layout.Log("new")
+	home.Cells = slices.Insert(home.Cells, 0, &layout.Cell{Name: "stale", Replicas: []*layout.Node{stale}})
+	c.world.Add(stale.Identity).Start(func(ctx context.Context, env *role.Env) error {
+		behind := api.Errorf(api.Behind, "it applies nothing")
+		protocol.ReadRecord.Handle(env.Mux, func(context.Context, *protocol.Labels) (*protocol.Item, error) { return nil, behind })
+		protocol.Put.Handle(env.Mux, func(context.Context, *protocol.Puts) (*protocol.PutResults, error) { return nil, behind })
+		protocol.Ask.Handle(env.Mux, func(context.Context, *protocol.Question) (*protocol.Answer, error) {
+			return &protocol.Answer{Body: api.AppendBatchResult(nil, api.BatchResult{Reply: api.Reply{Absent: true}})}, nil
+		})
+		return env.Host.Wait(ctx, nil, -1)
+	})
+	c.must(c.record())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -313,5 +314,20 @@ func TestReplicasKeepTheAuditorsFinalHeadAtOnce(t *testing.T) {
 			_, err := c.lookUp(c.newPhone(), labels[0])
 			c.must(err)
 		})
+	}
+}
+
+func TestAStaleReplicaDoesNotPassForAFollowingAuditor(t *testing.T) {
+	s := audited
+	s.logs, s.auditorLag = 3, time.Hour
+	c, _ := startAudited(t, 5, s)
+	c.must(c.operator.Start(ctx, "new", move.Pace{Rate: 10}))
+	c.must(second(c.operator.Await(ctx, "new", func(move.Progress) {})))
+	c.Net.Isolate(c.Machine("new-a-1"))
+	c.Sleep(10 * time.Second)
+	c.Machine(newAuditor).Kill()
+	c.Sleep(10 * time.Second)
+	if _, err := c.operator.Seal(ctx, "new"); c.logState("new").Sealed || !strings.Contains(fmt.Sprint(err), "is not following") {
+		t.Errorf("the seal gave %v", err)
 	}
 }
