@@ -32,8 +32,10 @@ port with ssh -L.`,
 		}
 		defer listener.Close()
 		page := status.NewPage(f.Net(), f.Layout)
-		if !*direct {
-			page.Probe = func(ctx context.Context, r *status.Report) { r.ProbeURLs(ctx, f) }
+		page.Probe = func(ctx context.Context, r *status.Report) {
+			if r.NoteRevisions(f); !*direct {
+				r.ProbeURLs(ctx, f)
+			}
 		}
 		url := "http://" + listener.Addr().String() + page.Path()
 		if err := a.print(map[string]string{"url": url}, "The status page is at %s", url); err != nil {

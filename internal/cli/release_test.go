@@ -1,7 +1,10 @@
 package cli_test
 
 import (
+	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,6 +82,18 @@ func TestAnOutdatedFolderWithdrawsNoErasureAndMakesNoEdge(t *testing.T) {
 	d.run(0, "rotate", "token-key", "add")
 	d.run(0, "down")
 	d.run(0, "up")
+	outdated.says(3, "a revision that this folder lacks", "status", "--json") // among the troubles, which the page shows too
 	outdated.says(1, "has revision", "erasures", "--withdraw=20200101T000000.000Z-AAAAAAAA")
 	outdated.says(1, "has revision", "edge", "init", t.TempDir())
+}
+
+func TestServersThatLackTheTokenKeysAreAnOutage(t *testing.T) {
+	d := startRecoveryDrill(t)
+	provider := httptest.NewTLSServer(http.NotFoundHandler())
+	defer provider.Close()
+	d.run(0, "down")
+	d.must(os.WriteFile(d.path("local.toml"), fmt.Appendf(d.read("local.toml"), "\n[tokens]\nkeys = %q\naudience = \"a\"\nissuer = \"i\"\n", provider.URL), 0o600))
+	d.run(0, "up")
+	d.says(3, "fresh token keys", "status")
+	d.says(3, "fresh token keys", "migrate", "start", "--percent=1")
 }

@@ -38,7 +38,7 @@ With --can-restart it says only whether those nodes can be stopped together now,
 				return a.checkRestart(ctx, f, restart)
 			}
 			report, text := status.Confirm(ctx, func() *status.Report { return collect(ctx, f) }), new(strings.Builder)
-			if !direct {
+			if report.NoteRevisions(f); !direct {
 				report.ProbeURLs(ctx, f)
 			}
 			writeNodes(text, report.Nodes)

@@ -43,6 +43,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		LiveHeap: int64(heap[1].Value.Uint64()), Memory: n.folder.Resources(n.self.Name).Memory,
 		MachineCPUSeconds: machineCPUSeconds(),
 	}
+	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
 	var folder unix.Stat_t
 	_ = unix.Stat(data, &folder)  // an instance that has never run has none
 	u.Volume = uint64(folder.Dev) //nolint:unconvert // the field's type differs between systems

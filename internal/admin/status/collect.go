@@ -39,7 +39,8 @@ type Report struct {
 	// Troubles is what needs attention, the worst first.
 	Troubles []Trouble `json:"troubles"`
 
-	cluster *layout.Cluster // that was asked, since a folder may be reloaded at any time
+	cluster  *layout.Cluster // that was asked, since a folder may be reloaded at any time
+	outdated string          // a node that has a later revision than the folder
 }
 
 // Log is one log's latest head, and the move out of it.
@@ -186,6 +187,9 @@ func (r *Report) sealObstacle(from, to *layout.Log) string {
 func (r *Report) Obstacle(from, to *layout.Log) string {
 	if outage := r.outageOfEither(from, to); outage != "" {
 		return outage
+	}
+	if next := r.Log(to.Name); r.Log(from.Name).Reserving && next.Leader != "" && !next.Reserving {
+		return fmt.Sprintf("the %s log can take no label that has a published revision until you run `keyferry reserve %[1]s`", to.Name)
 	}
 	attended := false
 	for _, n := range r.Nodes {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 )
@@ -32,6 +33,9 @@ type Trouble struct {
 func (r *Report) diagnose(cluster *layout.Cluster) {
 	nodes := r.byName()
 	r.Troubles = []Trouble{}
+	if r.outdated != "" {
+		r.Troubles = append(r.Troubles, Trouble{Text: r.outdated + " runs on a revision that this folder lacks, so logs and servers may be missing here. Copy the latest config/ into it."})
+	}
 	for _, l := range r.Logs {
 		of := cluster.Log(l.Name)
 		if len(of.Cells) == 0 && !l.Unended {
@@ -53,8 +57,19 @@ func (r *Report) diagnose(cluster *layout.Cluster) {
 	}
 	r.noteAlike(true, func(n *Node) string { return onlyIf(n.State != "down" && n.detail() == "", n.ailment()) })
 	r.noteAlike(false, (*Node).refusedConfig)
+	r.noteAlike(false, func(n *Node) string {
+		return onlyIf(n.Usage != nil && n.Usage.LacksTokenKeys, "unable to fetch the account service's token keys")
+	})
 	r.noteAlike(false, func(n *Node) string { return n.lackOfDisk(r.Time) })
 	r.noteAlike(false, (*Node).lackOfMemory)
+}
+
+// NoteRevisions makes it the first trouble if some node has a revision that the folder lacks.
+func (r *Report) NoteRevisions(f *deploy.Folder) {
+	if i := slices.IndexFunc(r.Nodes, func(n *Node) bool { return n.Usage != nil && f.CheckNode(n.Name, n.Usage) != nil }); i >= 0 {
+		r.outdated = r.Nodes[i].Name
+		r.diagnose(r.cluster)
+	}
 }
 
 func onlyIf(condition bool, text string) string {

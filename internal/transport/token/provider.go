@@ -114,6 +114,13 @@ func (s *Source) age() float64 {
 	return time.Since(s.provider.fetchedAt).Seconds()
 }
 
+// LacksKeys reports whether the source refuses updates by the provider's tokens, because it has never fetched the keys or not for a day.
+func (s *Source) LacksKeys() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.provider != nil && s.provider.stale()
+}
+
 // Verifier returns the one now in force.
 func (s *Source) Verifier() *Verifier { return s.verifier.Load() }
 
