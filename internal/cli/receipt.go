@@ -107,10 +107,10 @@ builds into its app. A receipt that does not verify gives exit code 4, and a fol
 			}
 			trust.Configs = append(trust.Configs, config)
 		}
-		if len(public.Logs) < 2 {
-			return errors.New("a receipt needs the configurations of the retiring log and of its successor")
+		if len(public.Logs) == 0 {
+			return errors.New("a receipt needs the configuration of the retiring log")
 		}
-		return a.verify(cmp.Or(strings.Join(args, ""), a.receiptDir(cmp.Or(*log, public.Logs[len(public.Logs)-2].Name))), trust)
+		return a.verify(cmp.Or(strings.Join(args, ""), a.receiptDir(cmp.Or(*log, public.Logs[max(len(public.Logs)-2, 0)].Name))), trust)
 	}
 	return cmd
 }

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -55,6 +57,13 @@ func TestALogsLastCellGoesOnlyOnceItsArchiveIsPublished(t *testing.T) {
 	} {
 		d.run(0, step...)
 	}
+	var shipped map[string]any
+	d.must(json.Unmarshal(d.bundle, &shipped))
+	shipped["logs"] = shipped["logs"].([]any)[:1] // as in an app from before the new log was added
+	early, err := json.Marshal(shipped)
+	d.must(errors.Join(err, os.WriteFile(d.path("early.json"), early, 0o600)))
+	d.exec(0, "receipt", "verify", "--public", d.path("early.json"), d.path("receipts/old"))
+
 	without := d.plan(func(s *deploy.Spec) {
 		old := s.Logs[0]
 		old.Sealed, old.Sequencers, old.Witnesses, old.Movers, old.Cells = true, nil, nil, nil, nil

@@ -112,6 +112,11 @@ func (d *retirement) writeProofs(ctx context.Context, r *receipt.Receipt, out fo
 	if err != nil {
 		return fmt.Errorf("the receipt is recorded, but the proof of that could not be fetched: %w", err)
 	}
+	for log := d.home; log.Name != d.log.Name; log = d.Layout().Log(log.Predecessor) { // an app may have shipped before these were made
+		if err := out.put(receipt.LogFile(log.ID()), log.Configuration); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(out.put(receipt.ReceiptFile, r.Encode()), out.put(receipt.ProofsFile, proofs), out.sync("."))
 }
 

@@ -31,6 +31,9 @@ const (
 	maxSmallFile = 16 << 20
 )
 
+// LogFile names the file that has a later log's configuration. It is read only for a hash that a verified seal or notice gives.
+func LogFile(log kt.Hash) string { return fmt.Sprintf("log-%x", log) }
+
 // Proofs shows that a receipt is recorded. Each proof is the response to a chain.Topic's Request.
 type Proofs struct {
 	// Seals has the seal of the retiring log, and then of each log between it and the recording one.
@@ -121,7 +124,7 @@ func (t Trust) Verify(files fs.FS, progress func(done, total uint64)) (*Recorded
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := t.VerifyRecorded(record, proofs)
+	recorded, err := t.verifyRecorded(record, proofs, files)
 	if err == nil {
 		err = recorded.VerifyEvidence(files, progress)
 	}
@@ -150,6 +153,10 @@ func VerifyRecorded(record, encodedProofs []byte, configs []*kt.Configuration) (
 
 // VerifyRecorded is like the function of that name.
 func (t Trust) VerifyRecorded(record, encodedProofs []byte) (*Recorded, error) {
+	return t.verifyRecorded(record, encodedProofs, nil)
+}
+
+func (t Trust) verifyRecorded(record, encodedProofs []byte, files fs.FS) (*Recorded, error) {
 	r, err := Parse(record)
 	if err != nil {
 		return nil, err
@@ -158,7 +165,7 @@ func (t Trust) VerifyRecorded(record, encodedProofs []byte) (*Recorded, error) {
 	if err != nil {
 		return nil, err
 	}
-	final, recorder, err := proofs.followSeals(r.Log, t)
+	final, recorder, err := proofs.followSeals(r.Log, t, files)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +184,7 @@ func (t Trust) VerifyRecorded(record, encodedProofs []byte) (*Recorded, error) {
 }
 
 // followSeals returns a log's final head, and the log to which the seals lead from it.
-func (p *Proofs) followSeals(log kt.Hash, t Trust) (final kt.SignedRoot, last *kt.Verifier, err error) {
+func (p *Proofs) followSeals(log kt.Hash, t Trust, files fs.FS) (final kt.SignedRoot, last *kt.Verifier, err error) {
 	last, err = verifierFor(log, t.Configs)
 	for i := 0; i < len(p.Seals) && err == nil; i++ {
 		head, successor, sealErr := chain.ReadKeptSeal(last, p.Seals[i])
@@ -192,9 +199,22 @@ func (p *Proofs) followSeals(log kt.Hash, t Trust) (final kt.SignedRoot, last *k
 				return final, nil, err
 			}
 		}
-		last, err = verifierFor(successor, t.Configs)
+		last, err = verifierFor(successor, slices.Concat(t.Configs, offered(files, successor)))
 	}
 	return final, last, err
+}
+
+// offered returns what a folder, which may be nil, gives as a log's configuration. Its hash has yet to be checked.
+func offered(files fs.FS, log kt.Hash) []*kt.Configuration {
+	if files == nil {
+		return nil
+	}
+	encoded, errFile := readSmall(files, LogFile(log))
+	config, err := kt.ParseConfiguration(encoded)
+	if errFile != nil || err != nil {
+		return nil
+	}
+	return []*kt.Configuration{config}
 }
 
 // ErrUnknownNotice reports a proof that rests on a notice which the verifier has no reason to accept.
