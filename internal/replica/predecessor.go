@@ -101,9 +101,24 @@ func (w *writer) openGate(ctx context.Context, before *layout.Log) error {
 	return err
 }
 
+func (w *writer) askForSeal(ctx context.Context) (*protocol.Blob, error) {
+	proof, err := protocol.ProveSeal.CallBest(ctx, w.env.Net, &w.sealers, w.predecessorReplicas(), &rpc.None{}, leftLimit)
+	w.predecessorSilent.Store(!rpc.Answered(err))
+	return proof, err
+}
+
+// reachesPredecessor implements protocol.ReachesPredecessor. It tries again before it says no.
+func (w *writer) reachesPredecessor(ctx context.Context, _ *rpc.None) (*bool, error) {
+	if w.predecessorSealed.Load() || !w.predecessorSilent.Load() {
+		return new(true), nil
+	}
+	_, err := w.askForSeal(ctx)
+	return new(rpc.Answered(err)), nil
+}
+
 // takeOver records the previous log's final head if that can be proved, and reports whether it has.
 func (w *writer) takeOver(ctx context.Context, unrecorded prometheus.Gauge) bool {
-	proof, err := protocol.ProveSeal.CallBest(ctx, w.env.Net, &w.sealers, w.predecessorReplicas(), &rpc.None{}, leftLimit)
+	proof, err := w.askForSeal(ctx)
 	if err == nil || api.Is(err, api.Unfinished) {
 		unrecorded.Set(1)
 	}

@@ -121,6 +121,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Include.HandleFrom(mux, r.admitInclude)
 	protocol.Left.HandleFrom(mux, r.admitLeft)
 	protocol.Used.HandleFrom(mux, r.admitUsed)
+	protocol.ReachesPredecessor.Handle(mux, r.writer.reachesPredecessor)
 	protocol.ProveSeal.Handle(mux, r.proveSeal)
 	protocol.Leaves.Handle(mux, r.serveLeaves)
 	protocol.ListLabels.Handle(mux, r.serveListLabels)

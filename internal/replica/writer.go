@@ -29,7 +29,8 @@ type writer struct {
 	hurriedUntil atomic.Int64
 
 	predecessorSealed atomic.Bool
-	sealers           rpc.Peers // the previous log's replicas, as takeOver finds them
+	predecessorSilent atomic.Bool // at the last poll for its seal
+	sealers           rpc.Peers   // the previous log's replicas, as takeOver finds them
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {

@@ -71,6 +71,7 @@ type Log struct {
 	WitnessAdvice []string                   `json:"witness_advice,omitempty"` // what is left to do about them
 
 	successor     kt.Hash   // that its move has named, or zero
+	cutOff        bool      // from the log before it
 	moversTrouble string    // which may be only their own network's
 	unreached     bool      // it answers at no URL that phones are given
 	watchedSince  time.Time // by the replica that made Room's forecast
@@ -130,6 +131,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		return nil
 	})
 	r.checkEndings(ctx, o)
+	r.checkReach(ctx, net)
 	for _, l := range r.Logs {
 		switch p, next := l.Move, cluster.Successor(l.Name); {
 		case p == nil || !p.Declared || p.Sealed:
@@ -190,6 +192,9 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 	}
 	if next := r.Log(to.Name); r.Log(from.Name).Reserving && next.Leader != "" && !next.Reserving {
 		return fmt.Sprintf("the %s log can take no label that has a published revision until you run `keyferry reserve %[1]s`", to.Name)
+	}
+	if r.Log(to.Name).cutOff {
+		return fmt.Sprintf("log %s: %s", to.Name, cutOff)
 	}
 	attended := false
 	for _, n := range r.Nodes {

@@ -20,6 +20,8 @@ var (
 	Echo = rpc.Method[[]byte, []byte]{Name: "echo", Callers: movers, Foreign: true}
 	// Left asks the previous log whether each label has left it, by a tombstone or by the seal.
 	Left = rpc.Method[Labels, Flags]{Name: "left", Callers: replicas, Foreign: true}
+	// ReachesPredecessor asks a replica whether it could call Left, if it still needs to. Release 0.6.0 lacks it.
+	ReachesPredecessor = rpc.Method[rpc.None, bool]{Name: "reaches-predecessor", Callers: []layout.Role{layout.Viewer}, Foreign: true}
 	// Used asks the next log whether each label has a version in it, or it is sealed, as of some instant during the call.
 	Used = rpc.Method[Labels, Flags]{Name: "used", Callers: []layout.Role{layout.Replica, layout.Lookup}, Foreign: true}
 )
