@@ -22,14 +22,15 @@ func (a *app) initCommand() *cobra.Command {
 Run it again on a changed file to add a log, or to change cells and nodes. It keeps every key, and
 refuses a change that would be unsafe. Nothing changes in the cluster until the files are copied.
 
-It first tries each node's address, and refuses if a running node shows that the folder is out of date.
-It lets a log's sequencers or its last cell go only if the later logs answer that it has ended or retired.`,
+It first tries each node's address, and refuses if a running node shows that the folder is out of date, or if too few answer to tell.
+It lets a log's sequencers or its last cell go only if the later logs answer that it has ended or retired.
+A retired log's archive must also verify at the URL where phones read it.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			spec, err := deploy.ReadSpec(args[0])
 			if err != nil {
 				return err
 			}
-			if dry {
+			if o.NodesDown = a.nodesDown; dry {
 				return a.previewInit(spec, o)
 			}
 			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
@@ -53,6 +54,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 		},
 	}
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "make every check, print what would change, and write nothing")
+	cmd.Flags().StringVar(&o.ArchiveAt, "archive-at", "", "another URL or `folder` of the published archive, if this machine cannot reach the one that phones use")
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed `log` whose data is lost, so that its cells may go although it cannot retire")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
 }
@@ -135,22 +137,26 @@ func (a *app) redeploy(advice string, change func() error) error {
 	return a.print(shown, "%s\n%s%s", text, describeRegionRisks(risks), describeMissing(missing))
 }
 
+func (a *app) changeOptions() deploy.Options {
+	return deploy.Options{AskNodes: true, NodesDown: a.nodesDown}
+}
+
 func (a *app) rotateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rotate", Short: "Replace certificates and token keys while the cluster runs"}
 	cmd.AddCommand(
 		&cobra.Command{
 			Use: "certificates --dir D", Short: "Give every node and the operator a new certificate", Args: cobra.NoArgs,
 			RunE: func(*cobra.Command, []string) error {
-				return a.redeploy(copyAdvice, func() error { return deploy.RenewCertificates(a.dir) })
+				return a.redeploy(copyAdvice, func() error { return a.changeOptions().RenewCertificates(a.dir) })
 			},
 		},
-		a.steppedRotation("authority", "Replace the authority that signs certificates", deploy.RotateAuthority),
-		a.steppedRotation("token-key", "Replace the key that signs the operator's tokens", deploy.RotateTokenKey),
+		a.steppedRotation("authority", "Replace the authority that signs certificates", deploy.Options.RotateAuthority),
+		a.steppedRotation("token-key", "Replace the key that signs the operator's tokens", deploy.Options.RotateTokenKey),
 	)
 	return a.dirFlag(cmd)
 }
 
-func (a *app) steppedRotation(name, short string, rotate func(string, deploy.Step) error) *cobra.Command {
+func (a *app) steppedRotation(name, short string, rotate func(deploy.Options, string, deploy.Step) error) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " --dir D add|switch|drop", Short: short,
 		Long: short + `, in three steps. Each must reach every node before the next.
@@ -161,7 +167,7 @@ func (a *app) steppedRotation(name, short string, rotate func(string, deploy.Ste
 		ValidArgs: []string{string(deploy.Add), string(deploy.Switch), string(deploy.Drop)},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return a.redeploy(copyAdvice, func() error { return rotate(a.dir, deploy.Step(args[0])) })
+			return a.redeploy(copyAdvice, func() error { return rotate(a.changeOptions(), a.dir, deploy.Step(args[0])) })
 		},
 	}
 }

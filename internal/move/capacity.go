@@ -22,11 +22,11 @@ const Overflow = "finish the move, seal the log before it, and then move it to o
 // checkFits refuses a successor that might fill in the move. Sign-ups and updates go on meanwhile, so while the successor
 // can still be replaced, it must have as much room for those as for the labels.
 func (o Operator) checkFits(ctx context.Context, logs pair) error {
-	from, err := o.moveState(ctx, logs.from)
+	from, err := o.replicaState(ctx, logs.from)
 	if err != nil {
 		return err
 	}
-	to, err := o.moveState(ctx, logs.to)
+	to, err := o.replicaState(ctx, logs.to)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -35,10 +36,11 @@ func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check fu
 	call := rollCall{revisions: map[string]uint64{}}
 	err := eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
 		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, limit)
+		unheard := err != nil && (errors.Is(err, host.ErrTimeout) || mayBeRunning(n))
 		mu.Lock()
 		if err == nil {
 			call.revisions[n.Name] = usage.Revision
-		} else if mayBeRunning(err) {
+		} else if unheard {
 			call.unheard = append(call.unheard, n.Name)
 		}
 		mu.Unlock()
@@ -56,12 +58,13 @@ func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check fu
 	return call, err
 }
 
-// mayBeRunning reports whether a call failed without reaching the node's machine, or without a word from it.
-func mayBeRunning(err error) bool {
+// mayBeRunning reports whether a node's machine cannot be reached, or says nothing.
+func mayBeRunning(n *layout.Node) bool {
+	_, err := handshake(n.Address, &tls.Config{InsecureSkipVerify: true})
 	if name, failed := errors.AsType[*net.DNSError](err); failed {
 		return !name.IsNotFound
 	}
-	return slices.ContainsFunc([]error{host.ErrTimeout, context.DeadlineExceeded, os.ErrDeadlineExceeded, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EPERM},
+	return slices.ContainsFunc([]error{context.DeadlineExceeded, os.ErrDeadlineExceeded, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EPERM},
 		func(silence error) bool { return errors.Is(err, silence) })
 }
 

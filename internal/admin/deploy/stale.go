@@ -232,13 +232,19 @@ func listening(address string) (id layout.Identity) {
 }
 
 // shown returns the state of a handshake once the server's certificate has passed config, or else zero. It goes no further.
-func shown(address string, config *tls.Config) (state tls.ConnectionState) {
+func shown(address string, config *tls.Config) tls.ConnectionState {
+	state, _ := handshake(address, config)
+	return state
+}
+
+// handshake is shown, with the error that ended it.
+func handshake(address string, config *tls.Config) (state tls.ConnectionState, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), askLimit)
 	defer cancel()
 	config.VerifyConnection = func(reached tls.ConnectionState) error {
 		state = reached
 		return errors.New("the certificate is all that was wanted")
 	}
-	_, _ = (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address) // never succeeds
-	return state
+	_, err = (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address) // never succeeds
+	return state, err
 }

@@ -2,14 +2,15 @@ package status_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func TestReplicasThatCannotReachThePreviousLogHoldUpAMove(t *testing.T) {
@@ -19,21 +20,20 @@ func TestReplicasThatCannotReachThePreviousLogHoldUpAMove(t *testing.T) {
 	}
 	defer c.Close()
 	defer c.Down(context.Background())
-	err = c.Change(func(spec *deploy.Spec) { // a cut between two nodes needs two regions
-		for _, m := range spec.Members() {
-			m.Region = "here"
-		}
-		spec.Logs[0].Cells[0].Replicas[0].Region = "there"
-	})
-	if err := errors.Join(err, c.Kill("new-a-1"), c.Start(t.Context(), "new-a-1"), c.WaitReady(t.Context()), c.Cut("new-a-1", local.Cut{Region: "there"})); err != nil {
-		t.Fatal(err)
+	obstacle := status.Collect(t.Context(), firewalled{c.Net()}, c.Layout()).Obstacle(c.Layout().Logs[0], c.Layout().Logs[1])
+	if !strings.Contains(obstacle, "cannot reach") {
+		t.Errorf("the obstacle is %q", obstacle)
 	}
-	from, to := c.Layout().Logs[0], c.Layout().Logs[1]
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		if obstacle := status.Collect(t.Context(), c.Net(), c.Layout()).Obstacle(from, to); strings.Contains(obstacle, "cannot reach") {
-			return
-		} else if time.Since(began) > time.Minute {
-			t.Fatalf("the obstacle is %q", obstacle)
-		}
+}
+
+// firewalled has every replica say that it cannot reach the previous log. The simulation tests when one does.
+type firewalled struct{ rpc.Network }
+
+func (n firewalled) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method != protocol.ReachesPredecessor.Name {
+		return n.Network.Call(ctx, node, method, request, limit)
 	}
+	var mux rpc.Mux
+	protocol.ReachesPredecessor.Handle(&mux, func(context.Context, *rpc.None) (*bool, error) { return new(false), nil })
+	return mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
 }

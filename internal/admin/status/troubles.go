@@ -39,7 +39,7 @@ func (r *Report) diagnose(cluster *layout.Cluster) {
 	for _, l := range r.Logs {
 		of := cluster.Log(l.Name)
 		if len(of.Cells) == 0 && !l.Unended {
-			if l.Outage != "" {
+			if l.unreached {
 				r.Troubles = append(r.Troubles, Trouble{Text: fmt.Sprintf("New installations and late phones cannot get past the %s log: %s.", l.Name, l.Outage)})
 			}
 			continue

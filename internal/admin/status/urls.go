@@ -58,7 +58,7 @@ func (r *Report) probeArchive(ctx context.Context, f *deploy.Folder) {
 			l.Outage, l.Waiting = abandoned, ""
 		case !left && len(of.Cells) == 0 && l.Outage == "":
 			if err := f.ProbeArchive(ctx, of); err != nil {
-				l.Outage = fmt.Sprintf("the archive's URL shows neither its archive nor a notice that ends it (%v): publish archive/. If only this machine cannot reach that URL, add --direct", err)
+				l.unreached, l.Outage = true, fmt.Sprintf("the archive's URL shows neither its archive nor a notice that ends it (%v): publish archive/. If only this machine cannot reach that URL, add --direct", err)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -157,5 +158,18 @@ func TestASealWaitsForALookupServerThatIsLoading(t *testing.T) {
 	}))
 	if !awaited || !status(c, protocol.ReadRoom, loading).Loaded {
 		t.Error("the seal did not wait for it")
+	}
+}
+
+func TestAReplicaSaysWhetherItReachesThePreviousLog(t *testing.T) {
+	c := start(t, 1, usual)
+	c.Net.Partition(c.machines(c.Layout.Log("old").Replicas()), c.machines(c.Layout.Log("new").Replicas()))
+	c.Sleep(20 * time.Second)
+	for _, want := range []bool{false, true} {
+		reaches, err := protocol.ReachesPredecessor.Call(ctx, c.Operator.Net, "new-a-1", &rpc.None{}, 15*time.Second)
+		if c.must(err); *reaches != want {
+			t.Errorf("it says %t", *reaches)
+		}
+		c.Net.Heal()
 	}
 }
