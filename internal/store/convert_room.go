@@ -32,6 +32,7 @@ type conversionNeeds struct {
 	lengths map[epoch.Partition]int64 // see unconvertedLengths
 	growth  int64                     // for good
 	passing int64                     // for each partition that is under way
+	replay  int64                     // for the journal's writes, once every partition is converted
 }
 
 // needsToConvert also counts, while the manifest is an earlier release's, the files that the journal's writes will go into.
@@ -52,12 +53,12 @@ func needsToConvert(disk host.Disk, m manifest, earlier bool, names []string) (n
 			n.growth += partitionOverhead
 		}
 	}
-	n.growth += roomToConvert(journaled)
+	n.replay = roomToConvert(journaled)
 	return n, err
 }
 
 func (n conversionNeeds) check(free int64) error {
-	if needed := n.growth + n.passing; free < needed {
+	if needed := n.growth + max(n.passing, n.replay); free < needed {
 		return fmt.Errorf("converting the files of an earlier release needs %d MiB of free disk, and there are %d: make room, and start the node again", needed>>20+1, free>>20)
 	}
 	return nil
