@@ -103,7 +103,7 @@ func (r *review) auditor(at place, l *LogSpec) {
 		r.require(l.Auditor == nil, at.in("auditor"), "an auditor needs auditor_key or closing_auditor_key, which it prints with `keyferry auditor keygen`")
 		return
 	}
-	r.require(l.Auditor != nil || l.Sealed, at.in(setting), `log %q names an auditor's key, so it needs auditor = {name = "...", address = "HOST:PORT"}`, l.Name)
+	r.require(l.Auditor != nil || len(l.Sequencers) == 0, at.in(setting), `log %q names an auditor's key, so it needs auditor = {name = "...", address = "HOST:PORT"}`, l.Name)
 	if l.Suite.Valid() {
 		config := LogKeys{}.configuration(l)
 		config.Auditor = &kt.Auditing{Key: decodeKey(key)}

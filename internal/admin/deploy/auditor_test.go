@@ -84,3 +84,10 @@ func TestKeygenLeavesAFolderThatLacksOnlyTheOperatorsConfig(t *testing.T) {
 		t.Errorf("the data folder has %v, %v", held, err)
 	}
 }
+
+// The file's word that a log is sealed is checked only when its sequencers go.
+func TestALogThatCanStillSignKeepsItsAuditor(t *testing.T) {
+	key := fmt.Sprintf("auditor_key = %q", newAuditorKey(t, kt.Ed25519))
+	dir := deployed(t, append([]string{period, key + auditorNode}, addSuccessor...)...)
+	wantError(t, initText(dir, Options{}, append([]string{period, key + "\nsealed = true"}, addSuccessor...)...), "it needs auditor =")
+}
