@@ -18,8 +18,8 @@ import (
 
 // app is one run of the program.
 type app struct {
-	dir  string
-	json bool
+	dir       string
+	json      bool
 	nodesDown bool // see heardFlag
 
 	out, log io.Writer
