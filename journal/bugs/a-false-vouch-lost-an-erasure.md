@@ -1,6 +1,6 @@
 # A false vouch lost an erasure
 
-Found by seed 104 of `TestRecoverySeeds`. The test and the manual changed, and the product did not.
+Found by seed 104 of `TestRecoverySeeds`.
 
 **How it showed.** A recovery asked for no waiver, and served a value whose erasure had been confirmed. We first suspected the seed's two failed erasures, which played no part.
 
@@ -8,14 +8,14 @@ Found by seed 104 of `TestRecoverySeeds`. The test and the manual changed, and t
 so every keeper went back to before the erasure. Its only record was in a folder that the operator lacked. The voters then served, so the keepers called themselves refilled.
 [The argument](../erasures-outlast-the-folder.md#why-it-is-safe) assumes that a log which was restored whole does not serve. That holds only while nobody vouches wrongly.
 
-**Why the product stays.** Take a second history, in which every node loses power at the moment of the backup, nothing is erased, and the operator vouches truthfully. No disk that
-the recovery reads need differ between the two. So a rule that refuses the first refuses the second, and for good, since no later event proves the record whole. Every recovery after
-a blackout would need the waiver, and the nodes would have to store their doubt. We did not build that. A false vouch was already a stated limit that loses updates, but the manual did not say
-that it loses erasures. It now does, and says to gather the trails.
+**What failed.** At first only the manual and the simulated operator changed, who brought the trails unasked. We argued that any refusal would also meet every honest blackout, and
+that nodes would have to store their doubt. A tester, a model, then showed the leak on real processes (admitted/04, K39).
 
-**The test.** Its operator follows that advice only if the fork restored every keeper of a log with witnesses, and brings only the folders that became distant since the backup. Such a folder may hold
-earlier records too. No check and no random draw changed, so the value must still be erased. With no witness the recovery must still ask, and with another log's keepers it must still need no trail.
+**Fix.** A vouch for a cold start first gives the keepers the folder's records and a note, in the set that they already keep. A recovery that meets the note asks for every operator's
+trail, and for `--erasures-gathered`. Nodes did not change, and 0.6.0 passes over the note. The simulated operator is back to bringing trails only when asked.
 
-`TestAnErasureOutlastsARestoreOfAWholeLog` holds the boundary. If nobody vouches, the recovery refuses. After a false vouch, another log's keepers suffice, and so does the trail.
+**Cost.** One flag in any recovery of a log that has had a blackout. `vouch` needs one running replica.
 
-**What is left.** The value comes back if an operator vouches for a restore of every keeper, and then recovers without the trail.
+**Tests.** `TestAnErasureOutlastsARestoreOfAWholeLog` requires the refusal. Seeds 100 to 110 pass, and so does the case.
+
+**What is left.** A vouch by the command of 0.6.0 left no note.
