@@ -29,6 +29,8 @@ type closure struct {
 	at      []string // the witnesses that hold the log closed
 	forGood []string // those of them at which no cancellation can open it
 	final   bool     // whether those are most of the witnesses
+	// outvoted has what some witnesses held when the others last outvoted them. The others' silence does not bring that back.
+	outvoted map[string]protocol.Closure
 }
 
 func (s *sequencer) watchClosure(ctx context.Context) error {
@@ -50,21 +52,33 @@ func (s *sequencer) watchClosure(ctx context.Context) error {
 // Most witnesses outvote the others, which have then missed a cancellation. No cancellation explains a closure for good, and a witness
 // that has restarted may have lost one with its disk. So the open witnesses outvote that only if the log could sign with their help alone.
 func (p poll) closure(before closure, panel state.Panel) closure {
-	holding := func(least protocol.Closure, earlier []string) []string {
-		return p.names(func(a answer) bool {
-			if a.state == nil {
-				return slices.Contains(earlier, a.name)
-			}
-			return a.state.Closure >= least
-		})
-	}
-	forGood := holding(protocol.ClosedForGood, before.forGood)
 	open := p.seats(func(a answer) bool { return a.state != nil && a.state.Closure == protocol.Open })
 	handOver := &state.Appoint{Seats: panel.Seating(p.names(func(answer) bool { return true }), open)}
-	if isMajority(len(open), len(p.answers)) && (len(forGood) == 0 || panel.After(handOver).Consents(open)) {
-		return closure{}
+	now, held, news := closure{}, map[string]protocol.Closure{}, false
+	for _, a := range p.answers {
+		switch {
+		case slices.Contains(before.forGood, a.name): // no honest witness takes that back
+			held[a.name] = protocol.ClosedForGood
+		case a.state != nil:
+			held[a.name] = a.state.Closure
+		case slices.Contains(before.at, a.name):
+			held[a.name] = protocol.Closed
+		default:
+			held[a.name] = before.outvoted[a.name]
+		}
+		if news = news || held[a.name] > before.outvoted[a.name]; held[a.name] != protocol.Open {
+			now.at = append(now.at, a.name)
+		}
+		if held[a.name] == protocol.ClosedForGood {
+			now.forGood = append(now.forGood, a.name)
+		}
 	}
-	return closure{holding(protocol.Closed, before.at), forGood, isMajority(len(forGood), len(p.answers))}
+	now.final = isMajority(len(now.forGood), len(p.answers))
+	outvote := isMajority(len(open), len(p.answers)) && (len(now.forGood) == 0 || panel.After(handOver).Consents(open))
+	if !now.final && (outvote || !news) {
+		return closure{outvoted: held}
+	}
+	return now
 }
 
 // closed returns an error while a recovery has closed the log, or this sequencer has yet to ask.

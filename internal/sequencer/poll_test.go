@@ -115,3 +115,27 @@ func TestOneWitnessNeitherEndsNorReopensALog(t *testing.T) {
 		}
 	}
 }
+
+func TestASequencerRemembersWhatWitnessesSaidOfAClosure(t *testing.T) {
+	for polls, closed := range map[string]bool{
+		"hg- hr-":         true,  // the only closed witness that answers is emptied
+		"hg- hr- hrh":     false, // it was alone
+		"hhc -hc":         false, // one missed a cancellation, and another is lost
+		"hhc hh- -hc":     false,
+		"hhg hrg":         false,
+		"hhc -cc":         true,
+		"hhc -hg":         true,
+		"hhc hhh -hc":     true,
+		"hhc hcc -hc":     true,
+		"hcc h-- --- hh-": false,
+	} {
+		var known closure
+		for witnesses := range strings.FieldsSeq(polls) {
+			p, now := pollOf(witnesses)
+			known = p.closure(known, now.Panel)
+		}
+		if len(known.at) > 0 != closed {
+			t.Errorf("after %s, the log is closed at %v", polls, known.at)
+		}
+	}
+}

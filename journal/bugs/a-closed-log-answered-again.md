@@ -12,8 +12,9 @@ their help alone. Once most witnesses hold the log closed for good, the leader c
 
 - One witness of several cannot end a log, because the halt takes a majority. A log's only witness can, as it can already stop it.
 - One witness cannot stop a log that could otherwise sign, because the test for outvoting it is `Panel.Consents`, the test for signing.
-- One witness cannot reopen a log that reserves, and that is closed for good. A recovery closed most of the seats. An emptied witness is a new incarnation, so the open
+- One witness cannot reopen a log that reserves, and that is closed for good, at a sequencer that has heard so from any witness since it started. That sequencer remembers it. A recovery closed most of the seats. An emptied witness is a new incarnation, so the open
   ones are no quorum of the seats, and a hand-over without a quorum needs a witness of every name, the closed ones included.
+- A sequencer that has reached no closed witness since it started takes its log for open, unless that has halted. Otherwise lookups would stop whenever witnesses were down.
 - A log that does not reserve has no seats. If its sequencers never saw most witnesses closed, one that missed the recovery and one that was
   emptied still outvote the third. From where the sequencers stand, that cannot be told from one liar.
 
@@ -21,7 +22,9 @@ their help alone. Once most witnesses hold the log closed for good, the leader c
 rule let only seated witnesses outvote a closure for good. A log that does not reserve has none, so one liar stopped it. The second applied the
 present rule to closures that can be cancelled too. Two tests then failed: after a blackout, a witness that had missed a cancellation and died kept the log from being vouched for.
 
-**Cost.** A sequencer that leads at once after a restart may serve nothing for two seconds if a witness is dark. With three witnesses, one
-that falsely says "closed for good" and another that restarts stopped updates before. They now stop lookups too, until the first is emptied.
+A reviewer, a model, then showed two faults in the third rule. A sequencer forgot a closure for good when the one closed witness that it could reach was emptied. And a witness that had missed
+a cancellation revoked every lease as soon as another fell silent. A sequencer now remembers both a closure for good and the outvoting of a closure.
 
-**Tests.** The five in `simtest/dead_log_test.go` fail without the fix. `TestOneWitnessNeitherEndsNorReopensALog` has the rule as a table.
+**Cost.** A sequencer that leads at once after a restart may serve nothing for two seconds if a witness is dark.
+
+**Tests.** Four in `simtest/dead_log_test.go` fail without the fix. `TestOneWitnessNeitherEndsNorReopensALog` and `TestASequencerRemembersWhatWitnessesSaidOfAClosure` have the rule as tables.

@@ -51,11 +51,12 @@ func TestOneWitnessCannotEndALog(t *testing.T) {
 	c.Sleep(5 * time.Second)
 	c.saveAndWait(label, 0)
 
-	// Once another has restarted too, the log can neither sign nor tell who is right, until the first is replaced.
+	// Once another has restarted too, the log cannot sign until the first is replaced. It still grants leases.
 	witnesses[1].Kill()
 	c.Sleep(7 * time.Second)
 	witnesses[1].Restart()
-	c.expectNoLease(5 * time.Second)
+	c.Sleep(5 * time.Second)
+	c.must(second(protocol.Lease.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, time.Second)))
 	restore(witnesses[0], sound)
 	c.saveAndWait(label, 0)
 }
