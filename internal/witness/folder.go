@@ -11,9 +11,12 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
+// FileName is the file in which a witness keeps its state.
+const FileName = "witnessed"
+
 // A witness keeps the first format until its log reserves or is closed, so that it can go back to 0.5.0 for as long as its log can.
 var (
-	file     = durable.File{Name: "witnessed", Magic: "keyferry witness 2\n"}
+	file     = durable.File{Name: FileName, Magic: "keyferry witness 2\n"}
 	headFile = durable.File{Name: file.Name, Magic: "keyferry witness 1\n"}
 )
 

@@ -6,17 +6,22 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"keyferry.example/keyferry/internal/witness"
 )
 
 // saveTime bounds the time from a file's last write until it has been synced and renamed.
 const saveTime = 5 * time.Second
 
-// inPlaceSince reports whether a data folder was already where it is at some time, and has had no file put back.
+// stopTime bounds the time from a log's last head until its witnesses have stopped writing, even on a busy machine.
+const stopTime = time.Minute
+
+// inPlaceSince reports whether a witness's folder was already where it is at some time, and has had no file put back since it stopped.
 //
 // No program can set a file's time of change. A copy is made after the last head that it holds, so all of its files
 // have changed since that head, while the original still has the file that names its owner. A restore that skips
-// unchanged files spares that one, but backdates the others' times of modification.
-func inPlaceSince(folder string, since time.Time) (older bool) {
+// unchanged files spares that one, but writes the others long after that head, or backdates them.
+func inPlaceSince(folder string, since, stopped time.Time) (older bool) {
 	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return false
@@ -27,7 +32,7 @@ func inPlaceSince(folder string, since time.Time) (older bool) {
 			continue
 		}
 		changed := time.Unix(stat.Ctim.Unix())
-		if changed.Sub(time.Unix(stat.Mtim.Unix())) > saveTime && changed.After(since) {
+		if changed.Sub(time.Unix(stat.Mtim.Unix())) > saveTime && changed.After(since) || changed.After(stopped) && entry.Name() == witness.FileName {
 			return false
 		}
 		older = older || changed.Before(since)

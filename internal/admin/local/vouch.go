@@ -107,7 +107,8 @@ func witnessesAgree(log *layout.Log, state *protocol.SequencerState) bool {
 func (c *Cluster) witnessesInPlace(log *layout.Log, state *protocol.SequencerState) bool {
 	originals := *state
 	originals.Witnesses = slices.DeleteFunc(slices.Clone(state.Witnesses), func(w protocol.WitnessStanding) bool {
-		return !inPlaceSince(deploy.Data(deploy.Bundle(c.Dir, w.Name)), time.UnixMilli(int64(state.Timestamp)))
+		signed := time.UnixMilli(int64(state.Timestamp))
+		return !inPlaceSince(deploy.Data(deploy.Bundle(c.Dir, w.Name)), signed, signed.Add(stopTime))
 	})
 	return witnessesAgree(log, &originals)
 }
