@@ -106,3 +106,12 @@ func TestServersThatLackTheTokenKeysAreAnOutage(t *testing.T) {
 	d.says(3, "fresh token keys", "status")
 	d.says(3, "fresh token keys", "migrate", "start", "--percent=1")
 }
+
+func TestWitnessesThatNeverCountedCanBeTakenBack(t *testing.T) {
+	d := startRecoveryDrill(t, "--witnesses=0")
+	d.run(0, "init", d.plan(func(s *deploy.Spec) {
+		s.Logs[0].Witnesses = []*deploy.NodeSpec{{Name: "absent", Address: "127.0.0.1:1"}}
+	}))
+	d.run(0, "init", d.path("local.toml"))
+	d.run(0, "update", "--device=phone", "alice", "key")
+}

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,8 +19,8 @@ import (
 const MaxPeriod = Duration(protocol.WriteLimit / 2)
 
 // checkChange finds what a running deployment could not safely be changed to.
-// Before is nil for a new one.
-func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Options) {
+// Before is nil for a new one. Seatless reports whether a log is known never to have counted a witness.
+func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Options, seatless func(*layout.Log) bool) {
 	if before == nil {
 		before = new(layout.Cluster)
 	}
@@ -32,7 +33,7 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i]),
+		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i], seatless),
 			checkKeeperStays(l, after.Logs[i]))
 		r.require(err == nil, logPlace(i), "%v", err)
 	}
@@ -159,14 +160,25 @@ func checkKeeperStays(before, after *layout.Log) error {
 }
 
 // checkWitnesses wants most of a running log's witnesses to stay, since they must hand over to the new ones.
-func checkWitnesses(before, after *layout.Log) error {
+func checkWitnesses(before, after *layout.Log, seatless func(*layout.Log) bool) error {
 	listed := layout.Names(after.Witnesses)
 	staying := slices.DeleteFunc(layout.Names(before.Witnesses), func(name string) bool { return !slices.Contains(listed, name) })
-	if len(before.Witnesses) == 0 || len(after.Sequencers) == 0 || 2*len(staying) > len(before.Witnesses) {
+	if len(before.Witnesses) == 0 || len(after.Sequencers) == 0 || 2*len(staying) > len(before.Witnesses) || seatless(before) {
 		return nil
 	}
 	return fmt.Errorf("this keeps only %d of the %d witnesses of log %q, which would stop its updates: keep most of them in each change; "+
 		"if a witness is lost, keep its name, and start it at a new address with an empty data folder", len(staying), len(before.Witnesses), after.Name)
+}
+
+// isSeatless asks the leader of a log in the running cluster.
+func (d *deployment) isSeatless(running *layout.Cluster, log *layout.Log) bool {
+	f, err := d.asOperator(running)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	state, err := f.operator().Leader(context.Background(), log)
+	return err == nil && state.Seatless
 }
 
 func byName(c *layout.Cluster) map[string]*layout.Node {

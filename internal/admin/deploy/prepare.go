@@ -55,7 +55,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		added := d.secrets.addLogs(spec, o)
 		before := d.manifest.Layout
 		d.manifest = r.manifest(d.secrets)
-		r.checkChange(d.secrets, before, d.manifest.Layout, o)
+		r.checkChange(d.secrets, before, d.manifest.Layout, o, func(log *layout.Log) bool { return o.asksLogs() && d.isSeatless(before, log) })
 		if r.err() != nil {
 			return r.err()
 		}

@@ -422,3 +422,34 @@ func TestAWitnessFollowsALogWhoseAuditorIsTooFarBehind(t *testing.T) {
 	c.awaitAudit("new")
 	c.saveAndWait(labels[0], 0)
 }
+
+func TestALogGoesOnUntilItsFirstWitnessesAnswer(t *testing.T) {
+	c, label, _ := startWitnessed(t, 1, 0)
+	var added []*layout.Node
+	for _, name := range []string{"first", "second", "third"} {
+		added = append(added, &layout.Node{Identity: layout.Identity{Name: name, Role: layout.Witness, Log: "old"}})
+	}
+	c.Net.Intercept = func(m sim.Message) bool { return m.From.Role != layout.Witness && m.To.Role != layout.Witness }
+	c.changeOld(func(l *layout.Log) { l.Witnesses = added })
+	for _, n := range added {
+		c.boot(n)
+	}
+	c.Sleep(5 * time.Second)
+	c.saveAndWait(label, 0)
+	restore, firewall := backUp(c.keepersOf("old")), c.Net.Intercept
+
+	c.Net.Intercept = nil
+	c.saveAndWait(label, 10*time.Second)
+	c.Net.Intercept = firewall
+	c.expectNoHead("too few witnesses")
+
+	// A disk from before they were seated gets no such grace, even with the operator's word.
+	restore()
+	c.reviveAll()
+	c.Sleep(20 * time.Second)
+	c.vouchFor("old")
+	size := c.logState("old").Head.Size
+	if c.Sleep(20 * time.Second); c.logState("old").Head.Size != size {
+		t.Error("the restored log signed")
+	}
+}

@@ -249,6 +249,8 @@ type SequencerState struct {
 	// CanReserve is false in release 0.5.0. Reserving says that the log asks its witnesses before it signs.
 	CanReserve bool `json:"can_reserve,omitempty"`
 	Reserving  bool `json:"reserving,omitempty"`
+	// Seatless says that no witness has counted yet. Release 0.6.0 never says so.
+	Seatless bool `json:"seatless,omitempty"`
 	// Witnesses is what they last told this sequencer, if it leads and has needed to ask.
 	Witnesses []WitnessStanding `json:"witnesses,omitempty"`
 	// OutlastsRest is always true. Release 0.5.0 reads it, to learn that this one waits out the long lease of a move at rest.
