@@ -13,6 +13,7 @@ import (
 // Scratch is a Disk in the system's temporary folder. Its files have no names there, so nothing outlasts Close or the process.
 type Scratch struct {
 	folder Dir
+	pack   pack
 
 	mu    sync.Mutex
 	named map[string]File
@@ -40,6 +41,20 @@ func (s *Scratch) Open(name string) (File, error) {
 
 // Create implements Disk.
 func (s *Scratch) Create(name string) (File, error) {
+	file, err := s.createUnnamed()
+	if err == nil {
+		s.name(name, file)
+	}
+	return file, err
+}
+
+func (s *Scratch) name(name string, file File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.named[name] = file
+}
+
+func (s *Scratch) createUnnamed() (File, error) {
 	passing := "keyferry-" + rand.Text()
 	file, err := s.folder.Create(passing)
 	if err != nil {
@@ -50,8 +65,8 @@ func (s *Scratch) Create(name string) (File, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.named[name], s.all = scratchFile{file}, append(s.all, file)
-	return s.named[name], nil
+	s.all = append(s.all, file)
+	return scratchFile{file}, nil
 }
 
 // Rename implements Disk.

@@ -39,6 +39,18 @@ func NewLogBuilder(disk host.Disk) (*LogBuilder, error) {
 // partition of the range that is not empty, if they agree with the head. Until then Open refuses
 // the folder.
 func FinishBuild(disk host.Disk, config Config, head *epoch.Head) error {
+	return finishBuild(disk, config, head, config.Range)
+}
+
+// FinishPartialBuild is FinishBuild for a folder that lacks some of those files. Only OpenSurvivor can open the store.
+func FinishPartialBuild(disk host.Disk, config Config, head *epoch.Head) error {
+	return finishBuild(disk, config, head, epoch.Range{})
+}
+
+// checkedAtOnce is how many partitions of a new store are open at once, since each takes several descriptors.
+const checkedAtOnce = 16
+
+func finishBuild(disk host.Disk, config Config, head *epoch.Head, toCheck epoch.Range) error {
 	if err := refuseStore(disk); err != nil {
 		return err
 	}
@@ -49,12 +61,15 @@ func FinishBuild(disk host.Disk, config Config, head *epoch.Head) error {
 	if err != nil {
 		return err
 	}
-	s, err := load(host.OS{}, disk, config, names, false)
-	if err != nil {
-		return err
-	}
-	if err := s.Close(); err != nil {
-		return err
+	for first, part := toCheck.First, config; first < toCheck.End; first += checkedAtOnce {
+		part.Range = epoch.Range{First: first, End: min(first+checkedAtOnce, toCheck.End)}
+		s, err := load(host.OS{}, disk, part, names, false)
+		if err != nil {
+			return err
+		}
+		if err := s.Close(); err != nil {
+			return err
+		}
 	}
 	return writeManifest(disk, config)
 }

@@ -84,19 +84,25 @@ func checkPart(h host.Host, disk host.Disk, workers int, part *epoch.Range) (Rep
 	return r, nil
 }
 
-// openReadOnly opens a part of the store in a folder, or all if that is nil.
-func openReadOnly(h host.Host, disk host.Disk, workers int, part *epoch.Range) (*Store, error) {
-	names, err := ownFiles(disk)
+// listStore returns the finished files of the store in a folder, and its manifest.
+func listStore(disk host.Disk) (names []string, m manifest, err error) {
+	names, err = ownFiles(disk)
 	names = slices.DeleteFunc(names, isUnfinished)
 	switch {
 	case err != nil:
-		return nil, err
 	case len(names) == 0:
-		return nil, ErrNoStore
+		err = ErrNoStore
 	case !slices.Contains(names, manifestFile):
-		return nil, errUnfinished
+		err = errUnfinished
+	default:
+		m, err = readManifest(disk)
 	}
-	m, err := readManifest(disk)
+	return names, m, err
+}
+
+// openReadOnly opens a part of the store in a folder, or all if that is nil.
+func openReadOnly(h host.Host, disk host.Disk, workers int, part *epoch.Range) (*Store, error) {
+	names, m, err := listStore(disk)
 	if err != nil {
 		return nil, err
 	}

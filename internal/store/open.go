@@ -112,6 +112,18 @@ func tidy(disk host.Disk) ([]string, error) {
 
 // load opens the files and replays the journal. Unless writable, it changes nothing on disk.
 func load(h host.Host, disk host.Disk, config Config, names []string, writable bool) (*Store, error) {
+	s, err := newStore(h, disk, config, names, writable)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.recover(names, writable); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// newStore opens the journal, and reads nothing.
+func newStore(h host.Host, disk host.Disk, config Config, names []string, writable bool) (*Store, error) {
 	j, err := journal.Open(h, firstVolume(disk), names)
 	if err != nil {
 		return nil, err
@@ -122,9 +134,6 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 		saving:   host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
 	}
 	s.tip.Store(&tip{})
-	if err := s.recover(names, writable); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
 	return s, nil
 }
 

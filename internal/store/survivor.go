@@ -2,95 +2,20 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
 // Survivor is the store of a replica that has stopped for good. Reading it changes nothing on disk.
 type Survivor struct {
-	store *Store                    // the first of the parts, whose journal and log tree they all share
-	parts []*Store                  // one for each run of partitions whose files open
-	lost  map[epoch.Partition]error // the damage of the others
-	held  epoch.Range
-}
-
-// OpenSurvivor opens a store that no process has open, and checks its log tree against its last head.
-// That head's signature is the caller's to check. A partition whose files will not open spoils no other: Verify reports it.
-func OpenSurvivor(h host.Host, disk host.Disk, workers int) (*Survivor, error) {
-	if err := needsOfScratch(disk).check(scratchRoom()); err != nil {
-		return nil, err
-	}
-	v := &Survivor{lost: map[epoch.Partition]error{}}
-	if s, err := openReadOnly(h, disk, workers, nil); err == nil {
-		v.parts, v.held = []*Store{s}, s.config.Range
-	} else if !errors.Is(err, ErrDamaged) || v.openParts(h, disk, workers) != nil || len(v.parts) == 0 {
-		return nil, errors.Join(err, v.Close())
-	}
-	if v.store = v.parts[0]; v.Head() == nil {
-		return nil, errors.Join(errors.New("the replica never had a head"), v.Close())
-	}
-	if err := v.store.verifyLog(checked.Unpaced); err != nil {
-		return nil, errors.Join(err, v.Close())
-	}
-	return v, nil
-}
-
-// openParts finds the partitions whose files are too damaged to open, and opens the runs between them.
-func (v *Survivor) openParts(h host.Host, disk host.Disk, workers int) error {
-	names, err := ownFiles(disk)
-	if err != nil {
-		return err
-	}
-	m, err := readManifest(disk)
-	if err != nil {
-		return err
-	}
-	v.held = m.held
-	probe := &shelf{host: h, disk: disk, config: Config{Bits: m.bits, Range: m.held}.withDefaults(), readOnly: true}
-	runs := []epoch.Range{m.held}
-	for p := m.held.First; p < m.held.End; p++ {
-		switch c, err := probe.openContent(p, names); {
-		case err == nil:
-			c.close()
-		case errors.Is(err, ErrDamaged):
-			v.lost[p], runs[len(runs)-1].End = err, p
-			runs = append(runs, epoch.Range{First: p + 1, End: m.held.End})
-		default:
-			return err
-		}
-	}
-	for _, run := range slices.DeleteFunc(runs, func(run epoch.Range) bool { return run.Len() == 0 }) {
-		s, err := openReadOnly(h, disk, workers, &run)
-		if err != nil {
-			return err
-		}
-		v.parts = append(v.parts, s)
-	}
-	return nil
-}
-
-// part returns the one that has a partition.
-func (v *Survivor) part(p epoch.Partition) (*Store, error) {
-	for _, s := range v.parts {
-		if s.config.Range.Contains(p) {
-			return s, nil
-		}
-	}
-	return nil, cmp.Or(v.lost[p], fmt.Errorf("this store does not hold partition %d", p))
-}
-
-// each joins what every part returns.
-func (v *Survivor) each(do func(*Store) error) (err error) {
-	for _, s := range v.parts {
-		err = errors.Join(err, do(s))
-	}
-	return err
+	store   *Store
+	scratch *host.Scratch             // has the log tree, if that was rebuilt
+	lost    map[epoch.Partition]error // the damage of the partitions that the store lacks
+	// replaced has, by label, the publications from before the last epoch, while that has no head.
+	replaced map[string]epoch.Publication
 }
 
 // IsEmpty reports whether a folder has none of a store's files.
@@ -100,20 +25,24 @@ func IsEmpty(disk host.Disk) (bool, error) {
 }
 
 // Close releases the files.
-func (v *Survivor) Close() error { return v.each((*Store).Close) }
+func (v *Survivor) Close() error {
+	defer v.scratch.Close()
+	return v.store.Close()
+}
 
 // Range returns the partitions that it holds.
-func (v *Survivor) Range() epoch.Range { return v.held }
+func (v *Survivor) Range() epoch.Range { return v.store.config.Range }
 
 // Head returns its last head.
 func (v *Survivor) Head() *epoch.Head { return v.store.Head() }
 
 // Adopt takes the head of the epoch that it held when it stopped, if it has one and this is its head. Nothing is written.
 func (v *Survivor) Adopt(head *epoch.Head) error {
-	if t := v.store.tip.Load(); t.settled() || head.Header != *t.last || v.each(func(s *Store) error { return s.agree(head) }) != nil {
+	if t := v.store.tip.Load(); t.settled() || head.Header != *t.last || v.store.agree(head) != nil {
 		return nil
 	}
-	return v.each(func(s *Store) error { return s.acceptHead(head) })
+	clear(v.replaced)
+	return v.store.acceptHead(head)
 }
 
 // Complete is for copies of one log that stopped after they had synced an epoch, and before its head. If together they hold
@@ -126,9 +55,9 @@ func Complete(copies []*Survivor, root kt.Hash) error {
 		}
 		head := &epoch.Head{Header: *t.last, States: slices.Clone(t.head.States), Root: root}
 		for _, other := range copies {
-			for _, s := range other.parts {
-				if s.Chain() == v.store.Chain() {
-					copy(head.States[s.config.Range.First:], s.States())
+			if other.store.Chain() == v.store.Chain() {
+				for _, c := range other.store.partitions {
+					head.States[c.partition] = c.state()
 				}
 			}
 		}
@@ -147,43 +76,40 @@ func Complete(copies []*Survivor, root kt.Hash) error {
 func (v *Survivor) Log() kt.LogReader { return v.store.Log() }
 
 // Err returns the damage that has ended its use.
-func (v *Survivor) Err() error { return v.each((*Store).Err) }
+func (v *Survivor) Err() error { return v.store.Err() }
 
 // Verify checks one partition against the last head, as Check does.
 func (v *Survivor) Verify(p epoch.Partition) error {
-	s, err := v.part(p)
+	c, err := v.store.partition(p, 0)
 	if err != nil {
-		return err
+		return cmp.Or(v.lost[p], err)
 	}
-	return s.partitions[p-s.config.Range.First].verify()
+	return c.verify()
 }
 
 // Scan shows visit each label that a partition had at a size. The record is valid only during the visit.
 func (v *Survivor) Scan(p epoch.Partition, size kt.Size, visit func(hash epoch.LabelHash, label []byte, r *Record)) error {
-	s, err := v.part(p)
-	if err != nil {
-		return err
-	}
-	return s.ScanLabels(s.Bits(), p, size, func(hash epoch.LabelHash, r *Record) { visit(hash, r.record.Label(), r) })
+	return v.store.ScanLabels(v.store.Bits(), p, size, func(hash epoch.LabelHash, r *Record) { visit(hash, r.record.Label(), r) })
 }
 
 // ScanLeaves shows visit each leaf that a partition had at a size, and returns the partition's root at that size.
 func (v *Survivor) ScanLeaves(p epoch.Partition, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) (root epoch.Root, _ error) {
-	s, err := v.part(p)
-	if err == nil {
-		err = s.Roots(p, []kt.Position{size.Last()}, func(_ int, at epoch.Root) { root = at })
-	}
-	if err != nil {
+	if err := v.store.Roots(p, []kt.Position{size.Last()}, func(_ int, at epoch.Root) { root = at }); err != nil {
 		return root, err
 	}
-	return root, s.ScanLeaves(s.Bits(), p, size, visit)
+	return root, v.store.ScanLeaves(v.store.Bits(), p, size, visit)
 }
 
 // Label is Store.Label.
 func (v *Survivor) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
-	s, err := v.part(v.store.Bits().OfLabel(hash))
-	if err != nil {
-		return err
+	return v.store.Label(hash, size, r)
+}
+
+// PublishedAtHead is Record.Published, but it takes back a row that the replica had applied and no head shows.
+func (v *Survivor) PublishedAtHead(r *Record) epoch.Publication {
+	published, replaced := v.replaced[string(r.record.Label())]
+	if !replaced {
+		published, _ = r.Published()
 	}
-	return s.Label(hash, size, r)
+	return published
 }

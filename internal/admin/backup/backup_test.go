@@ -2,12 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
@@ -44,7 +47,7 @@ type rig struct {
 }
 
 func startRig(t *testing.T, shape local.Shape) *rig {
-	shape.Sequencers, shape.Cells, shape.PartitionBits, shape.Period, shape.IdleLease = 1, 1, 2, 100*time.Millisecond, time.Second
+	shape.Sequencers, shape.Cells, shape.PartitionBits, shape.Period, shape.IdleLease = 1, 1, cmp.Or(shape.PartitionBits, 2), 100*time.Millisecond, time.Second
 	c, err := local.Up(t.Context(), t.TempDir(), shape)
 	if err != nil {
 		t.Fatal(err)
@@ -121,7 +124,7 @@ func (r *rig) accounts(place Place) map[string]string {
 	r.must(err)
 	for _, log := range cluster.Logs {
 		v, err := store.OpenSurvivor(host.OS{}, copies[log.Name][0].Disk, 1)
-		r.must(err)
+		r.must(errors.Join(err, copies[log.Name][0].Damage))
 		for p := range v.Range().End {
 			r.must(errors.Join(v.Verify(p), v.Scan(p, v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
 				if _, stored, _ := record.Value(kt.Version(record.Count() - 1)); !chain.IsReserved(label) && !record.Tombstoned() {
@@ -216,6 +219,7 @@ func followAMove(t *testing.T, place Place) {
 	r.eraseAndBackUp("user3", place)
 
 	r.restoreSealedLog(place)
+	r.must(r.cluster.WaitReady(ctx))
 
 	lenient := r.job()
 	lenient.KeepErased = time.Hour
@@ -224,7 +228,7 @@ func followAMove(t *testing.T, place Place) {
 		t.Errorf("an erased value that may be kept: %+v", s)
 	}
 	outcome, err := r.open(place).Rehearse(ctx, r.cluster.Folder)
-	if r.must(err); *outcome != (Rehearsal{uint64(len(r.want)), 4, sampledLabels}) {
+	if r.must(err); !reflect.DeepEqual(*outcome, Rehearsal{uint64(len(r.want)), 4, sampledLabels, nil}) {
 		t.Errorf("the rehearsal came to %+v", outcome)
 	}
 	if _, err := os.Stat(filepath.Join(r.cluster.Dir, RehearsalDir)); err == nil {
@@ -250,7 +254,7 @@ func (r *rig) restoreSealedLog(place Place) {
 		r.must(errors.Join(r.cluster.Kill(n.Name), os.RemoveAll(r.cluster.Data(n.Name))))
 		r.must(r.open(place).UnpackReplica(r.Context(), log, n, r.cluster.Data(n.Name)))
 	}
-	r.must(errors.Join(r.cluster.Start(r.Context()), r.cluster.WaitReady(r.Context())))
+	r.must(r.cluster.Start(r.Context(), layout.Names(log.Replicas())...))
 }
 
 var errKilled = errors.New("killed")

@@ -18,10 +18,10 @@ import (
 	"keyferry.example/keyferry/internal/retire"
 )
 
-const erasuresDir, receiptsDir = "erasures", "receipts"
+const erasuresDir, receiptsDir, authoritiesPath = "erasures", "receipts", "config/authorities.pem"
 
 // operatorPaths are the files and folders of the operator's that a backup takes. The rest of config/ holds keys.
-var operatorPaths = []string{"config/cluster.json", "config/authorities.pem", deploy.PublicFile, deploy.ArchiveDir, deploy.RecoveryDir, erasuresDir, receiptsDir}
+var operatorPaths = []string{"config/cluster.json", authoritiesPath, deploy.PublicFile, deploy.ArchiveDir, deploy.RecoveryDir, erasuresDir, receiptsDir}
 
 // recoveryKinds are the files that `recover` writes. Its folder may also hold recovery keys, under any name.
 var recoveryKinds = []string{".notice", ".progress", ".premises", ".reached", ".outset"}
@@ -58,6 +58,9 @@ func (m *manifest) pieces() map[string][]object {
 // receipts, archives and erasures cannot be made again, and this may be another operator's folder.
 func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
 	last, files, folder := r.last.pieces(), map[string][]object{}, os.DirFS(b.Folder.Dir)
+	if err := b.copyAudits(ctx, r, next, files); err != nil {
+		return err
+	}
 	for _, top := range operatorPaths {
 		err := fs.WalkDir(folder, top, func(name string, entry fs.DirEntry, err error) error {
 			if errors.Is(err, fs.ErrNotExist) {

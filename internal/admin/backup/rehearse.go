@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
@@ -38,6 +41,8 @@ type Rehearsal struct {
 	Copied   uint64 `json:"copied"`
 	Erased   uint64 `json:"erased"` // those of the copied that are marks of erasure
 	LookedUp int    `json:"looked_up"`
+	// Lacks names the logs that were added after the backup, and that the rehearsal took for lost.
+	Lacks []string `json:"lacks_logs,omitempty"`
 }
 
 // Rehearse recovers from the backup into a throwaway log on this machine, as if every node were lost, and has a phone follow the notice.
@@ -55,6 +60,9 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	copies, release, err := r.Copies(ctx, live.Layout(), live.Layout().Logs)
 	defer release()
+	for _, name := range slices.Sorted(maps.Keys(copies)) {
+		err = errors.Join(err, copies[name][0].Damage)
+	}
 	usable := func(path string) bool { // it names no live node, and is no stray file that release 0.6.0 took
 		return isBackedUp(path) && !strings.HasPrefix(path, "config/") && filepath.Base(path) != deploy.PublicFile && path != deploy.AddressesFile
 	}
@@ -72,7 +80,21 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 		return nil, fmt.Errorf("starting a throwaway log: %w", err)
 	}
 	defer func() { err = errors.Join(err, cluster.Discard()) }()
-	return r.recoverInto(ctx, cluster.Folder, live, copies)
+	outcome, err := r.recoverInto(ctx, cluster.Folder, live, copies)
+	return outcome, cmp.Or(err, r.checkAudits(live.Layout()))
+}
+
+// addedSince returns the logs after the last that has a copy. It returns none if that has lost its cells, since the backup is then out of date.
+func addedSince(cluster *layout.Cluster, copies map[string][]recovery.Copy) (names []string) {
+	for _, log := range slices.Backward(cluster.Logs) {
+		if len(log.Cells) == 0 {
+			return nil
+		} else if copies[log.Name] != nil {
+			break
+		}
+		names = slices.Insert(names, 0, log.Name)
+	}
+	return names
 }
 
 func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*Rehearsal, error) {
@@ -83,7 +105,7 @@ func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder
 	logs, operator := throwaway.Layout().Logs, move.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
 	job := &recovery.Recovery{
 		Operator: operator, Target: logs[len(logs)-1], Copies: copies, Shipped: shipped.Notice, Earlier: shipped.Earlier,
-		Unwitnessed: true, Trail: throwaway.TrailOf(live, operator), Erasures: []string{recovery.AllErasures},
+		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, Trail: throwaway.TrailOf(live, operator), Erasures: []string{recovery.AllErasures},
 		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
 		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },
 		State:     host.Dir(filepath.Join(throwaway.Dir, deploy.RecoveryDir)), Archive: filepath.Join(throwaway.Dir, deploy.ArchiveDir), Progress: r.progress,
@@ -100,7 +122,7 @@ func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder
 	if err == nil {
 		err = lookUp(ctx, throwaway, keys, labels)
 	}
-	return &Rehearsal{outcome.Copied, outcome.Erased, len(labels)}, err
+	return &Rehearsal{outcome.Copied, outcome.Erased, len(labels), job.Lost}, err
 }
 
 // publishNotice signs with a key that is drawn here and never stored, so no app accepts the notice.

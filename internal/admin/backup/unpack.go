@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +53,12 @@ func (r *Reader) explain(ctx context.Context, failure error) error {
 }
 
 // Unpack writes the operator's files to dir/operator, and each log to dir/logs/NAME as the data of a replica with every partition.
+// The authorities go to dir itself, since a rotation may have outdated them, and the operator's certificate would then be refused.
 func (r *Reader) Unpack(ctx context.Context, dir string) error {
 	err := r.unpackFiles(ctx, filepath.Join(dir, "operator"), func(string) bool { return true })
+	if moved := os.Rename(filepath.Join(dir, "operator", authoritiesPath), filepath.Join(dir, filepath.Base(authoritiesPath))); !errors.Is(moved, os.ErrNotExist) {
+		err = errors.Join(err, moved)
+	}
 	for _, l := range r.manifest.logs {
 		folder := filepath.Join(dir, "logs", l.name)
 		if err := os.MkdirAll(folder, 0o700); err != nil {
@@ -73,11 +78,11 @@ func (r *Reader) UnpackReplica(ctx context.Context, log *layout.Log, replica *la
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return r.explain(ctx, r.unpackLog(ctx, l, replica.Partitions, host.Dir(dir)))
+	return r.explain(ctx, errors.Join(r.unpackAudit(ctx, log, host.Dir(dir)), r.unpackLog(ctx, l, replica.Partitions, host.Dir(dir))))
 }
 
 // Copies unpacks those of some logs that the backup has, to temporary files that outlast neither release nor the process.
-// The caller must call release, even after an error.
+// A copy lacks any part that is damaged, and says so. The caller must call release, even after an error.
 func (r *Reader) Copies(ctx context.Context, cluster *layout.Cluster, logs []*layout.Log) (copies map[string][]recovery.Copy, release func(), err error) {
 	var scratches []*host.Scratch
 	release = func() {
@@ -92,54 +97,106 @@ func (r *Reader) Copies(ctx context.Context, cluster *layout.Cluster, logs []*la
 	for _, log := range logs {
 		if l := r.manifest.log(log); l != nil {
 			disk := host.NewScratch()
-			scratches, copies[log.Name] = append(scratches, disk), []recovery.Copy{{Name: "the backup", Disk: disk, Backup: true}}
-			err = errors.Join(err, r.unpackLog(ctx, l, l.bits.All(), disk))
+			scratches = append(scratches, disk)
+			damage, err := r.unpackCopy(ctx, l, disk)
+			if err != nil {
+				return nil, release, err
+			}
+			copies[log.Name] = []recovery.Copy{{Name: "the backup", Disk: disk, Backup: true, Damage: damage}}
 		}
 	}
-	return copies, release, r.explain(ctx, err)
+	return copies, release, nil
+}
+
+// unpackCopy makes a store of whatever is sound.
+func (r *Reader) unpackCopy(ctx context.Context, l *logCopy, disk *host.Scratch) (damage, _ error) {
+	u, err := r.unpackParts(ctx, l, l.bits.All(), disk, func(ctx context.Context, p epoch.Partition) (epoch.State, dump.Sum, error) {
+		alone := host.NewScratch()
+		defer alone.Close()
+		state, balance, err := unpackPartition(ctx, r.place, l, p, alone)
+		if err == nil {
+			err = disk.Absorb(alone)
+		}
+		return state, balance, err
+	})
+	config := store.Config{Bits: l.bits, Range: l.bits.All()}
+	switch damage = r.explain(ctx, u.damage); {
+	case err != nil:
+		return nil, err
+	case damage == nil:
+		return nil, store.FinishBuild(disk, config, &u.head)
+	case !errors.Is(damage, ErrDamaged):
+		return nil, damage
+	}
+	return damage, store.FinishPartialBuild(disk, config, &u.head)
 }
 
 // unpackLog makes a store of some partitions on an empty disk. It names every damaged part, and then leaves no store.
 func (r *Reader) unpackLog(ctx context.Context, l *logCopy, part epoch.Range, disk host.Disk) error {
+	u, err := r.unpackParts(ctx, l, part, disk, func(ctx context.Context, p epoch.Partition) (epoch.State, dump.Sum, error) {
+		return unpackPartition(ctx, r.place, l, p, disk)
+	})
+	if err := cmp.Or(err, u.damage); err != nil {
+		return err
+	}
+	return store.FinishBuild(disk, store.Config{Bits: l.bits, Range: part}, &u.head)
+}
+
+// unpacked describes the files of a store that has yet to be finished.
+type unpacked struct {
 	// Erasures and publications may be later than the head. No signature covers them, but a partition's digest does.
 	// So the store's head takes the digests of the new files.
-	head := l.head
-	head.States = slices.Clone(head.States)
+	head   epoch.Head
+	damage error // of every part that was left out
+}
+
+type partitionWriter func(context.Context, epoch.Partition) (epoch.State, dump.Sum, error)
+
+func (r *Reader) unpackParts(ctx context.Context, l *logCopy, part epoch.Range, disk host.Disk, write partitionWriter) (u unpacked, _ error) {
+	u.head = l.head
+	u.head.States = slices.Clone(l.head.States)
 	balances, damage := make([]dump.Sum, len(l.partitions)), make([]error, len(l.partitions))
-	err := eachPartition(ctx, l, "unpacking", r.progress, func(ctx context.Context, p epoch.Partition) (err error) {
-		if !part.Contains(p) {
-			balances[p] = l.partitions[p].balance
+	err := eachPartition(ctx, l, "unpacking", r.progress, func(ctx context.Context, p epoch.Partition) error {
+		if balances[p] = l.partitions[p].balance; !part.Contains(p) {
 			return nil
 		}
-		if head.States[p], balances[p], err = unpackPartition(ctx, r.place, l, p, disk); errors.Is(err, ErrDamaged) {
-			damage[p], err = fmt.Errorf("log %q, partition %d: %w", l.name, p, err), nil
+		state, balance, err := write(ctx, p)
+		if errors.Is(err, ErrDamaged) {
+			damage[p] = fmt.Errorf("log %q, partition %d: %w", l.name, p, err)
+			return nil
 		}
+		u.head.States[p], balances[p] = state, balance
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("log %q: %w", l.name, err)
+		return u, fmt.Errorf("log %q: %w", l.name, err)
 	}
-	if err := r.unpackEntries(ctx, l, disk); err != nil {
-		damage = append(damage, fmt.Errorf("log %q, its entries: %w", l.name, err))
-	}
-	var records recordList
-	if err := r.manifest.erasures.parse(ctx, r.place, &records); err != nil {
-		damage = append(damage, fmt.Errorf("log %q, the record of erasures: %w", l.name, err))
-	}
-	if err := errors.Join(damage...); err != nil {
-		return err
+	for _, rest := range []struct {
+		name string
+		err  error
+	}{{"its entries", r.unpackEntries(ctx, l, disk)}, {"the record of erasures", r.unpackErasures(ctx, disk)}} {
+		if err := fmt.Errorf("log %q, %s: %w", l.name, rest.name, rest.err); errors.Is(rest.err, ErrDamaged) {
+			damage = append(damage, err)
+		} else if rest.err != nil {
+			return u, err
+		}
 	}
 	var balance dump.Sum
 	for _, b := range balances {
 		balance.Merge(b)
 	}
-	if balance != (dump.Sum{}) {
-		return fmt.Errorf("log %q: %w: its values are not those of its leaves", l.name, ErrDamaged)
+	if u.damage = errors.Join(damage...); balance != (dump.Sum{}) {
+		return u, fmt.Errorf("log %q: %w: its values are not those of its leaves", l.name, ErrDamaged)
 	}
-	if err := erasures.AddToFolder(disk, records); err != nil {
+	return u, nil
+}
+
+func (r *Reader) unpackErasures(ctx context.Context, disk host.Disk) error {
+	var records recordList
+	if err := r.manifest.erasures.parse(ctx, r.place, &records); err != nil {
 		return err
 	}
-	return store.FinishBuild(disk, store.Config{Bits: l.bits, Range: part}, &head)
+	return erasures.AddToFolder(disk, records)
 }
 
 func (r *Reader) unpackEntries(ctx context.Context, l *logCopy, disk host.Disk) error {

@@ -13,6 +13,9 @@ import (
 // rehearsalPeriod is short, since each step of a recovery waits for a head.
 const rehearsalPeriod = 100 * time.Millisecond
 
+// rehearsalBits bounds the partitions of the one replica, since each takes several descriptors. They hold 256 billion versions.
+const rehearsalBits = 8
+
 // UpRehearsal starts one sequencer and one replica, of a throwaway log that a live deployment's logs could be recovered to.
 // They end with this process. See deploy.InitRehearsal.
 func UpRehearsal(ctx context.Context, dir string, live *deploy.Folder) (*Cluster, error) {
@@ -23,7 +26,7 @@ func UpRehearsal(ctx context.Context, dir string, live *deploy.Folder) (*Cluster
 	}
 	for i, l := range logs { // a phone follows no log whose bounds are looser than those that it knows
 		config := l.Config()
-		if log.PartitionBits = max(log.PartitionBits, l.PartitionBits); i == len(logs)-1 {
+		if log.PartitionBits = max(log.PartitionBits, min(l.PartitionBits, rehearsalBits)); i == len(logs)-1 {
 			log.Window, log.MaxAhead, log.MaxBehind = deploy.Duration(config.Window), deploy.Duration(config.MaxAhead), deploy.Duration(config.MaxBehind)
 			log.Period = min(log.Period, deploy.Duration(l.Period))
 		}

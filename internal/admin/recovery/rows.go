@@ -31,10 +31,12 @@ func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
 
 // publicationOfCopy returns the publication for the copy of a version. The copy is intact unless a mark of erasure takes its place.
 // A revision from after the source's end still outranks the earlier ones, unless a thief may have written it.
-func (s *source) publicationOfCopy(record *store.Record, copied kt.Version, intact bool) epoch.Publication {
+func (s *source) publicationOfCopy(v survivor, record *store.Record, copied kt.Version, intact bool) epoch.Publication {
 	published, since := record.Published()
 	if s.stolen && since > s.end.Size {
 		published = epoch.Publication{}
+	} else if s.loss == protocol.NoLoss { // so no later row was saved
+		published = v.PublishedAtHead(record)
 	}
 	switch {
 	case s.loss == protocol.MarkedLoss:

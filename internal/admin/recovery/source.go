@@ -25,6 +25,7 @@ type Copy struct {
 	Found  bool  // in a bundle, and not named by the operator
 	Backup bool  // the operator's backup, whose head is known to be an earlier one
 	Busy   error // why it is not to be opened now, as when a node is running on it
+	Damage error // of the parts that a backup could not give
 }
 
 // Head is the operator's choice of where a log ends. A field left at zero is taken from the copies.
@@ -37,9 +38,10 @@ type Head struct {
 type survivor struct {
 	*store.Survivor
 	name         string
-	found        bool // as in Copy
-	backup       bool // as in Copy
-	keptErasures bool // see erasures.KeptIn
+	found        bool  // as in Copy
+	backup       bool  // as in Copy
+	keptErasures bool  // see erasures.KeptIn
+	damage       error // as in Copy
 }
 
 // tip names a copy's last head.
@@ -82,13 +84,13 @@ func (r *Recovery) openCopies(log *layout.Log, vouched ...kt.Hash) *source {
 	for l := log; l != nil; l = r.Layout().Log(l.Predecessor) {
 		s.lineage = append(s.lineage, l.ID())
 	}
-	for _, c := range r.Copies[log.Name] {
+	for i, c := range r.Copies[log.Name] {
 		if errors.Is(c.Busy, store.ErrWrongOverflow) {
 			s.problems = append(s.problems, c.Busy)
 		} else if c.Busy != nil {
 			s.busy = append(s.busy, c.Busy)
-		} else if err := s.open(r.Host, c); err != nil {
-			s.problems = append(s.problems, fmt.Errorf("%s: %w", c.Name, err))
+		} else if err := s.open(r.Host, c, slices.Delete(slices.Clone(r.Copies[log.Name]), i, i+1)...); err != nil {
+			s.problems = append(s.problems, fmt.Errorf("%s: %w", c.Name, errors.Join(err, c.Damage)))
 		}
 	}
 	// A replica syncs an epoch before its head is signed, so it may have stopped with updates that only another can show to be saved.
@@ -124,15 +126,21 @@ func (s *source) checkOpened(unsealed bool) error {
 		s.log.Name, errors.Join(problems...))
 }
 
-func (s *source) open(h host.Host, c Copy) error {
-	v, err := store.OpenSurvivor(h, c.Disk, runtime.GOMAXPROCS(0))
+func (s *source) open(h host.Host, c Copy, others ...Copy) error {
+	var spares []host.Disk
+	for _, other := range others {
+		if other.Busy == nil {
+			spares = append(spares, other.Disk)
+		}
+	}
+	v, err := store.OpenSurvivor(h, c.Disk, runtime.GOMAXPROCS(0), spares...)
 	if err != nil {
 		return err
 	}
 	if s.log.Config().VerifyHead(v.Head().Signed()) != nil {
 		return errors.Join(fmt.Errorf("log %q did not sign its last head", s.log.Name), v.Close())
 	}
-	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup, erasures.KeptIn(c.Disk)})
+	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup, erasures.KeptIn(c.Disk), c.Damage})
 	return nil
 }
 
@@ -198,7 +206,7 @@ func (s *source) soundCopy(p epoch.Partition) (survivor, error) {
 		if err == nil {
 			return v, nil
 		}
-		damage = append(damage, fmt.Errorf("%s: %w", v.name, err))
+		damage = append(damage, fmt.Errorf("%s: %w", v.name, cmp.Or(v.damage, err)))
 	}
 	return survivor{}, s.errMissing(p, damage...)
 }

@@ -36,7 +36,7 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 	if !explained && !r.Stolen {
 		return
 	}
-	for _, v := range s.holding(s.log.PartitionBits.OfLabel(hash)) {
+	for _, v := range f.soundSpares(s, s.log.PartitionBits.OfLabel(hash)) {
 		var other store.Record
 		if v.Label(hash, s.end.Size, &other) == nil && int(last) < other.Count() {
 			if opening, value, opens := other.Value(last); opens && kt.Commit(opening, label, last, value) == record.Commitment(last) {
@@ -45,6 +45,14 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 		}
 		other.Release()
 	}
+}
+
+// soundSpares returns the copies that have the findings' partition sound. A read of a damaged one would end the use of that whole copy.
+func (f *findings) soundSpares(s *source, p epoch.Partition) []survivor {
+	if f.sound == nil {
+		f.sound = slices.DeleteFunc(s.holding(p), func(v survivor) bool { return v.Verify(p) != nil })
+	}
+	return f.sound
 }
 
 // lastAsOf returns the last version that a label had at a size, at which it had some.

@@ -36,6 +36,7 @@ type findings struct {
 	erasedAt map[string]time.Time   // when it erased each label that is void, which holds for the earlier logs too
 	emptied  map[string]bool        // the labels whose values it has erased since they moved on
 	spared   map[string]sparedValue // by label
+	sound    []survivor             // see soundSpares
 	leavers  []leaver               // its labels that the audit trail names
 	unasked  []string               // the IDs of failed erasures that alone would destroy a value of its
 }

@@ -65,7 +65,7 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 			return
 		}
 		if value := r.lastValue(s, v, label, record); v.Err() == nil {
-			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Published: s.publicationOfCopy(record, 0, false)})
+			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Published: s.publicationOfCopy(v, record, 0, false)})
 		}
 		if len(copies) == batchItems {
 			compare()

@@ -152,8 +152,11 @@ func (r *Recovery) checkWhole(p *plan, whole bool) error {
 			return api.Errorf(api.Unavailable, "the record of erasures may be incomplete, so the copy of log %q could bring an erased value back. "+
 				"No running replica is sure to have all of it, and neither are most witnesses: each that answered has restarted since the log died. To go on, %s", s.log.Name, advice)
 		}
+		if i := slices.IndexFunc(s.holders, func(v survivor) bool { return !v.keptErasures && v.damage != nil }); i >= 0 && !whole {
+			return api.Errorf(api.Invalid, "%v.\nTo go on without the backup's record of erasures, %s", s.holders[i].damage, advice)
+		}
 		// Each copy that is read counts by itself, since a later one of other partitions says nothing of its values.
-		if slices.ContainsFunc(s.holders, func(v survivor) bool { return !v.keptErasures && (!trial || !v.found) }) {
+		if slices.ContainsFunc(s.holders, func(v survivor) bool { return !v.keptErasures && v.damage == nil && (!trial || !v.found) }) {
 			return api.Errorf(api.Invalid, "some copies of log %q were made by release 0.5.0 or earlier, which kept erasures only in operators' folders. "+
 				"Give later copies instead, or %s", s.log.Name, advice)
 		}

@@ -34,6 +34,9 @@ const (
 // auditFile lets a log whose replicas all restart serve while its auditor is away, or gone after the seal.
 var auditFile = durable.File{Name: "audited", Magic: "keyferry audited 1\n"}
 
+// SaveAudits stores the auditor's heads that a replica is to start with.
+func SaveAudits(disk host.Disk, heads protocol.Audits) error { return auditFile.Save(disk, &heads) }
+
 var errUnaudited = api.Errorf(api.Unavailable, "the log's auditor is too far behind for any answer to be accepted")
 
 // Audits is a server's knowledge of its log's auditor.
@@ -230,7 +233,7 @@ func (a *Audits) keep(ctx context.Context) error {
 		}
 		stopping := a.grown.Until(ctx, env.Host, host.Forever, unsaved)
 		if head := a.latest(); head.Size > saved {
-			if err := auditFile.Save(env.Disk, &protocol.Audits{head}); err != nil {
+			if err := SaveAudits(env.Disk, protocol.Audits{head}); err != nil {
 				return err
 			}
 			saved = head.Size

@@ -1,9 +1,12 @@
 package simtest
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
 )
 
 func TestAThiefsRevisionThatAMoveCarriedIsTakenBack(t *testing.T) {
@@ -73,4 +76,27 @@ func TestOnlyARecoverysCopyIsInConflictAsRecovered(t *testing.T) {
 	r.set("bob", "P")
 	r.expectRows("alice A 1 = conflict written third:0", "bob A 1 = conflict written third:0")
 	r.expectRows("cy A 1 = conflict recovered third:0", "dee A 1 = conflict recovered third:0")
+}
+
+// The replica applies each row, but its vote is lost, so no head shows them.
+func TestARowThatNoHeadShowsLeavesNoTraceInALosslessRecovery(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("alice A 1 = saved old:0", "bob A 1 = saved old:0")
+	r.Sleep(2 * time.Second)
+	r.Net.Intercept = func(m sim.Message) bool { return m.From.Name != "old-a-1" || !r.holds("old-a-1", "unsigned") }
+	r.expectRows("alice unsigned 3 = retry", "bob A 3 = retry")
+	r.stop("old")
+	r.Net.Intercept = nil
+	r.recover(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}))
+	r.expectRows("alice unsigned 3 = saved new:1", "bob B 2 = saved new:1")
+}
+
+// holds searches a node's files for some text.
+func (r *rescue) holds(node, text string) bool {
+	for _, content := range r.Machine(node).Disk.Snapshot() {
+		if bytes.Contains(content, []byte(text)) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/journal"
+)
+
+// stopped returns the folder of a replica that has trimmed its journal, and has taken more epochs since.
+func (m *model) stopped(t *testing.T, held epoch.Range) sim.Snapshot {
+	disk, config := sim.NewDisk(1), m.config(64<<10)
+	config.Range = held
+	s := open(t, disk, config)
+	must(t, m.feed(s, m.size()/2))
+	must(t, s.sweepAll(m.size()/2))
+	must(t, tend(s))
+	must(t, m.feed(s, m.size()))
+	return disk.Snapshot()
+}
+
+func diskWith(files sim.Snapshot) *sim.Disk {
+	disk := sim.NewDisk(1)
+	disk.Restore(files)
+	return disk
+}
+
+func TestASurvivorReadsRoundAnyFlippedBitOfItsLogTreeOrJournal(t *testing.T) {
+	m := newModel(1, 1).grow(40, 4)
+	files := m.stopped(t, m.bits.All())
+	halves := []host.Disk{diskWith(m.stopped(t, epoch.Partition(0).Range())), diskWith(m.stopped(t, epoch.Partition(1).Range()))}
+	names, err := diskWith(files).List()
+	must(t, err)
+	segments := slices.DeleteFunc(names, func(name string) bool { return !journal.IsSegment(name) })
+	for _, name := range append(segments, LogFile) {
+		for at := 0; at < len(files[name]); at += 211 {
+			disk := diskWith(files)
+			file, err := disk.Open(name)
+			must(t, err)
+			must(t, second(file.WriteAt([]byte{files[name][at] ^ 1}, int64(at))))
+			v, err := OpenSurvivor(host.OS{}, disk, 1, halves...)
+			const lastHead = 600 // bytes, at most: damage there hides where the journal ended
+			if name == segments[len(segments)-1] && at > len(files[name])-lastHead && err != nil {
+				want(t, err, ErrDamaged)
+				continue
+			} else if err != nil {
+				t.Fatalf("byte %d of %s: %v", at, name, err)
+			}
+			if v.Head().Size() != m.size() || v.Verify(0) != nil || v.Verify(1) != nil {
+				t.Fatalf("byte %d of %s: it ends at %d, with %v and %v", at, name, v.Head().Size(), v.Verify(0), v.Verify(1))
+			}
+			must(t, v.Close())
+		}
+	}
+}
+
+func TestALostManifestCostsASurvivorOnlyItsPartition(t *testing.T) {
+	m := newModel(1, 1).grow(40, 4)
+	disk := diskWith(m.stopped(t, m.bits.All()))
+	must(t, disk.Remove(PartitionFile(0)))
+	v, err := OpenSurvivor(host.OS{}, disk, 1)
+	must(t, err)
+	defer v.Close()
+	want(t, v.Verify(0), ErrDamaged)
+	must(t, v.Verify(1))
+}

@@ -1,0 +1,13 @@
+# A check failed for a log that was added later
+
+Found by a tester of 0.6.0, a model, as admitted/19, and known before as part of K56.
+
+**How it showed.** Once step 2 of a recovery had added a log, `backup check` said that a sound backup would fail.
+
+**Cause.** The rehearsal needed a copy of every log in the folder.
+
+**Fix.** It takes the later logs for lost, and names them. It still fails if the backup's last log has lost its cells, since the backup is then known to be out of date.
+
+**Test.** `TestACheckPassesOverALogThatWasAddedSince`. The outside script fails on 0.6.0, and passed unchanged.
+
+**Cost.** None.

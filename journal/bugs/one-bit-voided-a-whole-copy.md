@@ -1,0 +1,17 @@
+# One bit voided a whole copy
+
+Found by a tester of 0.6.0, a model, as admitted/12, and known before as K22.
+
+**How it showed.** One flipped bit in a `log-tree` or a journal, or one lost manifest, made `recover` discard a whole folder. Two such folders made a log unrecoverable, though every byte survived.
+
+**Cause.** A survivor was opened as a running store is, which fails at the first damage in what its partitions share.
+
+**Fix.** A survivor has a replay of its own, in place of one store for each run of sound partitions. A partition that will not open, apply an epoch or agree with a head is given up alone. Damaged entries, epochs and heads are read from the other folders. Those are not trusted: the result must still agree with the survivor's own signed head.
+
+**Test.** `TestASurvivorReadsRoundAnyFlippedBitOfItsLogTreeOrJournal` and `TestALostManifestCostsASurvivorOnlyItsPartition`. The outside script fails on 0.6.0, and passed unchanged.
+
+**Cost.** A rebuilt log tree takes room under `TMPDIR`.
+
+**What is left.** A folder is still refused if its journal's last record is damaged, since nothing then shows where it ended, or if its file `store` is. The operator leaves that folder out by name.
+
+**Seen on the way.** The search of other copies for an erased value read partitions that had not been verified, and damage there would have ended the use of that whole copy. It now verifies them first.
