@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
 )
 
 // ErrPaused reports that [Client.MonitorWithin] has used up its budget. Its next call goes on from there.
@@ -23,7 +24,8 @@ type Budget struct {
 	// does not answer is given up after a third of it, and one that is slow has the later logs checked beside it.
 	Time time.Duration
 	// Bytes ends the call between round trips, once their bodies add up to this much. A call that has saved
-	// nothing new goes on until it has, so that any budget finishes in the end.
+	// nothing new goes on until it has, so that any budget finishes in the end. The bytes of contacts do not stop the checking
+	// of the device's own labels, so in a move a call can use up to twice as many.
 	Bytes int64
 	// Progress, if set, is called before each round trip of monitoring, and once at the end. Its calls never
 	// overlap, but may come from any goroutine. It may call the client.
@@ -87,6 +89,9 @@ type meter struct {
 	advanced  bool         // this call has checked some contact
 	rechecked bool         // see monitor.Pass.Rechecked
 	finished  map[int]bool // by log
+	// onContacts counts the bytes of rounds about no owned label. If the last was one, contactsSince is the total before it.
+	onContacts    int64
+	contactsSince kt.Optional[int64]
 
 	announcing clock.Gates // since two logs may be checked at once
 }
@@ -182,14 +187,22 @@ func (m *meter) metered(p *monitor.Pass) monitor.Task {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.advanced, m.rechecked = m.advanced || p.Advanced(), m.rechecked || p.Rechecked()
-		return m.allow(r, left+owned)
+		return m.allow(r, left+owned, owned > 0 || r.Owner != nil)
 	}
 }
 
-// allow notes what is left before a round that has been planned, and says whether it may be sent.
-func (m *meter) allow(r *monitor.Round, left int) error {
+// allow notes what is left before a round that has been planned, and says whether it may be sent. What was spent on contacts alone
+// does not stop a round about an owned label, or in a move the old log's contacts would put off the finding of a forged key.
+func (m *meter) allow(r *monitor.Round, left int, owned bool) error {
 	m.progress.Log, m.progress.Left, m.finished[r.Log.Index] = Log(r.Log.Name), left, r.Empty()
-	spent := m.Bytes != 0 && m.progress.Bytes >= m.Bytes
+	if m.contactsSince.Set {
+		m.onContacts += m.progress.Bytes - m.contactsSince.Value
+	}
+	used := m.progress.Bytes
+	if m.contactsSince = (kt.Optional[int64]{Value: used, Set: !owned}); owned {
+		used -= m.onContacts
+	}
+	spent := m.Bytes != 0 && used >= m.Bytes
 	if r.Empty() || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {
 		return nil
 	}

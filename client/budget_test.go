@@ -517,3 +517,21 @@ func awaitStragglers() {
 	time.Sleep(time.Second)
 	synctest.Wait()
 }
+
+func TestInAMoveContactsDoNotPutOffTheOwnersLabel(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		d.declare()
+		d.move("alice")
+		for i := range manyContacts {
+			d.move(contactLabel(i))
+		}
+		p.monitor()
+		p.syncContacts()
+		d.set("alice", "forged")
+		report, err := p.MonitorWithin(ctx, client.Budget{Bytes: 50_000})
+		if got := valuesOf(report); !errors.Is(err, client.ErrPaused) || !slices.Equal(got, []string{"forged"}) {
+			t.Errorf("the first call reports %q, with %v", got, err)
+		}
+	})
+}
