@@ -38,7 +38,6 @@ type noticeBoard struct {
 	options *Options
 	first   kt.Hash // the app's first log
 	doubts  *monitor.Doubts
-	shipped *chain.Notice // the app's own, even if it is from before that log
 
 	mu     sync.Mutex
 	latest *chain.Notice
@@ -64,7 +63,7 @@ func (b *noticeBoard) open(options *Options, first kt.Hash, doubts *monitor.Doub
 	if err != nil {
 		return fmt.Errorf("client: Options.Notice: %w", err)
 	}
-	b.shipped = notice
+	doubts.Shipped = notice
 	b.post(notice)
 	return nil
 }
@@ -188,10 +187,10 @@ func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) 
 	defer leave()
 	if notice != nil {
 		err = follow(ctx, d, notice)
-	} else if earlier := d.doubts.Newest.Load(); earlier != nil {
+	} else if earlier := d.doubts.Shipped; earlier != nil {
 		d.edit(func(s *state.State) { monitor.Inherit(s, earlier) })
 	}
-	d.network.Heed(ctx, d.board.shipped)
+	d.network.Heed(ctx, d.doubts.Shipped)
 	d.network.Heed(ctx, read(d, func(s *state.State) *chain.Notice { return s.Recovery.Notice }))
 	if err == nil && notice != nil && !thorough && !d.calls.judged {
 		err = awaitTrial(ctx, d)

@@ -191,6 +191,8 @@ func (m *monitoring) checkRecovery(ctx context.Context) error {
 	meterOf(ctx).each(ctx, d, func() {
 		if read(d, func(s *state.State) bool { return s.Recovery.First && !s.Recovery.Compared }) {
 			notice = compareNotice(ctx, d)
+		} else {
+			notice = inheritNotice(ctx, d)
 		}
 	}, func() { copies = m.compareContacts(ctx) })
 	return worse(notice, copies)
@@ -244,4 +246,18 @@ func compareNotice(ctx context.Context, d *device) error {
 	}
 	d.edit(func(s *state.State) { monitor.JudgeNotice(s, record) })
 	return nil
+}
+
+// inheritNotice tells of the losses in an archived notice from before the app's first log. Another directory may have the
+// same recovery keys, so it first makes sure that this one records the end of the log which that notice began.
+func inheritNotice(ctx context.Context, d *device) error {
+	notice := d.doubts.Newest.Load()
+	if notice == nil || !read(d, func(s *state.State) bool { return s.Recovery.Notice == nil && monitor.Uninherited(s, notice) }) {
+		return nil
+	}
+	record, err := readRecord(ctx, d, chain.TopicFinal, sha256.Sum256(notice.Successor.Configuration))
+	if err == nil && !record.Absent {
+		d.edit(func(s *state.State) { monitor.Inherit(s, notice) })
+	}
+	return err
 }

@@ -860,3 +860,27 @@ func TestWhatAnOwnerSavesOverAFlaggedEditIsNotFlagged(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherDirectorysNoticeTellsOfNoLoss(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		foreign := d.fork().abandon()
+		foreign.Ends[0] = chain.End{Log: kt.Hash{1}}
+		d.postNotice(*foreign, offlineKey)
+		d.phone(withRecoveryKey).cautioned()
+	})
+}
+
+func TestAnotherDirectorysNoticeHidesNoListedValue(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		d.set("alice", "revoked")
+		own, _ := d.abandon().Encode()
+		d.migrate()
+		d.logs[2].record(chain.TopicDoubts, d.logs[1], []byte("a record that lists everything"))
+		foreign := d.fork().abandon()
+		foreign.Number, foreign.Ends = 9, []chain.End{{Log: kt.Hash{1}}}
+		d.postNotice(*foreign, offlineKey)
+		p := d.phone(withRecoveryKey, func(o *client.Options) { o.Notice = own })
+		p.shipLog(2)
+		p.expectReverted("revoked", 0, true)
+	})
+}

@@ -17,6 +17,8 @@ type Doubts struct {
 	records sync.Map
 	// Newest is the latest notice that the app knows of. It still names the list if it is from before the app's first log.
 	Newest atomic.Pointer[chain.Notice]
+	// Shipped is the app's own notice, or nil. Its list counts beside that of Newest, which may be another directory's.
+	Shipped *chain.Notice
 }
 
 // Notice returns the one whose list a device goes by, or nil.
@@ -32,7 +34,10 @@ func (d *Doubts) check(s *state.State, q *Query) (doubted bool, needs []byte) {
 	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || notice == nil {
 		return false, nil
 	}
-	return d.listed(notice, found.Log.ID, found.Commitment)
+	if doubted, needs = d.listed(notice, found.Log.ID, found.Commitment); doubted || needs != nil || s.Recovery.Notice != nil || d.Shipped == nil {
+		return doubted, needs
+	}
+	return d.listed(d.Shipped, found.Log.ID, found.Commitment)
 }
 
 func (d *Doubts) listed(notice *chain.Notice, log, commitment kt.Hash) (doubted bool, needs []byte) {

@@ -83,6 +83,11 @@ func Inherit(s *state.State, notice *chain.Notice) {
 	}
 }
 
+// Uninherited reports whether Inherit would tell of some loss.
+func Uninherited(s *state.State, notice *chain.Notice) bool {
+	return slices.ContainsFunc(lostWhole(s, notice), func(id kt.Hash) bool { return !slices.Contains(s.Logs[0].Inherited, id) })
+}
+
 // lostWhole returns the logs of which a notice keeps nothing, unless the notice that the device follows has them.
 func lostWhole(s *state.State, notice *chain.Notice) (ids []kt.Hash) {
 	for _, end := range notice.Ends {
