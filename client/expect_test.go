@@ -54,6 +54,11 @@ func TestExpectations(t *testing.T) {
 		"?B ?C +B +C wait":                            "",
 		"?B ?C +C wait":                               "",
 		"?A wait":                                     "",
+		"?A hour monitor +T wait":                     "T",
+		"?A hour monitor +T +A wait":                  "T A",
+		"?A monitor +T wait":                          "T !",
+		"?B ?A hour monitor +B wait":                  "!",
+		"?B +B clash +T recover wait":                 "T",
 		"?B ?A wait":                                  "",
 		"+B ?B wait":                                  "",
 		"=X ?B +B wait":                               "",
@@ -165,6 +170,7 @@ func tellExpectations(t *testing.T, d *directory, story string) (heard []string)
 			"-" + value: func() { check(t, p.Unexpect(ctx, []byte("alice"), []byte(value))) },
 			"new":       func() { check(t, p.OwnNew(ctx, []byte("alice"))); fast = 0 },
 			"monitor":   func() { heard = append(heard, p.hears()...) },
+			"clash":     func() { _ = p.try("mine") },
 			"fast":      func() { fast = 20 * day },
 			"hour":      func() { d.pass(time.Hour, 1) },
 			"wait":      func() { d.sleep(2) },
@@ -342,6 +348,30 @@ func TestAnExpectationFollowsAnInterruptedMonitor(t *testing.T) {
 			}
 			if got := p.hears(); !slices.Equal(got, []string{"theirs", "!", "fresh"}) {
 				t.Errorf("in case %d the owner heard %q", i, got)
+			}
+		}
+	})
+}
+
+// In a quiet log, the one entry that shows a value late may be distinguished, or may hold the version before.
+func TestALateValueIsAnAlarmWhereverItsEntryFalls(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for i := range 8 * 8 {
+			d := start.fork()
+			d.set("alice", "A")
+			d.logs[0].Advance(i/8, time.Second)
+			p, l := d.phone(), d.logs[0]
+			p.own("alice")
+			p.await("B")
+			if i&1 != 0 {
+				l.Put([]byte("alice"), user("T"))
+			}
+			gaps := []time.Duration{2 * day, 2 * window}
+			l.Commit(gaps[i>>1&1])
+			l.Put([]byte("alice"), user("B"))
+			l.Commit(gaps[i>>2&1])
+			if heard := p.hears(); !slices.Contains(heard, "!") {
+				t.Errorf("in story %d the owner heard only %q", i, heard)
 			}
 		}
 	})

@@ -85,6 +85,28 @@ type Monitored struct {
 	// Stalled says that the page is incomplete and checked no distinguished entry. If the log then
 	// has no new version to show either, it is hiding that entry from the owner.
 	Stalled bool
+
+	checked ledger // the distinguished entries that the page has checked
+}
+
+// CheckedBefore returns the time of the last entry before p in which the page has shown the label to be as the owner
+// knows it, or zero if there is none.
+func (m *Monitored) CheckedBefore(p Position) Timestamp {
+	if before, _ := m.checked.find(p); before > 0 {
+		return m.checked[before-1].Timestamp
+	}
+	return 0
+}
+
+// askedHistory notes the entries that a walk compares with a history.
+type askedHistory struct {
+	history
+	entries []Position
+}
+
+func (h *askedHistory) greatestAt(p Position) Optional[Version] {
+	h.entries = append(h.entries, p)
+	return h.history.greatestAt(p)
 }
 
 // OwnerMonitor checks the answer to owner.MonitorRequest(b.View).
@@ -95,7 +117,8 @@ func (v *Verifier) OwnerMonitor(b Basis, owner *Owner, response []byte) (*Monito
 	if err := x.startMonitoring(owner.keys, page); err != nil {
 		return nil, err
 	}
-	remaining, progress := x.monitorOwner(page, owner.verified, owner)
+	asked := &askedHistory{history: owner}
+	remaining, progress := x.monitorOwner(page, owner.verified, asked)
 	view, entries, err := x.finishMonitoring(remaining, rest)
 	if err != nil {
 		return nil, err
@@ -103,7 +126,8 @@ func (v *Verifier) OwnerMonitor(b Basis, owner *Owner, response []byte) (*Monito
 	next := *owner
 	next.entries = entries
 	stalled := progress.stopped && progress.verified == owner.verified && len(rest) == 0
-	return &Monitored{view, v.advance(b, view, next, progress.verified), !progress.stopped && len(rest) == 0, stalled}, nil
+	checked := slices.DeleteFunc(slices.Clone(x.ledger), func(e ledgerEntry) bool { return !slices.Contains(asked.entries, e.position) })
+	return &Monitored{view, v.advance(b, view, next, progress.verified), !progress.stopped && len(rest) == 0, stalled, checked}, nil
 }
 
 // advance returns an owner that has checked the distinguished entries up to verified, in an answer at a view.

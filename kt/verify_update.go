@@ -23,6 +23,8 @@ type Updated struct {
 	// Lacked is the timestamp of the last entry before Position that the response covers, so the versions were added after
 	// that time. It is zero if Position is only an upper bound.
 	Lacked Timestamp
+	// Time is that of Position, if the versions are Proven, and otherwise zero.
+	Time Timestamp
 }
 
 // Update checks the answer to owner.UpdateRequest(b.View, values).
@@ -81,6 +83,9 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 	}
 	if before, _ := x.ledger.find(u.Position); before > 0 && (u.Proven || !recap) {
 		u.Lacked = x.ledger[before-1].Timestamp
+	}
+	if at, covered := x.ledger.find(u.Position); covered && u.Proven {
+		u.Time = x.ledger[at].Timestamp
 	}
 	u.Owner = owner.extended(in.MapEntry, u.Proven, x.keys)
 	return u, nil

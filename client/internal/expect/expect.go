@@ -32,6 +32,8 @@ type Expectation struct {
 	After update.Place
 	// Overtaken says that some other version has come since, or may have, so that the value may have been revoked.
 	Overtaken bool
+	// Made is the time of the call. No head that the device held then is later.
+	Made kt.Timestamp
 }
 
 // State is all that a device stores about its expectations of a label. A copy shares nothing that either changes.
@@ -58,10 +60,10 @@ func (s *State) Overdue(at kt.Timestamp) bool {
 }
 
 // Add awaits a value. Asking again for one that was overtaken does not restore its excuse.
-func (s *State) Add(digest kt.Hash, deadline kt.Timestamp, after update.Place) {
+func (s *State) Add(digest kt.Hash, made, deadline kt.Timestamp, after update.Place) {
 	overtaken := slices.ContainsFunc(s.all, func(e Expectation) bool { return e.Digest == digest && e.Overtaken })
 	forgotten := max(s.ended-MostAwaited, 0)
-	s.all, s.ended = append(slices.Clip(s.all[forgotten:]), Expectation{digest, deadline, after, overtaken}), s.ended-forgotten
+	s.all, s.ended = append(slices.Clip(s.all[forgotten:]), Expectation{digest, deadline, after, overtaken, made}), s.ended-forgotten
 }
 
 // Withdraw stops awaiting a value.
@@ -130,6 +132,18 @@ func (s *State) Expire(current update.Content, at kt.Timestamp) (missed bool) {
 	return due > held
 }
 
+// Confirm takes the label's content in a signed entry, and that entry's time. It ends the first expectations if they are for
+// that content and were made before then, since publishing an unchanged value adds no version. One that follows an
+// expectation of another value goes on, because it has to revoke that value if the service still writes it.
+func (s *State) Confirm(current update.Content, at kt.Timestamp) {
+	for _, e := range s.Awaited() {
+		if current.Kind != update.Value || e.Digest != current.Digest || at <= e.Made {
+			return
+		}
+		s.endThrough(s.ended)
+	}
+}
+
 // Lose is for a recovery, which may have lost any expected version and its revocation too. No expectation keeps its excuse.
 func (s *State) Lose() { s.Overtake(update.Place{Log: math.MaxInt}) }
 
@@ -161,9 +175,18 @@ func (s *State) Code(c *wire.Codec) {
 		wire.Uint(c, &e.Deadline)
 		wire.Uint(c, &e.After.Log)
 		wire.Uint(c, &e.After.Versions)
-		c.Bool(&e.Overtaken)
+		if c.Bool(&e.Overtaken); c.Reading() {
+			e.Made = e.Deadline // the safe guess, for formats before 9
+		}
 	})
 	wire.Uint(c, &s.ended)
 	c.Require(s.ended <= len(s.all))
 	wire.Slice(c, &s.revoked, func(f *uint32, c *wire.Codec) { wire.Uint(c, f) })
+}
+
+// CodeFormat9 codes the field that format 9 added.
+func (s *State) CodeFormat9(c *wire.Codec) {
+	for i := range s.all {
+		wire.Uint(c, &s.all[i].Made)
+	}
 }

@@ -49,6 +49,7 @@ func (d *draft) skippedBefore() *state.Track {
 // learn takes an answer about the next versions. From a claim on, it holds them back until release.
 func (d *draft) learn(u *kt.Updated) error {
 	t, added := d.here(), state.Added{Position: u.Position, First: u.First, Values: u.Values, Commitments: u.Commitments, Openings: u.Openings, Lacked: u.Lacked}
+	added.Time = u.Time
 	before := t.Owner
 	if t.Owner = u.Owner; u.Proven && !t.Holds() {
 		return d.judge(added)
@@ -106,6 +107,7 @@ func (d *draft) judge(u state.Added) error {
 			return err
 		}
 	}
+	d.expire(u.Time)
 	if late {
 		d.report(state.Notice{Lie: state.LieCopy}) // so phones that followed the tombstone were told it is absent
 	}
@@ -251,6 +253,7 @@ func (d *draft) agree(found Sighting) error {
 		d.report(state.Notice{Version: kt.Version(greatest.Versions), Lie: state.LieRewritten})
 	}
 	d.expire(found.View.Timestamp())
+	d.Expected.Confirm(found.content(), found.View.Timestamp())
 	if !found.Sealed {
 		d.Settled = true
 		d.Writes.Join(greatest)

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
@@ -35,4 +37,16 @@ func (d *draft) expire(at kt.Timestamp) {
 func (d *draft) awaitsValue() bool {
 	l := d.r.Log
 	return d.LivesIn(l.Index) && len(d.Expected.Awaited()) > 0 && (l.Final == nil || d.Expected.Overdue(l.Timestamp()))
+}
+
+// heedEntries takes the times of the distinguished entries that monitoring has checked. The answer about a version
+// need not cover the entry just before it, so this may be the only proof that the version came late.
+func (d *draft) heedEntries(page *kt.Monitored) {
+	held := &d.here().Held
+	if held.Versions = slices.Clone(held.Versions); len(held.Versions) == 0 {
+		d.expire(page.CheckedBefore(kt.Position(page.View.Size())))
+	}
+	for i, added := range held.Versions {
+		held.Versions[i].Lacked = max(added.Lacked, page.CheckedBefore(added.Position))
+	}
 }

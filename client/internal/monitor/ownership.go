@@ -99,6 +99,7 @@ func (q *ownerMonitor) judge(r *Round) error {
 	case q.page.Complete && r.Basis.Closing:
 		v.reach = atEnd
 	}
+	v.heedEntries(q.page)
 	return v.release()
 }
 

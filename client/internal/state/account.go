@@ -198,6 +198,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 		if !copied {
 			a.Expected.Revoke(a.Last)
 			a.Expected.Overtake(unread.Place)
+			a.Expected.Meet(a.Last, unread.Version) // which can no longer excuse it, but an update has proven it written
 		}
 		switch a.Last = unread.Content; {
 		case unread.Author == update.ThisDevice, copied:

@@ -13,6 +13,7 @@ type Added struct {
 	Commitments []kt.Hash
 	Openings    []kt.Opening // zero for one that is erased, or that an earlier format held
 	Lacked      kt.Timestamp // see kt.Updated
+	Time        kt.Timestamp // likewise; it is not stored
 }
 
 // Held is what an ownership has read since a claim that monitoring has yet to prove. No signature covers a claim, so

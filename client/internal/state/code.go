@@ -137,6 +137,9 @@ func (a *Account) Code(c *wire.Codec) {
 	if !ends(c) {
 		a.Writes.CodeFormat9(c)
 	}
+	if !ends(c) {
+		a.Expected.CodeFormat9(c)
+	}
 }
 
 func (a *Account) codeFormat8(c *wire.Codec) {

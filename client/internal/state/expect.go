@@ -47,7 +47,7 @@ func Expect(s *State, label []byte, digest kt.Hash, deadline, now kt.Timestamp) 
 	default:
 		a = a.Clone()
 		a.Provisional = false
-		a.Expected.Add(digest, deadline, a.Writes.Latest.Place)
+		a.Expected.Add(digest, now, deadline, a.Writes.Latest.Place)
 		s.SetAccount(a)
 	}
 	return nil

@@ -1,0 +1,13 @@
+# A late value could escape its alarm
+
+**Found** by reading, as K19. A tester could not reproduce it. It needs a quiet log, in which just one entry after the deadline lacks the value.
+
+**Cause.** The device judged lateness only by the answer about the version. That need not cover the entry before, if that entry is distinguished or holds the previous version.
+
+**Fix.** It also goes by the times of the distinguished entries that owner monitoring checks, and of each entry that is proven to add a version. Each is signed, and holds no version that the device has not read.
+
+**What no client can do.** An archive holds no labels. So a value that came late in a log which retired unread is reported as a change, with no alarm.
+
+**Test:** `TestALateValueIsAnAlarmWhereverItsEntryFalls`, which fails on 0.6.0.
+
+**Cost.** No request.
