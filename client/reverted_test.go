@@ -881,6 +881,7 @@ func TestAnotherDirectorysNoticeHidesNoListedValue(t *testing.T) {
 		d.postNotice(*foreign, offlineKey)
 		p := d.phone(withRecoveryKey, func(o *client.Options) { o.Notice = own })
 		p.shipLog(2)
+		p.own("alice")
 		p.expectReverted("revoked", 0, true)
 	})
 }

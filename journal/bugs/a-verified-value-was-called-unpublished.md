@@ -10,6 +10,6 @@
 
 **K55 cannot be mended in the client.** A service that skips a value for another device's leaves the same log as one that drops a revocation. And once a log is gone unread, nothing shows whether the value was ever there. In both, silence would hide a dropped revocation, so the alarm stays.
 
-**Test:** five new stories in `TestExpectations`, three of which fail on 0.6.0.
+**Test:** five new stories in `TestExpectations`, two of which fail on 0.6.0.
 
 **Cost.** Eight bytes for each expectation.
