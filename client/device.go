@@ -48,7 +48,8 @@ func (f *family) target(l *state.Identity) *fetch.Log {
 	return known.(*fetch.Log)
 }
 
-var errNoToken = errors.New("getting a token")
+// ErrNoToken wraps an error from [Options.Tokens].
+var ErrNoToken = errors.New("getting a token")
 
 func (f *family) token(ctx context.Context, owner []byte) (string, error) {
 	if f.options.Tokens == nil {
@@ -56,7 +57,7 @@ func (f *family) token(ctx context.Context, owner []byte) (string, error) {
 	}
 	token, err := f.options.Tokens(ctx, owner)
 	if err != nil {
-		return "", fmt.Errorf("%w: %w", errNoToken, err)
+		return "", fmt.Errorf("%w: %w", ErrNoToken, err)
 	}
 	return token, nil
 }

@@ -240,7 +240,7 @@ func culprit(err error, pass *monitor.Pass) []byte {
 	switch owner, answered := pass.LastOwner(); {
 	case lied && !(Change{Label: lie.Label, Lie: lie.Lie}).OfLog():
 		return lie.Label
-	case errors.Is(err, errNoToken), api.Is(err, api.Unauthenticated), api.Is(err, api.Forbidden), api.Is(err, api.RateLimited):
+	case errors.Is(err, ErrNoToken), api.Is(err, api.Unauthenticated), api.Is(err, api.Forbidden), api.Is(err, api.RateLimited):
 		return owner
 	case errors.As(err, new(*RefusedError)) && answered:
 		return owner

@@ -172,6 +172,11 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.operate("update", "--device", "importer", "fay", strings.Repeat("f", 32))
 	d.expect("fay/phone", "publish", 0, `one of \[(66){8} \w+\]`)
 
+	d.unheard("hal/phone", "publish")
+	d.operate("update", "--device", "importer", "hal", strings.Repeat("h", 32))
+	os.WriteFile(filepath.Join(d.dir, "hal/phone/unfinished-edit"), []byte("damaged"), 0o600)
+	d.expect("hal/phone", "publish", 1, `^$`) // its key has been revoked
+
 	// A device that has lost its state has to begin watching again.
 	if err := os.Remove(filepath.Join(d.dir, "alice/phone/directory.state")); err != nil {
 		t.Fatal(err)

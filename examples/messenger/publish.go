@@ -82,11 +82,13 @@ func (m *messenger) suspect(a client.Answer) bool { return a.Reverted || m.distr
 func (m *messenger) resume(ctx context.Context, current client.Answer) (client.Answer, error) {
 	var earlier edit
 	stored, err := os.ReadFile(m.editFile())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return current, err
-	}
-	if json.Unmarshal(stored, &earlier) != nil { // one that was not stored whole was never sent
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return current, nil
+	case err != nil:
+		return current, err
+	case json.Unmarshal(stored, &earlier) != nil: // it is stored whole or not at all, so it is damaged, and may have been saved
+		return current, m.requireSound(current)
 	}
 	answer, saved, err := m.replace(ctx, earlier)
 	if err != nil || !saved {
@@ -95,10 +97,15 @@ func (m *messenger) resume(ctx context.Context, current client.Answer) (client.A
 	if follows(answer, current) {
 		current = answer
 	}
+	return current, m.requireSound(current)
+}
+
+// requireSound is for an edit that may have been saved.
+func (m *messenger) requireSound(current client.Answer) error {
 	if !m.soundIn(current) {
-		return current, errRemoved
+		return errRemoved
 	}
-	return current, nil
+	return nil
 }
 
 // follows reports whether a is a later version than b.

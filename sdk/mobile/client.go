@@ -21,6 +21,8 @@ type Tokens interface {
 
 // Options configures a Client.
 type Options struct {
+	Serial int64 // tells it from any other
+
 	bundle    []byte
 	statePath string
 	tokens    Tokens
@@ -31,7 +33,7 @@ type Options struct {
 // NewOptions takes the directory's public.json, and the path of a file for the device's state.
 // Keep that file out of backups: two copies of one state are two devices.
 func NewOptions(bundle []byte, statePath string, tokens Tokens) *Options {
-	return &Options{bundle: own(bundle), statePath: statePath, tokens: tokens}
+	return &Options{Serial: serials.Add(1), bundle: own(bundle), statePath: statePath, tokens: tokens}
 }
 
 // AddPin adds a sealed log's final head, as "keyferry migrate seal" prints it.
@@ -74,6 +76,8 @@ func (o *Options) askApp(label []byte) (string, error) {
 
 // Client is one device. It is safe for concurrent use.
 type Client struct {
+	Serial int64 // tells it from any other
+
 	client *client.Client
 	state  *client.File
 }
@@ -97,7 +101,7 @@ func Open(o *Options) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, state.Close())
 	}
-	return &Client{c, state}, nil
+	return &Client{serials.Add(1), c, state}, nil
 }
 
 func openState(path string) (*client.File, error) {
@@ -128,10 +132,10 @@ func (c *Client) LookupVersion(call *Call, log int, label []byte, version int64)
 // Sync looks up many labels in few requests. Each has its own answer or error.
 func (c *Client) Sync(call *Call, labels *Labels) *Results {
 	if labels == nil {
-		return &Results{}
+		return &Results{Serial: serials.Add(1)}
 	}
 	results, _ := c.client.Sync(call.context(), labels.labels) // each result holds its own error
-	return &Results{results}
+	return &Results{serials.Add(1), results}
 }
 
 // Own starts watching a label, or catches up on it, and returns its value.
@@ -141,7 +145,12 @@ func (c *Client) Own(call *Call, label []byte) (*Answer, error) {
 
 // OwnNew starts watching a new account's label from version 0, so that no first value is taken on trust.
 // It may wait for the network, and succeeds without it.
-func (c *Client) OwnNew(label []byte) error { return c.client.OwnNew(context.Background(), own(label)) }
+func (c *Client) OwnNew(label []byte) error { return c.OwnNewIn(nil, label) }
+
+// OwnNewIn is OwnNew in a call that can be cancelled.
+func (c *Client) OwnNewIn(call *Call, label []byte) error {
+	return c.client.OwnNew(call.context(), own(label))
+}
 
 // Expect stores that the account service is about to be asked to write a value to an owned label. Monitor then does not report it
 // as the next version, and raises an alarm if it is missing after the deadline, in milliseconds since 1970. It makes no request.
@@ -164,22 +173,24 @@ func (c *Client) Update(call *Call, label, value []byte) (*Answer, error) {
 
 // Replace saves a value. It conflicts if any version has been written since previous, or may have been.
 func (c *Client) Replace(call *Call, previous *Answer, value []byte) (*Answer, error) {
-	if previous == nil {
-		return nil, api.Errorf(api.Invalid, "Replace needs the answer that it replaces")
+	replaced, err := previous.unwrapped()
+	if err != nil {
+		return nil, err
 	}
-	return answered(c.client.Replace(call.context(), previous.answer, own(value)))
+	return answered(c.client.Replace(call.context(), replaced, own(value)))
 }
 
 // Monitor catches up with every log. A report is valid even if that fails, so the failure is in the report.
 func (c *Client) Monitor(call *Call) *Report {
 	report, err := c.client.Monitor(call.context())
-	return &Report{c, report, err}
+	return &Report{serials.Add(1), c, report, err}
 }
 
 // Progress hears how far MonitorWithin has got, before each round trip and at the end, on any thread.
 type Progress interface {
 	// OnProgress is given the log being monitored, the labels left in it, and the bytes used so far.
-	OnProgress(log, left int, bytes int64)
+	// What it throws is ignored. Were it not declared, Java's exception would stay pending, and fail a later call.
+	OnProgress(log, left int, bytes int64) error
 }
 
 // MonitorWithin is Monitor in parts, for a background task. If a budget runs out, the report's failure is
@@ -187,10 +198,10 @@ type Progress interface {
 func (c *Client) MonitorWithin(call *Call, timeMs, bytes int64, progress Progress) *Report {
 	budget := client.Budget{Time: facade.Milliseconds(timeMs), Bytes: bytes}
 	if progress != nil {
-		budget.Progress = func(p client.Progress) { progress.OnProgress(p.Log.Index, p.Left, p.Bytes) }
+		budget.Progress = func(p client.Progress) { _ = progress.OnProgress(p.Log.Index, p.Left, p.Bytes) }
 	}
 	report, err := c.client.MonitorWithin(call.context(), budget)
-	return &Report{c, report, err}
+	return &Report{serials.Add(1), c, report, err}
 }
 
 // Acknowledge says that the user has been told of a report's changes. It also lifts their alarms.
@@ -204,10 +215,11 @@ func (c *Client) Acknowledge(report *Report) error {
 // AcknowledgeAnswer says that the app has recorded the answer of Own, Update or Replace, or a conflict's winner, and
 // will not repeat that call. It is Acknowledge for an answer, since gomobile has no overloading.
 func (c *Client) AcknowledgeAnswer(answer *Answer) error {
-	if answer == nil {
-		return api.Errorf(api.Invalid, "AcknowledgeAnswer needs an answer")
+	recorded, err := answer.unwrapped()
+	if err != nil {
+		return err
 	}
-	return c.client.Acknowledge(context.Background(), answer.answer)
+	return c.client.Acknowledge(context.Background(), recorded)
 }
 
 // Testify returns this device's view, for another to Compare. It holds no label.
@@ -230,6 +242,8 @@ func (c *Client) Attest(call *Call, seed []byte) (int, error) {
 
 // Call lets another thread cancel the calls that were given it. Pass null where there is no need.
 type Call struct {
+	Serial int64 // tells it from any other
+
 	ctx    context.Context
 	cancel context.CancelFunc
 }
@@ -237,7 +251,7 @@ type Call struct {
 // NewCall returns a Call that has not been cancelled.
 func NewCall() *Call {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Call{ctx, cancel}
+	return &Call{serials.Add(1), ctx, cancel}
 }
 
 // Cancel ends the calls soon, and any later ones at once.

@@ -33,7 +33,7 @@ type Failure struct {
 	Unproven            bool    // a gateway may be at fault, and not the log
 	Winner              *Answer // of a conflict
 	MaybeSaved          bool    // an earlier call may have saved the value, which Winner may have revoked
-	Label               []byte  // that an alarm is about, or that Monitor could not check
+	Label               []byte  // that an alarm is about, or the only one that Monitor could not check
 }
 
 // Explain takes apart an error that a call of this package threw. It returns null for null.

@@ -2,9 +2,11 @@ package keyferry
 
 import (
 	"encoding/hex"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/sdk/internal/facade"
 )
 
@@ -22,21 +24,36 @@ func headOf(h client.Head) *Head {
 }
 
 // Answer is a verified statement about a label. If Found, Erased and Moved are all false, it is proven absent.
-// Empty bytes, here as everywhere, arrive as null.
+// Empty bytes, here as everywhere, arrive as null. To repeat a Replace after a crash, store every field, and build it again.
 type Answer struct {
 	Head                 *Head
 	Label, Value         []byte
 	Version              int64
 	Found, Erased, Moved bool
-	Reverted             bool // a recovery may have taken the label back from what this device last saw; set until its caveat is acknowledged
-	Unconfirmed          bool // always false: after an unconfirmed seal, a call fails with KindUnsupported
-
-	answer client.Answer
+	Reverted             bool   // a recovery may have taken the label back from what this device last saw; set until its caveat is acknowledged
+	Unconfirmed          bool   // always false: after an unconfirmed seal, a call fails with KindUnsupported
+	Outcome              string // in hex; it names the update that ended with this answer
 }
 
 func answerOf(a client.Answer) *Answer {
-	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, false, a}
+	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, false, hex.EncodeToString(a.Outcome[:])}
 }
+
+// unwrapped undoes answerOf.
+func (a *Answer) unwrapped() (client.Answer, error) {
+	if a == nil || a.Head == nil {
+		return client.Answer{}, api.Errorf(api.Invalid, "the call needs an answer, with its head")
+	}
+	h := a.Head
+	return facade.Flattened{LogID: h.LogID, Root: h.Root, Outcome: a.Outcome, Size: h.Size, Version: a.Version}.Into(client.Answer{
+		Head:  client.Head{Log: client.Log{Index: h.Log}, Timestamp: kt.Timestamp(h.TimestampMs), Sealed: h.Sealed},
+		Label: own(a.Label), Value: own(a.Value), Found: a.Found, Erased: a.Erased, Moved: a.Moved, Reverted: a.Reverted,
+	})
+}
+
+// serials numbers the objects that have no other exported field. Java's equals compares only those, so without one
+// every Report would equal every other.
+var serials atomic.Int64
 
 func answered(a client.Answer, err error) (*Answer, error) {
 	if err != nil {
@@ -46,16 +63,24 @@ func answered(a client.Answer, err error) (*Answer, error) {
 }
 
 // Labels is a list of labels for Sync.
-type Labels struct{ labels [][]byte }
+type Labels struct {
+	Serial int64 // tells it from any other
+
+	labels [][]byte
+}
 
 // NewLabels returns an empty list.
-func NewLabels() *Labels { return &Labels{} }
+func NewLabels() *Labels { return &Labels{Serial: serials.Add(1)} }
 
 // Add appends a label.
 func (l *Labels) Add(label []byte) { l.labels = append(l.labels, own(label)) }
 
 // Results holds the outcome for each label of a Sync, in order.
-type Results struct{ results []client.Result }
+type Results struct {
+	Serial int64 // tells it from any other
+
+	results []client.Result
+}
 
 // Count returns the number of labels.
 func (r *Results) Count() int { return len(r.results) }
@@ -70,6 +95,8 @@ func (r *Results) Get(i int) (*Answer, error) {
 
 // Report is what Monitor found. Its lists return null for an index past their end.
 type Report struct {
+	Serial int64 // tells it from any other
+
 	from   *Client
 	report client.Report
 	err    error

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"syscall/js"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/sdk/internal/facade"
@@ -62,19 +61,15 @@ func answerObject(a client.Answer) any {
 // answerOf undoes answerObject, but for the head's signature, which that leaves out.
 func answerOf(v js.Value) (client.Answer, error) {
 	h := v.Get("head")
-	at, err := facade.Pin(h.Get("logId").String(), int64(h.Get("size").Float()), h.Get("root").String())
-	version, errVersion := facade.Version(int64(v.Get("version").Float()))
-	outcome, errOutcome := hex.DecodeString(v.Get("outcome").String())
-	if err != nil || errVersion != nil || errOutcome != nil || len(outcome) != len(kt.Hash{}) {
-		return client.Answer{}, api.Errorf(api.Invalid, "that is not an answer from the client")
+	flattened := facade.Flattened{
+		LogID: h.Get("logId").String(), Root: h.Get("root").String(), Outcome: v.Get("outcome").String(),
+		Size: int64(h.Get("size").Float()), Version: int64(v.Get("version").Float()),
 	}
-	head := client.Head{Log: client.Log{Index: h.Get("log").Int(), ID: at.Log}, Timestamp: kt.Timestamp(h.Get("timestampMs").Float()), Sealed: h.Get("sealed").Truthy()}
-	head.Size, head.Root = at.Size, at.Root
-	return client.Answer{
-		Head: head, Label: bytesOf(v.Get("label")), Version: version, Value: bytesOf(v.Get("value")),
+	return flattened.Into(client.Answer{
+		Head:  client.Head{Log: client.Log{Index: h.Get("log").Int()}, Timestamp: kt.Timestamp(h.Get("timestampMs").Float()), Sealed: h.Get("sealed").Truthy()},
+		Label: bytesOf(v.Get("label")), Value: bytesOf(v.Get("value")),
 		Found: v.Get("found").Truthy(), Erased: v.Get("erased").Truthy(), Moved: v.Get("moved").Truthy(), Reverted: v.Get("reverted").Truthy(),
-		Outcome: kt.Hash(outcome),
-	}, nil
+	})
 }
 
 func resultObject(r client.Result) any {
@@ -124,7 +119,9 @@ func failureObject(err error) any {
 		failure["winner"] = answerObject(*f.Winner)
 	}
 	if cause, ok := errors.AsType[thrown](err); ok {
-		failure["cause"] = cause.value
+		if failure["cause"] = cause.value; errors.Is(err, client.ErrState) { // the state may well be sound
+			failure["code"] = "not-loaded"
+		}
 	}
 	return failure
 }

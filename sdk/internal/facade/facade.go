@@ -3,11 +3,13 @@
 package facade
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -37,7 +39,7 @@ type Failure struct {
 	Unproven            bool
 	Winner              *client.Answer
 	MaybeSaved          bool
-	Label               []byte // that an alarm is about, or that monitoring could not check
+	Label               []byte // that an alarm is about, or the only one that monitoring could not check
 }
 
 // Explain takes a non-nil error apart. An update of unknown outcome keeps the details of its cause.
@@ -53,16 +55,41 @@ func Explain(err error) Failure {
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
 		f.RetryAfterMs = refused.RetryAfter.Milliseconds()
 	}
+	if errors.Is(err, client.ErrNoToken) && f.Kind == Refused {
+		f.Code = "no-token"
+	}
+	if f.Kind == Refused && f.RetryAfterMs == 0 {
+		f.RetryAfterMs = defaultWait.Milliseconds()
+	}
+	if unchecked := uncheckedIn(err); len(unchecked) == 1 {
+		f.Label = unchecked[0]
+	}
 	if lie, ok := errors.AsType[*client.MisbehaviorError](err); ok {
 		f.Lie, f.Evidence, f.Unproven, f.Label = string(lie.Lie), lie.Evidence, lie.Unproven, lie.Label
-	}
-	if unchecked, ok := errors.AsType[*client.LabelError](err); ok {
-		f.Label = unchecked.Label
 	}
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		f.Winner, f.MaybeSaved = &conflict.Winner, conflict.MaybeSaved
 	}
 	return f
+}
+
+// defaultWait is for a refusal that names none, since an app that is told to wait for no time would spin.
+const defaultWait = time.Second
+
+// uncheckedIn returns each label that an error says monitoring could not check, once.
+func uncheckedIn(err error) (labels [][]byte) {
+	switch e := err.(type) { //nolint:errorlint // it walks the tree itself
+	case *client.LabelError:
+		return [][]byte{e.Label}
+	case interface{ Unwrap() error }:
+		return uncheckedIn(e.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, part := range e.Unwrap() {
+			labels = append(labels, uncheckedIn(part)...)
+		}
+	}
+	slices.SortFunc(labels, bytes.Compare)
+	return slices.CompactFunc(labels, bytes.Equal)
 }
 
 func kindOf(err error, code api.Code) string {
@@ -100,6 +127,25 @@ func Pin(log string, size int64, root string) (client.Pin, error) {
 		return client.Pin{}, api.Errorf(api.Invalid, "a pin needs a log and a root of 64 hex digits each, and a size above zero")
 	}
 	return client.Pin{Log: kt.Hash(id), Size: kt.Size(size), Root: kt.Hash(hash)}, nil
+}
+
+// Flattened has the fields of an answer that a wrapper gives other types.
+type Flattened struct {
+	LogID, Root, Outcome string // in hex
+	Size, Version        int64
+}
+
+// Into returns an answer with these fields put back. It lacks only the head's signature, which no call needs.
+func (f Flattened) Into(a client.Answer) (client.Answer, error) {
+	at, err := Pin(f.LogID, f.Size, f.Root)
+	version, errVersion := Version(f.Version)
+	outcome, errOutcome := hex.DecodeString(f.Outcome)
+	if err != nil || errVersion != nil || errOutcome != nil || len(outcome) != 0 && len(outcome) != len(a.Outcome) {
+		return client.Answer{}, api.Errorf(api.Invalid, "that is not an answer from the client")
+	}
+	a.Log.ID, a.Size, a.Root, a.Version = at.Log, at.Size, at.Root, version
+	copy(a.Outcome[:], outcome)
+	return a, nil
 }
 
 // Version checks a version that came as a wider number.

@@ -59,3 +59,22 @@ func TestMalformedArgumentsAreInvalid(t *testing.T) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+func TestAFailureNamesALabelOnlyIfItIsAboutThatOne(t *testing.T) {
+	unchecked := func(label string) error { return &client.LabelError{Label: []byte(label), Err: client.ErrNoToken} }
+	for want, err := range map[string]error{
+		"":      errors.Join(unchecked("alice"), unchecked("bea")),
+		"alice": errors.Join(unchecked("alice"), unchecked("alice")),
+		"carol": errors.Join(unchecked("alice"), &client.MisbehaviorError{Label: []byte("carol")}),
+	} {
+		if got := Explain(err).Label; string(got) != want {
+			t.Errorf("got the label %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAFailedTokenSourceIsNotAskedAgainAtOnce(t *testing.T) {
+	if f := Explain(fmt.Errorf("%w: 503", client.ErrNoToken)); f.Kind != Refused || f.Code != "no-token" || f.RetryAfterMs < 1000 {
+		t.Errorf("got %+v", f)
+	}
+}

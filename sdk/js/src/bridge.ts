@@ -89,7 +89,7 @@ function describe(thrown: unknown): string {
 
 async function read(url: string | URL): Promise<BufferSource> {
   if (String(url).startsWith("file:")) {
-    const { readFile } = await import("node:fs/promises");
+    const { readFile } = await import(/* webpackIgnore: true */ "node:fs/promises");
     return readFile(new URL(url));
   }
   const response = await fetch(url);

@@ -93,8 +93,8 @@ export class Client {
   }
 
   /** Starts watching a new account's label from version 0, so that no first value is taken on trust. It needs no token. */
-  async ownNew(label: Bytes): Promise<void> {
-    await this.#call("ownNew", { label: bytes("label", label) });
+  async ownNew(label: Bytes, options?: CallOptions): Promise<void> {
+    await this.#call("ownNew", { label: bytes("label", label) }, options);
   }
 
   /**

@@ -22,7 +22,7 @@ export class KeyferryError extends Error {
   readonly code: string;
   /** On an error from `monitor`, what it found before it failed. That is valid, and holds any alarm. */
   report?: Report;
-  /** The label that an alarm is about, or that `monitor` could not check. It has checked the others. */
+  /** The label that an alarm is about, or else the only one that `monitor` could not check. */
   readonly label: Uint8Array | undefined;
 
   constructor(failure: Failure) {
@@ -97,7 +97,7 @@ export class UnsupportedError extends KeyferryError {
   override name = "UnsupportedError";
 }
 
-/** The state is damaged, for another directory or in use ("locked"), or could not be saved ("not-saved"). Do not delete it silently. */
+/** The state is damaged, for another directory or in use ("locked"), or could not be read ("not-loaded") or saved ("not-saved"). Do not delete it silently. */
 export class StateError extends KeyferryError {
   override name = "StateError";
 }

@@ -28,7 +28,9 @@ export function hostOf(options: Options, closed: AbortSignal) {
       await storage.save(changes);
     },
     send: (method: string, url: string, headers: Record<string, string>, body: Uint8Array<ArrayBuffer>) => {
-      const init: RequestInit = method === "POST" ? { method, headers, body, redirect: "error" } : { method, headers };
+      // A browser may otherwise keep an archive's file for days, and so hide new addresses or a notice.
+      const init: RequestInit =
+        method === "POST" ? { method, headers, body, redirect: "error" } : { method, headers, cache: "no-cache" };
       const controller = new AbortController();
       open.add(controller);
       controller.signal.addEventListener("abort", () => open.delete(controller));

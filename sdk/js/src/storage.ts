@@ -31,7 +31,8 @@ export async function indexedDBStorage(name: string): Promise<StateStorage> {
   const unlock = await lock(name);
   let database = await openFirst(name).catch(async (error) => {
     await unlock();
-    throw new StateError({ kind: "state", code: "invalid", message: `cannot open "${name}": ${error}`, cause: error });
+    const code = error?.message === LOST ? "invalid" : "not-loaded";
+    throw new StateError({ kind: "state", code, message: `cannot open "${name}": ${error}`, cause: error });
   });
   let closed = false;
   // Browsers close the connections of pages in the background, not always with an event. Both uses are safe to repeat.
@@ -74,9 +75,10 @@ export async function deleteIndexedDBStorage(name: string): Promise<void> {
 /** An empty cache of this name says that the database has existed. Damage to IndexedDB leaves it in place. */
 const markOf = (name: string) => `keyferry:${name}`;
 
+const LOST = "it is gone, as after damage on the disk; tell the user, and call deleteIndexedDBStorage to start again";
+
 async function openFirst(name: string): Promise<IDBDatabase> {
-  const lost = "it is gone, as after damage on the disk; tell the user, and call deleteIndexedDBStorage to start again";
-  const database = await openDatabase(name, (await caches.has(markOf(name))) ? lost : undefined);
+  const database = await openDatabase(name, (await caches.has(markOf(name))) ? LOST : undefined);
   await caches.open(markOf(name)).catch((error) => {
     database.close();
     throw error;

@@ -5,8 +5,10 @@ import { cp, mkdir, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promi
 import { tmpdir } from "node:os";
 import { delimiter, join, resolve } from "node:path";
 import { after, before, test } from "node:test";
+import { promisify } from "node:util";
 import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
+import webpack from "webpack";
 import { serve } from "../example/serve.js";
 import { Cluster, run } from "./cluster.js";
 
@@ -112,10 +114,16 @@ test("the package is under 2 MB compressed", async (t) => {
 test("an app type-checks against the package", () =>
   run("tsc", ["--noEmit", "--strict", "--module", "nodenext", "types.ts"], { cwd: app }));
 
+test("webpack bundles the package for a browser", async () => {
+  const options = { mode: "none", context: app, entry: "./story.js", output: { path: join(work, "bundled") } };
+  const stats = await promisify(webpack)(options);
+  assert.ok(!stats.hasErrors(), stats.toString());
+});
+
 for (const chapter of ["beforeMove", "restarts", "overlaps", "expects", "mistakes", "reusedOptions", "badNetworks"]) {
   tellInJavaScript(chapter);
 }
-tellInJavaScript("yields");
+for (const chapter of ["yields", "bursts", "archives"]) tellInJavaScript(chapter);
 test("beforeMove, in Kotlin", needsJava, () => inKotlin("beforeMove"));
 
 test("the example page saves a value once, and keeps its state from a second tab", needsBrowser, () =>
@@ -231,7 +239,9 @@ test("the operator moves the directory", async () => {
   pin = await cluster.move(DEVICE_KEY);
 });
 tellInJavaScript("afterMove");
-test("afterMove, in Kotlin", needsJava, () => inKotlin("afterMove"));
+for (const chapter of ["afterMove", "beforeCrash", "afterCrash"]) {
+  test(`${chapter}, in Kotlin`, needsJava, () => inKotlin(chapter));
+}
 
 test("the example page catches up", needsBrowser, () =>
   onPage(origin, async (page) => {

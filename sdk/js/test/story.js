@@ -69,6 +69,22 @@ const chapters = {
     );
   },
 
+  async bursts({ open }) {
+    const phone = await open();
+    const answers = await Promise.all(Array.from({ length: 1000 }, (_, i) => phone.lookup(`contact-${i}`)));
+    expect(answers.filter(({ found }) => found).length, contacts.length);
+  },
+
+  async archives({ open }) {
+    const modes = new Set();
+    const offline = async (_, { method, cache }) => {
+      if (method === "GET") modes.add(cache);
+      throw new TypeError("offline");
+    };
+    await failure(keyferry.RefusedError, (await open({ fetch: offline })).lookup(contacts[0]));
+    expect([...modes], ["no-cache"]);
+  },
+
   async restarts({ user, open }) {
     const [label, storage] = [`${user}-3`, keyferry.memoryStorage()];
     await (await open({ storage })).update(label, "first");
@@ -157,6 +173,9 @@ const chapters = {
     const stranger = await open({ tokens: () => "not a token" });
     expect((await failure(keyferry.RejectedError, stranger.lookup(user))).code, "unauthenticated");
 
+    const unread = open({ storage: { load: () => Promise.reject(new Error("busy")), save: async () => {} } });
+    expect((await failure(keyferry.StateError, unread)).code, "not-loaded");
+
     const full = new Error("the disk is full");
     const forgetful = await open({ storage: { load: async () => [], save: () => Promise.reject(full) } });
     for (const call of [() => forgetful.lookup(user), () => forgetful.own(user), () => forgetful.monitor()]) {
@@ -167,6 +186,7 @@ const chapters = {
     const stuck = await open({ fetch: () => new Promise(() => {}) });
     await failure(keyferry.PausedError, stuck.monitor({ timeMs: 20 }));
     await failure(keyferry.CancelledError, stuck.lookup(user, { signal: AbortSignal.timeout(20) }));
+    await failure(keyferry.CancelledError, stuck.ownNew(user, { signal: AbortSignal.abort() }));
     await Promise.all([failure(keyferry.CancelledError, stuck.monitor()), stuck.close()]);
     await failure(keyferry.CancelledError, stuck.logs());
   },

@@ -60,7 +60,9 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
     fun catchUp(call: Call, show: (Change) -> Unit): Boolean {
         val report = client.monitorWithin(call, 20_000, 1_000_000, null) // 20 s, or 1 MB
         for (change in (0 until report.changeCount()).map(report::changeAt)) {
-            if (change.caveat != "" && change.value != null) distrust(change.label, change.value).createNewFile() // only a revived one has both
+            if (change.caveat != "" && change.value != null) { // only a revived one has both
+                distrust(change.label, change.value).outputStream().use { it.fd.sync() } // before the acknowledgement is stored
+            }
             show(change)
         }
         client.acknowledge(report)

@@ -70,7 +70,9 @@ final class Directory {
         for i in 0..<report.changeCount() {
             let change = report.change(at: i)!
             if !change.caveat.isEmpty, let value = change.value { // only a revived one has both
-                try Data().write(to: distrust(change.label!, value))
+                let note = distrust(change.label!, value)
+                try Data().write(to: note)
+                try FileHandle(forWritingTo: note).synchronize() // before the acknowledgement is stored
             }
             show(change)
         }

@@ -1,7 +1,9 @@
 // Runs the Kotlin example against a local cluster. The arguments are a chapter and the cluster's folder.
 import example.Directory
+import keyferry.Answer
 import keyferry.Call
 import keyferry.Failure
+import keyferry.Head
 import keyferry.Keyferry
 import keyferry.Labels
 import keyferry.Tokens
@@ -60,6 +62,32 @@ private fun afterMove(phone: Directory, tablet: Directory) {
     expect(answer.head.log to String(answer.value), 1L to "key-1")
 }
 
+private lateinit var outbox: File
+
+private fun beforeCrash(phone: Directory, tablet: Directory) {
+    val previous = phone.client.own(null, user)
+    outbox.writeText(with(previous) { "${head.log} ${head.logID} ${head.root} ${head.size} $version ${String(value)}" })
+    phone.client.replace(null, previous, "abcd".toByteArray())
+    tablet.addKey("kotlin", "e".toByteArray())
+}
+
+private fun afterCrash(phone: Directory, tablet: Directory) {
+    val fields = outbox.readText().split(" ")
+    val stored = Answer().apply {
+        head = Head().apply { log = fields[0].toLong(); logID = fields[1]; root = fields[2]; size = fields[3].toLong() }
+        label = user; version = fields[4].toLong(); value = fields[5].toByteArray(); found = true
+    }
+    val saved = phone.client.replace(null, stored, "abcd".toByteArray())
+    expect(saved.version to String(tablet.keyOf("kotlin")!!), stored.version + 1 to "abcde")
+    phone.client.acknowledgeAnswer(saved)
+    expect(failureOf { phone.client.replace(null, stored, "abcd".toByteArray()) }.kind, Keyferry.KindConflict)
+
+    val report = phone.client.monitorWithin(null, 0, 0) { _, _, _ -> error("the progress bar is gone") }
+    expect(report.failure()?.message, null)
+    repeat(50) { phone.client.lookup(null, user) }
+    expect(report == phone.client.monitor(null) || Call() == Call(), false)
+}
+
 private fun beforeTheft(phone: Directory, tablet: Directory) {
     phone.addKey("kotlin", "p".toByteArray())
     tablet.addKey("kotlin", "t".toByteArray())
@@ -79,7 +107,7 @@ private fun afterRecovery(phone: Directory, tablet: Directory) {
     expect(String(phone.keyOf("kotlin")!!), "p")
 }
 
-private val chapters = listOf(::beforeMove, ::afterMove, ::beforeTheft, ::revocation, ::afterRecovery)
+private val chapters = listOf(::beforeMove, ::afterMove, ::beforeCrash, ::afterCrash, ::beforeTheft, ::revocation, ::afterRecovery)
 
 private fun tell(chapter: String, dir: String) {
     val open = { name: String -> Directory(File(dir, "public.json").readBytes(), File(dir, "$name.state"), Environment) }

@@ -1,0 +1,11 @@
+# The wrappers' ownNew could not be cancelled
+
+**Found** by the apps' tester, a model: apps/13. On a silent network it held a sign-up for 24 s.
+
+**Cause.** It took no signal and no `Call`.
+
+**Fix.** It takes a signal, and phones have `ownNewIn`. [The wait for a silent archive](a-silent-archive-held-every-refused-call.md) is bounded too.
+
+**Test:** the chapter "mistakes". It was not run without the fix, but the case was.
+
+**Cost.** None.

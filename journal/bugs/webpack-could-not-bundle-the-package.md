@@ -1,0 +1,11 @@
+# webpack could not bundle the package
+
+**Found** by the apps' tester, a model: apps/14.
+
+**Cause.** It does not apply the `browser` field to `node:fs/promises`.
+
+**Fix.** That import is marked for it to ignore.
+
+**Test:** "webpack bundles the package for a browser". It was not run without the fix, but the case was.
+
+**Cost.** The tests install webpack.
