@@ -286,8 +286,8 @@ func TestWrongCopyIsAnAlarmUntilAcknowledged(t *testing.T) {
 				expectLie(t, second(owner.Update(ctx, []byte("alice"), []byte("repaired"))), client.LieCopy)
 				check(t, owner.Acknowledge(ctx, report))
 				owner.own("alice")
-				owner.update("alice", "repaired")
-				d.phone().expect("alice", "repaired", 1)
+				owner.update("alice", "repaired afresh") // the same value would repeat the call from before the alarm
+				d.phone().expect("alice", "repaired afresh", 1)
 				owner.monitor()
 			})
 		})
