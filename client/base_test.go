@@ -32,6 +32,15 @@ func TestARepeatOfACallThatSentNothingKeepsItsBase(t *testing.T) {
 		"another device revokes": func(p *phone) { dies(p); p.d.set("alice", "revoked") },
 		"this device revokes":    func(p *phone) { dies(p); p.update("alice", "revoked") },
 		"across a recovery":      func(p *phone) { dies(p); p.d.set("alice", "revoked"); p.d.recover() },
+		"an alarm hides the conflict": func(p *phone) {
+			p.await("never published")
+			dies(p)
+			p.d.set("alice", "revoked")
+			p.d.sleep(2)
+			report := p.alarmed(client.LieUnpublished)
+			expectLie(p.t, p.try(stale), client.LieUnpublished)
+			check(p.t, errors.Join(p.Acknowledge(ctx, report), p.AcknowledgeAnswers(ctx)))
+		},
 		"the app dies before it has the conflict": func(p *phone) {
 			p.d.set("alice", "revoked")
 			_ = p.try(stale)
@@ -49,6 +58,18 @@ func TestARepeatOfACallThatSentNothingKeepsItsBase(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARepeatThatSentNothingConflictsWithAnUnansweredRevocation(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "with a stolen key")
+		d.logs[0].down = true
+		expectRefusal(t, p.try("with a stolen key, and another"))
+		d.logs[0].down = false
+		p.lose("revoked", true)
+		expectConflict(t, p.try("with a stolen key, and another"), "revoked")
+	})
 }
 
 func TestNoUpdateBuildsOnAListedCopyThatItReadBeforeTheNotice(t *testing.T) {

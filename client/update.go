@@ -107,9 +107,6 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		})
 		return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
 	}
-	if alarm, ok := errors.AsType[*MisbehaviorError](err); ok && !alarm.Unproven { // which no repeat gets past until the app has dealt with it
-		w.d.amend(w.Label, func(a *state.Account) { w.Call.End(&a.Writes) })
-	}
 	return Answer{}, err
 }
 

@@ -4,12 +4,14 @@
 
 **Cause.** The device stored a call only when it sent the value, and `Own` moved the base meanwhile.
 
-**Fix.** `Update` stores its value's digest and its base as its first step (`update.Begun`). A repeat follows that base, and conflicts if this device has saved since. The note ends once the value is sent, or the app has been given a conflict or a proven alarm.
+**Fix.** `Update` stores its value's digest and its base as its first step (`update.Begun`). A repeat follows that base, and conflicts if this device has saved since. The note ends once the value is sent, or the app has been given a conflict.
 
 **Argument.** A note can only move a call's base back, so it can add a conflict and never a write. A crash before the first save leaves the state of an app that never called. `Own` and then `Update` is also what an app does with a value that it has just derived, and that must succeed. So no client can tell the two apart, and only `Replace` is safe for a queued value. The manual now says so.
 
 **A test was wrong.** `TestTheWaysOnFromAConflictOutlastARestart` required that a conflict, a restart, `Own` and the same value be saved. The state is the same if the app died before it had that conflict, so this was the bug itself. It now requires that a merged value is saved at once, and the same value after exactly one conflict.
-We first changed `TestWrongCopyIsAnAlarmUntilAcknowledged` too. That test was right, so it is restored, and an alarm ends the note.
+
+**A reviewer, a model, broke the first fix twice.** We had let an alarm end the note, to keep `TestWrongCopyIsAnAlarmUntilAcknowledged` as it was. But an alarm is returned in place of a conflict, so that test had the same fault, and its repair is now a new value.
+And a flag for "this device has saved since" was read before the repeat's own search, which may be the first to see that save. The flag is deleted: the note has the device's last version, for the repeat to compare. The model now requires that conflict, though its quick bounds do not reach the bug. So does `TestARepeatThatSentNothingConflictsWithAnUnansweredRevocation`, which failed before.
 
 **Test:** `TestARepeatOfACallThatSentNothingKeepsItsBase`, which fails on 0.6.0. The model in `client/internal/update` has the new rule.
 

@@ -14,30 +14,25 @@ type Begun struct {
 	Base   Place
 	// Warned says that the app had been given that base with the flag of a recovery.
 	Warned bool
-	// Overtaken says that this device has saved another value since.
-	Overtaken bool
+	// Own is [State.Own] as the app called.
+	Own Place
 
-	returned bool // this process has given the app a conflict or an alarm, so the value is a new update; it is not stored
+	returned bool // this process has given the app a conflict, so the value is a new update; it is not stored
 }
 
 // Begin notes the call, unless it repeats one that has offered its value. Replace needs no note, since it is given its base.
 func (c *Call) Begin(s *State) {
 	if !c.replaces && !c.began.Set {
 		dropBegun(s, c.value)
-		s.Begun = append(s.Begun[max(len(s.Begun)+1-mostSent, 0):], Begun{Digest: c.value.Digest, Base: c.base.Place, Warned: c.warned, Overtaken: c.overruled})
+		s.Begun = append(s.Begun[max(len(s.Begun)+1-mostSent, 0):], Begun{Digest: c.value.Digest, Base: c.base.Place, Warned: c.warned, Own: c.own})
 	}
-}
-
-// End notes that the app is being told that the call will not save its value. For the rest of the process, that value is a new update.
-func (c *Call) End(s *State) {
-	s.editBegun(func(b *Begun) { b.returned = b.returned || b.Digest == c.value.Digest })
 }
 
 // resume makes the call a repeat of the one that began with its value, if there is one.
 func (c *Call) resume(s *State) {
 	for _, b := range s.Begun {
 		if b.Digest == c.value.Digest && !b.returned {
-			c.base.Place, c.warned, c.overruled = b.Base, b.Warned, b.Overtaken
+			c.base.Place, c.warned, c.own, c.resumed = b.Base, b.Warned, b.Own, true
 		}
 	}
 }

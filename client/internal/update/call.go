@@ -44,7 +44,9 @@ type Call struct {
 	replaces  bool
 	began     kt.Optional[Attempt] // of its value, as the app called
 	warned    bool                 // the app was given the base with the flag of a recovery, or was given no base
-	overruled bool                 // the call must not write, although no other device may have: see [Begun] and [Call.Overrule]
+	overruled bool                 // the call must not write, although no other device may have: see [Call.Overrule]
+	resumed   bool                 // it repeats a call that sent nothing: see [Begun]
+	own       Place                // see [Begun.Own]
 
 	tip    kt.Optional[Sight] // the last search for the greatest version
 	sights []Sight            // of every search
@@ -57,7 +59,7 @@ type Call struct {
 // Update begins a call that follows the last version that the app was given. It must be made as the app calls,
 // since what another call tells the app while this one waits for its turn came too late for it.
 func (s *State) Update(value Content) Call {
-	c := Call{value: value, base: Version{Place: s.base()}, began: s.Attempts.repeatedBy(value)}
+	c := Call{value: value, base: Version{Place: s.base()}, began: s.Attempts.repeatedBy(value), own: s.Own}
 	c.warned = !c.base.After(later(s.Warned, s.warned))
 	c.resume(s)
 	return c
@@ -65,7 +67,7 @@ func (s *State) Update(value Content) Call {
 
 // Replace makes the call follow a version of the app's choice. flagged says that the app's answer had the flag of a recovery.
 func (c *Call) Replace(previous Version, flagged bool) {
-	c.base, c.replaces, c.warned, c.overruled = previous, true, flagged, false
+	c.base, c.replaces, c.warned, c.resumed = previous, true, flagged, false
 }
 
 // Unwarned returns the version 0 that a step would write over, unless the app was given the call's base with the flag of a
@@ -81,6 +83,7 @@ func (c *Call) Overrule() { c.overruled = true }
 // stands, whatever monitoring has told the app since, and a value that it offered may be among the copies.
 func (c *Call) Forget(logs int) {
 	c.base.forget(logs)
+	c.own.forget(logs)
 	c.slot.Value, c.first, c.tip, c.sights = nowhere, false, kt.Optional[Sight]{}, nil
 }
 
@@ -284,8 +287,9 @@ func (c *Call) HeedLoss(s *State, step Step, replaced bool) {
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.
 func (c *Call) barred(s *State) bool {
 	a := s.Attempts.repeatedBy(c.value)
-	disowned := c.slot.Set && !a.Set // since the call's own offer, and owned again
-	return disowned || c.overruled || a.Value.Overtaken || c.began.Value.Overtaken
+	disowned := c.slot.Set && !a.Set           // since the call's own offer, and owned again
+	revoked := c.resumed && s.Own.After(c.own) // perhaps, by a later call of this device
+	return disowned || revoked || c.overruled || a.Value.Overtaken || c.began.Value.Overtaken
 }
 
 // Nonce returns the nonce to offer the value with: the one that it already has for this slot, or else a fresh one.
@@ -351,7 +355,7 @@ func (c *Call) MaybeSaved(s *State) bool {
 // base and the value is a new update. A later process knows so only after [State.Acknowledge].
 func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
-	c.End(s)
+	s.editBegun(func(b *Begun) { b.returned = b.returned || b.Digest == c.value.Digest })
 	// While the value may yet land, this call's conflict has not said how an earlier one ends.
 	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
 		if a.Digest == c.value.Digest && !a.Slot.After(at) {

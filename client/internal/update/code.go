@@ -88,7 +88,7 @@ func (s *State) CodeFormat9(c *wire.Codec) {
 		c.Fixed(b.Digest[:])
 		b.Base.code(c)
 		c.Bool(&b.Warned)
-		c.Bool(&b.Overtaken)
+		b.Own.code(c)
 	})
 }
 

@@ -163,8 +163,9 @@ func (t trial) byBase() (must, may bool) {
 		}
 		return false
 	})
-	must = t.lost(base) || w.anyWritten(base, t.latest, t.binding)
-	return must, must || t.obscured(base) || t.resumed && base != later(t.base, t.joined.Value) // its own later value may be a revocation
+	revoked := t.resumed && base != later(t.base, t.joined.Value) // its own later value may be a revocation
+	must = revoked || t.lost(base) || w.anyWritten(base, t.latest, t.binding)
+	return must, must || t.obscured(base)
 }
 
 // firstSaved reports whether the call, or the one that it repeats, has saved the value.

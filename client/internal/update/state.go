@@ -150,7 +150,6 @@ func (s *State) advance(v Version) (by Author) {
 	switch {
 	case v.Place == s.Latest.Next() && sent:
 		by, s.Landed, s.Own = ThisDevice, v, v.Place
-		s.editBegun(func(b *Begun) { b.Overtaken = true })
 	case v.Versions > 1:
 		s.Foreign = v.Place
 	case s.Unseen.Set && !kept && v.Kind != Absent: // even the same bytes may have been written again
@@ -212,7 +211,7 @@ func (s *State) Forget(logs []kt.Hash) {
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log < len(logs) })
 	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.told, &s.Own, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
 	places = append(places, &s.Warned, &s.warned)
-	s.editBegun(func(b *Begun) { places = append(places, &b.Base) })
+	s.editBegun(func(b *Begun) { places = append(places, &b.Base, &b.Own) })
 	for i := range s.Seams {
 		places = append(places, &s.Seams[i].Place, &s.Seams[i].Since)
 	}

@@ -523,11 +523,11 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), record{&d.state})
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken, c.overruled, d.resumed)))
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken, c.resumed, d.resumed)))
 		for _, b := range d.state.Begun {
 			out = append(out, bits(b.returned))
 		}
-		for _, p := range []Place{d.read, d.offered.Value, d.knew, d.tip, d.state.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
+		for _, p := range []Place{d.read, d.offered.Value, d.knew, d.tip, d.state.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.own, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
 		for _, sight := range c.sights {
