@@ -110,6 +110,7 @@ private fun afterRecovery(phone: Directory, tablet: Directory) {
 private val chapters = listOf(::beforeMove, ::afterMove, ::beforeCrash, ::afterCrash, ::beforeTheft, ::revocation, ::afterRecovery)
 
 private fun tell(chapter: String, dir: String) {
+    outbox = File(dir, "outbox")
     val open = { name: String -> Directory(File(dir, "public.json").readBytes(), File(dir, "$name.state"), Environment) }
     open("phone").use { phone ->
         expect(failureOf { open("phone") }.kind, Keyferry.KindState)
