@@ -81,3 +81,28 @@ func TestARecordThatIsShownAsErasedAccusesNoLog(t *testing.T) {
 		p.update("alice", "mine")
 	})
 }
+
+func TestAnErasureIsNotBelievedWhileTheSearchBesideItIsRefused(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.monitor()
+		d.logs[0].Advance(10, time.Second)
+		d.declare()
+		d.move("alice")
+		p.showAsErased([]byte("alice"), 1)
+		alter, refuse := p.network, tamper(func(request *api.Request, result *api.BatchResult) {
+			if request.Op == api.OpSearch && bytes.Contains(request.Body, []byte("alice")) {
+				*result = api.BatchResult{Err: api.Errorf(api.Unavailable, "not now")}
+			}
+		})
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			return refuse(url, request, func() (*api.Reply, error) { return alter(url, request, deliver) })
+		}
+		expectRefusal(t, second(p.Own(ctx, []byte("alice"))))
+		p.network = nil
+		p.restart()
+		expectAnswer(t, p.update("alice", "next"), "next", 1)
+		p.monitor()
+	})
+}

@@ -11,3 +11,6 @@
 **Test:** the three in `client/erased_claim_test.go`, and `TestAStateThatTookATombstoneForErasedIsMended`. Each fails on 0.6.0.
 
 **Cost.** None.
+
+**The first fix was partial,** as a reviewer, a model, showed. If the search beside the claim was refused, the round was still stored, and `Update` then returned the tombstone as a winner.
+A round that ends in an erased version now adds nothing until a search has shown a later one, which can cost a busy log a repeat. `TestAnErasureIsNotBelievedWhileTheSearchBesideItIsRefused` failed before that.

@@ -17,7 +17,8 @@ type draft struct {
 	*state.Account
 	r        *Round
 	notices  []state.Notice
-	searched *Sighting // the call's latest search for the label, which may have no Found
+	searched *Sighting               // the call's latest search for the label, which may have no Found
+	erased   kt.Optional[kt.Version] // the last version taken, if the log only says that it is erased
 	// recoveredBy is the size by which a recovery promised version 0, until that is read. It is otherwise zero.
 	recoveredBy kt.Size
 }
@@ -120,6 +121,7 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 	if found := d.searched.Found; stored == nil && found != nil && !found.Absent && found.Version == version && found.Commitment == commitment {
 		stored, opening = found.Value, found.Opening
 	}
+	d.erased = kt.Optional[kt.Version]{Value: version, Set: stored == nil}
 	if d.Reserved() && stored == nil {
 		return d.neverErased("a record")
 	}

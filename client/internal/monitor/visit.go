@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"cmp"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
@@ -155,10 +157,18 @@ func (v *visit) pastDistinguished(owner *kt.Owner) bool {
 	return owner.Verified().Value > v.r.Log.Verifier.RightmostDistinguished(v.r.Basis.View).Value
 }
 
+var errErasedLast = api.Errorf(api.Unavailable, "it calls a version erased, and has shown no later one")
+
 // review decides, once every answer is checked, what is left to do.
 func (v *visit) review() error {
 	t := v.here()
 	if t.Owner == nil {
+		return nil
+	}
+	// It may be the tombstone, unless a search has shown a later version.
+	if v.erased.Set && needsSearch(v.Account, t) && (v.search.Found == nil || v.search.Versions() <= uint64(v.erased.Value)) {
+		v.task.search.Found, v.task.current = nil, false
+		v.r.Abandon(cmp.Or(v.r.Deferred, errErasedLast))
 		return nil
 	}
 	if v.exhausted && !v.learned && v.lacksVersions(t) {

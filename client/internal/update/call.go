@@ -126,6 +126,8 @@ func (c *Call) Next(s *State) Step {
 			s.take(next)
 		case tip.differs(s.Latest.Content):
 			return Step{Contradicted, tip.Place}
+		case tip.Kind == Tombstone: // which release 0.6.0 could take for an erased value
+			s.take(tip)
 		case tip.Sealed:
 			s.leave(chain.Tombstone{})
 		default:
