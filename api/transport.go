@@ -124,7 +124,7 @@ func (t *HTTPTransport) verifyResumed(state tls.ConnectionState) error {
 	return err
 }
 
-// Forget gives up every connection and session, so that each later request goes to a server that has shown its certificate since.
+// Forget implements Forgetter.
 func (t *HTTPTransport) Forget() {
 	for url := range t.pools.Range {
 		open := t.connections(url.(string), false)

@@ -23,18 +23,21 @@ type currentAuthorities struct {
 	theft uint64
 	// changed is called when the authorities do, since a connection is checked only as it opens.
 	changed func()
+	changes uint64
 }
 
-// adopt compares revisions only between two thefts, since a thief can have signed any.
-func (c *currentAuthorities) adopt(list *addresses.List, theft uint64) {
+// adopt compares revisions only between two thefts, since a thief can have signed any. It returns how often the authorities have changed.
+func (c *currentAuthorities) adopt(list *addresses.List, theft uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if list = cmp.Or(list, new(addresses.List)); theft > c.theft || theft == c.theft && list.Revision > c.list.Revision {
 		if !slices.EqualFunc(c.list.Authorities, list.Authorities, bytes.Equal) {
+			c.changes++
 			c.changed()
 		}
 		c.list, c.theft = *list, theft
 	}
+	return c.changes
 }
 
 // vouchFor accepts the issuers of a certificate if one is current. An earlier authority is then only the way to that one,

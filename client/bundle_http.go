@@ -38,6 +38,7 @@ type Bundle struct {
 	Options Options
 	// Roots are the system's certificate authorities and the directory's own, for another Transport. One of
 	// its own stops counting once a client with these Options has learnt that it was dropped.
+	// A transport that keeps connections should be an [api.Forgetter].
 	Roots *x509.CertPool
 }
 

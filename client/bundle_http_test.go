@@ -45,7 +45,7 @@ func certified() (authority []byte, issued tls.Certificate) {
 }
 
 func TestADroppedAuthoritysServerGetsNoFurtherRequest(t *testing.T) {
-	for name, keepsAlive := range map[string]bool{"on an open connection": true, "in a resumed session": false} {
+	for name, keepsAlive := range map[string]bool{"on an open connection": true, "in a resumed session": false, "by the app's transport": true} {
 		t.Run(name, func(t *testing.T) {
 			var requests atomic.Int64
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -57,14 +57,18 @@ func TestADroppedAuthoritysServerGetsNoFurtherRequest(t *testing.T) {
 			server.Config.SetKeepAlivesEnabled(keepsAlive)
 			server.StartTLS()
 			defer server.Close()
-			o := must(ParseBundle(must(json.Marshal(map[string]any{
+			b := must(ParseBundle(must(json.Marshal(map[string]any{
 				"format": "keyferry public 1", "archive": server.URL, "authorities": string(authority),
 				"logs": []map[string]any{{"configuration": kttest.New(kt.P256, 0, time.Hour).Config.Encode()}},
-			})))).Options
+			}))))
+			o := b.Options
+			if name == "by the app's transport" {
+				o.Transport = api.NewHTTPTransport(api.HTTPOptions{Roots: b.Roots})
+			}
 			request := &api.Request{Op: api.OpBatch, Token: "a token"}
 			must(o.Transport.RoundTrip(t.Context(), server.URL, request))
 
-			o.adopted(&addresses.List{Revision: 1, Authorities: [][]byte{[]byte("the next authority")}}, 0)
+			o.heedAuthorities()(&addresses.List{Revision: 1, Authorities: [][]byte{[]byte("the next authority")}}, 0)
 			if _, err := o.Transport.RoundTrip(t.Context(), server.URL, request); err == nil || requests.Load() != 1 {
 				t.Errorf("the server has had %d requests, and the last ended in %v", requests.Load(), err)
 			}

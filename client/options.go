@@ -90,7 +90,7 @@ type Options struct {
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 
 	// adopted tells a bundle's roots of a new list of addresses, as fetch.Options.Adopted does.
-	adopted func(*addresses.List, uint64)
+	adopted func(*addresses.List, uint64) (changes uint64)
 }
 
 // Pin is a sealed log's final head, as the app ships it. A device then accepts no other end to that
@@ -163,8 +163,23 @@ func (o *Options) network() *fetch.Network {
 	return fetch.New(fetch.Options{
 		Transport: o.Transport, Runtime: o.Runtime, Archive: o.Archive,
 		LaterURLs: o.LaterURLs, WithdrawnURLs: o.WithdrawnURLs, Registrar: o.Registrar,
-		AddressKey: o.AddressKey, AddressRevision: o.AddressRevision, Adopted: o.adopted,
+		AddressKey: o.AddressKey, AddressRevision: o.AddressRevision, Adopted: o.heedAuthorities(),
 		Region: o.Region, Regions: o.Regions,
 		ReadPatience: o.ReadPatience, WritePatience: o.WritePatience, MonitorPatience: o.MonitorPatience,
 	})
+}
+
+// heedAuthorities returns the function that takes each list of addresses, one at a time. The app may have given
+// the bundle's roots to a transport of its own, whose connections a change of authorities must end too.
+func (o *Options) heedAuthorities() func(*addresses.List, uint64) {
+	if o.adopted == nil {
+		return nil
+	}
+	heeded := o.adopted(nil, 0)
+	return func(list *addresses.List, theft uint64) {
+		if changes := o.adopted(list, theft); changes != heeded {
+			heeded = changes
+			api.Forget(o.Transport)
+		}
+	}
 }

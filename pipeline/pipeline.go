@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -58,7 +59,7 @@ type Options struct {
 // Transport is an api.Transport. It is safe for concurrent use.
 type Transport struct {
 	options   Options
-	pipes     *rpc.Client
+	pipes     atomic.Pointer[rpc.Client]
 	http      *api.HTTPTransport
 	tops      *tops
 	landmarks landmarks
@@ -74,10 +75,25 @@ func New(o Options) *Transport {
 	t.tops.reserved = int64(t.landmarks.most) * landmarkBytes
 	t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), fetchKey{}, true))
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
-	t.options, t.pipes = o, rpc.Reaching(t.reach)
-	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 8*time.Millisecond), api.MaxReply
-	t.pipes.Connections, t.pipes.Lifetime = mostConnections, lifetime
+	t.options = o
+	t.pipes.Store(t.newPipes())
 	return t
+}
+
+func (t *Transport) newPipes() *rpc.Client {
+	pipes := rpc.Reaching(t.reach)
+	pipes.Gather, pipes.MaxAnswer = cmp.Or(t.options.Gather, 8*time.Millisecond), api.MaxReply
+	pipes.Connections, pipes.Lifetime = mostConnections, lifetime
+	return pipes
+}
+
+// Forget implements api.Forgetter. It ends the requests in progress, which a client repeats.
+func (t *Transport) Forget() {
+	go t.pipes.Swap(t.newPipes()).Close() // a farewell can block on a dead connection
+	api.Forget(t.options.Others)
+	if t.ctx.Err() != nil { // it stays closed
+		t.Close()
+	}
 }
 
 func (t *Transport) reach(replica string) (string, *tls.Config) {
@@ -94,7 +110,7 @@ func (t *Transport) reach(replica string) (string, *tls.Config) {
 // Close ends the connections, and the requests in progress. The transport cannot be used again.
 func (t *Transport) Close() {
 	t.cancel()
-	t.pipes.Close()
+	t.pipes.Load().Close()
 	t.http.Close()
 }
 
@@ -125,7 +141,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}
-	answer, err := t.pipes.CallAs(ctx, server, hello, encoded, manner)
+	answer, err := t.pipes.Load().CallAs(ctx, server, hello, encoded, manner)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)

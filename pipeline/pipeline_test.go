@@ -135,3 +135,24 @@ func TestALongAnswersProgressIsReported(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestForgetEndsTheOpenConnections(t *testing.T) {
+	connected := make(chan struct{}, mostConnections)
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{NextProtos: []string{api.PipelineProtocol}}
+	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		api.PipelineProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { connected <- struct{}{}; listen(conn) },
+	}
+	server.StartTLS()
+	defer server.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	transport := New(Options{Roots: roots, Timeout: time.Hour})
+	defer transport.Close()
+	go func() { <-connected; transport.Forget() }()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := transport.RoundTrip(ctx, server.URL, &api.Request{Op: api.OpSearch}); !api.Is(err, api.Unavailable) || ctx.Err() != nil {
+		t.Errorf("got %v", err)
+	}
+}

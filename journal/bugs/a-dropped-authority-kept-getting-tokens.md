@@ -9,3 +9,5 @@
 **Test:** `TestADroppedAuthoritysServerGetsNoFurtherRequest`, which fails on 0.6.0.
 
 **Cost.** One check of a chain for each resumed session, and one full handshake after a rotation. Neither was measured.
+
+**The first fix was partial.** A reviewer, a model, showed that it reached only the bundle's own transport. The client now tells whichever it has, and pipelines heed that too.
