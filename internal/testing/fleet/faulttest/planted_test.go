@@ -62,7 +62,7 @@ func TestEachRuleCatchesItsBug(t *testing.T) {
 		check.Slot:      {recovers, edit("client/internal/update/call.go", "s.overwritten(base) || c.outdated(s) || c.barred(s);", "false;")},
 		check.Told:      {recovers, edit("client/internal/monitor/draft.go", "if verdict != update.Familiar || ", "if ")},
 		check.Warned:    {recovers, edit("client/internal/monitor/recovery.go", "rememberOwned(s, len(left))", "")},
-		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := record.Value(last)", "opens := record.Value(last / 2)")},
+		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := s.openLast(label, record, last)", "opens := s.openLast(label, record, last/2)")},
 		check.CaughtUp:  {audits, edit("internal/auditor/auditor.go", "head.Size < a.state.Recalled.Size:", "a.config.Auditor == nil && a.state.Recalled.Size > 0:")},
 		check.InOrder:   {strike + "kill-leaders", planted.Publishing[0].Edits},
 		check.Named:     {strike + "kill-leaders", edit("internal/replica/revision.go", "case !inStep && (", "case false && (")},
