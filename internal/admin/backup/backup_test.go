@@ -303,7 +303,7 @@ func TestFaults(t *testing.T) {
 		"the voter is silent": silenceTheVoter, "a file is lost": loseAnOperatorsFile,
 		"each object rots": rotEachObject, "the root rots": flipEachBitOfTheRoot, "the listing is blind": hideTheListing,
 		"the place is full": fillThePlace, "a late write": writeAfterBeingOvertaken, "a commit's reply is lost": loseTheCommitsReply,
-		"the place is started afresh": startAfreshBesideAHungRun,
+		"the place is started afresh": startAfreshBesideAHungRun, "a spoilt tile": spoilATile, "an inherited stray file": inheritAStrayFile,
 		"operators' files":            copyEveryKindOfFile,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -35,8 +35,8 @@ func (b *Backup) checkGivenUp(last *manifest) error {
 	files := last.pieces()
 	for _, name := range b.GiveUp {
 		isLog := slices.ContainsFunc(last.logs, func(l logCopy) bool { return l.name == name && b.hasDeparted(&l) })
-		if !isLog && (files[name] == nil || b.hasFile(name)) {
-			return api.Errorf(api.Invalid, "%q cannot be given up: the backup has no such log without cells, and no such file that the operator's folder lacks", name)
+		if !isLog && (files[name] == nil || b.hasFile(name) && !b.contradicts(name, files[name])) {
+			return api.Errorf(api.Invalid, "%q cannot be given up: the backup has no such log without cells, and no such file that the operator's folder lacks or contradicts", name)
 		}
 	}
 	return nil

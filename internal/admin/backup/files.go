@@ -45,6 +45,16 @@ func (b *Backup) hasFile(name string) bool {
 	return err == nil
 }
 
+// contradicts reports whether the folder's copy of a file of a log's archive does not begin with the backup's.
+// Those files at most grow, so one of the two is damaged.
+func (b *Backup) contradicts(name string, last []object) bool {
+	if !strings.HasPrefix(path.Dir(name), deploy.ArchiveDir+"/") || len(last) != 1 {
+		return false
+	}
+	content, err := fs.ReadFile(os.DirFS(b.Folder.Dir), name)
+	return err == nil && !last[0].holds(content[:min(int64(len(content)), last[0].Length)])
+}
+
 // pieces returns the objects of each file, by path.
 func (m *manifest) pieces() map[string][]object {
 	pieces := map[string][]object{}
@@ -68,6 +78,12 @@ func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
 			} else if err != nil || entry.IsDir() || !isBackedUp(name) {
 				return err
 			}
+			if !slices.Contains(b.GiveUp, name) && b.contradicts(name, last[name]) && r.mayKeep(ctx, last[name]...) {
+				files[name] = last[name]
+				r.flaws = append(r.flaws, fmt.Errorf("%s has changed in the operator's folder, so the earlier copy was kept: "+
+					"put that back with `keyferry backup unpack`, or back up with --give-up %[1]s", name))
+				return nil
+			}
 			files[name], err = b.copyFile(ctx, r, folder, name, last[name])
 			return err
 		})
@@ -76,7 +92,7 @@ func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(last)) {
-		if files[name] != nil || slices.Contains(b.GiveUp, name) {
+		if files[name] != nil || slices.Contains(b.GiveUp, name) || !isBackedUp(name) && b.hasFile(name) {
 			continue
 		}
 		// The manifest goes on naming a damaged file, so that every run and check fails until the operator acts.

@@ -216,3 +216,42 @@ func copyEveryKindOfFile(r *rig, place Folder) {
 		}
 	}
 }
+
+func spoilATile(r *rig, place Folder) {
+	const name = "archive/ab/tile/0/000/000"
+	path := filepath.Join(r.cluster.Dir, name)
+	r.must(os.MkdirAll(filepath.Dir(path), 0o700))
+	defer os.Remove(path)
+	for _, growing := range []string{"<first hash>", "<first hash><second hash>"} {
+		r.must(os.WriteFile(path, []byte(growing), 0o600))
+		r.backUp(r.job(), place)
+	}
+	r.must(os.WriteFile(path, []byte("<first hash><rotten hash>"), 0o600))
+	job := r.job()
+	job.Full = true
+	if _, err := job.To(r.Context(), place); err == nil || !strings.Contains(err.Error(), name) || !r.holds(place, "<second hash>") {
+		r.Errorf("the run got %v, or replaced the sound copy", err)
+	}
+	job.GiveUp = []string{name}
+	if r.backUp(job, place); !r.holds(place, "<rotten hash>") {
+		r.Error("the operator's choice was not saved")
+	}
+}
+
+// Release 0.6.0 took every file in erasures/.
+func inheritAStrayFile(r *rig, place Folder) {
+	const stray = "erasures/leavers.txt"
+	path := filepath.Join(r.cluster.Dir, stray)
+	r.must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("<a leaver>"), 0o600)))
+	defer os.Remove(path)
+	earlier, err := openRun(r.Context(), place)
+	r.must(err)
+	r.must(earlier.begin(r.Context()))
+	piece, err := earlier.putAndCheck(r.Context(), []byte("<a leaver>"))
+	r.must(err)
+	earlier.last.files = append(earlier.last.files, file{stray, piece})
+	r.must(earlier.commit(r.Context(), &earlier.last))
+	if r.backUp(r.job(), place); r.holds(place, "<a leaver>") {
+		r.Error("the stray file stayed")
+	}
+}
