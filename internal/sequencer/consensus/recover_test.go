@@ -29,7 +29,7 @@ func TestARecoveredLogHasNoEntryOfALaterTermThanIsSaved(t *testing.T) {
 	emptied.Restart()
 	g.Until(time.Second, func() bool { return fetching })
 	before, _ := wal.Read(g.Machine("b").Disk)
-	survey.Call(t.Context(), g.Operator.Net, "b", &question{floor: before.Term + termLeap}, time.Second)
+	survey.Call(t.Context(), g.Operator.Net, "b", &question{floor: before.Term + termLeap, stamp: g.nodes["c"].roster.Stamp()}, time.Second)
 	var got *wal.Contents
 	if !g.Until(10*time.Second, func() bool { got, _ = wal.Read(emptied.Disk); return got != nil }) || got.Last().Term <= before.Term {
 		t.Fatalf("it did not fetch the later term's entries: %+v", got)
