@@ -41,14 +41,14 @@ func (o Operator) Survey(ctx context.Context, logs ...*layout.Log) Survey {
 	for _, log := range logs {
 		nodes = append(nodes, surveyed(log)...)
 	}
-	return o.surveyNodes(ctx, nodes)
+	return o.SurveyNodes(ctx, nodes)
 }
 
 // surveyWithPools returns a Survey, and a wider one that also has the follower cells which a mover first gives work to.
 func (o Operator) surveyWithPools(ctx context.Context, logs pair) (usual, wider Survey) {
 	nodes := slices.Concat(surveyed(logs.from), surveyed(logs.to))
 	followers := layout.ReplicasOf(slices.DeleteFunc(slices.Concat(poolOf(logs.from, 0), poolOf(logs.to, 0)), func(c *layout.Cell) bool { return c.Upstream == "" }))
-	wider = o.surveyNodes(ctx, slices.Concat(nodes, followers))
+	wider = o.SurveyNodes(ctx, slices.Concat(nodes, followers))
 	usual = maps.Clone(wider)
 	for _, n := range followers {
 		delete(usual, n.Name)
@@ -56,7 +56,8 @@ func (o Operator) surveyWithPools(ctx context.Context, logs pair) (usual, wider 
 	return usual, wider
 }
 
-func (o Operator) surveyNodes(ctx context.Context, nodes []*layout.Node) Survey {
+// SurveyNodes asks some replicas and lookup servers.
+func (o Operator) SurveyNodes(ctx context.Context, nodes []*layout.Node) Survey {
 	servers := make([]Server, len(nodes))
 	_ = host.Each(o.Host, len(nodes), surveyorsAtOnce, func(i int) error { // silence is an answer
 		servers[i] = AskServer(ctx, o.Net, nodes[i])

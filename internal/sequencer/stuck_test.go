@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -101,7 +100,6 @@ func (c *cluster) stallEntries(every time.Duration, from ...*sim.Machine) {
 
 // A follower passes its trial if that falls between two of its own stalls.
 func TestALeaderStaysWhileEveryLinkKeepsStalling(t *testing.T) {
-	knownbug.Expect(t, "terms have passed")
 	c := newCluster(t, 1, 3)
 	leader := c.leader()
 	term := c.status(leader).Term

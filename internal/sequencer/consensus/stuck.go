@@ -22,6 +22,8 @@ const (
 	// trialLimit is the longest that a follower gets. It has half the time that the leader has had, so that a lead
 	// does not go round a group whose links are all slow.
 	trialLimit = stuckTicks * tick / 2
+	// A follower must pass trialsInARow, which span as long as a slow round.
+	trialsInARow, trialPause = 3, slowTicks * tick / 2
 	// leastTrial fills a few packets.
 	leastTrial = 4 << 10
 	// slowWrite is a write so long that the disk, and not the link, may be what makes a round slow.
@@ -68,11 +70,18 @@ func (n *Node[Result]) yieldIfStuck() {
 	})
 }
 
-// fitFollowers returns the followers that pass a trial.
+// fitFollowers returns the followers that pass a trial several times, since a link that keeps stalling is quick between its stalls.
 func (n *Node[Result]) fitFollowers(trial *envelope) []*peer {
+	ctx := context.Background()
 	return n.peersThat(func(p *peer) bool {
-		answer, err := control.Call(context.Background(), n.env.Net, p.name, trial, trialLimit+callLimit)
-		return err == nil && answer.fit
+		for passed := 1; ; passed++ {
+			if answer, err := control.Call(ctx, n.env.Net, p.name, trial, trialLimit+callLimit); err != nil || !answer.fit {
+				return false
+			}
+			if passed == trialsInARow || host.Sleep(ctx, n.env.Host, trialPause) != nil {
+				return passed == trialsInARow
+			}
+		}
 	})
 }
 
