@@ -64,7 +64,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseEarlySharing(before)); err != nil {
+		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseLossOfVotes(before), d.refuseEarlySharing(before)); err != nil {
 			return err
 		}
 		d.carryRetirements(before)
