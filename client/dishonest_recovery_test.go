@@ -42,8 +42,14 @@ type traceRecoveries struct {
 
 // putBackValue is one that a recovery has written over a later value, with no loss to explain that.
 type putBackValue struct {
-	value  string
-	before []*testLog // the logs that came before that recovery
+	opening kt.Opening // which only its copies share
+	before  []*testLog // the logs that came before that recovery
+}
+
+func firstOpening(l *testLog) kt.Opening {
+	_, label := l.Readers([]byte(tracedLabel))
+	opening, _, _ := label.Value(0)
+	return opening
 }
 
 type traceRecovery struct {
@@ -77,7 +83,7 @@ func (w *traceWorld) recover(m traceMove) string {
 		if first.copy(tracedLabel, home, home.latest(tracedLabel)); variant == staleRecovery {
 			value := valueAt(kept)
 			if kept = copyDirectory(w.branches[0]); value != valueAt(kept) {
-				w.putBack = append(w.putBack, putBackValue{value, slices.Concat(w.ended, kept.logs)})
+				w.putBack = append(w.putBack, putBackValue{firstOpening(first), slices.Concat(w.ended, kept.logs)})
 			}
 		}
 	}

@@ -26,7 +26,7 @@ func TestSearchFindsNoFalseAlarm(t *testing.T) { searchTraces(t, true) }
 // Each of these seeds once showed a fault that the usual ones are too few to draw. Its value says whether the operator is honest.
 func TestSeedsThatOnceHidALie(t *testing.T) {
 	run(t, func(t *testing.T, start *directory) {
-		for seed, honest := range map[uint64]bool{781693: false, 921880: false, 2058288: false, 2073140: false, 5003268: false, 5003655: false, 5004991: false, 5005588: true, 4047952: true, 4113419: true, 5008184: true, 5013524: true, 5023057: true, 5034980: true, 4441292: true, 5317939: true, 5387845: false, 5428928: true, 5626994: true, 5684698: true, 9929: true, 6605008: false, 6466148: true, 9002294: true, 9004223: true, 11001497: true, 11013851: false} {
+		for seed, honest := range map[uint64]bool{5531: true, 8580: true, 8621: true, 10344: true, 21355: true, 781693: false, 921880: false, 2058288: false, 2073140: false, 5003268: false, 5003655: false, 5004991: false, 5005588: true, 4047952: true, 4113419: true, 5008184: true, 5013524: true, 5023057: true, 5034980: true, 4441292: true, 5317939: true, 5387845: false, 5428928: true, 5626994: true, 5684698: true, 9929: true, 6605008: false, 6466148: true, 9002294: true, 9004223: true, 11001497: true, 11013851: false} {
 			for _, trace := range drawTraces(seed, honest) {
 				if outcome := playTrace(start, trace, honest); outcome.fault != "" {
 					t.Errorf("seed %d: %s", seed, outcome.fault)
