@@ -61,7 +61,7 @@ func TestEachRuleCatchesItsBug(t *testing.T) {
 		check.Once:      {recovers, edit("client/internal/update/call.go", "case c.repeats(s):", "case false:")},
 		check.Slot:      {recovers, edit("client/internal/update/call.go", "s.overwritten(base) || c.outdated(s) || c.barred(s);", "false;")},
 		check.Told:      {recovers, edit("client/internal/monitor/draft.go", "if verdict != update.Familiar || ", "if ")},
-		check.Warned:    {recovers, edit("client/internal/monitor/recovery.go", "rememberOwned(s, len(left))", "")},
+		check.Warned:    {recovers, edit("client/internal/monitor/recovery.go", "ownedMarks(s, len(left))", "map[string]state.Mark{}")},
 		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := s.openLast(label, record, last)", "opens := s.openLast(label, record, last/2)")},
 		check.CaughtUp:  {audits, edit("internal/auditor/auditor.go", "head.Size < a.state.Recalled.Size:", "a.config.Auditor == nil && a.state.Recalled.Size > 0:")},
 		check.InOrder:   {strike + "kill-leaders", planted.Publishing[0].Edits},
