@@ -76,9 +76,14 @@ func (n *node) newService(env *role.Env) (*service, error) {
 func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	signer := kt.NewSigningKey(env.Log().Config().Suite, folder.Keys().Signing)
 	return &service{
-		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
+		run: func(ctx context.Context) error {
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			env.Host.Go(func() { sequencer.StandBy(ctx, env, folder.Net().Connect) })
+			return sequencer.Run(ctx, env, signer)
+		},
 		handOver: func(ctx context.Context) error {
-			_, err := consensus.HandOver.Call(ctx, loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
+			_, err := consensus.HandOver.Call(ctx, loopback{env.Mux}, env.Self.Name, &rpc.None{}, consensus.HandOverLimit)
 			return err
 		},
 		ready: func() bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -11,6 +12,12 @@ import (
 // HandOver has a leader pass the lead to a follower, and returns once that one leads. A node that is
 // about to stop asks this of itself, since an election would leave the log without a leader for up to a second.
 var HandOver = rpc.Method[rpc.None, rpc.None]{Name: "raft-hand-over"}
+
+// HandOverLimit has room for a distant heir's election and its first heartbeat.
+const HandOverLimit = 2 * time.Second
+
+// LeadersMethods are those by which a leader calls its followers.
+var LeadersMethods = []string{control.Name, replicate.Name}
 
 func (n *Node[Result]) handOver(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
 	return &rpc.None{}, n.handOverAmong(ctx, n.peers)
@@ -49,8 +56,12 @@ func (n *Node[Result]) handOverAmong(ctx context.Context, peers []*peer) error {
 	if heir == nil {
 		return nil
 	}
-	// Raft gives a transfer up after one election timeout.
-	return n.changed.Until(ctx, n.env.Host, electionTicks*tick, func() bool { return n.Status().Leader == heir.name })
+	leads := func() bool { return n.Status().Leader == heir.name }
+	// Raft gives a transfer up after one election timeout, unless the heir has deposed this node by then.
+	if err := n.changed.Until(ctx, n.env.Host, electionTicks*tick, leads); err == nil || n.Status().Leader != "" {
+		return err
+	}
+	return n.changed.Until(ctx, n.env.Host, HandOverLimit-electionTicks*tick, leads)
 }
 
 // bestFollower returns the one with the longest log. Of equals it takes the one heard from last,

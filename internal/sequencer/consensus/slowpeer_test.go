@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func TestAMemberRestartsBesideAPeerWithASlowDisk(t *testing.T) {
@@ -21,4 +23,14 @@ func TestAMemberRestartsBesideAPeerWithASlowDisk(t *testing.T) {
 		t.Error("it is still recovering")
 	}
 	g.changes()
+}
+
+func TestALeaderWaitsForADistantHeir(t *testing.T) {
+	g := newGroup(t)
+	leader := g.awaitLeader(t)
+	g.Net.MinDelay, g.Net.MaxDelay = 125*time.Millisecond, 125*time.Millisecond
+	g.Sleep(3 * time.Second)
+	if _, err := HandOver.Call(t.Context(), g.Operator.Net, leader, &rpc.None{}, time.Minute); err != nil {
+		t.Error(err)
+	}
 }

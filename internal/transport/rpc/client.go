@@ -80,6 +80,11 @@ func Reaching(reach Reach) *Client {
 	return &Client{Dial: dial.Context, MaxAnswer: MaxFrame, reach: reach, ctx: ctx, cancel: cancel}
 }
 
+// Connect starts to open the connection for a node and a method, unless it is open. It does not wait.
+func (c *Client) Connect(node, method string) {
+	_, _, _ = c.link(destination{node, method, 0}).state() // a failure is the next call's to report
+}
+
 // Close ends every connection, and so every call.
 func (c *Client) Close() { c.cancel() }
 
