@@ -71,6 +71,8 @@ func (s *sequencer) askFitness(ctx context.Context, before contest) contest {
 		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i].Name, question, 4*askLimit)
 		if err == nil {
 			answers[i] = answer
+		} else if fitnessCall.Unknown(err) { // it is starting, or runs 0.6.0 and would never pass the lead on
+			answers[i] = &reach{}
 		}
 		return err
 	})

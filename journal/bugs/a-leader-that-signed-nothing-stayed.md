@@ -11,6 +11,8 @@ Found by the consensus tester, a model, as quorum/03, quorum/08 and quorum/12.
 **A wrong first try.** It handed over whatever the followers might say. Four fault tests failed, rightly: with most cells down or slow, elections cure nothing, and each wiped what `status` had to say.
 We kept the tests. A follower is now passed over if it *says* that most cells or witnesses do not answer it. Its silence does not count against it.
 
+A second tester, a model, then found that "unknown call" passed for silence. In a roll the lead went to 0.6.0, which ended all leases. Such a follower is now passed over: `TestTheLeadGoesToNoSequencerThatCannotSayWhetherItIsFit`.
+
 **Argument.** A hand-over is an ordinary election, so safety does not rest on it. Two things live only in a leader's memory, the operator's word and its clearance, and it stays while either would be lost.
 
 **Tests.** `TestALeaderThatGetsNoBallotsHandsOver` and `TestAColdStartEndsIfAnySequencerReachesTheWitnesses`, which failed before.
