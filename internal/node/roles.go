@@ -135,8 +135,10 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		return nil, err
 	}
 	return &service{
-		run: r.Run, ready: r.Ready, follower: r.Router().Follower,
-		ops: servedOps, backend: serverBackend(folder, env, r.Router(), r.Ready), loading: r.Router().Follower.Loading,
+		run: r.Run, follower: r.Router().Follower,
+		// A roll goes on to the next voter once this one is ready.
+		ready: func() bool { return r.Ready() && r.Router().Follower.Uncounted() == "" },
+		ops:   servedOps, backend: serverBackend(folder, env, r.Router(), r.Ready), loading: r.Router().Follower.Loading,
 	}, nil
 }
 

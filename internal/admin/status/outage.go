@@ -143,6 +143,9 @@ func (n *Node) Waits() string {
 	if n.Usage != nil && n.Usage.Idle != "" {
 		return n.Usage.Idle
 	}
+	if n.Replica != nil && n.Replica.Uncounted != "" {
+		return n.Replica.Uncounted
+	}
 	if n.Replica != nil && n.Replica.Waiting == "" && n.Replica.Resharding != "" {
 		return "resharding: " + n.Replica.Resharding
 	}

@@ -54,7 +54,8 @@ type Follower struct {
 	outage  atomic.Bool // neither this server nor the cells above it can get a lease
 	showing atomic.Bool // a phone's head is on its way to the leader
 
-	roster *incarnation.Roster
+	roster      *incarnation.Roster
+	undelivered atomic.Int64 // ballots in a row
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
@@ -82,6 +83,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
 		state.ReadsRevisions, state.Unleased = true, !state.Sealed && !f.Leases.Current(state.Cursor.Heads)
+		state.Uncounted = f.Uncounted()
 		if auditing := f.Audits.config.Auditor; auditing != nil {
 			state.AuditLag, state.MaxAuditLag = f.Audits.lag(), auditing.MaxLag
 		}

@@ -17,6 +17,19 @@ func (f *Follower) Ready() bool {
 	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.outage.Load())
 }
 
+// Uncounted says why a voter's log has a leader that gets no vote from it, or is empty. It reads on from "it is".
+func (f *Follower) Uncounted() string {
+	switch state := f.State(); {
+	case state.Sealed || !f.Leases.Current(state.Cursor.Heads) || !f.Place().Votes():
+		return ""
+	case !f.roster.Stamp().Joined:
+		return "waiting for most sequencers to reach it at its address, and to store its ID"
+	case f.undelivered.Load() > 1: // one is lost at a change of leader
+		return "unable to get its ballots to the leader"
+	}
+	return ""
+}
+
 // watchOutage finds out, while the lease cannot be renewed, whether the log has lost its leader or this server the log.
 func (l *life) watchOutage(ctx context.Context) error {
 	for !l.State().Sealed {

@@ -59,6 +59,9 @@ func (l *life) vote(ctx context.Context) error {
 		ballot.Cell, ballot.Incarnation = l.Place().Own().Name, l.roster.Stamp().ID
 		if _, err := ToLeader(ctx, l.Follower, protocol.Vote, &ballot, callLimit); err != nil {
 			l.env.Logger.Debug("vote not delivered", "error", err)
+			l.undelivered.Add(1)
+		} else {
+			l.undelivered.Store(0)
 		}
 		_ = l.until(ctx, revote, func() bool { return l.pendingBallot() != pending }) // either way, look again
 		if ctx.Err() != nil {

@@ -1,10 +1,14 @@
 package simtest
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -82,5 +86,40 @@ func TestLeasesOutlastDistantElectionsWhileMostWitnessesAreDown(t *testing.T) {
 	c.Sleep(6 * time.Second)
 	if _, err := protocol.Lease.Call(ctx, c.Machine("old-a-1").Env().Net, c.leader("old").Name, &rpc.None{}, time.Second); err != nil {
 		t.Errorf("the new leader grants no lease: %v", err)
+	}
+}
+
+// A sequencer of 0.6.0 lacks the call, and would never pass the lead on again.
+func TestTheLeadGoesToNoSequencerThatCannotSayWhetherItIsFit(t *testing.T) {
+	c := startWithThreeOfEach(t)
+	log, leader := c.Layout.Log("old"), c.leader("old")
+	for _, m := range c.machines(log.Sequencers) {
+		rpc.Method[struct{}, rpc.None]{Name: "sequencer-fitness", Callers: []layout.Role{layout.Sequencer}}.Handle(m.Env().Mux, func(context.Context, *struct{}) (*rpc.None, error) {
+			return nil, api.UnknownCall.Refusal("sequencer-fitness")
+		})
+	}
+	term := c.logState("old").Term
+	for _, m := range c.machines(log.Witnesses[:2]) {
+		m.Kill()
+	}
+	if c.Sleep(30 * time.Second); c.logState("old").Term != term {
+		t.Errorf("%s has handed over", leader.Name)
+	}
+}
+
+func TestAVoterSaysThatItIsNotCounted(t *testing.T) {
+	for lost, want := range map[string]string{"identify-process": "at its address", protocol.Vote.Name: "its ballots"} {
+		t.Run(lost, func(t *testing.T) {
+			c := startWithThreeOfEach(t)
+			voter := c.Machine("old-a-1")
+			c.Net.Intercept = func(m sim.Message) bool { return m.From != voter || m.Method != lost }
+			voter.Restart()
+			c.Sleep(15 * time.Second)
+			if got := status(c, protocol.ReplicaStatus, voter.Name).Uncounted; !strings.Contains(got, want) {
+				t.Errorf("it says %q", got)
+			}
+			c.Net.Intercept = nil
+			c.eventually(10*time.Second, "it counts again", func() bool { return status(c, protocol.ReplicaStatus, voter.Name).Uncounted == "" })
+		})
 	}
 }

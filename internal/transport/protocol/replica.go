@@ -302,6 +302,8 @@ type ReplicaState struct {
 	ReadsRevisions bool `json:"reads_revisions,omitempty"`
 	// Serves is the partitions that it answers for, which during resharding are not the layout's. It is nil unless it is serving, and in release 0.5.0.
 	Serves *epoch.Range `json:"serves,omitempty"`
+	// Uncounted says why the leader gets no vote from a voter, if it knows. Release 0.6.0 never says.
+	Uncounted string `json:"uncounted,omitempty"`
 	// Resharding says how far it has come in taking up other partitions, or what that waits for. It stays in service meanwhile.
 	Resharding string `json:"resharding,omitempty"`
 	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".
