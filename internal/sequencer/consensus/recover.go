@@ -91,6 +91,9 @@ func (n *Node[Result]) consultPeers(ctx context.Context, leap bool, limit time.D
 	if err := n.roster.Claim(ctx); err != nil {
 		return v, err
 	}
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	n.env.Host.Go(func() { n.roster.StayHeard(ctx) })
 	standings, err := n.surveyPeers(ctx, n.peers, 0, limit)
 	v.binding = leap || len(standings) == len(n.peers)
 	if err == nil && leap && len(standings) < len(n.peers) {

@@ -75,3 +75,21 @@ func TestASurveyOfAnEarlierReleaseIsRefusedAndHarmsNobody(t *testing.T) {
 		t.Error("the sequencer is out of the log")
 	}
 }
+
+// A predecessor that finds its successor unheard concludes that it has died, and starts again.
+func TestAJoiningSequencerIsHeardWhileItWaitsForAPeer(t *testing.T) {
+	c := startUndoubled(t)
+	joining, peer := c.Machine("old-seq-1"), c.Machine("old-seq-2")
+	c.Machine("old-seq-3").PowerCut()
+	joining.Restart()
+	last, longest := c.Elapsed(), time.Duration(0)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.From == joining && m.To == peer && !m.Answer && (m.Method == "raft-survey" || m.Method == "announce-incarnation") {
+			last, longest = c.Elapsed(), max(longest, c.Elapsed()-last)
+		}
+		return true
+	}
+	if c.Sleep(30 * time.Second); longest == 0 || longest > 3*time.Second {
+		t.Errorf("it went unheard for %v", longest)
+	}
+}

@@ -68,6 +68,13 @@ func (r *Roster) Announce(ctx context.Context) bool {
 	return 2*int(answers.Load()) > len(sequencers)
 }
 
+// StayHeard announces a process during a long attempt to join, until ctx ends. Its predecessor would otherwise take it for dead.
+func (r *Roster) StayHeard(ctx context.Context) {
+	for host.Sleep(ctx, r.env.Host, watchPause) == nil {
+		r.env.Host.Go(func() { r.Announce(ctx) })
+	}
+}
+
 // Watch returns when the process must stop, with Roster.Err. While needed reports true, a process that has joined
 // announces itself again and again, and so hears of a successor. Before it stops for that reason it tells
 // the sequencers, which report the node as doubled. If they no longer hear that successor, the error is ErrOutranked.
