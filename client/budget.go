@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -43,9 +44,12 @@ type Progress struct {
 // MonitorWithin is [Client.Monitor] in parts, for a phone's background task. If the budget runs out it
 // returns [ErrPaused], and the next call goes on from there, even in another process. So does the next call
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
+// After a busy log has put a call off, the next in the same process repeats only the searches for those labels.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
 	m := &meter{Budget: budget, runtime: c.d.options.Runtime, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
 	m.hurried = budget.Time != 0 && read(c.d, func(s *state.State) bool { return s.Logs[0].OutOfTime })
+	m.passes, m.earlier = passes{}, *cmp.Or(c.d.postponed.Swap(nil), new(passes))
+	resumes := m.earlier != nil
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
@@ -55,6 +59,9 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 	report, err := c.Monitor(limited)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
 		err = ErrPaused
+	}
+	if api.Is(err, api.Overloaded) || resumes && errors.Is(err, ErrPaused) {
+		c.d.postponed.Store(&m.passes)
 	}
 	// A log that keeps failing, or using up the time, must not leave the others' contacts counted as checked for ever.
 	// But a call that has got on with the pass keeps it, since the next may finish with the time that this frees.
@@ -83,12 +90,13 @@ type meter struct {
 	// doing some of it twice, so that it finishes if its time holds one round trip for each label that the device owns.
 	hurried bool
 
-	mu        sync.Mutex
-	progress  Progress
-	paused    bool
-	advanced  bool         // this call has checked some contact
-	rechecked bool         // see monitor.Pass.Rechecked
-	finished  map[int]bool // by log
+	mu              sync.Mutex
+	progress        Progress
+	paused          bool
+	advanced        bool         // this call has checked some contact
+	rechecked       bool         // see monitor.Pass.Rechecked
+	finished        map[int]bool // by log
+	passes, earlier passes       // this call's, and those that it has yet to resume
 	// onContacts counts the bytes of rounds about no owned label. If the last was one, contactsSince is the total before it.
 	onContacts    int64
 	contactsSince kt.Optional[int64]
@@ -114,6 +122,25 @@ func (m *meter) each(ctx context.Context, d *device, steps ...func()) {
 	for _, step := range steps {
 		step()
 	}
+}
+
+// passes has a call's latest pass of each log.
+type passes map[kt.Hash]*monitor.Pass
+
+// beginPass returns a new pass. The first of each log resumes any that a busy log has put off.
+func (m *meter) beginPass(log kt.Hash) *monitor.Pass {
+	pass := monitor.NewPass(m.pace())
+	if m == nil {
+		return pass
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if earlier := m.earlier[log]; earlier != nil {
+		pass.Resume(earlier)
+		delete(m.earlier, log)
+	}
+	m.passes[log] = pass
+	return pass
 }
 
 func (m *meter) pace() monitor.Pace {

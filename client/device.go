@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
@@ -69,6 +70,8 @@ type device struct {
 	order   fetch.Order
 	gates   clock.Gates
 	calls   calls
+	// postponed has the passes of the last MonitorWithin, if a busy log put that off.
+	postponed atomic.Pointer[passes]
 
 	mu    sync.Mutex // never held across a request, a save or the checking of a proof
 	state state.State

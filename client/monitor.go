@@ -185,10 +185,11 @@ func (m *monitoring) checkLogs(ctx context.Context, first int) (err error) {
 }
 
 func (m *monitoring) checkLog(ctx context.Context, log int) error {
-	if l, _ := m.d.snapshot(log); l.History != state.Open {
+	l, _ := m.d.snapshot(log)
+	if l.History != state.Open {
 		return nil
 	}
-	pass := monitor.NewPass(meterOf(ctx).pace())
+	pass := meterOf(ctx).beginPass(l.ID)
 	for pass.Queue(read(m.d, func(s *state.State) []string { return pass.Due(s, s.Logs[log]) })) {
 		if err := m.finishPass(ctx, log, pass); err != nil {
 			return m.excuse(log, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,7 +12,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 const (
@@ -171,8 +171,38 @@ func TestACallKeepsWhatABusyLogHasAnswered(t *testing.T) {
 	}
 }
 
-// Each call checks the owned labels and the logs' records afresh, however lately the last one did.
 func TestShortCallsKeepWhatABusyLogHasAnswered(t *testing.T) {
-	knownbug.Expect(t, answersWasted)
 	busyReturn{meanwhile: returnInTheMove, budget: 30 * time.Second}.expectAtMost(t, 2, partsPostponed)
+}
+
+func TestACallAfterAPostponedOneMissesNothingSince(t *testing.T) {
+	for name, meanwhile := range map[string]func(*directory){
+		"nothing else": func(*directory) {}, "a window": func(d *directory) { d.sleep(20) },
+		"a move": func(d *directory) { d.move("alice") }, "the seal": (*directory).finish,
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p, budget := d.phoneBeforeAMove(), client.Budget{Time: 30 * time.Second}
+				p.network = tamper(func(request *api.Request, result *api.BatchResult) {
+					if request.Op == api.OpContactMonitor && bytes.Contains(request.Body, []byte(contactLabel(0))) {
+						*result = api.BatchResult{Err: &api.Error{Code: api.Overloaded, RetryAfter: time.Minute}}
+					}
+				})
+				if _, err := p.MonitorWithin(ctx, budget); !api.Is(err, api.Overloaded) {
+					t.Fatal(err)
+				}
+				p.network = nil
+				meanwhile(d)
+				d.set("alice", "forged")
+				afresh, err := p.Restore(p.Export())
+				check(t, err)
+				want, err := afresh.Monitor(ctx)
+				check(t, err)
+				got, err := p.MonitorWithin(ctx, budget)
+				if check(t, err); !reflect.DeepEqual(got, want) || len(got.Changes) != 1 {
+					t.Errorf("got %+v, want %+v", got, want)
+				}
+			})
+		})
+	}
 }

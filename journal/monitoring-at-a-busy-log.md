@@ -50,4 +50,4 @@ We have not reproduced that on a server of eight cores. The next run should samp
 | Cheaper lookups in a move, or more servers | The servers were past the 70% for which the overload drill sizes them. |
 | A paused pass stores which owned labels and records it has monitored, as it does contacts | Not built. It is the fix for limited calls: the next would repeat only the searches that make `Report.Owned` current. It changes when a phone checks, so it needs a review and the search for dishonest logs. |
 
-`TestShortCallsKeepWhatABusyLogHasAnswered` is expected to fail until the last is done. `MonitorWithin` with 30 s takes four to eight times the answers there.
+The last has since been built, [in memory only](bugs/short-calls-repeated-a-busy-logs-work.md).

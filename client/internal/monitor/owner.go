@@ -38,6 +38,7 @@ type progress struct {
 	refreshed bool                     // the view is recent enough to start an ownership from
 	current   bool                     // the device knows of every version
 	monitored bool                     // it has checked every distinguished entry, or in a running log those up to due
+	resumed   bool                     // an earlier call learned that: see Pass.Resume
 	noReplay  bool                     // the log would not close the label on an auditor's word
 	descended bool                     // it has answered a descent
 	noDescent bool                     // it has called the request for a descent malformed
@@ -93,6 +94,9 @@ func (o *Owner) Plan(r *Round) error {
 	}
 	if a == nil || a.Track(log) == nil || awaitsSeal(r.State, a, log) {
 		return nil
+	}
+	if o.outdated(r, a.Track(log)) {
+		o.progress = progress{}
 	}
 	// Only a search at the final head can show that a label was left without a tombstone.
 	if r.Basis.Final != nil && a.LivesIn(log) && (o.current || !o.search.Sealed) {

@@ -16,6 +16,7 @@ type Pass struct {
 	contacts contacts
 	pace     Pace
 	queued   bool
+	surveyed bool   // by a pass that this one resumes
 	last     *Round // the latest that was planned
 	answered bool   // some round has committed since a label was last set aside
 }
@@ -97,7 +98,7 @@ func (p *Pass) Plan(r *Round) error {
 		return nil
 	}
 	p.answered, p.last = p.answered || p.last.committed(), r
-	if !p.survey.committed() {
+	if !p.survey.committed() && !p.sparesSurvey(r) {
 		p.survey = r
 		r.askSeal()
 	}
