@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -52,6 +53,17 @@ func TestAStateWithAnAlteredStepIsMended(t *testing.T) {
 	run(t, func(_ *testing.T, d *directory) {
 		addVersionsTogether(d)
 		p := d.spoiled("altered-step")
+		d.sleep(20)
+		p.monitor()
+	})
+}
+
+func TestAnAlteredStepThatIsThenErasedStopsNoMonitoring(t *testing.T) {
+	knownbug.Expect(t, "an answer that does not verify")
+	run(t, func(_ *testing.T, d *directory) {
+		addVersionsTogether(d)
+		p := d.spoiled("altered-step")
+		d.erase("alice")
 		d.sleep(20)
 		p.monitor()
 	})

@@ -8,7 +8,7 @@
 
 **Argument.** A later page sends and proves again any commitment that it needs, and an opened value gives its own. A watch's own version is always bound, and two bound commitments that differ are still an alarm. An unbound one was never the log's word, so replacing it forgets nothing.
 
-**What is left.** If the log refuses the step, as when it is erased, the watch goes on with what it was sent. Were that altered too, monitoring would fail until the app repeats its `LookupVersion`.
+**What is left.** If the log refuses the step, as when it is erased, the watch goes on with what it was sent. If that was altered too, monitoring still fails, as `TestAnAlteredStepThatIsThenErasedStopsNoMonitoring` expects. Mending it needs a way to ask for an erased version's commitment.
 
 **Test:** `kt/unbound_test.go` alters every commitment in every page and search of 80 small histories. `client/unbound_test.go` has a lookup, and a state that 0.6.0 spoiled. All that compile against 0.6.0 fail on it.
 
