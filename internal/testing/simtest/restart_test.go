@@ -78,7 +78,7 @@ func TestASurveyOfAnEarlierReleaseIsRefusedAndHarmsNobody(t *testing.T) {
 
 // A predecessor that finds its successor unheard concludes that it has died, and starts again.
 func TestAJoiningSequencerIsHeardWhileItWaitsForAPeer(t *testing.T) {
-	c := startUndoubled(t)
+	c := startWithThreeOfEach(t)
 	joining, peer := c.Machine("old-seq-1"), c.Machine("old-seq-2")
 	c.Machine("old-seq-3").PowerCut()
 	joining.Restart()
