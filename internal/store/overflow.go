@@ -146,3 +146,16 @@ func (d twoFolders) Free() (int64, error) {
 	first, second, err := d.free()
 	return first + second, err
 }
+
+// ShouldMove implements tree.Volumes. A file moves only if Create would choose the other volume, and would not want it back afterwards.
+func (d twoFolders) ShouldMove(name string, length int64) bool {
+	home, errHome := d.home(name)
+	first, second, err := d.free()
+	switch {
+	case errHome != nil || err != nil: // the sweep meets that failure too
+		return false
+	case home == 0:
+		return second-2*length > 2*first
+	}
+	return first-2*length > 8*second
+}

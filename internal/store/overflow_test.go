@@ -120,3 +120,21 @@ func TestRoomOnTheSecondVolumeDoesNotHideAFullFirstOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstVolumeStopsGrowingOnceThereIsASecond(t *testing.T) {
+	m := newModel(1, 1).growWithoutErasing(20, 40)
+	first := diskOf(m.filesAt(t, m.config(0), m.size()))
+	first.Fill(8 << 20)
+	both := twoFolders{first, sim.NewDisk(2)}
+	s := open(t, both, m.config(0))
+	for range 2 {
+		m.growWithoutErasing(2, 40)
+		must(t, errors.Join(m.feed(s, m.size()), saveWith(s, tree.SweepAll), m.compare(t, s, 0)))
+	}
+	for name, data := range first.Snapshot() {
+		if isOfShard(name) {
+			t.Errorf("%s is still on the first volume, with %d bytes", name, len(data))
+		}
+	}
+	must(t, errors.Join(s.Close(), second(Check(host.OS{}, both, 1))))
+}

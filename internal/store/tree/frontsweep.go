@@ -104,7 +104,9 @@ type versionSweep struct {
 // open starts the file of one new shard, or goes on with the old shard's.
 func (c *versionSweep) open(b *builder, l *frontListing) (err error) {
 	l.complete, l.versionsNumber = c.old.complete || c.source != nil, l.number
-	if c.extends = l.node == c.old.node && c.source == nil && !c.purges && c.old.versionsLength > 0; c.extends {
+	c.extends = l.node == c.old.node && c.source == nil && !c.purges && c.old.versionsLength > 0 &&
+		!b.shouldMove(versionsName(b.partition, c.old.versionsNumber), c.old.versionsLength)
+	if c.extends {
 		l.versionsNumber, l.versionsLength = c.old.versionsNumber, c.old.versionsLength
 	} else if !c.label.cached {
 		host.Prefetch(c.old.versions.mapped)

@@ -251,12 +251,24 @@ func (t *Tree) saveShards(p *partition, b *builder, root *branch, sweeps func(pa
 	return nil
 }
 
+// Volumes is a disk that is spread over several volumes. Most of a tree's growth is appended to old files, which would fill their own volume.
+type Volumes interface {
+	// ShouldMove reports whether a sweep should write a file of some length anew, and not add to it.
+	ShouldMove(name string, length int64) bool
+}
+
+func (b *builder) shouldMove(name string, length int64) bool {
+	volumes, several := b.disk.(Volumes)
+	return several && length > 0 && volumes.ShouldMove(name, length)
+}
+
 // rewrite writes the files that replace a branch's shard, and puts them to use. The old files stay on the disk.
 func (t *Tree) rewrite(p *partition, b *builder, old *branch, how rewriting) (err error) {
 	s, h, first := old.shard, b.entries, len(b.shards)
 	fresh, history := s.freshSoFar(), s.history && !how.dropsHistory
-	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size()), history); levels > s.levels || how.anew {
-		err = b.hashShards(s.node, levels, history, s.source(h.size()))
+	anew := how.anew || b.shouldMove(coldName(p.index, s.coldNumber), int64(len(s.coldMapped)))
+	if levels := t.config.shape.levelsInUse(s.node, s.leaves+fresh.below(h.size()), history); levels > s.levels || anew {
+		err = b.hashShards(s.node, max(levels, s.levels), history, s.source(h.size()))
 	} else {
 		id := s.identity
 		id.history = history
