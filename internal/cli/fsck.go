@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/auditor"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -140,8 +141,10 @@ func (d *checkedDisk) run() error {
 		return err
 	}
 	defer lock.Close()
-	d.Finding, err = d.check(d)
-	return err
+	if d.Finding, err = d.check(d); err != nil && exitCode(err) != exitRefused { // damage outranks a doubt
+		return err
+	}
+	return cmp.Or(erasures.Check(d.disk()), err)
 }
 
 func (d *checkedDisk) sequencer() (string, error) {

@@ -160,3 +160,23 @@ func TestKeepersMendEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedLineFailsTheCheckUntilItsKeeperIsRefilled(t *testing.T) {
+	w := startKeepers(t)
+	send(t, w, "record", "a", "b")
+	m := w.Machine("a")
+	m.Kill()
+	files := m.Disk.Snapshot()
+	files[FileName] = append(files[FileName], "\ncut short"...)
+	if m.Disk.Restore(files); Check(m.Disk) != nil {
+		t.Error("a line that a crash cut short counts as damage")
+	}
+	if m.Disk.FlipBit(FileName, 80); Check(m.Disk) == nil {
+		t.Error("a flipped bit passes")
+	}
+	m.Restart()
+	w.Sleep(5 * time.Second)
+	if wantRecords(t, w, "a", "[record]"); Check(m.Disk) != nil {
+		t.Error("the refilled set fails")
+	}
+}

@@ -49,6 +49,7 @@ func Keep(ctx context.Context, env *role.Env, serving func() bool) error {
 	for round, pause := 0, firstPause; ; round, pause = round+1, min(2*pause, lastPause) {
 		if k.pull(ctx, round); k.refilled.Load() {
 			gauge.Set(1)
+			_ = set.blankSpoilt() // those lines do no harm until the next round tries again
 		} else {
 			gauge.Set(0)
 		}

@@ -23,7 +23,7 @@ import (
 )
 
 // FileName is the set's file in a keeper's folder, with the version of its format. Each line has a record's
-// digest and then the record, in base64. Lines are only ever appended, so damage costs only the lines that it touches.
+// digest and then the record, in base64. No line ever moves, so damage costs only the lines that it touches.
 const FileName = "erasures-1"
 
 // digest names a record.
@@ -50,6 +50,7 @@ type Set struct {
 	mu      sync.Mutex
 	file    host.File // nil for a set in memory
 	end     int64     // of the file
+	spoilt  []place   // the lines that held no record when the file was opened
 	places  map[digest]place
 	buckets [len(summary{})][]digest
 	sums    summary
@@ -65,7 +66,7 @@ func open(disk host.Disk) (*Set, error) {
 		return nil, err
 	}
 	s := &Set{file: file}
-	s.end, err = scan(file, func(record []byte, at place) { s.index(digestOf(record), at) })
+	s.end, s.spoilt, err = scan(file, func(record []byte, at place) { s.index(digestOf(record), at) })
 	// The last process may have died before it synced a line, which this one is about to say that it holds.
 	if err := errors.Join(err, file.Sync(), disk.Sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -80,26 +81,29 @@ func (s *Set) AddFolder(disk host.Disk) error {
 		return err
 	}
 	var records [][]byte
-	_, err = scan(file, func(record []byte, _ place) { records = append(records, record) })
+	_, _, err = scan(file, func(record []byte, _ place) { records = append(records, record) })
 	return errors.Join(err, file.Close(), s.Add(records...))
 }
 
-// scan shows visit each record whose line is whole, and returns the file's size.
-func scan(file host.File, visit func(record []byte, at place)) (int64, error) {
-	size, err := file.Size()
-	lines := bufio.NewReader(io.NewSectionReader(file, 0, size))
+// scan shows visit each record whose line is whole, and returns the file's size and its other lines.
+func scan(file host.File, visit func(record []byte, at place)) (size int64, spoilt []place, err error) {
+	size, err = file.Size()
+	lines := bufio.NewReader(io.NewSectionReader(durable.Remains{File: file}, 0, size))
 	for offset := int64(0); err == nil; {
 		var line []byte
 		line, err = lines.ReadBytes('\n')
+		at := place{offset: offset, length: int64(len(line))}
 		if record, whole := parseLine(line); whole {
-			visit(record, place{offset: offset, length: int64(len(line))})
+			visit(record, at)
+		} else if len(line) > 1 {
+			spoilt = append(spoilt, at)
 		}
 		offset += int64(len(line))
 	}
 	if errors.Is(err, io.EOF) {
-		return size, nil
+		return size, spoilt, nil
 	}
-	return size, err
+	return size, spoilt, err
 }
 
 func parseLine(line []byte) (record []byte, whole bool) {
@@ -171,7 +175,7 @@ func (s *Set) page(digests []digest) (records [][]byte, _ error) {
 		}
 		if s.file != nil {
 			line := make([]byte, at.length)
-			if _, err := s.file.ReadAt(line, at.offset); err != nil {
+			if _, err := (durable.Remains{File: s.file}).ReadAt(line, at.offset); err != nil {
 				return nil, err
 			}
 			at.record, whole = parseLine(line)

@@ -167,6 +167,12 @@ func (d *Disk) restore(s Snapshot) {
 // FlipBit inverts one bit of a file, counted from its start. Open files and their views see it.
 func (d *Disk) FlipBit(name string, bit int) { d.locked(func() { d.names[name].flip(bit) }) }
 
+// Rot makes every ReadAt of one byte of a file fail, for as long as that file lasts. A mapped view has a flipped bit there.
+func (d *Disk) Rot(name string, offset int) {
+	d.FlipBit(name, 8*offset)
+	d.locked(func() { d.names[name].rotten = append(d.names[name].rotten, offset) })
+}
+
 // FlipAnyBit inverts one bit of some file that is not empty, and returns its name if there is one.
 func (d *Disk) FlipAnyBit() (flipped string) {
 	d.locked(func() {

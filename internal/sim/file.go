@@ -17,6 +17,7 @@ type inode struct {
 	durable  []byte // as of the last sync
 	unsynced []edit
 	views    []*view
+	rotten   []int // offsets at which a read fails
 }
 
 // edit is a write, or a truncation to offset if data is nil.
@@ -112,6 +113,13 @@ func harmless() {}
 func (f *file) ReadAt(p []byte, offset int64) (read int, err error) {
 	err = f.do(Read, func(n *inode) error {
 		read = copy(p, n.data[min(int(offset), len(n.data)):])
+		for _, at := range n.rotten {
+			if before := at - int(offset); before >= 0 && before < read {
+				clear(p[before:])
+				read = before
+				return syscall.EIO
+			}
+		}
 		return nil
 	}, harmless)
 	if err == nil && read < len(p) {

@@ -22,5 +22,5 @@ A failed write is now cut off.
 
 **Tests.** Those in `erasures/pull_test.go` each fail without their part of the fix. The case passes.
 
-**Cost.** A round that turns to a witness asks all of that log's. A record that reached only a minority of witnesses no longer spreads by
-itself, but no such record was confirmed. A log's only witness is a majority, and can still fill disks. Junk that has already spread stays.
+**Cost.** A round that turns to a witness asks all of that log's. A record that only a minority of witnesses has no longer spreads by
+itself. After losses that can be a confirmed one, as a reviewer, a model, showed. No keeper refills until `recover` has read it and passed it on. A log's only witness is a majority, and can still fill disks. Junk that has already spread stays.

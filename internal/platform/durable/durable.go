@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -80,6 +79,5 @@ func ReadAll(disk host.Disk, name string) ([]byte, error) {
 		return nil, err
 	}
 	content := make([]byte, size)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), content)
-	return content, err
+	return content, ReadAt(file, name, content, 0)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // Format is the start of a file: seven bytes of magic and a version.
@@ -28,10 +29,10 @@ func (f Format) Check(name string, start []byte) error {
 
 // Read fills buf from a file that should be long enough.
 func Read(file io.ReaderAt, name string, buf []byte, offset int64) error {
-	n, err := file.ReadAt(buf, offset)
+	err := durable.ReadAt(file, name, buf, offset)
 	switch {
-	case n == len(buf):
-		return nil
+	case errors.Is(err, durable.ErrDamaged):
+		return Damaged("%v", err)
 	case errors.Is(err, io.EOF):
 		return Damaged("%s is cut short", name)
 	}

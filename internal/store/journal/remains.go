@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
@@ -65,8 +66,12 @@ func (r *Remains) Close() error { return r.journal.Close() }
 
 func (r *Remains) add(s *segment) error {
 	r.reach(s.first())
-	data, err := checked.ReadAll(s.file, s.name())
-	if err != nil || len(data) < headerSize {
+	length, err := s.file.Size()
+	if err != nil || length < int64(headerSize) {
+		return err
+	}
+	data := make([]byte, length)
+	if err := checked.Read(durable.Remains{File: s.file}, s.name(), data, 0); err != nil {
 		return err
 	}
 	if header, ok := checked.Verify(data[:headerSize], 0); ok {

@@ -1,0 +1,43 @@
+package erasures
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
+)
+
+// Check fails if the set in a stopped keeper's folder has a damaged line. A last line with no end was cut short by a crash, and never counted.
+func Check(disk host.Disk) error {
+	file, err := disk.Open(FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, spoilt, err := scan(file, func([]byte, place) {})
+	if err != nil || len(spoilt) == 0 {
+		return err
+	}
+	var last [1]byte
+	if err := durable.ReadAt(file, FileName, last[:], size-1); err != nil || spoilt[0].offset+spoilt[0].length == size && last[0] != '\n' {
+		return err
+	}
+	return fmt.Errorf("%s is %w at byte %d, and may lack the record of an erasure: start the node, which copies that from its peers", FileName, durable.ErrDamaged, spoilt[0].offset)
+}
+
+// blankSpoilt turns the lines that held no record into empty ones, so that Check passes again. The set must have been refilled.
+func (s *Set) blankSpoilt() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.spoilt) > 0; s.spoilt = s.spoilt[1:] {
+		if err := durable.WriteAt(s.file, bytes.Repeat([]byte{'\n'}, int(s.spoilt[0].length)), s.spoilt[0].offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
