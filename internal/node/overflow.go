@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
@@ -47,9 +48,10 @@ func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, 
 	} else if folder == "" {
 		return new(closers), nil
 	}
+	var damage error
 	if linked {
-		if err := checkPairing(data, link); err != nil {
-			return nil, err
+		if damage = checkPairing(data, link); damage != nil && !errors.Is(damage, durable.ErrDamaged) {
+			return nil, damage
 		}
 	} else if second, err := os.Stat(folder); err != nil { // a folder that the node made could be under a mount point
 		return nil, fmt.Errorf("the overflow of %s must exist: mount its volume, and make the folder there: %w", self.Name, err)
@@ -63,8 +65,14 @@ func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, 
 	if err != nil {
 		return nil, err
 	}
-	if err = Claim(folder, f.Layout(), self); err == nil && !linked { // a store would delete another's shards as litter
+	switch err = Claim(folder, f.Layout(), self); { // a store would delete another's shards as litter
+	case err != nil:
+	case !linked:
 		err = pair(data, folder, link)
+	case damage != nil:
+		err = pairAgain(data, folder, link, damage)
+	default:
+		err = deploy.Flush(folder) // it may have been copied here
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -82,14 +90,26 @@ func pair(data, folder, link string) error {
 	return errors.Join(os.Symlink(folder, link), host.Dir(data).Sync())
 }
 
+// pairAgain replaces a damaged pairing. The store's own check shows as well that the second folder has the data's files.
+func pairAgain(data, folder, link string, damage error) error {
+	_, err := store.Check(host.OS{}, store.ReadOnlyFolder(data), runtime.GOMAXPROCS(0))
+	if err != nil && !errors.Is(err, store.ErrNoStore) && !errors.Is(err, store.ErrBlanks) {
+		return fmt.Errorf("%w, and the store fails its check (%w). If the right volume is mounted, remove the link, and the replica repairs itself", damage, err)
+	}
+	if err := errors.Join(os.Remove(link), host.Dir(data).Sync()); err != nil {
+		return err
+	}
+	return pair(data, folder, link)
+}
+
 // checkPairing fails unless a data folder's link leads to the folder that it was made for.
 func checkPairing(data, link string) error {
 	var first, second pairing
 	switch err := errors.Join(pairingFile.Load(host.ReadOnlyDir{Dir: host.Dir(data)}, &first), pairingFile.Load(host.ReadOnlyDir{Dir: host.Dir(link)}, &second)); {
 	case err == nil && first == second:
 		return nil
-	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged):
-		return err
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("in %s or %s: %w", data, link, err)
 	}
 	return fmt.Errorf("%s: %w. Mount its volume, or unmount one that hides its files. "+
 		"If those files are destroyed, remove the link, and the replica copies them from its peers", link, store.ErrWrongOverflow)

@@ -118,3 +118,15 @@ func TestACopyThatSharesARunningReplicasSecondFolderIsNotRead(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAReplicaMendsADamagedPairing(t *testing.T) {
+	t.Parallel()
+	r, second := stoppedCluster(t), t.TempDir()
+	r.giveOverflows(map[string]string{"old-a-1": second})
+	r.must(r.startOnce("old-a-1"))
+	for _, folder := range []string{r.Data("old-a-1"), second} {
+		r.must(os.Truncate(filepath.Join(folder, "pairing"), 30))
+		r.must(r.startOnce("old-a-1"))
+		r.must(must(node.LockToRead(r.Data("old-a-1"))).Close())
+	}
+}
