@@ -34,7 +34,7 @@ that it has, and stops. It ignores SIGHUP, and drops what it logs while nobody r
 			a.log = newSpool(a.log)
 			o.Logger, o.Release = a.logger(level), release
 			go a.startLogInPlace(cmd.Context())
-			if err := node.Run(cmd.Context(), a.dir, o); err != nil {
+			if err := stopWithin(cmd.Context(), o.Linger+stopLimit, o.Logger, func() error { return node.Run(cmd.Context(), a.dir, o) }); err != nil {
 				return err
 			}
 			return a.print(map[string]bool{"stopped": true}, "Stopped.")
