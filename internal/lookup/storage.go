@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -140,10 +141,14 @@ func (s *storage) donors(from *layout.Cell) *paged.Donors {
 	}
 }
 
-// chooseShare takes the files as they are, and goes by the layout for any partition that must be loaded.
+// chooseShare takes the files as they are, and goes by the layout for any partition that must be loaded. A server that
+// is closed for lack of room serves nothing, so it does not wait for new holders: Load removes what it is no longer given.
 func (s *storage) chooseShare() {
-	s.config.Share = s.holdings.share()
-	s.config.Share = paged.HeldShare(s.config)
+	given := s.holdings.share()
+	s.config.Share = given
+	if s.config.Share = paged.HeldShare(s.config); s.full.Load() {
+		s.config.Share.Partitions = slices.DeleteFunc(s.config.Share.Partitions, func(p epoch.Partition) bool { return !given.HasAll(p) })
+	}
 }
 
 func (s *storage) Share() *epoch.Share { return s.open.Load().FeedShare() }

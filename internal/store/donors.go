@@ -2,11 +2,14 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -31,9 +34,15 @@ const (
 func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
 	ctx = rpc.WhileHeard(ctx, longestClone)
 	whileBusy := retry.Policy{Pause: clonePause, If: isBusy}
-	aFewTimes := retry.Policy{Pause: clonePause, Attempts: cloneAttempts, If: func(err error) bool { return !m.Unknown(err) }}
+	var asked time.Duration // the uptime at the start of the last call
+	aFewTimes := retry.Policy{Pause: clonePause, Attempts: cloneAttempts, If: func(err error) bool {
+		return !m.Unknown(err) && d.Host.Uptime()-asked < longestClone // or its disk hangs, and another donor may do better
+	}}
 	answer, err := retry.Do(ctx, d.Host, aFewTimes, func(attempt int) (*A, error) {
-		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) { return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt) })
+		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) {
+			asked = d.Host.Uptime()
+			return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt)
+		})
 	})
 	if err != nil {
 		return nil, &donorError{donor, err}
@@ -48,6 +57,24 @@ type donorError struct {
 
 func (e *donorError) Error() string { return fmt.Sprintf("copying from %s: %v", e.donor, e.cause) }
 func (e *donorError) Unwrap() error { return e.cause }
+
+// failedDonors are those that the next attempt at a copy leaves out. A donor whose disk hangs still says what it holds,
+// and would otherwise be chosen every time.
+type failedDonors []string
+
+// note takes the outcome of an attempt. One that failed for another reason may have needed them, so they get another chance.
+func (f *failedDonors) note(err error) {
+	if failed, ok := errors.AsType[*donorError](err); ok {
+		*f = append(*f, failed.donor)
+	} else if err != nil {
+		*f = nil
+	}
+}
+
+// others names the replicas that have not failed.
+func (f *failedDonors) others(replicas []*layout.Node) []string {
+	return slices.DeleteFunc(layout.Names(replicas), func(name string) bool { return slices.Contains(*f, name) })
+}
 
 func isBusy(err error) bool { return api.Is(err, api.Overloaded) }
 

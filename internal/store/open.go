@@ -52,7 +52,7 @@ func openFolder(h host.Host, disk host.Disk, config Config, anyRange bool) (*Sto
 	s, err := load(h, disk, held, names, refusal == nil)
 	switch {
 	case err != nil:
-		return nil, cmp.Or(refusal, err)
+		return nil, cmp.Or(refusal, orMakeRoom(err, m.held.Span(rangeOfFiles(m.bits, names)), config.Range))
 	case s.journaled.Len() > 0 && !m.held.Covers(s.journaled):
 		if err := errors.Join(s.narrow(), s.Close()); err != nil {
 			return nil, err

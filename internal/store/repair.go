@@ -73,12 +73,7 @@ func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	s.loans.recall(s.host.Uptime() - loanIdle)
 	r := &repair{Salvage: s, copier: copier{Sources: from, donors: Donors{s.host, from.Net}, folder: s}, config: s.config}
 	err := errors.Join(r.step(ctx), r.dropLog())
-	// A donor whose disk hangs still says what it holds, and would be chosen every time.
-	if failed, ok := errors.AsType[*donorError](err); ok {
-		s.failing = append(s.failing, failed.donor)
-	} else {
-		s.failing = nil
-	}
+	s.failing.note(err)
 	if isDiskError(err) {
 		return fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
@@ -122,7 +117,7 @@ func (r *repair) gather(ctx context.Context) error {
 		return err
 	}
 	r.sizes, r.tried = make([]kt.Size, r.config.Range.Len()), make([][]string, r.config.Range.Len())
-	replicas := slices.DeleteFunc(layout.Names(r.Replicas), func(name string) bool { return slices.Contains(r.failing, name) })
+	replicas := r.failing.others(r.Replicas)
 	for first := r.floor == 0; ; first = false {
 		missing, err := r.checkAll()
 		if err != nil {

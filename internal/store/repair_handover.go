@@ -116,15 +116,18 @@ func (r *repair) dropOutside(kept epoch.Range, names []string) error {
 	if narrow.Range = r.held.Intersect(kept); narrow.Range.Len() == 0 {
 		narrow.Range = epoch.Range{First: r.held.First, End: r.held.First}
 	}
-	if narrow.Range != r.held && r.Cursor().Epochs > 0 {
-		if err := writeManifest(r.disk, narrow); err != nil {
-			return err
-		}
-	}
 	var files []string
 	for p := range r.bits.All().End {
 		if !kept.Contains(p) {
 			files = append(files, PartitionFiles(p, names)...)
+		}
+	}
+	if narrow.Range != r.held && r.Cursor().Epochs > 0 {
+		// With no room even for that, the files go first. A crash then leaves a store that lacks them, which needs this repair again.
+		if err := writeManifest(r.disk, narrow); errors.Is(err, syscall.ENOSPC) {
+			return cmp.Or(remove(r.disk, files...), writeManifest(r.disk, narrow))
+		} else if err != nil {
+			return err
 		}
 	}
 	return remove(r.disk, files...)

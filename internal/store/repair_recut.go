@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/journal"
 )
 
 // A store that cannot be resharded while it is open is re-cut by its repair. That goes in steps,
@@ -19,7 +20,11 @@ func (s *Salvage) present(names []string) (r epoch.Range) {
 	if s.Cursor().Epochs > 0 {
 		r = s.held
 	}
-	for p := range s.bits.All().End {
+	return r.Span(rangeOfFiles(s.bits, names))
+}
+
+func rangeOfFiles(bits epoch.Bits, names []string) (r epoch.Range) {
+	for p := range bits.All().End {
 		if len(PartitionFiles(p, names)) > 0 {
 			r = r.Span(p.Range())
 		}
@@ -34,6 +39,9 @@ func (r *repair) step(ctx context.Context) error {
 		return err
 	}
 	have, given := r.present(names), r.Salvage.config.Range
+	if r.held != given && r.isUnstarted(names) {
+		return r.startAgain()
+	}
 	if have.Len() == 0 || given.Covers(have) {
 		return r.run(ctx, given)
 	}
@@ -58,6 +66,24 @@ func (r *repair) step(ctx context.Context) error {
 		return r.run(ctx, have)
 	}
 	return waits
+}
+
+// isUnstarted reports whether the folder has no more of its log than a first epoch that wrote nothing. No peer need have a
+// head to copy then, since the first may be waiting for this replica's vote.
+func (s *Salvage) isUnstarted(names []string) bool {
+	first := s.journal.Last
+	return rangeOfFiles(s.bits, names).Len() == 0 && !slices.Contains(names, LogFile) && s.Cursor().Heads == 0 && (first == nil || first.IsEmpty())
+}
+
+// startAgain gives an unstarted store its new range. An epoch that wrote nothing is the same for every range.
+func (s *Salvage) startAgain() error {
+	if first := s.journal.Last; first != nil {
+		both := s.held.Span(s.config.Range) // so it fits either manifest
+		if err := journal.Restart(s.disk, nil, []epoch.Epoch{{Header: first.Header, Range: both, Slices: make([]epoch.Slice, both.Len())}}); err != nil {
+			return err
+		}
+	}
+	return writeManifest(s.disk, s.config)
 }
 
 // isWhole reports whether the folder passes its check as a store, and has failed none since.

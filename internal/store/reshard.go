@@ -20,6 +20,15 @@ import (
 // ErrNeedsRepair reports that a store cannot be resharded while it is open. A Salvage must take the next step.
 var ErrNeedsRepair = errors.New("the store cannot be resharded in service")
 
+// orMakeRoom turns a full disk into ErrNeedsRepair if a store has partitions that it is not given. A repair hands those over
+// before it writes anything else, while an open store would fill the disk again at each start.
+func orMakeRoom(err error, has, given epoch.Range) error {
+	if errors.Is(err, syscall.ENOSPC) && has.Len() > 0 && !given.Covers(has) && !errors.Is(err, ErrNeedsRepair) {
+		return fmt.Errorf("%w: %w", ErrNeedsRepair, err)
+	}
+	return err
+}
+
 // drainTime is how long a partition can still be read after it has left the range. The replicas of the cell
 // learn of that much sooner, so no request that they sent is refused.
 const drainTime = 2 * time.Second
@@ -31,6 +40,7 @@ type Resharding struct {
 	// left is the store's history when it stopped keeping the other partitions. It has voted on no later epoch of those, and vouched for none.
 	left history
 
+	failing      failedDonors
 	stalledAt    epoch.Cursor  // at which a copy last could not be attached
 	stalledSince time.Duration // an uptime
 }
@@ -91,7 +101,8 @@ func (r *Resharding) step(ctx context.Context, from *copier) (done bool, err err
 		if dropWaits = r.handOver(ctx, from, surplus); !isWait(dropWaits) {
 			return false, dropWaits
 		}
-	} else if errors.Is(gainWaits, errNoRoom) { // a repair can use the journal's room too
+	}
+	if errors.Is(gainWaits, errNoRoom) && (len(surplus) == 0 || errors.Is(dropWaits, errKeepsLast)) { // a repair can use the room of that, and of the journal
 		return false, fmt.Errorf("%w: %w", ErrNeedsRepair, gainWaits)
 	}
 	if len(lacking) > 0 && gainWaits == nil { // only those between the old range and the new are left
@@ -135,6 +146,8 @@ func (r *Resharding) commit(next epoch.Range) error {
 	})
 }
 
+var errKeepsLast = errors.New("it keeps its last partition until it has another")
+
 // handOver drops what it can of the partitions that the replica is not given. If that is nothing, it says why.
 func (r *Resharding) handOver(ctx context.Context, from *copier, surplus []epoch.Partition) (waits error) {
 	cell, least := from.donors.survey(ctx, layout.Names(from.Cell.Replicas)), max(r.left.epochs, 1)
@@ -154,7 +167,7 @@ func (r *Resharding) handOver(ctx context.Context, from *copier, surplus []epoch
 		}
 	}
 	if len(leaving) == 0 {
-		return cmp.Or(waits, errors.New("it keeps its last partition until it has another"))
+		return cmp.Or(waits, errKeepsLast)
 	}
 	if err := from.askToVouch(ctx, r.left, claims); err != nil {
 		return err

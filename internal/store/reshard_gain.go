@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/retry"
 )
@@ -34,12 +33,15 @@ var (
 // gain attaches a partition. It uses the files that an earlier attempt has left, if they will do.
 func (r *Resharding) gain(ctx context.Context, from *copier, p epoch.Partition) error {
 	defer r.purges.Hold()()
-	from.sources = from.donors.survey(ctx, layout.Names(from.Replicas))
+	from.sources = from.donors.survey(ctx, r.failing.others(from.Replicas))
 	err := r.resume(ctx, from, p)
 	for _, donor := range from.sources {
-		if isWait(err) && !errors.Is(err, errNoRoom) && !errors.Is(err, errCopyIsAhead) && ctx.Err() == nil && donor.lends(p) {
+		if wantsAnotherCopy(err) && ctx.Err() == nil && donor.lends(p) {
 			err = errors.Join(r.fetch(ctx, from, donor.name, p), stage{r.disk}.clear(p))
 		}
+	}
+	if !errors.Is(err, errCopyIsAhead) { // which only time mends
+		r.failing.note(err)
 	}
 	if err == nil {
 		err = r.attach(p)
@@ -61,6 +63,11 @@ func (r *Resharding) gain(ctx context.Context, from *copier, p epoch.Partition) 
 		err = fmt.Errorf("%w: %w, and the log has not moved since", ErrNeedsRepair, err)
 	}
 	return fmt.Errorf("partition %d: %w", p, err)
+}
+
+// wantsAnotherCopy reports whether an attempt should go on to the next donor. After a donor's failure it should not, since it would ask that one for epochs.
+func wantsAnotherCopy(err error) bool {
+	return isWait(err) && !errors.Is(err, errNoRoom) && !errors.Is(err, errCopyIsAhead) && !errors.As(err, new(*donorError))
 }
 
 // copyConfig returns the configuration of a shelf for one partition that is being copied. Its work ends with ctx.

@@ -44,7 +44,7 @@ type Salvage struct {
 	whole     *bool // whether it passes its check as a store, once that is known
 	wanted    int64 // the free disk that the last attempt lacked
 	wantedFor epoch.Range
-	failing   []string // the donors that the last attempts failed on, which the next leaves out
+	failing   failedDonors
 }
 
 // OpenSalvage opens a folder that no Store has open. It removes only files that were left half written.

@@ -171,6 +171,9 @@ func (s *Store) fail(err error) error {
 	if err == nil {
 		return nil
 	}
+	if h := s.holding.Load(); h != nil {
+		err = orMakeRoom(err, h.attachedRange(), h.given)
+	}
 	if failure := err; s.failure.CompareAndSwap(nil, &failure) {
 		s.failed.Fire()
 	}

@@ -47,6 +47,9 @@ func (h *Header) Code(c *wire.Codec) {
 // Chain returns the hash that identifies this epoch and all before it.
 func (h *Header) Chain() kt.Hash { return sha256.Sum256(wire.Append(nil, h)) }
 
+// IsEmpty reports whether the epoch admitted no write, in any partition.
+func (h *Header) IsEmpty() bool { return h.Writes == sha256.Sum256(nil) }
+
 // Slice is what one epoch adds to one partition.
 type Slice struct {
 	Writes []Write   // to the labels of the partition, at most one for each

@@ -28,13 +28,17 @@ type Journal struct {
 }
 
 // Restart writes the journal of a store that has everything up to a head in its other files, with
-// the epoch after that if one is given. Only then does it remove the earlier segments.
+// the epoch after that if one is given. Only then does it remove the earlier segments. The head is nil before the log has one.
 func Restart(disk host.Disk, head *epoch.Head, pending []epoch.Epoch) error {
-	bodies := [][]byte{wire.Append(nil, head)}
+	var bodies [][]byte
+	var start kt.Size
+	if head != nil {
+		bodies, start = append(bodies, wire.Append(nil, head)), head.Size()
+	}
 	for i := range pending {
 		bodies = append(bodies, wire.Append(nil, &pending[i]))
 	}
-	s, err := createSegment(disk, head.Size(), bodies)
+	s, err := createSegment(disk, start, bodies)
 	if err != nil {
 		return err
 	}

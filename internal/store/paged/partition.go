@@ -41,6 +41,9 @@ type item struct {
 }
 
 func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
+	if err := checkRoom(l.config); err != nil { // another log's store may share the disk
+		return err
+	}
 	return l.copyPartition(ctx, p, l.build)
 }
 
@@ -55,9 +58,6 @@ func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build fun
 		c.turn = l.config.Scheduler.Turn(ctx, admission.Peer)
 	}
 	defer c.turn.End()
-	if err := checkRoom(l.config); err != nil { // another log's store may share the disk
-		return err
-	}
 	if err := c.more(true); err != nil {
 		return err
 	}

@@ -129,6 +129,7 @@ func (o ownLeaves) shards(ctx context.Context, p epoch.Partition) func(*shardsRe
 const wholeWeight = 6
 
 // needRoomFor leaves a folder its spare room beside a partition's replacement, so that building that does not close the store.
+// One that frees room in the same folder may use the spare.
 func (s *Store) needRoomFor(p epoch.Partition, next *Config) error {
 	e := s.tree.Extent(p)
 	needed := e.DiskBytes - e.FrontBytes
@@ -143,7 +144,10 @@ func (s *Store) needRoomFor(p epoch.Partition, next *Config) error {
 		return err
 	}
 	files, err := folderBytes(disk)
-	if needed += spare(files); err == nil && free < needed {
+	if next.Share.HasAll(p) || disk != next.Disk {
+		needed += spare(files)
+	}
+	if err == nil && free < needed {
 		return fmt.Errorf("the disk has %d MiB free, and partition %d needs %d", free>>20, p, needed>>20+1)
 	}
 	return err

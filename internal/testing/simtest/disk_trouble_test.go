@@ -1,0 +1,143 @@
+package simtest
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// Each kind of file that a node has gets an unreadable byte in turn, at its start and at its end.
+func TestANodeWithAnUnreadableSectorRepairsItself(t *testing.T) {
+	numbers := regexp.MustCompile(`\d+`)
+	for _, name := range []string{"old-a-1", "old-lookup-1"} {
+		t.Run(name, func(t *testing.T) {
+			c := withFiles(t, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 1})
+			c.keepWriting(20 * time.Second)
+			m, struck := c.Machine(name), map[string]int{}
+			m.OnExit = func(err error) { c.fail("it exited: %v", err) }
+			for !t.Failed() {
+				m.Kill()
+				files := m.Disk.Snapshot()
+				names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(file string) bool {
+					return len(files[file]) == 0 || struck[numbers.ReplaceAllString(file, "")] == 2
+				})
+				if len(names) == 0 {
+					return
+				}
+				kind := numbers.ReplaceAllString(names[0], "")
+				m.Disk.Rot(names[0], struck[kind]*(len(files[names[0]])-1))
+				struck[kind]++
+				m.Restart()
+				c.Sleep(5 * time.Second)
+				c.awaitServing()
+			}
+		})
+	}
+}
+
+func TestAReshardingWaitsOnlyOnceForADonorWhoseDiskHangs(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 4})
+	hung := ""
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.From.Name != "old-a-1" || m.Answer || m.Method != "clone-partition" {
+			return true
+		}
+		if hung == "" {
+			hung = m.To.Name
+		}
+		return m.To.Name != hung
+	}
+	c.cutAs(1)
+	c.eventually(100*time.Second, "it has every partition", func() bool {
+		serves := status(c, protocol.ReplicaStatus, "old-a-1").Serves
+		return serves != nil && serves.Len() == 16
+	})
+}
+
+func TestALogStartsThoughItsCellsWereReshardedBeforeItsFirstHead(t *testing.T) {
+	for epochs, lost := range []string{protocol.Pull.Name, protocol.Vote.Name} {
+		t.Run(fmt.Sprint(epochs, " epochs"), func(t *testing.T) {
+			c := newCluster(t, sim.New(t, 1), shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 2})
+			c.Net.Intercept = func(m sim.Message) bool { return m.Method != lost }
+			c.Sleep(10 * time.Second)
+			if at := status(c, protocol.ReplicaStatus, "old-a-1").Cursor; int(at.Epochs) != epochs || at.Heads > 0 {
+				t.Fatalf("a replica is at %+v", at)
+			}
+			for i := range 3 {
+				c.cutCellAs(i, []int{1, 2})
+			}
+			c.Sleep(5 * time.Second)
+			c.Net.Intercept = nil
+			c.awaitWhole()
+			c.saveAndWait("first", 0)
+			c.finish()
+		})
+	}
+}
+
+func TestAddingReplicasRelievesOneWhoseDiskIsFull(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 3})
+	full := c.Machine("old-a-1")
+	full.Kill()
+	c.importLarge(100)
+	full.Disk.Fill(4 << 10)
+	c.cutAs(1, 2, 3, 4, 5, 6, 7, 8)
+	full.Restart()
+	c.awaitResharded()
+}
+
+func (c *cluster) importLarge(labels int) {
+	items := make([]protocol.Item, labels)
+	for i := range items {
+		items[i] = protocol.Item{Label: fmt.Append(nil, "large ", c.Elapsed(), i), Value: make([]byte, 1000)}
+	}
+	c.must(second((&move.Intake{Operator: c.operator}).Import(ctx, items)))
+}
+
+func bytesIn(m *sim.Machine, prefix string) (total int) {
+	for name, data := range m.Disk.Snapshot() {
+		if strings.HasPrefix(name, prefix) {
+			total += len(data)
+		}
+	}
+	return total
+}
+
+func TestAReplicaWithRoomForOnePartitionTradesItForAnother(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 1})
+	c.accounts(2000)
+	c.keepWriting(4 * time.Minute)
+	m := c.Machine("old-a-2")
+	m.Disk.Fill(bytesIn(m, "tree-") * 9 / 10)
+	c.must(c.roomFor(2, 3))
+	c.cutAs(2, 3)
+	c.awaitResharded()
+}
+
+func TestAddingLookupServersRelievesOneWhoseDiskIsFull(t *testing.T) {
+	for _, closed := range []bool{true, false} {
+		t.Run(fmt.Sprint("closed=", closed), func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 2, cells: []int{1}, bits: 4})
+			c.importLarge(1500)
+			c.Sleep(time.Minute)
+			m := c.Machine("old-lookup-1")
+			if m.Disk.Fill(bytesIn(m, "") / 5); closed {
+				m.Disk.Fill(0)
+				c.eventually(time.Minute, "the server is full", func() bool { return status(c, protocol.ReadRoom, m.Name).Full })
+			}
+			c.haveLookups(8)
+			c.Sleep(time.Second)
+			c.eventually(2*time.Minute, "it serves its new share", func() bool {
+				return c.ready[m.Name]() && status(c, protocol.ReplicaStatus, m.Name).Resharding == ""
+			})
+		})
+	}
+}
