@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,6 +33,9 @@ A retired log's archive must also verify at the URL where phones read it.`,
 			}
 			if o.NodesDown = a.nodesDown; dry {
 				return a.previewInit(spec, o)
+			}
+			if err := a.confirmUnwitnessed(cmd.Context(), spec); err != nil {
+				return err
 			}
 			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
 Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
@@ -70,6 +74,24 @@ func edgeSeeds(dir string) []string {
 		return nil
 	}
 	return f.EdgeSeeds()
+}
+
+// confirmUnwitnessed asks about each log that is to be created with no witness.
+func (a *app) confirmUnwitnessed(ctx context.Context, spec *deploy.Spec) error {
+	existing := new(layout.Cluster)
+	if f, err := deploy.Open(a.dir); err == nil { // there may be no deployment yet
+		defer f.Close()
+		existing = f.Layout()
+	}
+	for _, log := range spec.Logs {
+		if len(log.Witnesses) > 0 || log.Sealed || existing.Log(log.Name) != nil {
+			continue
+		}
+		if err := a.confirm(ctx, "Log %s would have no witnesses. Every cold start would then need your word, and one wrong word would fork it.", log.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {

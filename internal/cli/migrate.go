@@ -65,7 +65,7 @@ func (a *app) migrateCommand() *cobra.Command {
 		if dry {
 			return a.previewMove(ctx, f, log, pace)
 		}
-		return a.afterStep(ctx, f, log, startMove(ctx, f, log, pace))
+		return a.afterStep(ctx, f, log, a.startMove(ctx, f, log, pace))
 	})
 	addPaceFlags(start, &pace)
 	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk, the memory and what cannot be undone")
@@ -83,9 +83,9 @@ func (a *app) migrateCommand() *cobra.Command {
 		}
 		return a.seal(ctx, operator(f), log, now)
 	})
-	// This skips every check of both logs' lookup servers. It is off because the seal sends every phone to them at once. Use
+	// This skips the waits for both logs' lookup servers. It is off because the seal sends every phone to them at once. Use
 	// it if one of them is down for good, or in a drill. See journal/no-key-on-an-unconfirmed-seal.md.
-	seal.Flags().BoolVar(&now, "now", false, "seal even if lookup servers are loading, are down or have full disks")
+	seal.Flags().BoolVar(&now, "now", false, "seal even if lookup servers are loading or down")
 	return a.dirFlag(cmd)
 }
 
@@ -107,11 +107,14 @@ So a trial goes on to the rest of the labels only with --percent 100.`
 }
 
 // startMove rehearses a step that would send more labels. Nothing keeps an operator from slowing a move.
-func startMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) error {
+func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) error {
 	const rounding = 1e-6 // of a share to a rank
 	p, err := operator(f).Progress(ctx, log)
 	if err == nil && (!p.Declared || pace.Percent > p.Until+rounding) {
 		_, err = rehearse(ctx, f, log, pace)
+	}
+	if err == nil && !p.Declared && pace.Percent == 0 {
+		err = a.confirm(ctx, "With no --percent, all %d labels move to the next log for good, with no trial.", p.Total)
 	}
 	if err == nil && !p.Declared {
 		err = operator(f).ClaimForMove(ctx, f.Layout().Successor(log), f.Revision())
@@ -203,7 +206,8 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 	seal := o.Seal
 	if now {
 		seal = o.SealNow
-	} else if err := a.awaitLoading(ctx, o, log); err != nil {
+	}
+	if err := a.awaitLoading(ctx, o, log, now); err != nil {
 		return err
 	}
 	var final kt.SignedRoot
@@ -217,9 +221,12 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 }
 
 // awaitLoading delays only a seal that would be made: not a refusal, nor the end of one that was interrupted.
-func (a *app) awaitLoading(ctx context.Context, o move.Operator, log string) error {
+func (a *app) awaitLoading(ctx context.Context, o move.Operator, log string, now bool) error {
 	if p, err := o.Progress(ctx, log); err != nil || !p.Done || p.Sealed {
 		return err
+	}
+	if now {
+		return o.CheckLookupDisks(ctx, log)
 	}
 	m := a.progress("preparing")
 	defer m.Done()

@@ -4,6 +4,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,7 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // app is one run of the program.
@@ -188,6 +192,10 @@ func (a *app) with(check need, run func(ctx context.Context, f *deploy.Folder, a
 		if slices.Contains(headKeepers, cmd.Name()) {
 			defer f.NoteHeads(cmd.Context())
 		}
-		return run(cmd.Context(), f, args)
+		err = run(cmd.Context(), f, args)
+		if role := f.Credentials().Identity.Role; rpc.Answered(err) && api.Is(err, api.Unavailable) && (role == layout.Viewer || role == layout.Publisher) {
+			return errors.Join(err, f.CheckAuthority()) // to a dropped certificate, every node seems down
+		}
+		return err
 	}
 }

@@ -64,11 +64,12 @@ func TestASealRefusesAFullLookupServer(t *testing.T) {
 		now     bool
 		want    string
 	}{
-		"of the old log":   {movedLogs{"old-lookup", 1, 0}, false, "the disk of old-lookup is full"},
-		"of the new log":   {movedLogs{"new-lookup", 1, 0}, false, "the disk of new-lookup is full"},
-		"in the wait":      {movedLogs{"new-lookup", 1, 3}, false, "the disk of new-lookup is full"},
-		"but for --now":    {movedLogs{"new-lookup", 0, 0}, true, sealingBegan},
-		"and no other one": {movedLogs{"", 1, 0}, false, sealingBegan},
+		"of the old log":      {movedLogs{"old-lookup", 1, 0}, false, "the disk of old-lookup is full"},
+		"of the new log":      {movedLogs{"new-lookup", 1, 0}, false, "the disk of new-lookup is full"},
+		"in the wait":         {movedLogs{"new-lookup", 1, 3}, false, "the disk of new-lookup is full"},
+		"even with --now":     {movedLogs{"new-lookup", 1, 0}, true, "the disk of new-lookup is full"},
+		"which does not wait": {movedLogs{"new-lookup", 1, 3}, true, sealingBegan},
+		"and no other one":    {movedLogs{"", 1, 0}, false, sealingBegan},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := &app{out: io.Discard, log: io.Discard}

@@ -24,7 +24,7 @@ func (o Operator) AwaitLoading(ctx context.Context, log string, waiting func(ser
 		for _, name := range slices.Sorted(maps.Keys(survey)) {
 			switch state, room := survey[name].State, survey[name].Room; {
 			case room != nil && room.Full: // it would pass every closing phone on to the replicas
-				full = api.Errorf(api.Unavailable, "the disk of %s is full, so it cannot answer monitoring: add room, or add lookup servers", name)
+				full = errFull(name)
 			case state != nil && state.Phase != protocol.Serving && o.Layout().Node(name).Role == layout.Lookup: // it tells nothing of its room until it has loaded
 				loading = append(loading, name)
 			case room != nil && !room.Loaded:
@@ -38,4 +38,23 @@ func (o Operator) AwaitLoading(ctx context.Context, log string, waiting func(ser
 		err = host.Sleep(ctx, o.Host, time.Second)
 	}
 	return err
+}
+
+// CheckLookupDisks is the refusal of AwaitLoading, without its wait.
+func (o Operator) CheckLookupDisks(ctx context.Context, log string) error {
+	logs, err := findPair(o.Layout(), log)
+	if err != nil {
+		return err
+	}
+	survey := o.Survey(ctx, logs.from, logs.to)
+	for _, name := range slices.Sorted(maps.Keys(survey)) {
+		if room := survey[name].Room; room != nil && room.Full {
+			return errFull(name)
+		}
+	}
+	return ctx.Err()
+}
+
+func errFull(server string) error {
+	return api.Errorf(api.Unavailable, "the disk of %s is full, so it cannot answer monitoring: add room, or add lookup servers, or stop it and seal with --now", server)
 }

@@ -11,6 +11,8 @@ The testers of apps and of upgrades, both models, found these. In each, the repo
 
 `migrate start` and `resume` refuse the first three. The page also crashed when its folder was reloaded during a collection (apps/02), so a report now keeps its layout. Only the case shows that one.
 
+The four cases of apps pass. upgrade/06 rolls from 0.5.0, which is now refused, and was not adapted.
+
 **What is left.** The movers do not hold a move that is under way for any of the three. A lookup server that is cut off from the replicas shows only once it lags.
 
 **Cost.** One more call to each replica of a log whose predecessor runs.

@@ -196,6 +196,16 @@ func (f *Folder) refuseLater(holder string, r Revision) error {
 		"If that is lost, take only that node's %s", holder, r.Number, f.Dir, f.Revision(), manifestFile)
 }
 
+// CheckAuthority fails if a running replica shows that the folder's authority has been replaced.
+func (f *Folder) CheckAuthority() error {
+	return eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
+		if n.Role == layout.Replica && f.hasLaterAuthority(n) {
+			return fmt.Errorf("%s is running, with a certificate from an authority that replaced that of %s: get this folder's latest config/ from an operator", n.Name, f.Dir)
+		}
+		return nil
+	})
+}
+
 // hasLaterAuthority tells a node that no longer accepts the folder from one that is down. Its certificate
 // is valid only by an endorsement, which an authority gives to the one that replaces it.
 func (f *Folder) hasLaterAuthority(n *layout.Node) bool {
