@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // asking is how the commands change a folder.
@@ -38,5 +40,15 @@ func TestAStepOfARotationWaitsForTheOneBefore(t *testing.T) {
 		wantError(t, asking.RotateAuthority(dir, step), "first give seq")
 		must(node.Reload())
 		must(0, asking.RotateAuthority(dir, step))
+	}
+}
+
+func TestAnOutdatedFolderMakesNoKeysWhileEveryNodeIsStopped(t *testing.T) {
+	knownbug.Expect(t, "made other keys")
+	dir := deployed(t, small, tiny)
+	colleague, both := copied(t, dir), tiny+strings.ReplaceAll(successor, `"n:`, `"127.0.0.1:1`)
+	must(0, initText(dir, Options{}, small, both))
+	if initText(colleague, asking, small, both) == nil {
+		t.Error("the outdated folder made other keys for the new log")
 	}
 }
