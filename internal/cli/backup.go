@@ -89,6 +89,9 @@ The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.Reh
 			} else if err != nil {
 				return err
 			}
+			for _, log := range outcome.Lacks {
+				fmt.Fprintf(a.log, "The backup lacks log %s, which was added since, and whatever that has saved.\n", log)
+			}
 			return a.print(struct {
 				*backup.Summary
 				*backup.Rehearsal

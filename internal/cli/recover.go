@@ -122,6 +122,11 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	if err != nil {
 		return err
 	}
+	for _, log := range logs {
+		if copies := r.unpacked[log.Name]; copies != nil && copies[0].Damage != nil {
+			fmt.Fprintf(r.log, "Other copies must make up for these parts of the backup, if the recovery needs them:\n%v\n", copies[0].Damage)
+		}
+	}
 	if r.dry {
 		run, err := r.preview(ctx, job)
 		if shown.Done(); err != nil {
