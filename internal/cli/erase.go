@@ -166,9 +166,7 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 			err = trail.Withdraw(ctx, *withdraw...)
 		}
 		if err == nil && *share {
-			if err = trail.Share(ctx); err == nil {
-				err = f.ConfirmKeepers(ctx)
-			}
+			err = shareTrail(ctx, f, trail)
 		}
 		if err != nil {
 			return err
@@ -176,6 +174,21 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 		return a.listErasures(ctx, f, trail, label)
 	})
 	return a.dirFlag(cmd)
+}
+
+// shareTrail also shares which erasures the folder's recoveries applied, so that no other folder takes those for missed.
+func shareTrail(ctx context.Context, f *deploy.Folder, trail *deploy.Trail) error {
+	past, err := pastRecoveries(f, trail)
+	if err == nil {
+		_, err = trail.Gather(ctx, nil, false)
+	}
+	if err == nil {
+		err = past.NoteEarlierFills(ctx)
+	}
+	if err := cmp.Or(trail.Share(ctx), err); err != nil {
+		return err
+	}
+	return f.ConfirmKeepers(ctx)
 }
 
 // erasuresJSON is the result of erasures.

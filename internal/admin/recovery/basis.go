@@ -33,6 +33,8 @@ type Basis struct {
 	Read    []string `json:"read,omitempty"`
 	Dropped []string `json:"dropped,omitempty"`
 	Stolen  bool     `json:"stolen,omitempty"`
+	// Afterwards has the erasures that release 0.5.0 had applied by the time of its notice. They count until the log is left.
+	Afterwards []string `json:"afterwards,omitempty"`
 	// Follows has the cancellations that came before the fill, and so do not concern it.
 	Follows []string `json:"follows,omitempty"`
 
@@ -104,6 +106,9 @@ func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _
 		if all.Ended, all.FilledBy = max(all.Ended, b.Ended), max(all.FilledBy, b.FilledBy); b.Began == 0 {
 			continue
 		}
+		if !left && b.Afterwards != nil {
+			b.Erasures = b.Afterwards
+		}
 		if found {
 			b.Erasures = intersect(all.Erasures, b.Erasures)
 		}
@@ -149,6 +154,26 @@ func (r *Recovery) basisInFolder(log *layout.Log, left bool) (b Basis, found boo
 	}
 	slices.Sort(b.Erasures)
 	return b, err == nil, nil
+}
+
+// NoteEarlierFills puts in the trail what release 0.5.0 noted of its finished fills in this folder. The trail must have been gathered.
+func (r *Recovery) NoteEarlierFills(ctx context.Context) error {
+	for _, log := range r.Layout().Logs {
+		if slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == log.ID() && b.Began > 0 }) {
+			continue
+		}
+		b, found, err := r.basisInFolder(log, true)
+		current, _, _ := r.basisInFolder(log, false) // from the same files
+		if err == nil && found && b.FilledBy > 0 {
+			// Its times are unknown. Later ones only make more erasures count as missed, or as older than a copy.
+			b.Began, b.Ended, b.Afterwards = r.now(), r.now(), current.Erasures
+			err = r.Trail.Note(ctx, b)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fills returns the basis of each fill whose copies may still be served, oldest first. If a basis is lost, or an earlier release
