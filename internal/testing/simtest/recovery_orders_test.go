@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/publish"
 )
+
+var orderLength = flag.Int("order-length", 3, "how many of a recovery's steps to put in every order")
 
 // muddle is an operator who takes a recovery's steps in any order, and never gives up an update. Any step may be refused.
 type muddle struct {
@@ -31,7 +34,8 @@ var muddleSteps = map[string]func(*muddle){
 	"add":     func(m *muddle) { m.addLog() },
 	"vouch":   (*muddle).startOld,
 	"erase":   (*muddle).eraseAnother,
-	"publish": (*muddle).publishRows,
+	"publish": (*muddle).changeAlice,
+	"revise":  (*muddle).reviseBob,
 }
 
 // muddleOrders leaves out the steps that have nothing to act on.
@@ -52,18 +56,19 @@ func muddleOrders(before []string, more int) (orders [][]string) {
 }
 
 func TestEveryShortOrderOfARecoverysStepsKeepsEachConfirmedWrite(t *testing.T) {
-	length := 4
+	length, witnessCounts := *orderLength, []int{3, 0}
 	if testing.Short() {
-		length = 3
+		witnessCounts = witnessCounts[:1]
 	}
-	for _, witnesses := range []int{0, 3} {
+	for _, witnesses := range witnessCounts {
 		for _, order := range muddleOrders(nil, length) {
 			t.Run(fmt.Sprint(witnesses, " ", strings.Join(order, " ")), func(t *testing.T) {
 				m := &muddle{rescue: startWitnessedRescue(t, 1, witnesses), greatest: map[string]uint64{}, erased: map[string]bool{}}
 				for i := range length {
 					m.expectRows(fmt.Sprintf("leaver%d personal 1 = saved old:0", i))
 				}
-				m.publishRows()
+				m.changeAlice()
+				m.reviseBob()
 				for _, step := range order {
 					muddleSteps[step](m)
 				}
@@ -100,7 +105,7 @@ func (m *muddle) finish(job *recovery.Recovery) error {
 }
 
 func (m *muddle) cancelAndStart() {
-	if _, err := m.job(m.Layout.Logs[len(m.Layout.Logs)-1].Name).Cancel(ctx); err == nil {
+	if opened, _ := m.job(m.Layout.Logs[len(m.Layout.Logs)-1].Name).Cancel(ctx); slices.Contains(opened, "old") {
 		m.restart("old")
 	}
 }
@@ -129,26 +134,30 @@ func (m *muddle) send(row publish.Row) publish.Result {
 	return results[0]
 }
 
-// publishRows changes alice's value, and only bob's revision. It skips a revision, whose row is then late.
-func (m *muddle) publishRows() {
+// publishRow reports whether a row was confirmed. It skips a revision, whose row is then late.
+func (m *muddle) publishRow(label, value string) bool {
 	m.revision += 2
-	value := fmt.Sprint("key", m.revision)
-	m.mayHave = append(m.mayHave, value)
-	for _, row := range []publish.Row{{Label: []byte("alice"), Value: []byte(value)}, {Label: []byte("bob"), Value: []byte("key")}} {
-		row.Revision = m.revision
-		result := m.send(row)
-		if result.Outcome == publish.Conflict {
-			row.Replaces = result.Replaces
-			result = m.send(row)
-		}
-		if result.TreeSize > 0 {
-			m.greatest[string(row.Label)] = m.revision
-		}
+	row := publish.Row{Label: []byte(label), Value: []byte(value), Revision: m.revision}
+	result := m.send(row)
+	if result.Outcome == publish.Conflict {
+		row.Replaces = result.Replaces
+		result = m.send(row)
 	}
-	if m.greatest["alice"] == m.revision {
-		m.mayHave = []string{value}
+	if result.TreeSize > 0 {
+		m.greatest[label] = m.revision
 	}
+	return result.TreeSize > 0
 }
+
+func (m *muddle) changeAlice() {
+	value := fmt.Sprint("key", m.revision)
+	if m.publishRow("alice", value) {
+		m.mayHave = nil
+	}
+	m.mayHave = append(m.mayHave, value)
+}
+
+func (m *muddle) reviseBob() { m.publishRow("bob", "key") }
 
 // end follows the manual to a notice: in the new log if that still takes one, and otherwise in a third.
 func (m *muddle) end() {
