@@ -22,6 +22,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -145,6 +146,7 @@ func (n *node) assemble(held *closers) (err error) {
 	}
 	n.scheduler = admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
 	n.scheduler.Register(n.traffic)
+	incarnation.RefuseWhileStarting(n.mux) // before the role, whose own answers replace these
 	n.service, err = n.newService(&role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
 		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders,

@@ -32,6 +32,13 @@ var (
 	identify = rpc.Method[rpc.None, process]{Name: "identify-process", Callers: []layout.Role{layout.Sequencer}}
 )
 
+// RefuseWhileStarting answers those calls until a Roster does. "Unknown call" would pass for an earlier release, and so for consent.
+func RefuseWhileStarting(mux *rpc.Mux) {
+	starting := api.Errorf(api.Unavailable, "the node is starting")
+	askAddress.Handle(mux, func(context.Context, *process) (*string, error) { return nil, starting })
+	identify.Handle(mux, func(context.Context, *rpc.None) (*process, error) { return nil, starting })
+}
+
 // process is a random number that a process keeps for life, while its ID may change until it joins.
 // It is zero for release 0.6.0, which neither sends one nor knows the call identify.
 type process uint64
