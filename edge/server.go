@@ -75,9 +75,12 @@ func (s *Server) mountAt(at gateway.Address) *gateway.Mount {
 	return &gateway.Mount{Log: name, Backend: func(ctx context.Context, request *api.Request, pass *token.Pass, _ []byte) (api.Reply, error) {
 		own := *request
 		own.WantsOutcome = own.Op == api.OpUpdate
-		reply, err := s.edge.relay.Answer(ctx, name, &own, pass)
+		reply, err := withinMemory(ctx, &own, func(ctx context.Context) (*api.Reply, error) { return s.edge.relay.Answer(ctx, name, &own, pass) })
 		if err != nil {
 			return api.Reply{}, err
+		}
+		if !reply.Short { // only the short form has a place for it
+			reply.Attached = nil
 		}
 		return *reply, nil
 	}}

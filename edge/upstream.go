@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -79,10 +80,31 @@ func (c *connections) close() {
 // send implements relay.Options.Send.
 func (u *upstream) send(ctx context.Context, url string, request *api.Request, limit time.Duration) (*api.Reply, error) {
 	if request.Op != api.OpSearch || request.Closing { // the pipeline times a search itself, which is cheaper
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, limit)
-		defer cancel()
+		return whileArriving(ctx, request, limit, func(ctx context.Context, request *api.Request) (*api.Reply, error) { return u.route(ctx, url, request) })
 	}
+	return u.route(ctx, url, request)
+}
+
+// whileArriving makes a call within a limit that starts again as a long answer arrives.
+func whileArriving(ctx context.Context, request *api.Request, limit time.Duration, call func(context.Context, *api.Request) (*api.Reply, error)) (*api.Reply, error) {
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	own, stalled := *request, time.AfterFunc(limit, cancel)
+	defer stalled.Stop()
+	own.Progress = func() {
+		if stalled.Reset(limit); request.Progress != nil {
+			request.Progress()
+		}
+	}
+	reply, err := call(limited, &own)
+	if err != nil && limited.Err() != nil {
+		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return reply, err
+}
+
+// route keeps an anonymous request apart from every token.
+func (u *upstream) route(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	c := u.current.Load()
 	if !request.Anonymous {
 		return u.call(ctx, url, request, c.named)

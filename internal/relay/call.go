@@ -149,7 +149,11 @@ func (c *call) peers() *rpc.Peers {
 
 // choose implements rpc.Job.Split.
 func (c *call) choose(_ []int, tried []string) []rpc.Share {
-	tiers := c.tiers(c.hash, c.held, c.popular, &c.classes[c.class], new([2]rpc.Tier))
+	places := &c.classes[c.class]
+	if c.traits.ahead && c.class != updateClass {
+		places = &c.ahead[c.class]
+	}
+	tiers := c.tiers(c.hash, c.held, c.popular, places, new([2]rpc.Tier))
 	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead or hung
 		const hung = 500 * time.Millisecond
 		for _, url := range tiers[len(tiers)-1].Nodes {

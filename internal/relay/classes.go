@@ -92,3 +92,13 @@ func newClasses() *classes {
 		registrarClass: {Calls: 2048, RetryAfter: 2000 * ms},
 	}
 }
+
+// newAheadClasses returns the bounds for the reads that need a head which the edge has not seen. Any caller can
+// make a server wait for such a head, so these take no place from the rest of their class.
+func newAheadClasses() *classes {
+	ahead := newClasses()
+	for i := range ahead {
+		ahead[i].Calls, ahead[i].Queue = 1024, 0
+	}
+	return ahead
+}

@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 func batchOf(parts ...api.Request) *api.Request {
@@ -91,5 +95,35 @@ func TestAnswersToPhonesKeepAnEdgeReady(t *testing.T) {
 		if _, err := w.search("alice", phone); err != nil || !w.Ready() {
 			t.Fatalf("the edge is not ready, or gave %v", err)
 		}
+	}
+}
+
+func TestReadsOfMadeUpHeadsTakeNoPlaceFromTheirClass(t *testing.T) {
+	comparison := &api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()}
+	for honest, pass := range map[*api.Request]*token.Pass{batchOf(*searchFor("alice")): phone, monitor: phone, comparison: nil} {
+		t.Run(string(honest.Op), func(t *testing.T) {
+			w, flood := start(t), *honest
+			flood.MinSize = 1000
+			w.refuse = func(_ string, q *api.Request) error {
+				return host.Sleep(ctx, w.Operator.Host, time.Duration(q.MinSize)*time.Millisecond)
+			}
+			for range 5000 {
+				w.Operator.Host.Go(func() { w.Answer(ctx, "old", &flood, pass) })
+			}
+			w.Sleep(10 * time.Millisecond)
+			if _, _, err := w.ask(honest, pass); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestADescentIsNeverReplayed(t *testing.T) {
+	w := start(t)
+	w.seal()
+	body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor), Descent: true}.Encode()
+	w.crowd(&api.Request{Op: api.OpOwnerClose, Body: body}, phone)
+	if calls, _, err := w.ask(&api.Request{Op: api.OpOwnerClose, Body: body, Closing: true}, phone); err != nil || len(calls) != 1 {
+		t.Errorf("a closing descent made %d calls, and got %v", len(calls), err)
 	}
 }

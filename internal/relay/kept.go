@@ -107,9 +107,10 @@ func (k *kept) wantsSeal(q *query.Query, answersLookups bool) bool {
 }
 
 // isClosing reports whether a query closes the successor's record, for a phone that holds the final head.
+// A descent is left out, since its answer depends on the closing flag as well as on the body.
 func (k *kept) isClosing(q *query.Query) bool {
 	final := kt.Size(k.final.Load())
-	return q.Op == api.OpOwnerClose && final > 0 && q.OwnerClose.Last == final && q.Least == final && bytes.Equal(q.Label, k.successorLabel)
+	return q.Op == api.OpOwnerClose && !q.OwnerClose.Descent && final > 0 && q.OwnerClose.Last == final && q.Least == final && bytes.Equal(q.Label, k.successorLabel)
 }
 
 // remember keeps a server's reply if it is such a closing. Two servers must agree on it, or one's fault would reach

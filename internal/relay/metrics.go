@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -28,13 +30,13 @@ func newMetrics(r *Relay) *metrics {
 		return hitRate{shared.WithLabelValues(kind, "true"), shared.WithLabelValues(kind, "false")}
 	}
 	for i, name := range classNames {
-		count := func(what, help string, load func() uint64) {
+		count := func(what, help string, usual, ahead *atomic.Uint64) {
 			options := prometheus.CounterOpts{Name: "keyferry_edge_" + what + "_total", Help: help, ConstLabels: prometheus.Labels{"class": name}}
-			with.NewCounterFunc(options, func() float64 { return float64(load()) })
+			with.NewCounterFunc(options, func() float64 { return float64(usual.Load() + ahead.Load()) })
 		}
-		count("calls", "Calls to servers for phones.", r.classes[i].Made.Load)
-		count("calls_refused", "Calls that were not made, because too many waited for that server.", r.classes[i].Refused.Load)
-		count("calls_repeated", "Hedges and retries.", r.classes[i].Extra.Load)
+		count("calls", "Calls to servers for phones.", &r.classes[i].Made, &r.ahead[i].Made)
+		count("calls_refused", "Calls that were not made, because too many waited for that server.", &r.classes[i].Refused, &r.ahead[i].Refused)
+		count("calls_repeated", "Hedges and retries.", &r.classes[i].Extra, &r.ahead[i].Extra)
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyferry_edge_revision", Help: "Revision of the deployment that the edge has learned."},
 		func() float64 { return float64(r.Cluster().Revision) })

@@ -48,6 +48,7 @@ type Relay struct {
 	token    atomic.Pointer[string] // with which routes were last given
 	heard    atomic.Int64           // the uptime until which some server counts as reachable
 	classes  *classes
+	ahead    *classes
 	metrics  *metrics
 	adopting sync.Mutex
 
@@ -63,7 +64,7 @@ type view struct {
 
 // New returns a relay that knows no log until it runs.
 func New(o Options) *Relay {
-	r := &Relay{Options: o, classes: newClasses()}
+	r := &Relay{Options: o, classes: newClasses(), ahead: newAheadClasses()}
 	r.view.Store(&view{Cluster: new(Cluster), keys: new(tokenkey.Set)})
 	r.keys = tokenkey.NewLatest(func() *tokenkey.Set { return r.view.Load().keys })
 	r.registrar.peers.Host = o.Host

@@ -53,10 +53,11 @@ func (x *request) recall(i int) bool {
 }
 
 // remember keeps the answers that other phones will want. That there is no next version is one.
+// That the closing auditor has not signed is not, since it may sign at the same head.
 func (x *request) remember(members []int) {
 	for _, i := range members {
 		question, shared := sharedQuestionOf(&x.items[i].Query)
-		if result := x.items[i].result(); shared && (result.Err == nil || result.Err.Code == api.NotFound) {
+		if result := x.items[i].result(); shared && (result.Err == nil || result.Err.Code == api.NotFound && !x.items[i].OwnerClose.Replayed) {
 			x.shared.add(x.question.At.Size, question, result)
 		}
 	}

@@ -1,0 +1,97 @@
+package edge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
+)
+
+var (
+	search = api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("alice")}.Encode()}
+	batch  = api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{search})}
+)
+
+// askBefore makes a request of the smallest edge, whose one server is a function.
+func askBefore(t *testing.T, request api.Request, server func(context.Context, *api.Request) (*api.Reply, error)) (api.Reply, error) {
+	const url = "https://server.invalid"
+	log := relay.Shares{Name: "old", Configuration: kttest.New(kt.Ed25519, 0, time.Minute).Config.Encode(), Servers: []relay.Server{{URL: url}}, Holders: [][]int{{0}}}
+	routes, _ := json.Marshal(relay.Routes{
+		Format: relay.RoutesFormat, Log: log.Name, Placement: new(epoch.PlacementKey)[:], Size: 1, Cluster: &relay.Cluster{Revision: 1, Logs: []relay.Shares{log}},
+	})
+	e, err := New(Options{
+		Servers: []string{url}, Token: func(context.Context) (string, error) { return "", nil }, Memory: LeastMemory, Logger: slog.New(slog.DiscardHandler),
+		Intercept: func(ctx context.Context, _ string, q *api.Request, _ api.Transport) (*api.Reply, error) {
+			if q.Op == api.OpRoutes {
+				return &api.Reply{Body: routes}, nil
+			}
+			return server(ctx, q)
+		},
+	})
+	if err != nil || e.WaitReady(t.Context()) != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	s := NewServer(e, nil)
+	ticket := s.scheduler.Open(admission.Sync, nil)
+	defer ticket.Close()
+	return s.mountAt(gateway.Address{Path: []byte("/old")}).Backend(ticket.Context(t.Context()), &request, new(token.Pass), nil)
+}
+
+// arriving is a server whose answer takes so many steps, with a pause before each.
+func arriving(steps int, pause time.Duration) func(context.Context, *api.Request) (*api.Reply, error) {
+	return func(ctx context.Context, q *api.Request) (*api.Reply, error) {
+		for range steps {
+			if err := host.Sleep(ctx, host.OS{}, pause); err != nil {
+				return nil, err
+			}
+			if q.Progress != nil {
+				q.Progress()
+			}
+		}
+		return new(api.Reply), nil
+	}
+}
+
+func TestAnEdgeWaitsOnlyForAnAnswerThatKeepsArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := askBefore(t, batch, arriving(10, time.Second)); err != nil {
+			t.Errorf("a slow answer got %v", err)
+		}
+		if _, err := askBefore(t, batch, arriving(1, time.Minute)); !api.Is(err, api.Unavailable) || errors.Is(err, context.Canceled) {
+			t.Errorf("a stalled answer got %v", err)
+		}
+	})
+}
+
+func TestAnAnswerIsCountedWhileItArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := askBefore(t, batch, arriving(LeastMemory/api.ProgressStep, time.Microsecond)); !api.Is(err, api.Overloaded) {
+			t.Errorf("an answer as large as the edge got %v", err)
+		}
+	})
+}
+
+func TestOnlyAShortAnswerHasASearchAttached(t *testing.T) {
+	for _, short := range []bool{false, true} {
+		reply, err := askBefore(t, search, func(context.Context, *api.Request) (*api.Reply, error) {
+			return &api.Reply{Absent: true, Short: short, Attached: []byte("the seal's absence")}, nil
+		})
+		if err != nil || (reply.Attached != nil) != short {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+	}
+}
