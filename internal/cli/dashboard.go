@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/sideport"
 )
 
 func (a *app) dashboardCommand() *cobra.Command {
@@ -52,11 +53,7 @@ port with ssh -L.`,
 
 // serve returns the task that answers HTTP until its context ends.
 func serve(listener net.Listener, handler http.Handler) func(context.Context) error {
-	return func(ctx context.Context) error {
-		server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
-		context.AfterFunc(ctx, func() { server.Close() })
-		return server.Serve(listener)
-	}
+	return func(ctx context.Context) error { return sideport.Serve(ctx, listener, handler) }
 }
 
 // followChanges keeps a folder up to date with what `init` writes there, until ctx ends.

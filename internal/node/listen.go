@@ -2,13 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
-	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"keyferry.example/keyferry/internal/transport/sideport"
 )
 
 // listen starts the servers, each of which ends with ctx.
@@ -62,14 +61,5 @@ func (n *node) servePhones(ctx context.Context, l net.Listener) error {
 }
 
 func (n *node) serveMetrics(ctx context.Context, l net.Listener) error {
-	return serveHTTP(ctx, l, n.observatory())
-}
-
-func serveHTTP(ctx context.Context, l net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return sideport.Serve(ctx, l, n.observatory())
 }

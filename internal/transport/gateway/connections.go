@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
 )
@@ -121,7 +122,8 @@ func (s *socket) idleAt(now time.Time) time.Duration {
 
 // connections keeps the open connections within a limit, by closing idle ones.
 type connections struct {
-	limit     int
+	limit     int          // of places, by memory
+	sockets   atomic.Int64 // the most that may be open, which leaves descriptors for files and peers
 	opened    time.Time
 	evictions atomic.Int64
 	streams   atomic.Int64 // in progress over HTTP/2, each of which takes a place
@@ -133,12 +135,14 @@ type connections struct {
 }
 
 func newConnections(limit int) *connections {
-	return &connections{limit: limit, opened: time.Now(), open: map[*connection]struct{}{}, pipes: map[*connection]struct{}{}}
+	all := &connections{limit: limit, opened: time.Now(), open: map[*connection]struct{}{}, pipes: map[*connection]struct{}{}}
+	all.sockets.Store(int64(host.Descriptors() / 2))
+	return all
 }
 
 // add reports false if there is no room, and the others are busy.
 func (all *connections) add(c *connection) bool {
-	if all.taken() >= all.limit && !all.evictIdle() {
+	if (all.taken() >= all.limit || int64(all.count()) >= all.sockets.Load()) && !all.evictIdle() {
 		return false
 	}
 	c.busy.Store(1)

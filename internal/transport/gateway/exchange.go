@@ -261,16 +261,24 @@ func (x *exchange) readBody(c *fasthttp.RequestCtx) error {
 		*body = (*body)[:len(*body)+n]
 		switch {
 		case len(*body) > limit:
-			c.SetConnectionClose()
+			abandonBody(c)
 			return tooLarge(x.request.Op)
 		case errors.Is(err, io.EOF) && (!declared || len(*body) == length):
 			return c.Request.CloseBodyStream()
 		case err != nil:
-			c.SetConnectionClose()
+			abandonBody(c)
 			return errBody
 		}
 	}
 	return c.Request.CloseBodyStream()
+}
+
+// abandonBody ends a connection of HTTP/1.1, on which the rest of a body would pass for the next request.
+// A stream of HTTP/2 ends alone, and its connection may carry other phones' requests.
+func abandonBody(c *fasthttp.RequestCtx) {
+	if _, streamed := c.Conn().(*stream); !streamed {
+		c.SetConnectionClose()
+	}
 }
 
 // fill is io.ReadFull, but keeps a body's proper end apart from one that is cut short.
@@ -337,7 +345,7 @@ func (g *Gateway) refuse(c *fasthttp.RequestCtx, mount *Mount, op api.Op, refusa
 	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
 	if body := c.RequestBodyStream(); body != nil {
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
-			c.SetConnectionClose()
+			abandonBody(c)
 		}
 	}
 	if g.dismisses(refusal) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -146,5 +147,21 @@ func TestOneStreamsRefusalCostsNoOtherItsConnection(t *testing.T) {
 				t.Errorf("the request in progress got %v", err)
 			}
 		})
+	}
+}
+
+func TestALongBodyOfUndeclaredLengthEndsOnlyItsStream(t *testing.T) {
+	r := newRigOver(t, false, 2, 1<<30, mirror)
+	dialer := &http.Transport{Protocols: new(http.Protocols)}
+	dialer.Protocols.SetUnencryptedHTTP2(true)
+	conn := must(dialer.NewClientConn(t.Context(), "http", r.address))
+	defer conn.Close()
+	for range 20 {
+		body := io.MultiReader(strings.NewReader(strings.Repeat("x", 2<<10)))
+		response, err := conn.RoundTrip(must(http.NewRequest(http.MethodPost, "http://"+r.address+api.PathPrefix+string(api.OpHead), body)))
+		if err != nil || response.StatusCode != http.StatusRequestEntityTooLarge {
+			t.Fatalf("got %v, %v", response, err)
+		}
+		response.Body.Close()
 	}
 }
