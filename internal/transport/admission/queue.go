@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ type waiter struct {
 	joined    time.Duration // the uptime at which it came to the gate
 	line      *[]*waiter    // its account's, at the gate
 	overdrawn bool          // its account was, when it got its turn
+	log       string        // whose work needs the turn
+	stepped   atomic.Int64  // the uptime at which the turn's holder last yielded, or zero until it runs
 }
 
 // queue is a priority queue of tasks. The caller of add or pop holds the lock.

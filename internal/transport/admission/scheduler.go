@@ -98,6 +98,12 @@ var (
 
 // Scheduler shares one server's processors, and its memory for requests. It is safe for concurrent use.
 type Scheduler struct {
+	*resources
+	log string // see ForLog
+}
+
+// resources are what all of a server's logs share.
+type resources struct {
 	host    host.Host
 	cores   int
 	gate    gate
@@ -115,7 +121,7 @@ const Unlimited = math.MaxInt64 / 4
 
 // New returns a scheduler for some cores, and some bytes of memory for requests in progress.
 func New(h host.Host, cores int, memory int64) *Scheduler {
-	s := &Scheduler{host: h, cores: max(cores, 1)}
+	s := &Scheduler{resources: &resources{host: h, cores: max(cores, 1)}}
 	s.memory.capacity = memory
 	s.gate.credit.Store(int64(s.fullCredit()))
 	s.gate.queues[Handshake].stackFrom = promptHandshakes * s.cores

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type turns struct {
 	running, overdrawn int
 	byClass            [classCount]int // the turns that are held; likewise
 	applying           bool            // likewise
+	holders            []*waiter       // likewise
 	sinceMonitor       int             // turns handed out since monitoring had one; likewise
 
 	ticketless [classCount]atomic.Int64 // the waiters that have no Ticket
@@ -138,8 +140,10 @@ func (t *Turn) take() error {
 	}
 	s.turns.Lock()
 	w := s.turns.add(t.class, t.account, max(t.arrived, t.account.overdrawn(t.class, t.since))+class.lag)
+	w.log = s.log
 	s.dispatch(t.since)
 	s.turns.admitReserved(t.class, t.since)
+	s.lendStalled(t.since)
 	queued := w.index >= 0
 	s.turns.Unlock()
 	if queued {
@@ -165,6 +169,7 @@ func (t *Turn) take() error {
 		}
 	}
 	t.held = w
+	w.stepped.Store(int64(t.since))
 	t.ticket.begin()
 	return nil
 }
@@ -177,6 +182,7 @@ func (t *Turn) Yield() {
 	}
 	s := t.scheduler
 	used := t.charge()
+	t.held.stepped.Store(int64(t.since))
 	s.stats.computed[t.class].Add(int64(used))
 	slice := longSlice
 	if s.turns.lookupsAt(t.since) {
@@ -220,6 +226,7 @@ func (t *Turn) End() {
 		s.turns.count(t.held, -1)
 		s.dispatch(t.since)
 		s.turns.admitReserved(t.class, t.since)
+		s.lendStalled(t.since)
 		s.turns.Unlock()
 	case t.timed:
 		t.charge()
@@ -335,7 +342,11 @@ func (q *turns) favourMonitoring(now time.Duration) {
 }
 
 func (q *turns) count(w *waiter, change int) {
-	q.running += change
+	if q.running += change; change > 0 {
+		q.holders = append(q.holders, w)
+	} else {
+		q.holders = slices.DeleteFunc(q.holders, func(holder *waiter) bool { return holder == w })
+	}
 	q.byClass[w.class] += change
 	if w.overdrawn {
 		q.overdrawn += change
