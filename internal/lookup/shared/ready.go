@@ -56,8 +56,8 @@ func isReady(own standing, peers *survey) bool {
 		return true
 	case peers == nil:
 		return false
-	case peers.asked > 0 && len(peers.answers) == 0:
-		return own.following
+	case !own.following && 2*len(peers.answers) < peers.asked: // it may be cut off, together with those that answer
+		return false
 	}
 	better := 0
 	for _, theirs := range peers.answers {
@@ -99,7 +99,8 @@ func (s *Server) askPeers(ctx context.Context) *survey {
 	heard := &survey{asked: min(len(peers), mostAsked)}
 	answers := make([]*[]string, heard.asked)
 	_ = host.Each(s.env.Host, heard.asked, mostAsked, func(i int) error { // silence is one of the results
-		if answer, err := readyLogs.Call(ctx, s.env.Net, peers[i], &rpc.None{}, surveyLimit); err == nil {
+		peer := peers[i*len(peers)/heard.asked] // its neighbours in the file may all share its region
+		if answer, err := readyLogs.Call(ctx, s.env.Net, peer, &rpc.None{}, surveyLimit); err == nil {
 			answers[i] = answer
 		}
 		return nil

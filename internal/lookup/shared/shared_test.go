@@ -83,6 +83,7 @@ func TestReadiness(t *testing.T) {
 		"its peers lack what it has":              {onlyNew, heard(2, "old third", "old third"), true},
 		"it is the last one running":              {onlyNew, heard(2), true},
 		"it is cut off, with a sealed log":        {onlySealed, heard(2), false},
+		"it is cut off with one peer of five":     {onlySealed, heard(5, "old"), false},
 	} {
 		if got := isReady(test.own, test.peers); got != test.want {
 			t.Errorf("%s: got %v", name, got)
