@@ -23,3 +23,9 @@ func Prefetch([]byte) {}
 
 // InMemory reports false on this system.
 func (Dir) InMemory() bool { return false }
+
+// Fetch does nothing on this system.
+func Fetch([]byte) {}
+
+// ReadThrough is Prefetch on this system.
+func ReadThrough(mapped []byte) { Prefetch(mapped) }

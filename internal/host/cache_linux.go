@@ -2,6 +2,7 @@ package host
 
 import (
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -60,4 +61,24 @@ func Prefetch(mapped []byte) {
 func (d Dir) InMemory() bool {
 	var info unix.Statfs_t
 	return unix.Statfs(string(d), &info) == nil && info.Type == unix.TMPFS_MAGIC
+}
+
+// Fetch returns once part of a mapped file is in memory, if the kernel is 5.14 or later. Unlike a fault, its wait
+// holds up no other task. An error is left for the read that follows to meet.
+func Fetch(mapped []byte) {
+	if len(mapped) > 0 {
+		start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
+		from := start &^ uintptr(os.Getpagesize()-1)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, start-from+uintptr(len(mapped)), unix.MADV_POPULATE_READ)
+	}
+}
+
+// ReadThrough reads a long part of a mapped file into memory, in as few reads as the disk allows, and waits for the last.
+func ReadThrough(mapped []byte) {
+	for size := 1 << 20; size >= 128<<10; size /= 2 { // Linux ignores what is beyond the disk's longest read, and skips what it has
+		for piece := range slices.Chunk(mapped, size) {
+			_ = unix.Madvise(piece, unix.MADV_WILLNEED) // only advice
+		}
+	}
+	Fetch(mapped[max(len(mapped)-1, 0):])
 }

@@ -101,5 +101,8 @@ func (s *Server) Run(ctx context.Context) error {
 // Router returns what answers clients.
 func (s *Server) Router() *route.Router { return s.router }
 
-// Ready reports whether the server has caught up and answers clients.
-func (s *Server) Ready() bool { return s.follower.Ready() }
+// Ready reports whether the server has caught up, answers clients, and has had time to read its files into memory.
+func (s *Server) Ready() bool {
+	store := s.storage.open.Load()
+	return s.follower.Ready() && (store == nil || !store.Warming())
+}

@@ -84,6 +84,8 @@ func (c *Config) trailBytes() int64 { return min(c.Memory/32, 384<<20) }
 
 // Store is an open store.
 type Store struct {
+	coldUntil atomic.Int64 // an uptime; see Warming
+
 	host    host.Host
 	config  Config
 	tree    *tree.Tree

@@ -193,6 +193,7 @@ func (s *Store) rest(d time.Duration) error { return s.fail(host.Sleep(s.life, s
 
 // keepScrubbing finds damage where nobody reads. It starts at a partition that varies, so that restarts starve none.
 func (s *Store) keepScrubbing() error {
+	s.warm()
 	pace := s.pace(scrubRate, func() float64 { return 0 })
 	partitions := s.config.Bits.All().Len()
 	for turn := int(s.opened.Size()); ; turn++ {

@@ -103,3 +103,28 @@ func (s *Single) Warm(pace checked.Pace) error {
 	}
 	return nil
 }
+
+// Warm reads the hot files in long stretches, while pace returns nil. Like Single.Warm, it holds no file open meanwhile.
+func (t *Tree) Warm(pace checked.Pace) error {
+	for i := range t.partitions {
+		var views [][]byte
+		p := &t.partitions[i]
+		err := t.read(p.index, func(*branch) {
+			for shard := range p.parts {
+				views = append(views, shard.hotView())
+			}
+		})
+		if err != nil {
+			return err
+		}
+		for _, view := range views {
+			for stretch := range slices.Chunk(view, checked.Stretch) {
+				host.ReadThrough(stretch)
+				if err := pace(len(stretch)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
