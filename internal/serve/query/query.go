@@ -180,7 +180,7 @@ func (q *Query) Class() admission.Class {
 		return admission.Monitor
 	case q.Lane == cell.Owner, q.Op == api.OpSearch && q.ThenSearch: // one head ends a whole epoch's updates at once
 		return admission.Owner
-	case q.Op == api.OpTop && !q.Closing:
+	case q.Op == api.OpTop && !q.Closing, q.Op == api.OpSealSource: // each spares the server many lookups' work
 		return admission.Top
 	case q.Lane == cell.Bulk, q.Closing:
 		return admission.Sync

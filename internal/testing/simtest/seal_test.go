@@ -114,3 +114,27 @@ func TestAReplicaThatGetsTheSealLateDoesNotAnswerWithItsAbsence(t *testing.T) {
 	}
 	t.Error("it never answered with the seal")
 }
+
+// The hint would make each phone search for the seal as well, and so nearly double the old log's load.
+func TestATombstoneThatIsGivenToACrossingPhoneHasNoHintOfTheSeal(t *testing.T) {
+	c := start(t, 4, usual)
+	c.moveAfter(8)
+	final, err := c.operator.SealNow(ctx, "old")
+	c.must(err)
+	search := kt.SearchRequest{Label: []byte("user-0"), Last: 1}
+	question := &protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode(), MinSize: final.Size}}
+	unhinted := 0
+	for _, replica := range c.Layout.Log("old").Cells[0].Replicas {
+		answer, err := askCrossing.Call(ctx, c.Operator.Net, replica.Name, question, time.Second)
+		c.must(err)
+		if !answer.Sealed {
+			unhinted++
+		}
+		if answer, err = protocol.Ask.Call(ctx, c.Operator.Net, replica.Name, question, time.Second); err != nil || !answer.Sealed {
+			t.Errorf("a phone that is not crossing got no hint, or %v", err)
+		}
+	}
+	if unhinted == 0 {
+		t.Error("the label's holder hinted at the seal")
+	}
+}
