@@ -96,9 +96,9 @@ func (a *Auditor) audit(ctx context.Context) error {
 	}
 	var lost time.Duration // by how much the log has outrun the present replica
 	for choice, failures := 0, 0; ; {
-		before, voters, began := r.Log.Size, a.voters(), a.env.Host.Uptime()
+		before, voters := r.Log.Size, a.voters()
 		if len(voters) > 0 {
-			err := a.pull(ctx, r, voters[choice%len(voters)].Name, limit)
+			waited, err := a.pull(ctx, r, voters[choice%len(voters)].Name, limit)
 			switch {
 			case err == nil && r.Log.Size > before:
 				failures = 0
@@ -108,7 +108,7 @@ func (a *Auditor) audit(ctx context.Context) error {
 				if err := a.commit(r); err != nil {
 					return err
 				}
-				lost = max(lost+a.env.Host.Uptime()-began-time.Duration(r.Log.Size-before)*a.env.Log().Period, 0)
+				lost = max(lost+waited-time.Duration(r.Log.Size-before)*a.env.Log().Period, 0)
 				if lost < limit { // which is what trying a dead replica would cost
 					continue
 				}
@@ -128,20 +128,22 @@ func (a *Auditor) audit(ctx context.Context) error {
 	}
 }
 
-// pull has one replica take a replay further.
-func (a *Auditor) pull(ctx context.Context, r *replay, replica string, limit time.Duration) error {
+// pull has one replica take a replay further, and returns how long the replica took.
+func (a *Auditor) pull(ctx context.Context, r *replay, replica string, limit time.Duration) (time.Duration, error) {
+	began := a.env.Host.Uptime()
 	page, err := protocol.AuditorUpdates.Call(ctx, a.env.Net, replica, new(r.Log.Size), limit)
+	waited := a.env.Host.Uptime() - began
 	if err != nil {
 		a.env.Logger.Debug("no updates from a replica", "replica", replica, "error", err)
-		return err
+		return waited, err
 	}
 	if err := r.absorb(page); err != nil {
 		a.refusals.Inc()
 		a.env.Logger.Error("refusing what a replica shows", "replica", replica, "cause", err,
 			"size", page.Head.Size, "root", fmt.Sprintf("%x", page.Head.Root), "signature", fmt.Sprintf("%x", page.Head.Signature))
-		return errors.Join(errRefused, host.Sleep(ctx, a.env.Host, a.env.Log().Period))
+		return waited, errors.Join(errRefused, host.Sleep(ctx, a.env.Host, a.env.Log().Period))
 	}
-	return nil
+	return waited, nil
 }
 
 var errRefused = errors.New("refused")

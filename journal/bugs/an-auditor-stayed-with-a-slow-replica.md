@@ -7,6 +7,7 @@ Found by the core's tester, a model.
 **Cause.** The auditor stayed with any replica that brought some progress.
 
 **Fix.** It adds up by how much the log has outrun that replica, and moves on once that equals the cost of trying a dead one. Moving on after each slow call would pay that cost at every round.
+A second reader saw that we also counted the auditor's own work against the replica. Only the wait counts now.
 
 **Test.** `TestTheAuditorLeavesAReplicaThatIsSlowerThanTheLog`, which fails without the fix.
 
