@@ -115,3 +115,15 @@ func TestALateErasureOfALabelThatIsSparedCountsAsLackingUntilItIsWithdrawn(t *te
 	d.says(0, "withdrawn", "erasures", "leaver")
 	d.says(0, "later", "lookup", "--device=another", "leaver")
 }
+
+func TestARecoveryOfAClusterThatIsDownStartsItsEdge(t *testing.T) {
+	d := startRecoveryDrill(t, "--edges=1")
+	d.run(0, "down")
+	d.run(0, "recover")
+	d.each("new-seq", func(c *local.Cluster, _ string) error {
+		if c.PID("edges/1") == 0 {
+			t.Error("the edge is not running")
+		}
+		return nil
+	})
+}

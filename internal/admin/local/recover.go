@@ -104,7 +104,10 @@ func (c *Cluster) RunFrom(ctx context.Context, log string) error {
 	if err := errors.Join(c.Stop(ctx, earlier...), c.Start(ctx, own...)); err != nil {
 		return err
 	}
-	return c.WaitReady(ctx, own...)
+	if err := c.WaitReady(ctx, own...); err != nil || len(c.stoppedEdges()) == 0 {
+		return err
+	}
+	return c.StartEdges(ctx) // phones reach the log only through them
 }
 
 // Abandon takes the nodes of some logs out of the cluster file, and starts all that remain.
