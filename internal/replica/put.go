@@ -327,10 +327,10 @@ func (p put) eraseAndBar(s *standing) *write.Draft {
 	s.cleared = s.cleared && !s.onlyBars
 	switch {
 	case s.head.Final || s.Tombstoned():
-	case s.frozen && s.Count() == 0: // its mark belongs in the next log, where the erasure goes next
+	case s.Count() > 0 && s.lastOpening() == p.opening:
+	case s.frozen: // its mark belongs in the next log, where the erasure goes next
 		return s.add(nil)
-	case s.frozen: // it takes no more rows here
-	case s.Count() == 0 || s.lastOpening() != p.opening:
+	default:
 		mark := epoch.OpenedValue{Opening: p.opening, Value: erasedMark}
 		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kt.Version(s.Count()), Values: []epoch.OpenedValue{mark}}
 	}

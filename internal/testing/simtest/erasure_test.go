@@ -364,6 +364,23 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 	c.awaitPurged(30*time.Second, label)
 }
 
+func TestErasingAFrozenLabelAgainWaitsUntilItCanAddAVersion(t *testing.T) {
+	c := start(t, 6, usual)
+	label, mover := c.confide(1)[0], c.Machine("old-mover-1")
+	c.mustErase(label)
+	mover.Kill()
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "the label is frozen", func() bool { return c.progress().Fenced == 100 })
+	if _, err := c.erase(label); err == nil {
+		t.Error("the erasure succeeded while no log could give the label a version")
+	}
+	mover.Restart()
+	c.persist(func() error { return second(c.erase(label)) })
+	if added, err := c.operator.Additions(ctx, c.Layout.Log("new"), 1, []byte(label)); err != nil || !added[0].Found {
+		t.Errorf("no version follows the label's copy: %v", err)
+	}
+}
+
 // TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
 // moment that an erasure has succeeded, no replica or lookup server may show the value again, and keepers that claim to have
 // every record have its record. The folder that it was made from is never read again.
