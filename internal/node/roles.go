@@ -185,7 +185,13 @@ func registrarService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	phones := func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+	keys := &registrarKeys{env: env, replicas: env.Peers()}
+	phones := func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		if pass != nil {
+			if err := keys.check(ctx, tokenkey.Use{Revision: folder.Revision(), Key: pass.Signer}); err != nil {
+				return api.Reply{}, err
+			}
+		}
 		reply, err := r.Answer(ctx, request)
 		reply.Body = append(out, reply.Body...)
 		return reply, err

@@ -25,4 +25,8 @@ The allowance that took "unknown call" from a replica of 0.5.0 for such a lease 
 **Cost.** While neither a log nor its successor has had a leader for `idle_lease`, owners cannot read the versions that they have missed.
 Such a request also reads the clocks once, which was not measured.
 
+**The registrar** took no lease, so with restored files it accepted a dropped key. It now asks a running log's replicas for one before it honours its first
+token, and refuses until then. Replicas of 0.6.0 give it none, so in a roll it goes by its files. `TestARegistrarWithOldFilesHonoursNoDroppedKey`
+covers that check. It was not tried on a restored registrar's real process.
+
 **What is left.** A server whose two clocks both stood still can show values for the rest of one lease.

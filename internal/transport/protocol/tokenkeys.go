@@ -10,8 +10,8 @@ import (
 var (
 	// TokenKeys returns the latest token keys that a sequencer knows of. One of 0.5.0 refuses other sequencers.
 	TokenKeys = rpc.Method[rpc.None, TokenKeysAnswer]{Name: "token-keys", Callers: []layout.Role{layout.Sequencer, layout.Replica, layout.Lookup}}
-	// SealedLease is Lease for the servers of an earlier log that is sealed. Replicas answer it.
-	SealedLease = rpc.Method[rpc.None, Promise]{Name: "sealed-lease", Callers: followers, Foreign: true}
+	// SealedLease is Lease for the servers of an earlier log, and for the registrar. Replicas answer it.
+	SealedLease = rpc.Method[rpc.None, Promise]{Name: "sealed-lease", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Registrar}, Foreign: true}
 	// SubmitUpdates is Submit with its optional last field. If one of those keys has been dropped, the
 	// leader admits none of the writes, and refuses with api.Unauthenticated.
 	SubmitUpdates = rpc.Method[Submission, Verdicts]{Name: Submit.Name, Callers: Submit.Callers}
