@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
@@ -53,9 +55,19 @@ func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error
 			next.logs = append(next.logs, l)
 			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it still has log %q, which has no cells and is not known to be retired or recovered. "+
 				"That may be the last copy, and no erasure reaches it. Restore the log from it, or back up with --give-up %[1]s", l.name))
+		case !b.hasArchive(r, log):
+			next.logs = append(next.logs, l)
+			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it still has log %q, since it lacks that log's archive, which a recovery needs. "+
+				"Copy the published archive to %s/ in the operator's folder, or back up with --give-up %[1]s", l.name, deploy.ArchiveDir))
 		}
 	}
 	return nil
+}
+
+// hasArchive reports whether the run will have files of a log's archive.
+func (b *Backup) hasArchive(r *run, log *layout.Log) bool {
+	dir := fmt.Sprintf("%s/%x", deploy.ArchiveDir, log.ID())
+	return b.hasFile(dir) || slices.ContainsFunc(r.last.files, func(f file) bool { return strings.HasPrefix(f.path, dir) })
 }
 
 // isLeftForGood reports whether no phone will need the log again. It reports false if the later logs are silent.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -12,9 +13,15 @@ import (
 func TestALogWithoutCellsStaysUntilItRetiresOrIsGivenUp(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, local.Shape{})
-	for name, letGo := range map[string]func(*Backup){
-		"given up": func(b *Backup) { b.GiveUp = []string{"old"} },
-		"retired":  func(b *Backup) { b.Folder.Layout().Logs[0].Retired = true },
+	for name, letGo := range map[string]func(*Backup, Place){
+		"given up": func(b *Backup, _ Place) { b.GiveUp = []string{"old"} },
+		"retired": func(b *Backup, place Place) {
+			b.Folder.Layout().Logs[0].Retired = true
+			if _, err := b.To(t.Context(), place); !api.Is(err, api.Unfinished) || !r.holds(place, secretOf("user1")) {
+				t.Errorf("with no archive, the run got %v, or dropped the log", err)
+			}
+			r.must(deploy.Save(fmt.Sprintf("%s/archive/%x/index", b.Folder.Dir, b.Folder.Layout().Logs[0].ID()), []byte("index")))
+		},
 	} {
 		place, job := Folder(t.TempDir()), r.job()
 		r.backUp(job, place)
@@ -36,7 +43,7 @@ func TestALogWithoutCellsStaysUntilItRetiresOrIsGivenUp(t *testing.T) {
 		if got := r.accounts(place); len(got) != len(r.want) {
 			t.Errorf("the backup has %d accounts of %d", len(got), len(r.want))
 		}
-		letGo(job)
+		letGo(job, place)
 		if s, err := job.To(t.Context(), place); err != nil || len(s.Logs) != 1 || r.holds(place, secretOf("user1")) {
 			t.Errorf("once the log was %s, a run gave %+v (%v), or left its values", name, s, err)
 		}
