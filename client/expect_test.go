@@ -376,3 +376,15 @@ func TestALateValueIsAnAlarmWhereverItsEntryFalls(t *testing.T) {
 		}
 	})
 }
+
+func TestAnErasureHidesNoLateValue(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for padding := range 8 {
+			d := start.fork()
+			d.logs[0].Advance(padding, time.Second)
+			if heard := tellExpectations(t, d, "?B +T wait erase +B"); !slices.Contains(heard, "!") {
+				t.Errorf("after %d more entries the owner heard only %q", padding, heard)
+			}
+		}
+	})
+}

@@ -48,3 +48,18 @@ func TestAnOwnerReadsItsOwnPastWithItsOwnToken(t *testing.T) {
 		expectAnswer(t, answer, "first", 0)
 	})
 }
+
+func TestAKeptKeyThatIsErasedAfterARecoveryIsNotFlagged(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		d.set("alice", "kept")
+		kept := d.fork()
+		d.set("bob", "lost")
+		p.expect("alice", "kept", 0)
+		p.recoverTo(kept)
+		kept.erase("alice")
+		if answer := p.expect("alice", "", 0); !answer.Erased || answer.Reverted {
+			t.Errorf("Erased is %v and Reverted is %v", answer.Erased, answer.Reverted)
+		}
+	})
+}

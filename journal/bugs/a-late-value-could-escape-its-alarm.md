@@ -11,3 +11,5 @@
 **Test:** `TestALateValueIsAnAlarmWhereverItsEntryFalls`, which fails on 0.6.0.
 
 **Cost.** No request.
+
+A tester once saw an erasure hide this alarm. We could not reproduce that: `TestAnErasureHidesNoLateValue` passes on 0.6.0 too.

@@ -6,6 +6,6 @@
 
 **Fix.** A copy keeps its opening, so a lookup works out the commitment that its value would have as version 0. If the copy is refused, a search for the greatest version proves version 0's commitment. Equal commitments mean equal values, so the mark still ends only by a proof.
 
-**Test:** `TestATokenForLatestValuesFlagsNoKeyThatReplacedAKeptOne`, which was an expected failure.
+**Test:** `TestATokenForLatestValuesFlagsNoKeyThatReplacedAKeptOne`, which was an expected failure, and `TestAKeptKeyThatIsErasedAfterARecoveryIsNotFlagged`, which fails on 0.6.0.
 
 **Cost.** 32 bytes of state and two hashes for each contact, in an app that has recovery keys. A contact that was last looked up by 0.6.0 can still be flagged once.
