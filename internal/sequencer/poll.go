@@ -103,12 +103,6 @@ func (p poll) decide(now *state.Snapshot, vouched bool) (consent bool, change *s
 	return panel.Consents(p.seats(func(a answer) bool { return a.holds(p.wanted) })), nil
 }
 
-// awaitsFirstPanel reports whether a log's first witnesses are too silent to be seated. A sequencer that was running before they were listed
-// then signs as it did until now. Any other waits, since its disk may be from before they were seated.
-func (p poll) awaitsFirstPanel(now *state.Snapshot) bool {
-	return len(now.Panel.Seats) == 0 && p.complete && !p.mostAnswer() && p.objection(now) == nil
-}
-
 // obstacle says why the wanted head may not be signed, and what would help.
 func (p poll) obstacle(now *state.Snapshot, log string) error {
 	if err := p.objection(now); err != nil {

@@ -42,7 +42,7 @@ func (l *leader) reserve(ctx context.Context, now *view, entry kt.LogEntry) erro
 			}
 			continue
 		}
-		if consent || l.beganUnwitnessed && poll.awaitsFirstPanel(&now.Snapshot) {
+		if consent {
 			l.metrics.reserveWait.Observe((h.Uptime() - began).Seconds())
 			return nil
 		}

@@ -45,8 +45,6 @@ type sequencer struct {
 	booted        atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
 	closure       atomic.Pointer[closure]   // nil until the witnesses have been asked
 	tokenKeyPolls tokenKeyPolls
-
-	beganUnwitnessed bool // whether the log listed no witness when this process started
 }
 
 // Run is one sequencer of the node's log, until ctx ends or the disk fails.
@@ -70,7 +68,7 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 	if !bytes.Equal(signer.Public(), config.SignatureKey) {
 		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
 	}
-	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer), beganUnwitnessed: len(env.Log().Witnesses) == 0}
+	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
 	var err error
 	s.auditor, err = audit.New(env, config)
 	if err != nil {

@@ -4,11 +4,10 @@ The tester of quorums, a model, listed three witnesses behind a closed firewall 
 
 **Cause.** A panel with no seats consented only if no witness was listed, and `init` went by the file and not by the seats.
 
-**Fix.** A sequencer that started with no witnesses listed goes on signing while there are no seats, most witnesses are silent and none objects. `init` lets witnesses go that the leader has never seated.
+**Fix, in part.** `init` lets witnesses go that the leader has never seated. Updates still stop until then, so the case still fails.
 
-**Argument.** Letting every empty panel consent would be unsafe: a log restored from before its seating would sign past silent witnesses. But a process that started with none listed
-would sign just the same if it had never been given the new list, so this allows no signature that was not already possible. A process that starts with the list still waits.
+**What failed.** We let a sequencer that had started with no witnesses go on signing while they were silent. We argued that it would sign just the same if it had never been given the list.
+A reviewer, a model, showed what that missed. `recover` goes by the list, so it closed those witnesses and asked for no waiver, and the closed log went on confirming updates. That is worse than the outage, so we undid it.
+A further attempt must first have a recovery count only witnesses that have reserved a head.
 
-**Cost.** Updates pause for up to two seconds, until each new witness has been asked once.
-
-**Tests.** `TestALogGoesOnUntilItsFirstWitnessesAnswer` and `TestWitnessesThatNeverCountedCanBeTakenBack`.
+**Tests.** `TestWitnessesThatNeverCountedCanBeTakenBack`. `TestALogGoesOnUntilItsFirstWitnessesAnswer` is expected to fail.
