@@ -40,10 +40,7 @@ func TestNoMoveStartsIntoALogThatIsBeingRemoved(t *testing.T) {
 	other.run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
 	d.says(1, `takes log "new" out`, "migrate", "start", "--percent=50")
 
-	other.run(0, "init", d.path("local.toml"))
-	for _, name := range []string{"config/cluster.json", "secrets/secrets.json"} {
-		d.must(os.WriteFile(d.path(name), other.read(name), 0o600))
-	}
+	d.run(0, "rotate", "certificates") // the removal is given up
 	d.run(0, "migrate", "start", "--percent=50")
 }
 

@@ -101,3 +101,11 @@ func TestNoWordStartsALogThatThePublishedNoticeEnds(t *testing.T) {
 	d.run(0, "down")
 	colleague.says(1, "ended for good", "vouch", "old", "1")
 }
+
+func TestAFolderThatCanSaveNoNoteStillVouches(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "down")
+	d.must(os.MkdirAll(d.path("erasures"), 0o700))
+	d.must(os.WriteFile(d.path("erasures/.notes"), nil, 0o600))
+	d.run(0, "vouch", "old", d.startCold("old"))
+}

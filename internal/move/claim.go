@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -25,8 +26,8 @@ const claimOfMove = 0
 func (o Operator) ClaimForMove(ctx context.Context, log *layout.Log, revision uint64) error {
 	rival, err := o.claim(ctx, log, claimOfMove, revision)
 	if err == nil && rival != claimOfMove {
-		return api.Errorf(api.Invalid, "another folder's revision %d takes log %q out of the cluster. To move to it all the same, put it back with `keyferry init` in that folder, "+
-			"or replace it by a log with another name", rival, log.Name)
+		return api.Errorf(api.Invalid, "an `init` has prepared revision %d, which takes log %q out of the cluster. If that run failed, or its change was given up, "+
+			"bring this folder to that revision, as with `keyferry rotate certificates`, and run this again", rival, log.Name)
 	}
 	return err
 }
@@ -36,8 +37,10 @@ func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision
 	rival, err := o.claim(ctx, log, revision, revision-1)
 	if err == nil && rival == claimOfMove {
 		return api.Errorf(api.Invalid, "`keyferry migrate start` has begun a move to log %q, so it must stay. A new log goes after it", log.Name)
+	} else if err != nil {
+		return fmt.Errorf("log %q can go only once %q has saved a record of that. If that log cannot save, keep both, and add a new one after them: %w", log.Name, log.Predecessor, err)
 	}
-	return err
+	return nil
 }
 
 // claim returns the claim that stands, which is the wanted one unless a rival came first.

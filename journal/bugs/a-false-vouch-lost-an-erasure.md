@@ -14,7 +14,7 @@ that nodes would have to store their doubt. A tester, a model, then showed the l
 **Fix.** A vouch for a cold start first gives the keepers the folder's records and a note, in the set that they already keep. A recovery that meets the note asks for every operator's
 trail, and for `--erasures-gathered`. Nodes did not change, and 0.6.0 passes over the note. The simulated operator is back to bringing trails only when asked.
 
-**Cost.** One flag in any recovery of a log that has had a blackout. `vouch` needs one running replica.
+**Cost.** One flag in any recovery of a log that has had a blackout. `vouch` needs one running replica. At first it also failed in a full or read-only folder, as a reviewer, a model, showed. The keepers' copy is now enough.
 
 **Tests.** `TestAnErasureOutlastsARestoreOfAWholeLog` requires the refusal. Seeds 100 to 110 pass, and so does the case.
 

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -99,12 +100,15 @@ func (t *Trail) readable(ctx context.Context) []TrailEntry {
 // So they first get the folder's records, and a note at which any later recovery asks for the other operators'.
 func (t *Trail) Vouch(ctx context.Context, log *layout.Log, state *protocol.SequencerState) error {
 	if !state.Warm && !state.Unused {
-		if err := t.note(trailRecord{Vouch: &recovery.Vouch{Log: log.ID(), Size: state.Head.Size, Time: state.Timestamp}}); err != nil {
-			return err
-		}
+		note := trailRecord{Version: trailVersion, Vouch: &recovery.Vouch{Log: log.ID(), Size: state.Head.Size, Time: state.Timestamp}}
+		// Neither a full or read-only folder nor a damaged entry may keep a log down. The keepers' copy of the note is enough.
+		_ = t.note(note)
 		set, err := t.own()
-		if err != nil { // a damaged entry must not keep a log down
-			set = t.gathered
+		if err != nil {
+			set = new(erasures.Set)
+		}
+		if err := t.folder.sealInto(set, note); err != nil {
+			return err
 		}
 		took := t.peers().Push(ctx, set, t.keepers())
 		if !slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { _, has := took[n.Name]; return has }) {
