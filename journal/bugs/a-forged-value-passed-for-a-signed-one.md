@@ -8,8 +8,8 @@ Found by a tester of 0.6.0, a model, as vault/14.
 
 **Fix.** Before any copy, the leaves as of the end must give the signed root, and the versions must be those leaves. The sets are compared by sums of a hash whose key each process draws. A version that does not open must prove its search key.
 
-**Test.** `TestNoForgeryPassesForWhatTheHeadSigns`. The outside script fails on 0.6.0, and passed unchanged.
+**Test.** `TestNoForgeryPassesForWhatTheHeadSigns`. The outside script now passes too early, since its `backup.json` is refused as misformatted. A reviewer's copy of it gets past that, and passes too.
 
 **Cost.** One more pass over each log, with two hashes for each version and one VRF check for each erased one. It was not timed.
 
-**What is left.** No head signs a revision or the fact of an erasure. So whoever can write to a backup can still delete a value from it, or change a revision, which a row can then overrule.
+**What is left.** No head signs a revision. So whoever can write to a backup can still change one, which a row can then overrule.

@@ -102,3 +102,26 @@ func TestNoForgeryPassesForWhatTheHeadSigns(t *testing.T) {
 		})
 	}
 }
+
+func TestAValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
+	t.Parallel()
+	r, place := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
+	r.backUp(r.job(), place)
+	f := forger{r, place, r.open(place)}
+	f.editLabel("user1", func(p *record.Part) { p.Erased, p.Versions[0].Value = 1, nil })
+	if _, err := f.reader.Rehearse(t.Context(), r.cluster.Folder); err == nil || !strings.Contains(err.Error(), "no erasure accounts") {
+		t.Fatalf("the check gave %v", err)
+	}
+
+	// The backup is just so if an erasure has come between its head and its copy of the label.
+	r.must(r.erase("user1"))
+	later := Folder(t.TempDir())
+	r.backUp(r.job(), later)
+	records := r.open(later).manifest.erasures
+	content, err := records.read(t.Context(), later)
+	records.Name = objectName(9, 1)
+	r.must(errors.Join(err, place.Put(t.Context(), records.Name, content)))
+	f.reader.manifest.erasures = records
+	_, err = f.reader.Rehearse(t.Context(), r.cluster.Folder)
+	r.must(err)
+}

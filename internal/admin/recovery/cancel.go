@@ -146,7 +146,11 @@ func (r *Recovery) cancelFills(ctx context.Context, log *layout.Log) error {
 			continue
 		}
 		// The note also ends a fill that was killed, so that later erasures count as having reached its copies.
-		if err := r.Trail.Note(ctx, Basis{Log: later.Name, ID: later.ID(), Reopened: log.Name, Ended: r.now(), FilledBy: size}); err != nil {
+		note := Basis{Log: later.Name, ID: later.ID(), Reopened: log.Name, Ended: r.now(), FilledBy: size}
+		if i := slices.IndexFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }); i >= 0 {
+			note.Ended, note.FilledBy = bases[i].Ended, bases[i].FilledBy
+		}
+		if err := r.Trail.Note(ctx, note); err != nil {
 			return err
 		}
 	}

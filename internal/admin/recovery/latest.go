@@ -57,10 +57,11 @@ func (s *source) idleUntil(head protocol.Checkpoint) bool {
 	})
 }
 
-// checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it. To name a backup is to choose its head.
+// checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it.
+// To give only a backup is to choose its head. An operator who gives a copy too may believe that to be the latest.
 func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	s.beyond = r.lookBeyond(ctx, s)
-	if s.chosen || !s.beyond.updates || slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.backup && v.Head().Root == s.end.Root }) {
+	if s.chosen || !s.beyond.updates || !slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.backup }) {
 		return nil
 	}
 	return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness or a copy holds a head that they lack (%d later heads are known). "+

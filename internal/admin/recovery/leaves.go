@@ -69,13 +69,14 @@ func (s *source) matchLeaves(ctx context.Context, h host.Host) error {
 
 // weighVersions sums a label's versions, whose values Survivor.Verify has held to their commitments. A commitment that opens names
 // its label and version. Any other could be another label's, hidden there to take that back, so its key must be proven.
+// A log's own records are never erased.
 func weighVersions(vrf *kt.VRFVerifier, label []byte, record *store.Record) (sum uint64, sound bool) {
 	var last chain.Value
 	for version := range kt.Version(record.Count()) {
 		step, _ := record.StoredStep(version)
 		_, stored, opens := record.Value(version)
 		if !opens {
-			if key, err := vrf.Verify(label, version, step.Proof); err != nil || key != step.Key {
+			if key, err := vrf.Verify(label, version, step.Proof); err != nil || key != step.Key || chain.IsReserved(label) {
 				return 0, false
 			}
 		}

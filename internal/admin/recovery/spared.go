@@ -24,6 +24,7 @@ type sparedValue struct {
 }
 
 // spare looks in the other copies for a value that the holder has lost. An erasure with no record stands, unless a thief may have made it.
+// A true one leaves a mark or a tombstone, though a backup's head may be too early to show that. With neither, only a record accounts for it.
 func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
 	last := lastAsOf(record, s.end.Size)
 	if record.Tombstoned() && int(last) == record.Count()-1 {
@@ -33,7 +34,11 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 		return
 	}
 	explained := r.Trail.Explains(s.log.Name, label, record.Position(last), holder.timeOf(record.Position(last)))
-	if !explained && !r.Stolen {
+	closed := record.Tombstoned()
+	for later := last + 1; int(later) < record.Count() && !closed; later++ {
+		closed = isErasure(record, later)
+	}
+	if !explained && !r.Stolen && closed {
 		return
 	}
 	for _, v := range f.soundSpares(s, s.log.PartitionBits.OfLabel(hash)) {
@@ -44,6 +49,9 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 			}
 		}
 		other.Release()
+	}
+	if _, spared := f.spared[string(label)]; !spared && !explained && !closed {
+		f.vanished = append(f.vanished, string(label))
 	}
 }
 
@@ -75,6 +83,10 @@ func (f *findings) openLast(label []byte, record *store.Record, last kt.Version)
 // checkSpared leaves it to the operator whether an erasure with no record was a thief's.
 func (r *Recovery) checkSpared(_ context.Context, p *plan) error {
 	for _, s := range p.sources {
+		if len(s.vanished) > 0 {
+			return api.Errorf(api.Invalid, "the copies of log %q lack the current values of %q, and no erasure accounts for that, so they may have been altered. Give other copies. "+
+				"To give those values up, erase the labels, which exits with 3, and name that with --erasure", s.log.Name, slices.Sorted(slices.Values(s.vanished)))
+		}
 		var labels []string
 		for _, label := range slices.Sorted(maps.Keys(s.spared)) {
 			if s.spared[label].unexplained && !r.Revive {

@@ -37,6 +37,7 @@ type findings struct {
 	emptied  map[string]bool        // the labels whose values it has erased since they moved on
 	spared   map[string]sparedValue // by label
 	sound    []survivor             // see soundSpares
+	vanished []string               // labels whose last value no copy has, with no sign of an erasure
 	leavers  []leaver               // its labels that the audit trail names
 	unasked  []string               // the IDs of failed erasures that alone would destroy a value of its
 }
@@ -56,7 +57,7 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.erasedAt, more.erasedAt)
 	maps.Copy(f.spared, more.spared)
 	maps.Copy(f.emptied, more.emptied)
-	f.unasked = append(f.unasked, more.unasked...)
+	f.unasked, f.vanished = append(f.unasked, more.unasked...), append(f.vanished, more.vanished...)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}

@@ -167,3 +167,13 @@ func TestARevisionOfALabelThatMovedOntoACancelledFillsCopyIsKept(t *testing.T) {
 	r.recoverBoth()
 	r.expectRows("alice B 2 = stale")
 }
+
+func TestAnErasureThatFollowedAFillIsNotMissedOnceThatIsCancelled(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "personal")
+	r.fill(r.job("new", r.kill("old")))
+	r.attemptToErase("alice")
+	if r.cancel("new"); len(r.unapplied()) > 0 {
+		t.Error("the erasure is said to be missed")
+	}
+}

@@ -17,10 +17,12 @@ func TestARecoveryEndsBeforeItsWitnessesOnlyAtAHeadThatIsNamed(t *testing.T) {
 	r := startRescueOf(t, 1, shape{logs: 2, sequencers: 1, witnesses: 3, cells: []int{1, 1, 1}, bits: 1})
 	r.set("alice", "revoked")
 	lagging := r.backUp("old")
+	asBackup := lagging
 	lagging.running = false // it is a cell that was down
 	r.set("alice", "current")
 	latest := r.kill("old")
 	r.refuses(r.job("new", lagging), fmt.Sprintf("--head old=%d:%x", lagging.head.Size, lagging.head.Root))
+	r.refuses(r.job("new", lagging, asBackup), "To give those updates up")
 	ends, err := trusting(r.job("new", lagging), lagging).Preview(ctx, true)
 	if r.need(err); ends[0].Dropped < latest.head.Size-lagging.head.Size {
 		t.Errorf("the dry run drops %d heads, from %d to %d", ends[0].Dropped, latest.head.Size, lagging.head.Size)
