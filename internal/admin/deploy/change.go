@@ -178,7 +178,7 @@ func (d *deployment) isSeatless(running *layout.Cluster, log *layout.Log) bool {
 	}
 	defer f.Close()
 	state, err := f.operator().Leader(context.Background(), log)
-	return err == nil && state.Seatless
+	return err == nil && state.Seatless && state.Reserving && state.Warm // a cold one may be on a disk from before they were seated
 }
 
 func byName(c *layout.Cluster) map[string]*layout.Node {
