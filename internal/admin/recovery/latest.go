@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // beyond is what the witnesses and the copies know of the heads that a source's end lacks.
@@ -55,6 +56,17 @@ func (s *source) idleUntil(head protocol.Checkpoint) bool {
 		return s.reaches(v) && v.Head().Size() >= head.Size && kt.LogRoot(v.Log(), head.Size) == head.Root &&
 			v.Log().Entry(head.Size.Last()).PrefixRoot == v.Log().Entry(s.end.Size.Last()).PrefixRoot
 	})
+}
+
+// keepEnd goes back to the end of an interrupted run, if the heads that have turned up since add no version.
+func (s *source) keepEnd(recorded chain.End) {
+	latest := s.end
+	if recorded.Size == 0 || recorded.Size >= latest.Size || s.sealed() {
+		return
+	}
+	if s.end = recorded; !s.idleUntil(protocol.Checkpoint{Size: latest.Size, Root: latest.Root}) {
+		s.end = latest
+	}
 }
 
 // checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it.

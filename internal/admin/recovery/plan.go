@@ -25,6 +25,7 @@ type plan struct {
 	unasked   []string        // the IDs of failed erasures that alone call for one of those
 	heads     []byte          // the target's record of the ends, unless it has none to take
 	repeated  bool            // an earlier run has written to the target
+	filling   *chain.Notice   // the ends that such a run recorded, if the target was asked
 	trees     trees
 
 	tookOver bool // the target has recorded its notice
@@ -45,8 +46,8 @@ func (p *plan) source(log string) *source {
 }
 
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
-func (r *Recovery) plan(ctx context.Context) (*plan, error) {
-	p := &plan{notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
+func (r *Recovery) plan(ctx context.Context, filling *chain.Notice) (*plan, error) {
+	p := &plan{filling: filling, notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
 	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkTrail, r.findSuperseded} {
 		if err := step(ctx, p); err != nil {
 			return p, err
@@ -129,6 +130,10 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 	if r.Stolen && !chosen {
 		return nil, api.Errorf(api.Invalid, "a thief may have written to log %q too, so name the last head of it that you trust, with --head. Its copies end at head %d:%x, of %s. "+
 			"If it has no head from before the theft, say --lost %[1]s", log.Name, s.end.Size, s.end.Root, s.reaching().timeOf(s.end.Size.Last()).UTC().Format(time.RFC3339))
+	}
+	if p.filling != nil && !s.chosen {
+		recorded, _ := p.filling.End(log.ID())
+		s.keepEnd(recorded)
 	}
 	if err := r.checkLatest(ctx, s); err != nil {
 		return nil, err

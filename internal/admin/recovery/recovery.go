@@ -117,7 +117,13 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 		return p, planned, err
 	}
 	p.premises.chosen = slices.Sorted(maps.Keys(r.Heads))
-	planned, err := r.plan(ctx)
+	var filling *chain.Notice
+	if running {
+		if filling, err = r.readNotice(ctx, protocol.TopicFilling); err != nil {
+			return nil, new(plan), err
+		}
+	}
+	planned, err := r.plan(ctx, filling)
 	if err == nil && running {
 		err = r.readFilling(ctx, planned)
 	}

@@ -166,3 +166,13 @@ func TestAnErasureThatSpansTheEndOfAFillIsMissed(t *testing.T) {
 	r.publish("new")
 	r.expect("alice", "erased")
 }
+
+func TestAnInterruptedFillGoesOnThoughAnIdleHeadHasTurnedUp(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	first := r.backUp("old")
+	last := r.kill("old")
+	r.killFill(r.job("new", first), 1)
+	r.recover(r.job("new", last))
+	r.expect("alice", "hers")
+}
