@@ -14,4 +14,4 @@ Found by a reviewer of this round's fixes, a model, on real processes.
 
 **Rejected.** The reviewer suggested refusing every last version that does not open. A sound backup has one if an erasure came while it ran.
 
-**What is left.** The same forgery still deletes a value that has moved on, since erasing one adds no version. That matters only if the log that it moved to is lost.
+**What is left.** The same forgery still deletes a value that has moved on, since erasing one adds no version. That matters only if the log that it moved to is lost. `TestAMovedValueThatVanishesFromABackupNeedsAnErasure` is expected to fail for it. No fix has been tried. The likely one demands a record there too.

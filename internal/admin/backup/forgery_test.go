@@ -11,10 +11,12 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/dump"
 	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -124,4 +126,18 @@ func TestAValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 	f.reader.manifest.erasures = records
 	_, err = f.reader.Rehearse(t.Context(), r.cluster.Folder)
 	r.must(err)
+}
+
+func TestAMovedValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
+	knownbug.Expect(t, "the value was recovered as erased")
+	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
+	r.must(r.insist(func() error { return r.operator.Start(t.Context(), "old", move.Pace{}) }))
+	r.must(r.insist(func() error { _, err := r.operator.Await(t.Context(), "old", func(move.Progress) {}); return err }))
+	r.backUp(r.job(), place)
+	f := forger{r, place, r.open(place)}
+	f.editLabel("user1", func(p *record.Part) { p.Erased, p.Versions[0].Value = 1, nil })
+	f.reader.manifest.logs = f.reader.manifest.logs[:1] // the new log is lost
+	if outcome, err := f.reader.Rehearse(t.Context(), r.cluster.Folder); err == nil && outcome.Erased > 0 {
+		t.Error("the value was recovered as erased")
+	}
 }
