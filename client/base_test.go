@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -123,6 +124,22 @@ func TestReplaceConflictsAcrossALostLogThatTheDeviceNeverFetched(t *testing.T) {
 			d.set("alice", "revoked")
 			p.recoverTo(kept)
 			expectConflict(t, second(p.Replace(ctx, base, []byte("edited"))), "with a stolen key")
+		}
+	})
+}
+
+func TestARepeatOfADevicesFirstUpdateRevivesNoKey(t *testing.T) {
+	knownbug.Expect(t, "the repeat was saved over the revocation")
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "with a stolen key")
+		p := d.phone()
+		d.logs[0].down = true
+		expectRefusal(t, p.try("with a stolen key, and another"))
+		d.logs[0].down = false
+		p.own("alice")
+		p.update("alice", "revoked")
+		if p.try("with a stolen key, and another") == nil {
+			t.Error("the repeat was saved over the revocation")
 		}
 	})
 }

@@ -16,3 +16,5 @@ And a flag for "this device has saved since" was read before the repeat's own se
 **Test:** `TestARepeatOfACallThatSentNothingKeepsItsBase`, which fails on 0.6.0. The model in `client/internal/update` has the new rule.
 
 **Cost.** One more save for each `Update`, and state format 9. After a refusal and `Own`, the same value meets one conflict if another device has written.
+
+**Still open,** as a second review found: a label that is not yet owned has no account to hold the note. `TestARepeatOfADevicesFirstUpdateRevivesNoKey` expects that. No fix has been tried.
