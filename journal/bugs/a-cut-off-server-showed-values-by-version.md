@@ -18,7 +18,11 @@ the rule keeps to `idle_lease`, so that an election does not stop owners' monito
 
 **The fix caused a bug,** which a reviewer, a model, showed. An owner that has missed a version reads it in the old log before it updates a
 moved label. So an old log with no leader stopped updates in the new one. A moving log's server now takes the next log's lease
-while its own has no leader. That names the token keys, and is refused to a server that has left the cluster file, so the argument holds.
+while its own has no leader. That names the token keys.
+We wrongly took that for enough, since a server that has left the cluster file gets no such lease. A reviewer, a model, showed that a machine which was replaced
+under its name does, and then shows erased values for good. So most voters must also show that the server lacks no epoch, and with only one voter
+it must have heard of no later revision. `TestTheNextLogsLeaseIsNotEnoughForAServerThatIsCutOffFromItsOwn` fails without that.
+A replaced only voter that has the latest files still takes its own word.
 The allowance that took "unknown call" from a replica of 0.5.0 for such a lease is gone, since a replica that is starting says that too.
 `TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease` fails without this, and the reviewer's case passes.
 

@@ -18,11 +18,11 @@ func (k *Keeper) InTouch() bool {
 }
 
 // KeepInTouch turns to the next log while a moving log has no leader, since owners read this one on their way to that. Its lease
-// names the token keys. It also answers only servers in the cluster file, and no erasure succeeds without each of those.
+// names the token keys, and most voters must show that the server has missed no erasure.
 func (k *Keeper) KeepInTouch(ctx context.Context) error {
 	for !k.server.State().Sealed {
 		asked, duration := readClocks(k.env.Host), k.server.Place().Log.IdleLease
-		if k.Leaderless() && k.successor() != nil && k.askRunningLog(ctx) == nil {
+		if k.Leaderless() && k.successor() != nil && k.askRunningLog(ctx) == nil && k.isLevelWithVoters(ctx) {
 			k.update(func(s *state) { s.inTouchUntil = asked.add(duration) })
 		}
 		if err := host.Sleep(ctx, k.env.Host, min(duration/renewals, sealedPoll)); err != nil {
@@ -30,4 +30,15 @@ func (k *Keeper) KeepInTouch(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isLevelWithVoters reports whether the server has every epoch that has a head. An only voter would be taking its own
+// word, which is worthless if a revision that it lacks has replaced its machine.
+func (k *Keeper) isLevelWithVoters(ctx context.Context) bool {
+	voters, err := k.polls.ask(ctx, pollLimit)
+	if err != nil || len(voters) == 1 && k.env.TokenKeys.HasHeardLater() {
+		return false
+	}
+	size, _ := k.server.CatchUpWith(ctx, voters, pollLimit)
+	return size > 0
 }

@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -40,6 +41,34 @@ func TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease(t *testing.T) {
 			t.Errorf("%s did not refuse the dropped key alone", server)
 		}
 	}
+}
+
+// cutOffInAMove has a voter reach only the next log for a lease. Its machine may have been replaced under its name, and
+// the replacement then confirms erasures for it.
+func cutOffInAMove(t *testing.T, cells []int, missesRevision bool) {
+	k := startKeyed(t, sim.New(t, 1), shape{logs: 2, sequencers: 1, movers: 1, cells: cells, bits: 2})
+	label, server := k.confide(1)[0], "old-a-1"
+	k.must(k.operator.Start(ctx, "old", move.Pace{}))
+	k.Sleep(10 * time.Second)
+	k.Net.Intercept = func(m sim.Message) bool {
+		return m.From.Log != m.To.Log || m.From.Name != server && m.To.Name != server
+	}
+	if missesRevision {
+		k.drop(server)
+	}
+	if k.Sleep(k.Layout.Log("old").IdleLease); k.showsFirstValue(server, "kept", label) {
+		t.Errorf("as one of %d voters, it showed the value after its lease", len(cells))
+	}
+}
+
+func TestTheNextLogsLeaseIsNotEnoughForAServerThatIsCutOffFromItsOwn(t *testing.T) {
+	cutOffInAMove(t, []int{1, 1, 1}, false)
+	cutOffInAMove(t, []int{1}, true)
+}
+
+func TestAnOnlyVoterWithTheLatestFilesShowsNoValueWhileCutOff(t *testing.T) {
+	knownbug.Expect(t, "showed the value after its lease")
+	cutOffInAMove(t, []int{1}, false)
 }
 
 func TestASearchWithACommitmentGetsItsTombstoneOrOneRefusal(t *testing.T) {
