@@ -1,11 +1,13 @@
 package local_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -62,5 +64,22 @@ func TestATokenThatGuessesCommitmentsIsSoonToldNothing(t *testing.T) {
 	}
 	if _, err := ask(guesses[0], r.Minter().Limited(token.Only([]byte("another"))).Lookup(time.Hour, 0)); !api.Is(err, api.Forbidden) {
 		t.Errorf("another token's first guess gave %v", err)
+	}
+}
+
+// A proof of absence can show such a commitment to a token that never looked its label up.
+func TestABareCommitmentDoesNotConfirmAnUnlistedLabel(t *testing.T) {
+	const symptom = "the token learned that the label exists"
+	knownbug.Expect(t, symptom)
+	r := up(t, local.Shape{Cells: 1})
+	label, server, value := r.users(1)[0], r.Layout().Logs[0].Replicas()[0].URL(), []byte("\x00key")
+	found := must(r.ClientOptions().Transport.RoundTrip(r.Context(), server, &api.Request{
+		Op: api.OpSearch, Body: kt.SearchRequest{Label: label}.Encode(), Token: r.Minter().Lookup(time.Hour, 0), MinSize: r.update().Size,
+	}))
+	before, _, _ := bytes.Cut(found.Body, append([]byte{0, 0, 0, byte(len(value))}, value...))
+	guess := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Commit(kt.Opening(before[len(before)-len(kt.Opening{}):]), label, 0, value)}
+	request := &api.Request{Op: api.OpContactMonitor, Body: guess.Encode(), Token: r.Minter().Limited(token.Only()).Lookup(time.Hour, 0)}
+	if _, err := r.ClientOptions().Transport.RoundTrip(r.Context(), server, request); !api.Is(err, api.Forbidden) {
+		t.Error(symptom)
 	}
 }
