@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/pipeline"
@@ -60,6 +61,7 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 	must(r.alice.Monitor(ctx))
 	unaware := r.alice.Export()
 	must(mover.Seal(ctx, "old"))
+	time.Sleep(seal.RecordTime) // until then a lookup gets the tombstone, in as many replies
 
 	piped := pipeline.New(pipeline.Options{Roots: r.Credentials().Roots()})
 	defer piped.Close()
@@ -74,7 +76,7 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 			options.Locate = func(log client.Log) []string { return []string{servers(log)[i].URL()} }
 			wake := func() *client.Client { return must(must(client.New(options)).Restore(unaware)) }
 			for _, label := range labels {
-				r.eventually(fmt.Sprintf("%T crosses at server %d", transport, i), func() bool { // for a few seconds it gets the tombstone
+				r.eventually(fmt.Sprintf("%T crosses at server %d", transport, i), func() bool {
 					before := counter.replies.Load()
 					if answer := must(wake().Lookup(ctx, label)); string(answer.Value) != string(label) || answer.Log.Index != 1 {
 						t.Fatalf("%s is %q in %v", label, answer.Value, answer.Log)
