@@ -106,3 +106,18 @@ func TestAnErasureIsNotBelievedWhileTheSearchBesideItIsRefused(t *testing.T) {
 		p.monitor()
 	})
 }
+
+func TestAPageOfClosingMayEndInAnErasedVersion(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.monitor()
+		for range 300 {
+			d.set("alice", "key")
+		}
+		d.erase("alice")
+		d.migrate()
+		d.sleep(30)
+		check(t, second(p.Monitor(ctx)))
+	})
+}

@@ -388,3 +388,17 @@ func TestAnErasureHidesNoLateValue(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExpectationOutlastsAValueThatMayYetLand(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "A")
+		arrive := p.delay("B")
+		p.await("A")
+		d.pass(time.Hour, 1)
+		p.monitor()
+		arrive()
+		d.sleep(2)
+		p.alarmed(client.LieUnpublished)
+	})
+}

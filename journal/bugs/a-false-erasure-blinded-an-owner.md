@@ -14,3 +14,5 @@
 
 **The first fix was partial,** as a reviewer, a model, showed. If the search beside the claim was refused, the round was still stored, and `Update` then returned the tombstone as a winner.
 A round that ends in an erased version now adds nothing until a search has shown a later one, which can cost a busy log a repeat. `TestAnErasureIsNotBelievedWhileTheSearchBesideItIsRefused` failed before that.
+
+That rule at first refused an honest page of closing, which has no search beside it, as a second review showed. Only the last such page is judged now: `TestAPageOfClosingMayEndInAnErasedVersion`. So a false claim on an earlier page, or in a state of 0.6.0, can still be reported as an erasure.

@@ -13,3 +13,5 @@
 **Test:** five new stories in `TestExpectations`, two of which fail on 0.6.0.
 
 **Cost.** Eight bytes for each expectation.
+
+A review showed that the first fix lost the alarm while one of the device's own values could yet land. `TestAnExpectationOutlastsAValueThatMayYetLand` covers that.

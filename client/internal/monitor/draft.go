@@ -255,7 +255,9 @@ func (d *draft) agree(found Sighting) error {
 		d.report(state.Notice{Version: kt.Version(greatest.Versions), Lie: state.LieRewritten})
 	}
 	d.expire(found.View.Timestamp())
-	d.Expected.Confirm(found.content(), found.View.Timestamp())
+	if len(d.Writes.Sent) == 0 { // or an expectation may yet have to revoke what this device has sent
+		d.Expected.Confirm(found.content(), found.View.Timestamp())
+	}
 	if !found.Sealed {
 		d.Settled = true
 		d.Writes.Join(greatest)
