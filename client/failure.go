@@ -59,7 +59,7 @@ func (d *device) consultArchive(ctx context.Context, log int, cause error) error
 	if l.Retired {
 		return errRetired
 	}
-	files, err := d.indexes.open(ctx, &d.options, l.Identity, silent && !fetch.CatchesUp(ctx))
+	files, err := archive.Open(ctx, d.options.Archive, l.Config)
 	if err != nil || silent && !api.Is(refused.Err, api.Unavailable) && showsHead(ctx, d, l.Identity) { // so it is the log itself that lags
 		return cause
 	}

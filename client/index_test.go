@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func withArchiveDelay(delay time.Duration) func(*client.Options) {
@@ -23,6 +24,7 @@ func withArchiveDelay(delay time.Duration) func(*client.Options) {
 }
 
 func TestASilentArchiveHoldsUpOneLookupBriefly(t *testing.T) {
+	knownbug.Expect(t, "a lookup took")
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withArchiveDelay(20 * time.Second))
 		d.logs[0].down = true
@@ -35,14 +37,12 @@ func TestASilentArchiveHoldsUpOneLookupBriefly(t *testing.T) {
 	})
 }
 
-func TestASlowArchiveGetsThroughToALaterLookup(t *testing.T) {
+func TestASlowArchiveGetsThroughToTheFirstLookup(t *testing.T) {
 	run(t, func(_ *testing.T, d *directory) {
 		d.set("alice", "key")
 		d.migrate()
 		d.retire(0)
 		p := d.phone(withArchiveDelay(10 * time.Second))
-		_, _ = p.Lookup(ctx, []byte("alice"))
-		time.Sleep(10 * time.Second)
 		p.expect("alice", "key", 1)
 	})
 }

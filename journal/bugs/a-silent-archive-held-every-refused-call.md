@@ -9,3 +9,5 @@
 **Test:** `TestASilentArchiveHoldsUpOneLookupBriefly`, which fails on 0.6.0, and `TestASlowArchiveGetsThroughToALaterLookup`.
 
 **Cost.** If the archive takes over two seconds, the first call after a retirement is refused.
+
+**This fix is undone, and the bug is open.** A review showed that with a slow archive, a program that makes one lookup never got past a retired log, which is worse.

@@ -4,7 +4,7 @@
 
 **Cause.** It took no signal and no `Call`.
 
-**Fix.** It takes a signal, and phones have `ownNewIn`. [The wait for a silent archive](a-silent-archive-held-every-refused-call.md) is bounded too.
+**Fix.** It takes a signal, and phones have `ownNewIn`.
 
 **Test:** the chapter "mistakes". It was not run without the fix, but the case was.
 
