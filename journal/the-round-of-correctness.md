@@ -1,52 +1,83 @@
 # The round of correctness
 
-This round began at 0.6.0 (3c32d5c0), and has four parts. **One has been used, and it missed its goal of landing every class 1 fix.** Most of its time was lost to stalls outside the project.
-Any bug that this page does not name is open and untouched.
+This round began at 0.6.0 (3c32d5c0), and has four parts. **Two have been worked.** The first was cut off before it handed anything in, which by the round's rules does not count, and its commits land with the second.
+[bugs/](bugs/) has each bug's entry, and [the known issues](../README.md#known-issues) describe those that are open.
 
-## Landed
+## The 181 cases
 
-| Area | Cases that now pass |
-| --- | --- |
-| Backups | admitted/07, 21; ledger/07; outside/03, 04, 05, 09; vault/06, 10, 11, 13, 15, 16 |
-| Publishing | publish/02, 03, 04, 07, 08, 09, 10, 13, 14; admitted/01; edge/06, 14; leads/14; outside/10. K21 has a test and no case. |
-| Tokens | edge/02, 03, 04; outside/01, which lacks a test of ours. edge/15 passes, but is only partly fixed. |
+All are fixed but these. A fix's entry says whether its script was run, since a few cases have none.
 
-**No new tester has tried these on real processes, and no fresh seeds were run.** The new tests were not run without their fixes. The cases edge/02, 03, 04 and 15 ran on a build that also had the unlanded fix for a dropped token key.
-Two changes are of the kinds that need a second reader: a failed backup deletes its own objects (`run.abandon`), and a search with a commitment needs no lease.
-
-Tests put back: T2, T3, T10 (but for the backup tests' repeats), the `/healthz` part of T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets.
-No second reader has checked those. T1, T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
-
-## Written, and not landed
-
-Each is a patch in `unlanded/`, for `git apply --3way`. None has had a review or a whole run of CI. Delete each as it lands.
-
-| Patch | Aims at | State |
+| Class | Case | State |
 | --- | --- | --- |
-| `recovery.patch` | Proven inputs, and a final cancellation | It also changes the tests' operators. |
-| `erasure.patch` | Confirming an erasure only once no file holds the value; K17 | It has its journal entries. |
-| `phones.patch` | The phone's class 1 bugs | Taken in mid-edit. |
-| `guards.patch` | quorum/02, 13 and 14, and the operator's guards | Taken in mid-edit. It overlaps `consensus.patch`. |
-| `dropped-token-key.patch` | admitted/13 | It passed its case. It needs merging by hand. |
-| `consensus.patch` | K5, K6; quorum/01, 03 to 09, 12; ledger/08 | The tests of K5 and K6, and three new ones of progress, pass. **It breaks `TestTwoClonesOfFiveSequencersDoNotJoinThroughEachOther`**, for a cause not yet found. `slowpeer_test.go` does not compile. No case was run. |
+| 1 | edge/15 | Partly. Wrong guesses are charged to the token. No proof is bound to its label yet. |
+| 1 | ledger/06 (K15) | The case passes. An outdated folder still passes while every node is *stopped*. |
+| 2 | quorum/11 | The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
+| 2 | phone/10 | The case passes. Monitoring still stops if the altered version is then erased. |
+| 2 | pages/03 | The case passes. Updates still stop for about a minute. |
+| 2 | serving/05 | Open. |
+| 3 | phone/08 | The fix stranded a program that makes one lookup, and was undone. |
+| 3 | admitted/16, admitted/17 | Open. The second has had no attempt. |
 
-## New finds, all open
+## The K numbers
 
-Two testers, both models, showed each on 0.6.0 with a control. None has a test of ours yet. The core's tester did not report in time.
+| State | Numbers |
+| --- | --- |
+| Fixed | K3, K5 to K7, K12 to K14, K16 to K18, K20 to K22, K39, K44, K45, K49, K56, K58, K74 |
+| Partly fixed | K1, K2, K4, K9, K15, K19, K36, K38, K40, K43, K67, K69, K71, K76 |
+| Did not reproduce | K24, in 30 simulated timings |
+| Argued to have no fix in the client | K55 |
+| Open, with no attempt of their own | The rest, among them K41, K42 and K52 |
 
-| Class | Finder | Bug | Cause |
-| --- | --- | --- | --- |
-| 2 | The clients' tester | One flipped bit in `servers.json` keeps an edge from starting. | `recall` in `edge/data.go` has no checksum, and does not turn to `edge.json`. |
-| 2 | The same | Idle connections use up a publisher's descriptors. | `serve` in `internal/cli` has no idle limit. |
-| 2 | The tools' tester | With 10 partition bits and 4,096 descriptors, `backup check` and `recover --backup` fail. | They hold about seven for each partition. |
-| 3 | The clients' tester | `import` exits with 0 if its file shrinks. | `importFile` never compares its count with the total. Not rerun since the fix to `publish`. |
-| 3 | The same | A damaged `edge.json` keeps a renewed certificate out. | `readFiles` in `node/edge.go` returns early. |
-| 3 | The tools' tester | `status` on a full disk destroys a new log's voucher unsent. | Not examined. |
-| 3 | The same | Short of room, `backup check` stalls and blames a sound backup. | Not examined. |
+Most leads that were only read or seen once are unsettled.
 
-Their leads, by reading: `AddPins` makes no revision; the messenger example takes a damaged `unfinished-edit` as never sent; `diff` may exit with 0 if its file shrinks. Seen once: short of descriptors, `recover` advised `--without-witnesses`.
+## What testers found in the fixes
+
+Every tester was a model that had not written the code. **Most of their finds were faults of our own fixes,** so no fix should count before its second tester.
+
+| Part | Finds | Still open |
+| --- | --- | --- |
+| The core, with a recorded history | 1 | None |
+| Publishing and tokens | 1 | The rest of edge/15 |
+| Backups | 6 | None |
+| Erasure and closed logs | 5 | No backup while the running log has no leader, if the place lacks a sealed log |
+| Phones, twice | 8 | **A device's first update stores no base,** so its repeat can revive a key. There has been no attempt. |
+| Consensus | 4 | None |
+| Recovery | 3 | A moved value that is deleted from a backup is served as erased |
+| Guards, edges and leases | 5 | An only voter that was replaced in a move shows values; an unused log cannot go while the old one cannot save |
+
+The recorded history had 360,000 calls in four runs, with clones, auditors' faults, seals and retirements, and no violation. It ran before most of these fixes, and had no edges, recoveries, resharding or wrong clocks.
+
+Their leads, which were only read or seen once:
+
+- **Publishing:** the outbox's advice for a restore can revive an erased value. So can an import beside an unfinished upgrade from 0.5.0.
+- **Backups:** a folder that 0.6.0 has filled stays full. A flipped bit in an archive's index passes `backup check`. A kept log's objects are not read back. Revisions in a backup are not signed.
+- **Recovery:** `decide` counts a refused write as won. `put.mark` skips a flagged label with no publication. Without witnesses, a truncated journal may pass for an earlier copy. A second `recover --lost` asked for an abandoned log's copies.
+- **Guards:** `up` forks after a restore that copies only the files that differ. A `migrate start` that dies after its claim leaves a log that cannot be removed. An unsigned notice blocks `vouch`. A restarted sequencer forgets that a closure was outvoted.
+- **Erasure:** 0.6.0's `init` drops `former_folders`. An unreadable former folder blocks erasures. A token's wrong guesses are forgotten with the token.
+- **Consensus:** the backstop's probes allow only 300 ms. Two movers share a hold if there are more movers than partitions. An auditor's update may pass the limit on frames.
+- **Phones and edges:** clients that share a pipeline end each other's requests when the authorities change. A ready edge never takes new authorities from `edge.json`.
+
+## Tests
+
+Put back: T1, T2, T3, T10 (but for the backup tests' repeats), the `/healthz` part of T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets.
+Second readers found them as strict or stricter, with three exceptions. The upgrade test lost three checks about 0.5.0. The saga accepts any demand for `--erasures-gathered`. K2's new test does not show that the bytes go by themselves.
+T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
+
+| Adapted script | Change | A second reader |
+| --- | --- | --- |
+| quorum/07, upgrade/03 | They go through 0.6.0, or stop the cluster, in place of a roll from 0.5.0. | As strict |
+| quorum/02 | It deletes the folder's record of heads before its false vouch. | As strict |
+| edge/02 | Each probe has its own token. | As strict |
+| vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
+| admitted/05 | It follows the new way to repeat an erasure. | None yet |
+| edge/11, serving/01 | The originals passed too early. | None yet |
+
+## Still to do
+
+None of the final checks has run on this code: the recorded history, the large runs of fresh seeds, the overload drill, and the timing of `drill wave`. So **no fix's cost in speed has been measured.**
+Backups are in no simulation, the account service has no model, and the client's contract has no single suite.
 
 ## What we would do differently
 
-Land each small fix at once: four large changes were all still unlanded when time ran out. Class 2 work also held files that a class 1 fix needed, for over an hour.
-Most open bugs still lack an expected failure, and `docs/known-issues.md` has yet to be folded into the README.
+Land each small fix at once. In the first part four large changes were all unlanded when time ran out, and in the second each went to a tester within the hour.
+A failure that goes away is not fixed: one test passed on 30 seeds and failed again after an unrelated change, and its logs then showed the cause at once.

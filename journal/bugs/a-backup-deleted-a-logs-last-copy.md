@@ -11,6 +11,7 @@ Found by a tester of 0.6.0, a model, as admitted/07.
 **A wrong first try.** We first kept a recovered log too, since its recovery may have ignored the backup. `TestScripts/backup` failed, rightly: no erasure reaches a kept copy, so every recovery would have left erased values in the backup.
 
 The tools' tester, a model, then showed that a run from a colleague's folder dropped a retired log before it had that log's archive, after which no recovery could use the backup. The copy now waits for the archive too.
+That tester's script passes once it publishes the archive first, as `init` now demands.
 
 **Test.** `TestALogWithoutCellsStaysUntilItRetiresOrIsGivenUp`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
 
