@@ -65,7 +65,7 @@ T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
 
 | Adapted script | Change | A second reader |
 | --- | --- | --- |
-| quorum/07, upgrade/03 | They go through 0.6.0, or stop the cluster, in place of a roll from 0.5.0. | As strict |
+| quorum/07, upgrade/03 | They roll from 0.5.0 by way of 0.6.0. | As strict |
 | quorum/02 | It deletes the folder's record of heads before its false vouch. | As strict |
 | edge/02 | Each probe has its own token. | As strict |
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |

@@ -255,7 +255,11 @@ func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte, o erase
 	trail := f.Trail(operator(f))
 	_, errTrail := trail.Browse(ctx)
 	past, errPast := pastRecoveries(f, trail)
-	if readable := errTrail == nil && errPast == nil; !readable {
+	if unread := cmp.Or(errTrail, errPast); o.sparingLater {
+		if err := checkSparable(past, unread, labels); err != nil {
+			return nil, fmt.Errorf("nothing was erased: --sparing-later only repeats an erasure that a recovery lacked: %w", err)
+		}
+	} else if unread != nil {
 		return spared, ctx.Err()
 	}
 	saved, err := past.SavedSince(ctx, labels)
@@ -272,6 +276,18 @@ func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte, o erase
 		spared[string(label)] = true
 	}
 	return spared, nil
+}
+
+// checkSparable fails unless every label is known to await such a repeat. Any other would lose its current value.
+func checkSparable(past *recovery.Recovery, unread error, labels [][]byte) error {
+	if unread != nil {
+		return unread
+	}
+	others, err := past.Unmissed(labels)
+	if err == nil && len(others) > 0 {
+		return fmt.Errorf("none is due for %q. Leave those labels out, or erase them without the flag to destroy all their values", others)
+	}
+	return err
 }
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.

@@ -134,6 +134,7 @@ func TestTheRepeatOfALateErasureCanSpareALaterValue(t *testing.T) {
 	d.run(0, "update", "--device=another", "leaver", "later")
 	d.must(os.RemoveAll(filepath.Join(d.data("lookup-1"), "logs/old"))) // step 10
 	d.says(0, "saved again: 1", "erase", "leaver", "--sparing-later")
+	d.says(1, "nothing was erased", "erase", "leaver", "--sparing-later")
 	d.says(0, "later", "lookup", "--device=another", "leaver")
 	d.says(1, "was erased", "lookup", "--device=another", "leaver", "--log=new", "--version=0")
 	d.run(0, "erasures")
