@@ -16,14 +16,16 @@ All are fixed but these. A fix's entry says whether its script was run, since a 
 | 2 | pages/03 | The case passes. Updates still stop for about a minute. |
 | 2 | serving/05 | Open. |
 | 3 | phone/08 | The fix stranded a program that makes one lookup, and was undone. |
+| 3 | admitted/05 (K44) | The fix could destroy the key that it spared, and was undone. |
 | 3 | admitted/16, admitted/17 | Open. The second has had no attempt. |
 
 ## The K numbers
 
 | State | Numbers |
 | --- | --- |
-| Fixed | K3, K5 to K7, K12 to K14, K16 to K18, K20 to K22, K39, K44, K45, K49, K56, K58, K74 |
+| Fixed | K3, K5 to K7, K12 to K14, K16 to K18, K20 to K22, K39, K45, K49, K56, K58, K74 |
 | Partly fixed | K1, K2, K4, K9, K15, K19, K36, K38, K40, K43, K67, K69, K71, K76 |
+| Fixed, and undone | K44 |
 | Did not reproduce | K24, in 30 simulated timings |
 | Argued to have no fix in the client | K55 |
 | Open, with no attempt of their own | The rest, among them K41, K42 and K52 |
@@ -44,6 +46,7 @@ Every tester was a model that had not written the code. **Most of their finds we
 | Consensus | 4 | None |
 | Recovery | 3 | A moved value that is deleted from a backup is served as erased |
 | Guards, edges and leases | 5 | An only voter that was replaced in a move shows values; an unused log cannot go while the old one cannot save |
+| Deleting and disks | 4 | A backup drops a retired log although it has only part of the archive |
 
 The recorded history had 360,000 calls in four runs, with clones, auditors' faults, seals and retirements, and no violation. It ran before most of these fixes, and had no edges, recoveries, resharding or wrong clocks.
 
@@ -69,7 +72,6 @@ T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
 | quorum/02 | It deletes the folder's record of heads before its false vouch. | As strict |
 | edge/02 | Each probe has its own token. | As strict |
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
-| admitted/05 | It follows the new way to repeat an erasure. | None yet |
 | edge/11, serving/01 | The originals passed too early. | None yet |
 
 ## Still to do

@@ -21,7 +21,6 @@ import (
 type eraseOptions struct {
 	reference      string
 	includingLater bool
-	sparingLater   bool
 }
 
 func (a *app) eraseCommand() *cobra.Command {
@@ -42,8 +41,6 @@ been saved after that erasure.`,
 	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
 	var o eraseOptions
 	cmd.Flags().BoolVar(&o.includingLater, "including-later", false, "in repeating an erasure that a recovery lacked, also destroy what was saved after it")
-	cmd.Flags().BoolVar(&o.sparingLater, "sparing-later", false, "in repeating such an erasure, keep each current value that may have been saved after it, and destroy the rest")
-	cmd.MarkFlagsMutuallyExclusive("including-later", "sparing-later")
 	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
 	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
@@ -87,19 +84,16 @@ type erasedJSON struct {
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
-	spared, err := checkRepeat(ctx, f, labels, o)
-	if err != nil {
-		return err
-	} else if len(spared) > 0 {
-		subject += fmt.Sprintf(" (except current values that were saved again: %d)", len(spared))
+	if !o.includingLater {
+		if err := checkRepeat(ctx, f, labels); err != nil {
+			return err
+		}
 	}
-	eraser := operator(f)
-	eraser.Spares = func(label []byte) bool { return spared[string(label)] }
 	var entry *deploy.TrailEntry
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked last, when every server that it knows has just answered.
-		entry, erasure, err = f.Trail(eraser).Erase(ctx, labels, o.reference, f.ConfirmCurrent)
+		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, o.reference, f.ConfirmCurrent)
 		if err != nil {
 			return err
 		}
@@ -246,48 +240,24 @@ func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
 
 // checkRepeat refuses to repeat a late erasure over values that it may not have been meant for. A folder whose records
 // cannot be read names no late erasure, so the operator is repeating none, and a new one must not be held up.
-// It returns the labels whose current values are to be kept.
-func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte, o eraseOptions) (map[string]bool, error) {
-	spared := map[string]bool{}
-	if o.includingLater {
-		return spared, nil
-	}
+func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte) error {
 	trail := f.Trail(operator(f))
 	_, errTrail := trail.Browse(ctx)
 	past, errPast := pastRecoveries(f, trail)
-	if unread := cmp.Or(errTrail, errPast); o.sparingLater {
-		if err := checkSparable(past, unread, labels); err != nil {
-			return nil, fmt.Errorf("nothing was erased: --sparing-later only repeats an erasure that a recovery lacked: %w", err)
-		}
-	} else if unread != nil {
-		return spared, ctx.Err()
+	if readable := errTrail == nil && errPast == nil; !readable {
+		return ctx.Err()
 	}
 	saved, err := past.SavedSince(ctx, labels)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("nothing was erased: this may repeat an erasure that a recovery lacked, and the logs do not show whether a value was saved after it: %w\n"+
+		return fmt.Errorf("nothing was erased: this may repeat an erasure that a recovery lacked, and the logs do not show whether a value was saved after it: %w\n"+
 			"To erase regardless, say --including-later", err)
-	case len(saved) > 0 && !o.sparingLater:
-		return nil, fmt.Errorf("nothing was erased: this repeats an erasure that a recovery lacked, and these labels may have been saved after it: %q\n"+
-			"To keep their current values and destroy the rest, say --sparing-later. If you withdraw the erasure instead, their erased values stay readable as earlier versions.\n"+
+	case len(saved) > 0:
+		return fmt.Errorf("nothing was erased: this repeats an erasure that a recovery lacked, and these labels may have been saved after it: %q\n"+
+			"To keep their later values, erase only the other labels, and then run 'keyferry erasures --withdraw ID'. Their erased values then stay readable as earlier versions.\n"+
 			"To destroy all their values, say --including-later", saved)
 	}
-	for _, label := range saved {
-		spared[string(label)] = true
-	}
-	return spared, nil
-}
-
-// checkSparable fails unless every label is known to await such a repeat. Any other would lose its current value.
-func checkSparable(past *recovery.Recovery, unread error, labels [][]byte) error {
-	if unread != nil {
-		return unread
-	}
-	others, err := past.Unmissed(labels)
-	if err == nil && len(others) > 0 {
-		return fmt.Errorf("none is due for %q. Leave those labels out, or erase them without the flag to destroy all their values", others)
-	}
-	return err
+	return nil
 }
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.

@@ -192,10 +192,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 		items := make([]protocol.Item, len(batches[i]))
 		for k, label := range batches[i] {
 			items[k].Label = label
-			if o.Spares != nil && o.Spares(label) {
-				items[k].Value = []byte(protocol.Spare)
-			}
-			if mark || protocol.Spares(items[k]) {
+			if mark {
 				rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
 			}
 		}

@@ -22,8 +22,6 @@ type Operator struct {
 	Host   host.Host
 	Net    rpc.Network
 	Layout layout.Source
-	// Spares, if it is set, picks the labels whose current value Erase is to save again.
-	Spares func(label []byte) bool
 }
 
 // DefaultRate is that of a move that was given none.

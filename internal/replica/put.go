@@ -104,9 +104,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy}
 		if puts.Intent == protocol.Erase && item.Opening != (kt.Opening{}) {
-			if changes[i].rule = p.eraseAndBar; protocol.Spares(item) {
-				changes[i].rule = p.eraseAndSpare
-			}
+			changes[i].rule = p.eraseAndBar
 		}
 	}
 	v, err := w.drive(ctx, changes, least)

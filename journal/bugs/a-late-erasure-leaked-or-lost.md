@@ -6,14 +6,15 @@ Found by a tester of 0.6.0, a model, as admitted/05, and known before as K44.
 
 **Cause.** An erasure destroys all of a label's values.
 
-**Fix.** With `erase --sparing-later`, one write destroys them, adds the mark of erasure, and saves the current value again under a new opening. It applies only to the labels that plain `erase` refuses. That still refuses, since the command cannot tell a repeat from a new request to erase everything.
+**It is open: the fix was undone.** In d2fbf63b, `erase --sparing-later` destroyed the values, added the mark of erasure, and saved the current value again, all in one write. Its tests and the outside script passed.
+A second tester, a model, then showed three faults, each silent where the old bug at least asks:
 
-**A bug in that fix.** A second tester, a model, ran the command twice. With no late erasure left, the flag was ignored, and the spared key destroyed. The flag now refuses any label that is not known to await a repeat. The first test below failed without that.
+1. Running the command twice destroyed the spared key. 3efc26a7 mended that.
+2. The value that it saved passed for the owner's, and so took `Reverted` off a key that was known to be replaced.
+3. The erasure's record did not say what was spared. A recovery from an earlier backup destroyed the key, against our argument that it would keep it.
 
-**Test.** `TestTheRepeatOfALateErasureCanSpareALaterValue` and `TestAValueThatARepeatSparesOutlastsAMoveAndARecovery`. A copy of the outside script was run with the flag added, as its report allows.
+Another attempt needs to refuse a flagged value, and a new format of record that names the spared version.
 
-**Cost.** The owner's phone reports two versions that it did not write. Replicas of 0.6.0 refuse the call.
-
-**Why it is safe.** The write is a compare-and-set on the label's next version, so it revives no value that an update has replaced. Phones still find a mark after every erased version. The record of the erasure ends just before that entry, as it does for any label that is saved again at once, so a later recovery keeps the value.
+**Test.** `TestTheRepeatOfALateErasureSparesALaterValue`, an expected failure.
 
 **Rejected.** Erasing only up to a version would leave erased versions with no mark after them, which changes what phones must accept.

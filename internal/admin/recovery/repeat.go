@@ -25,12 +25,6 @@ type LateErasure struct {
 	EndIn func(log string) protocol.Moment
 }
 
-// Unmissed returns those of some labels that no late erasure still names. The trail must have been read.
-func (r *Recovery) Unmissed(labels [][]byte) ([][]byte, error) {
-	fills, err := r.fills()
-	return slices.DeleteFunc(slices.Clone(labels), func(label []byte) bool { return len(r.Trail.MissedOf(label, fills)) > 0 }), err
-}
-
 // SavedSince returns those of some labels that a late erasure named, and whose current value may have been saved after it.
 // The trail must have been read. It asks no log unless there is such an erasure.
 func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]byte, _ error) {

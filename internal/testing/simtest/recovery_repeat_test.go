@@ -71,24 +71,3 @@ func TestTheRepeatOfALateErasureAsksAboutAFirstVersionThatIsLater(t *testing.T) 
 		})
 	}
 }
-
-func TestAValueThatARepeatSparesOutlastsAMoveAndARecovery(t *testing.T) {
-	l := startLateTrail(t)
-	l.recoverAndThenBring()
-	owner := l.device()
-	l.need(second(owner.Update(ctx, []byte("alice"), []byte("later"))))
-	l.told(owner)
-	l.operator.Spares = func([]byte) bool { return true }
-	if l.erase("alice"); len(l.unapplied()) > 0 {
-		t.Error("the repeat does not count")
-	}
-	if changes := l.told(owner); len(changes) != 2 {
-		t.Errorf("the owner is told %v", changes)
-	}
-	l.recover(l.job(l.addLog(), l.kill("third")))
-	l.expect("alice", "later")
-	l.addLog()
-	l.moveAll("fourth")
-	l.erase("alice")
-	l.expect("alice", "later")
-}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -116,7 +115,7 @@ const (
 	// Seal is the Record that seals the log.
 	Seal
 	// Erase destroys a label's values. Unless the label has a tombstone, it adds a
-	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is empty, or Spare.
+	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
 	Erase
 	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
 	// the result for a Copy or a Tombstone that is soon to come. Value is unused. For a label with no version, the
@@ -190,26 +189,14 @@ type Puts struct {
 // publishedIntent is added to the intent of items that have publications. Release 0.5.0 then refuses them, and does not drop those.
 const publishedIntent Intent = 0x40
 
-// Spare, as the Value of an Erase that has an Opening, has the label's current value saved again after the mark.
-const Spare = "spare"
-
-// Spares reports whether an item of an Erase says that.
-func Spares(item Item) bool { return string(item.Value) == Spare }
-
-// sparingIntent is added to the intent of such items. Release 0.6.0 then refuses them, and does not destroy that value.
-const sparingIntent Intent = 0x20
-
 // Code implements wire.Message.
 func (p *Puts) Code(c *wire.Codec) {
 	intent := p.Intent
 	if anyPublished(p.Items) {
 		intent |= publishedIntent
 	}
-	if p.Intent == Erase && slices.ContainsFunc(p.Items, Spares) {
-		intent |= sparingIntent
-	}
 	if wire.Uint(c, &intent); c.Reading() {
-		p.Intent = intent &^ (publishedIntent | sparingIntent)
+		p.Intent = intent &^ publishedIntent
 	}
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.Here)
