@@ -63,7 +63,8 @@ Their leads, which were only read or seen once:
 ## Tests
 
 Put back: T1, T2, T3, T10 (but for the backup tests' repeats), the `/healthz` part of T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets.
-Second readers found them as strict or stricter, with three exceptions. The upgrade test lost three checks about 0.5.0. The saga accepts any demand for `--erasures-gathered`. K2's new test does not show that the bytes go by themselves.
+Second readers found them as strict or stricter, with these exceptions. The upgrade test lost three checks about 0.5.0. The saga accepts any demand for `--erasures-gathered`. K2's new test does not show that the bytes go by themselves, and two of the tree's tests now ask for the purge.
+A second reader found our first change to the crossing test, a sleep, to be weaker. It now looks up throughout, and tells a crossing by the next label's lookup.
 T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
 
 | Adapted script | Change | A second reader |
@@ -72,7 +73,7 @@ T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
 | quorum/02 | It deletes the folder's record of heads before its false vouch. | As strict |
 | edge/02 | Each probe has its own token. | As strict |
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
-| edge/11, serving/01 | The originals passed too early. | None yet |
+| edge/11, serving/01 | The originals passed too early. | Stricter |
 
 ## Still to do
 

@@ -15,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/pipeline"
@@ -61,7 +60,6 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 	must(r.alice.Monitor(ctx))
 	unaware := r.alice.Export()
 	must(mover.Seal(ctx, "old"))
-	time.Sleep(seal.RecordTime) // until then a lookup gets the tombstone, in as many replies
 
 	piped := pipeline.New(pipeline.Options{Roots: r.Credentials().Roots()})
 	defer piped.Close()
@@ -75,13 +73,18 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 			options.Moved = func(client.Log, []byte) bool { return false }
 			options.Locate = func(log client.Log) []string { return []string{servers(log)[i].URL()} }
 			wake := func() *client.Client { return must(must(client.New(options)).Restore(unaware)) }
-			for _, label := range labels {
+			for n, label := range labels {
+				// For a few seconds it gets the tombstone, which takes two replies too, but does not spare the next label's lookup one.
 				r.eventually(fmt.Sprintf("%T crosses at server %d", transport, i), func() bool {
-					before := counter.replies.Load()
-					if answer := must(wake().Lookup(ctx, label)); string(answer.Value) != string(label) || answer.Log.Index != 1 {
-						t.Fatalf("%s is %q in %v", label, answer.Value, answer.Log)
+					phone, replies := wake(), []int64{}
+					for _, label := range [][]byte{label, labels[(n+1)%len(labels)]} {
+						before := counter.replies.Load()
+						if answer := must(phone.Lookup(ctx, label)); string(answer.Value) != string(label) || answer.Log.Index != 1 {
+							t.Fatalf("%s is %q in %v", label, answer.Value, answer.Log)
+						}
+						replies = append(replies, counter.replies.Load()-before)
 					}
-					return counter.replies.Load()-before == 2
+					return slices.Equal(replies, []int64{2, 1})
 				})
 			}
 			if results := must(wake().Sync(ctx, labels)); int(counter.moved.Load()) != len(labels) || !results[0].Found {
