@@ -82,8 +82,9 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		State: host.Dir(state), Archive: t.accounts.archiveDir(), Progress: func(string, uint64, uint64) {},
 	}
 	job.Erasures = []string{recovery.AllErasures} // the operator gives up none of those that the faults cut short
+	// The cell stands for a backup: the operator knows that it stopped early, and gives up the later heads.
 	for _, n := range cell {
-		job.Copies[t.old.Name] = append(job.Copies[t.old.Name], recovery.Copy{Name: n.Name, Disk: host.Dir(t.data(n.Name))})
+		job.Copies[t.old.Name] = append(job.Copies[t.old.Name], recovery.Copy{Name: n.Name, Disk: host.Dir(t.data(n.Name)), Backup: true})
 	}
 	outcome, err := job.Fill(t.ctx)
 	if err == nil {
