@@ -14,10 +14,10 @@ All are fixed but these. A fix's entry says whether its script was run, since a 
 | 2 | quorum/11 | The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
 | 2 | phone/10 | The case passes. Monitoring still stops if the altered version is then erased. |
 | 2 | pages/03 | The case passes. Updates still stop for about a minute. |
-| 2 | serving/05 | Open. |
+| 2, 3 | serving/05, admitted/16 | Open. `unlanded/edges.patch` passes both cases, and has had no whole run of the tests. Its reads may cost much. |
 | 3 | phone/08 | The fix stranded a program that makes one lookup, and was undone. |
 | 3 | admitted/05 (K44) | The fix could destroy the key that it spared, and was undone. |
-| 3 | admitted/16, admitted/17 | Open. The second has had no attempt. |
+| 3 | admitted/17 | Open, with no attempt. |
 
 ## The K numbers
 
@@ -57,6 +57,8 @@ Their leads, which were only read or seen once:
 - **Recovery:** `decide` counts a refused write as won. `put.mark` skips a flagged label with no publication. Without witnesses, a truncated journal may pass for an earlier copy. A second `recover --lost` asked for an abandoned log's copies.
 - **Guards:** `up` forks after a restore that copies only the files that differ. A `migrate start` that dies after its claim leaves a log that cannot be removed. An unsigned notice blocks `vouch`. A restarted sequencer forgets that a closure was outvoted.
 - **Erasure:** 0.6.0's `init` drops `former_folders`. An unreadable former folder blocks erasures. A token's wrong guesses are forgotten with the token.
+- **Disks:** an unreadable last page of a journal looks like a torn tail, and one of `erasures-1` may spoil later lines. Nobody has tried a crash within `dropOutside`. Most of these fixes were reviewed only by reading.
+- **Tokens:** one refusal from a replica of 0.6.0 ends a registrar's check of token keys until it restarts.
 - **Consensus:** the backstop's probes allow only 300 ms. Two movers share a hold if there are more movers than partitions. An auditor's update may pass the limit on frames.
 - **Phones and edges:** clients that share a pipeline end each other's requests when the authorities change. A ready edge never takes new authorities from `edge.json`.
 
@@ -65,6 +67,7 @@ Their leads, which were only read or seen once:
 Put back: T1, T2, T3, T10 (but for the backup tests' repeats), the `/healthz` part of T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets.
 Second readers found them as strict or stricter, with these exceptions. The upgrade test lost three checks about 0.5.0. The saga accepts any demand for `--erasures-gathered`. K2's new test does not show that the bytes go by themselves, and two of the tree's tests now ask for the purge.
 A second reader found our first change to the crossing test, a sleep, to be weaker. It now looks up throughout, and tells a crossing by the next label's lookup.
+`TestARecoveryClosesItsLog…` now matches one error for three refusals. Many new tests of recovery, purging and the wrappers were not run without their fixes.
 T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
 
 | Adapted script | Change | A second reader |
@@ -75,8 +78,11 @@ T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
 | edge/11, serving/01 | The originals passed too early. | Stricter |
 
+leads/15 and vault/18 now pass at an earlier refusal, and need adapting.
+
 ## Still to do
 
+No tester has tried the last small fixes: those for the testers' own finds in recovery, leases and guards, and those for K4, K12 and quorum/10.
 None of the final checks has run on this code: the recorded history, the large runs of fresh seeds, the overload drill, and the timing of `drill wave`. So **no fix's cost in speed has been measured.**
 Backups are in no simulation, the account service has no model, and the client's contract has no single suite.
 
