@@ -8,6 +8,7 @@ This round began at 0.6.0 (3c32d5c0), and has four parts. **Two have been worked
 One run of 166 scripts on the code of addf7037 passed 151. It left out those under `load`, and a few cases have no script.
 Seven failed: six of the table below, and upgrade/01, which mixes in servers of 0.5.0 and is now a step in the changelog.
 Eight failed in their set-up. Four of those pass as [adapted](#tests). upgrade/02, 06 and 07 roll from 0.5.0 and need adapting, and apps/14 lacked webpack.
+Of the earlier releases' scripts that ended in time, 100 passed, 0 failed, and 11 failed in their set-up. Eight under forks/, and probably rescue/09, need `up --vouch`, and rescue/01 and 08 need `recover --head`. None is adapted yet, and collapse/ was not run.
 
 All the cases have a fix but these.
 
