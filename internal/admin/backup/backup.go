@@ -106,7 +106,7 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 		return nil, err
 	}
 	next := &manifest{began: kt.Timestamp(time.Now().UnixMilli()), first: b.Folder.Layout().Logs[0].ID(), revision: b.Folder.Revision()}
-	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last)); err != nil {
+	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last), b.checkReplaced(&r.last)); err != nil {
 		return nil, err
 	}
 	if err := r.begin(ctx); err != nil {
@@ -128,7 +128,7 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 
 func (b *Backup) copyAndCommit(ctx context.Context, r *run, next *manifest) error {
 	// An erasure is on record before any log takes it, so the record is read after the logs.
-	for _, step := range []func(context.Context, *run, *manifest) error{b.keepDeparted, b.copyLogs, b.copyErasures, b.copyFiles} {
+	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles, b.keepDeparted} {
 		if err := step(ctx, r, next); err != nil {
 			return err
 		}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
-	"strings"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/kt/archive"
 )
 
 // Once a log's cells have left the cluster file, the backup may have its last copy.
@@ -44,30 +45,47 @@ func (b *Backup) checkGivenUp(last *manifest) error {
 	return nil
 }
 
-// keepDeparted carries over the copies of the logs that can no longer be read, unless those may go.
-func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error {
-	for _, l := range r.last.logs {
-		switch log := b.listed(&l); {
-		case !b.hasDeparted(&l), slices.Contains(b.GiveUp, l.name), log == nil && l.head.Census().Labels == 0:
-		case log == nil: // another log may have its name, so the two cannot share a backup
+// checkReplaced refuses to drop the accounts of a log that the folder lacks. Another log may have its name, so the two cannot share a backup.
+func (b *Backup) checkReplaced(last *manifest) error {
+	for _, l := range last.logs {
+		if b.listed(&l) == nil && l.head.Census().Labels > 0 && !slices.Contains(b.GiveUp, l.name) {
 			return fmt.Errorf("the last backup has accounts in a log %q that the operator's folder lacks. If you replaced that log, back up with --give-up %[1]s", l.name)
-		case !b.isLeftForGood(ctx, log):
-			next.logs = append(next.logs, l)
-			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it still has log %q, which has no cells and is not known to be retired or recovered. "+
-				"That may be the last copy, and no erasure reaches it. Restore the log from it, or back up with --give-up %[1]s", l.name))
-		case !b.hasArchive(r, log):
-			next.logs = append(next.logs, l)
-			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it still has log %q, since it lacks that log's archive, which a recovery needs. "+
-				"Copy the published archive to %s/ in the operator's folder, or back up with --give-up %[1]s", l.name, deploy.ArchiveDir))
 		}
 	}
 	return nil
 }
 
-// hasArchive reports whether the run will have files of a log's archive.
-func (b *Backup) hasArchive(r *run, log *layout.Log) bool {
-	dir := fmt.Sprintf("%s/%x", deploy.ArchiveDir, log.ID())
-	return b.hasFile(dir) || slices.ContainsFunc(r.last.files, func(f file) bool { return strings.HasPrefix(f.path, dir) })
+// keepDeparted carries over the copies of the logs that can no longer be read, unless those may go.
+// It runs once the next manifest has the operator's files, since a log goes only if its archive verifies there.
+func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error {
+	var kept []logCopy
+	for _, l := range r.last.logs {
+		log := b.listed(&l)
+		if log == nil || !b.hasDeparted(&l) || slices.Contains(b.GiveUp, l.name) {
+			continue
+		}
+		if reason := b.checkMayGo(ctx, next.archive(r.place), log); reason != nil {
+			kept, r.flaws = append(kept, l), append(r.flaws, reason)
+			if err := join(ctx, r.place, l.objects(), io.Discard); err != nil {
+				r.flaws = append(r.flaws, fmt.Errorf("its copy of log %q cannot be read, or made afresh: %w", l.name, err))
+			}
+		}
+	}
+	next.logs = append(kept, next.logs...)
+	return ctx.Err()
+}
+
+// checkMayGo says why a log that has no cells must stay in the backup, if it must.
+func (b *Backup) checkMayGo(ctx context.Context, saved archive.Fetch, log *layout.Log) error {
+	if !b.isLeftForGood(ctx, log) {
+		return api.Errorf(api.Unfinished, "it still has log %q, which has no cells and is not known to be retired or recovered. "+
+			"That may be the last copy, and no erasure reaches it. Restore the log from it, or back up with --give-up %[1]s", log.Name)
+	}
+	if err := verifyArchive(ctx, saved, log); err != nil {
+		return api.Errorf(api.Unfinished, "it still has log %q, since a recovery needs that log's archive, which is not whole (%v). "+
+			"Copy the published archive to %s/ in the operator's folder, or back up with --give-up %[1]s", log.Name, err, deploy.ArchiveDir)
+	}
+	return nil
 }
 
 // isLeftForGood reports whether no phone will need the log again. It reports false if the later logs are silent.

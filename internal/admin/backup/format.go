@@ -153,10 +153,7 @@ func (m *manifest) Code(c *wire.Codec) {
 func (m *manifest) objects() []object {
 	all := []object{m.erasures}
 	for _, l := range m.logs {
-		all = append(all, l.entries.objects()...)
-		for _, p := range l.partitions {
-			all = append(all, p.layers.objects()...)
-		}
+		all = append(all, l.objects()...)
 	}
 	for _, f := range m.files {
 		all = append(all, f.object)
@@ -204,6 +201,14 @@ func (l *logCopy) Code(c *wire.Codec) {
 	l.entries.Code(c)
 	wire.Slice(c, &l.partitions, (*partitionCopy).Code)
 	c.Require(fs.ValidPath(l.name) && l.bits <= epoch.MaxBits && len(l.partitions) == l.bits.All().Len() && len(l.head.States) == len(l.partitions))
+}
+
+func (l *logCopy) objects() []object {
+	all := l.entries.objects()
+	for _, p := range l.partitions {
+		all = append(all, p.layers.objects()...)
+	}
+	return all
 }
 
 // partitionCopy is a whole copy of a partition, and a layer for each later backup that found it changed.

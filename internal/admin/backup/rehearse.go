@@ -81,7 +81,7 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 	}
 	defer func() { err = errors.Join(err, cluster.Discard()) }()
 	outcome, err := r.recoverInto(ctx, cluster.Folder, live, copies)
-	return outcome, cmp.Or(err, r.checkAudits(live.Layout()))
+	return outcome, cmp.Or(err, r.checkAudits(live.Layout()), r.checkArchives(ctx, live.Layout()))
 }
 
 // addedSince returns the logs after the last that has a copy. It returns none if that has lost its cells, since the backup is then out of date.

@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -61,9 +60,7 @@ func TestARestoredSealedLogHasItsAuditorsSignature(t *testing.T) {
 	t.Parallel()
 	r, ctx, place := startRig(t, local.Shape{ClosingAuditor: true}), t.Context(), Folder(t.TempDir())
 	old := r.cluster.Layout().Logs[0]
-	r.must(r.insist(func() error { return r.operator.Start(ctx, "old", move.Pace{}) }))
-	r.must(r.insist(func() error { _, err := r.operator.Await(ctx, "old", func(move.Progress) {}); return err }))
-	r.must(r.insist(func() error { _, err := r.operator.Seal(ctx, "old"); return err }))
+	r.moveAndSeal()
 	final := r.backUp(r.job(), place).Logs[0].Size
 	signed := func() error {
 		heads, err := protocol.AuditorHeads.Call(ctx, r.cluster.Net(), old.Replicas()[0].Name, new(final-1), pageLimit)

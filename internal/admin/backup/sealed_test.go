@@ -6,16 +6,13 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/move"
 )
 
 // A sealed log's replicas refuse while the running log has no leader.
 func TestTheRunningLogIsSavedThoughASealedLogsReplicasRefuse(t *testing.T) {
 	t.Parallel()
 	r, place, ctx := startRig(t, local.Shape{}), Folder(t.TempDir()), t.Context()
-	r.must(r.insist(func() error { return r.operator.Start(ctx, "old", move.Pace{}) }))
-	r.must(r.insist(func() error { _, err := r.operator.Await(ctx, "old", func(move.Progress) {}); return err }))
-	r.must(r.insist(func() error { _, err := r.operator.Seal(ctx, "old"); return err }))
+	r.moveAndSeal()
 	job := r.job()
 	r.backUp(job, place)
 	r.add(1)

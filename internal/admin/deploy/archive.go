@@ -11,19 +11,14 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/peer/dial"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
-	"keyferry.example/keyferry/kt/tile"
 )
 
-const (
-	// archiveLimit bounds the fetch of one published file.
-	archiveLimit = 5 * time.Second
-	// archiveReaders read a long log's tiles side by side.
-	archiveReaders = 16
-)
+// archiveLimit bounds the fetch of one published file.
+const archiveLimit = 5 * time.Second
 
 // published reads the files at an archive's URL as a phone would, or those in a folder. Its connections end when they are idle.
 func (f *Folder) published(place string) archive.Fetch {
@@ -35,7 +30,7 @@ func (f *Folder) published(place string) archive.Fetch {
 	roots, _ := f.phoneRoots() // the handshake then says that it lacks an authority
 	return api.FetchFrom(&http.Client{Timeout: archiveLimit, Transport: &http.Transport{
 		DialContext: dial.Context, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12},
-		MaxIdleConnsPerHost: archiveReaders, IdleConnTimeout: time.Second,
+		MaxIdleConnsPerHost: retire.ArchiveReaders, IdleConnTimeout: time.Second,
 	}}, place)
 }
 
@@ -46,31 +41,7 @@ func (f *Folder) verifyArchive(ctx context.Context, place string, log *layout.Lo
 	if err != nil {
 		return err
 	}
-	const run = tile.Width * tile.Width // leaves whose proofs share all their upper tiles
-	final := index.Final
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	_ = host.Each(host.OS{}, int((final.Size+run-1)/run), archiveReaders, func(i int) error { // the first failure ends ctx
-		tiles := archive.Ended(remembering(fetch), log.ID(), final.Size, final.Root)
-		for size := kt.Size(i)*run + 1; size <= min(kt.Size(i+1)*run, final.Size) && ctx.Err() == nil; size += tile.Width {
-			if _, err := tiles.Extension(ctx, size); err != nil {
-				fail(err)
-			}
-		}
-		return nil
-	})
-	return context.Cause(ctx)
-}
-
-// remembering fetches each file once. It is not safe for concurrent use.
-func remembering(fetch archive.Fetch) archive.Fetch {
-	files := map[string][]byte{}
-	return func(ctx context.Context, name string) (_ []byte, err error) {
-		if files[name] == nil {
-			files[name], err = fetch(ctx, name)
-		}
-		return files[name], err
-	}
+	return retire.VerifyTiles(ctx, host.OS{}, fetch, chain.End{Log: log.ID(), Size: index.Final.Size, Root: index.Final.Root})
 }
 
 // PublishedEnds returns the ends in the notice at the archive's URL, or none if that cannot be read. It checks no signature,

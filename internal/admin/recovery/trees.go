@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -66,11 +65,9 @@ func (r *Recovery) findTrees(ctx context.Context, t *trees, notice *chain.Notice
 	return nil
 }
 
-// archived asks for the first tile and the last, which is written only once the whole tree has been checked.
+// archived reports whether the archive has a log's whole tree. The operator may have copied only part of the published one.
 func (r *Recovery) archived(ctx context.Context, end chain.End) bool {
-	files := archive.Ended(archive.FS(os.DirFS(r.Archive)), end.Log, end.Size, end.Root)
-	_, first := files.RootAt(ctx, 1)
-	return cmp.Or(first, files.Prove(ctx, end.Size, end.Root)) == nil
+	return retire.VerifyTiles(ctx, r.Host, archive.FS(os.DirFS(r.Archive)), end) == nil
 }
 
 func (r *Recovery) leavesOfReplicas(ctx context.Context, log *layout.Log) func(protocol.Span) ([]byte, error) {

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/tile"
 )
 
 func TestARecoveryEndsBeforeItsWitnessesOnlyAtAHeadThatIsNamed(t *testing.T) {
@@ -175,4 +176,19 @@ func TestAnInterruptedFillGoesOnThoughAnIdleHeadHasTurnedUp(t *testing.T) {
 	r.killFill(r.job("new", first), 1)
 	r.recover(r.job("new", last))
 	r.expect("alice", "hers")
+}
+
+// The operator's copy of the published archive has its first tile and its last.
+func TestARecoveryCompletesAnArchiveThatLacksATile(t *testing.T) {
+	r := startRescue(t, 1)
+	for r.backUp("old").head.Size <= 2*tile.Width {
+		r.set("alice", "hers")
+	}
+	old := r.kill("old")
+	r.fill(r.job("new", old))
+	middle := filepath.Join(r.archive, idOf(r.Layout.Log("old")), "tile/0/000/001")
+	r.need(os.Remove(middle))
+	r.refuses(r.job("new"), "the tree of log")
+	r.recover(r.job("new", old))
+	r.need(second(os.Stat(middle)))
 }

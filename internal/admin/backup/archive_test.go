@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// moveAndSeal ends the first log.
+func (r *rig) moveAndSeal() {
+	ctx := r.Context()
+	r.must(r.insist(func() error { return r.operator.Start(ctx, "old", move.Pace{}) }))
+	r.must(r.insist(func() error { _, err := r.operator.Await(ctx, "old", func(move.Progress) {}); return err }))
+	r.must(r.insist(func() error { _, err := r.operator.Seal(ctx, "old"); return err }))
+}
+
+// archiveOfSealedLog returns what `retire` would write, with the index last.
+func (r *rig) archiveOfSealedLog() []archive.File {
+	log := r.cluster.Layout().Logs[0]
+	replica := log.Replicas()[0].Name
+	prove := func(topic chain.Topic) []byte {
+		question := &protocol.Question{Request: api.Request{Op: api.OpSearch, Body: topic.Request(log.ID()).Encode()}}
+		answer, err := protocol.Ask.Call(r.Context(), r.cluster.Net(), replica, question, time.Minute)
+		r.must(err)
+		return answer.Body
+	}
+	w, err := archive.NewWriter(log.Config(), archive.Index{Sealed: prove(chain.TopicSealed), Successor: prove(chain.TopicSuccessor)})
+	r.must(err)
+	leaves, err := protocol.Leaves.Call(r.Context(), r.cluster.Net(), replica, &protocol.Span{End: w.Size()}, time.Minute)
+	r.must(err)
+	files := w.Add(*leaves)
+	rest, index, err := w.Finish()
+	r.must(err)
+	return slices.Concat(files, rest, []archive.File{index})
+}
+
+// withoutCells returns the operator's folder as it is once the first log's cells have left it.
+func (r *rig) withoutCells() *deploy.Folder {
+	revised, err := deploy.Open(r.cluster.Dir)
+	r.must(err)
+	r.Cleanup(revised.Close)
+	revised.Layout().Logs[0].Cells = nil
+	return revised
+}
+
+func TestARetiredLogGoesOnlyOnceTheBackupHasItsWholeArchive(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, local.Shape{})
+	r.moveAndSeal()
+	files, dir := r.archiveOfSealedLog(), filepath.Join(r.cluster.Dir, deploy.ArchiveDir)
+	publish := func() {
+		for _, f := range files {
+			r.must(deploy.Save(filepath.Join(dir, f.Name), f.Content))
+		}
+	}
+	for _, spoilt := range []archive.File{files[0], files[len(files)-1]} {
+		for _, missing := range []bool{true, false} {
+			place, job, path := Folder(t.TempDir()), r.job(), filepath.Join(dir, spoilt.Name)
+			if publish(); missing {
+				r.must(os.Remove(path))
+			} else {
+				flipped := slices.Clone(spoilt.Content)
+				flipped[len(flipped)-1] ^= 1
+				r.must(deploy.Save(path, flipped))
+			}
+			if r.backUp(job, place); !missing {
+				if _, err := r.open(place).Rehearse(t.Context(), r.cluster.Folder); err == nil || !strings.Contains(err.Error(), "is not whole") {
+					t.Errorf("with a flipped bit in %s, the check gave %v", spoilt.Name, err)
+				}
+			}
+			job.Folder = r.withoutCells()
+			job.Folder.Layout().Logs[0].Retired = true
+			if _, err := job.To(t.Context(), place); !api.Is(err, api.Unfinished) || len(r.open(place).manifest.logs) != 2 {
+				t.Fatalf("with %s spoilt (missing: %v), the run gave %v, or dropped the log", spoilt.Name, missing, err)
+			}
+			if publish(); !missing {
+				job.GiveUp = []string{deploy.ArchiveDir + "/" + spoilt.Name}
+			}
+			if s, err := job.To(t.Context(), place); err != nil || len(s.Logs) != 1 {
+				t.Fatalf("with the whole archive, the run gave %+v (%v)", s, err)
+			}
+		}
+	}
+}
+
+func TestARunReportsDamageInALogThatItOnlyKeeps(t *testing.T) {
+	t.Parallel()
+	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
+	job := r.job()
+	r.backUp(job, place)
+	job.Folder = r.withoutCells()
+	r.must(place.Put(t.Context(), r.open(place).manifest.logs[0].partitions[0].layers[0][0].Name, []byte("rot")))
+	if _, err := job.To(t.Context(), place); !errors.Is(err, ErrDamaged) || len(r.open(place).manifest.logs) != 2 {
+		t.Errorf("the run gave %v, or dropped what is left of the log", err)
+	}
+}
