@@ -27,15 +27,15 @@ func (c *cluster) awaitFurtherHeads(within time.Duration) {
 	c.eventually(within, "the log signs again", func() bool { return c.logState("old").Head.Size > size+1 })
 }
 
-// shakeHands gives the sequencers' calls to each other a round trip, and a process's first of each method three.
-func (c *cluster) shakeHands(roundTrip time.Duration) {
+// shakeHands gives some nodes' calls to each other a round trip, and a process's first of each method three.
+func (c *cluster) shakeHands(roundTrip time.Duration, nodes []*layout.Node) {
 	type connection struct {
 		from, to any
 		method   string
 	}
-	sequencers, opened := c.machines(c.Layout.Log("old").Sequencers), map[connection]time.Duration{}
+	distant, opened := c.machines(nodes), map[connection]time.Duration{}
 	c.Net.Delay = func(m sim.Message) time.Duration {
-		if m.From == m.To || !slices.Contains(sequencers, m.From) || !slices.Contains(sequencers, m.To) || !m.From.Up() || !m.To.Up() {
+		if m.From == m.To || !slices.Contains(distant, m.From) || !slices.Contains(distant, m.To) || !m.From.Up() || !m.To.Up() {
 			return 0
 		} else if m.Answer {
 			return roundTrip / 2
@@ -51,12 +51,25 @@ func (c *cluster) shakeHands(roundTrip time.Duration) {
 // The leader is in touch with every node by small calls, so no test of its links shows a fault.
 func TestALeaderThatGetsNoBallotsHandsOver(t *testing.T) {
 	c := startWithThreeOfEach(t)
-	deaf := c.leader("old")
+	c.deafen(c.leader("old"))
+	c.awaitFurtherHeads(20 * time.Second)
+}
+
+// Each sequencer's first calls to the cells and witnesses take three round trips, and so miss the limit of its probes.
+func TestALeaderThatGetsNoBallotsHandsOverAtTheGreatestDistance(t *testing.T) {
+	c := startWithThreeOfEach(t)
+	c.shakeHands(250*time.Millisecond, c.Layout.Nodes())
+	c.awaitFurtherHeads(20 * time.Second)
+	c.deafen(c.leader("old"))
+	c.awaitFurtherHeads(25 * time.Second)
+}
+
+// deafen loses the ballots that are sent to a sequencer.
+func (c *cluster) deafen(deaf *sim.Machine) {
 	c.Net.Intercept = func(m sim.Message) bool {
 		return m.To != deaf || m.Method != protocol.Vote.Name && m.Method != "sequencer-reach"
 	}
 	c.Sleep(2 * time.Second)
-	c.awaitFurtherHeads(20 * time.Second)
 }
 
 func TestAColdStartEndsIfAnySequencerReachesTheWitnesses(t *testing.T) {
@@ -76,7 +89,7 @@ func TestAColdStartEndsIfAnySequencerReachesTheWitnesses(t *testing.T) {
 // The new leader's first call to its peers is late, so it first takes the log for one that has had a cold start.
 func TestLeasesOutlastDistantElectionsWhileMostWitnessesAreDown(t *testing.T) {
 	c := startWithThreeOfEach(t)
-	c.shakeHands(150 * time.Millisecond)
+	c.shakeHands(150*time.Millisecond, c.Layout.Log("old").Sequencers)
 	c.Sleep(5 * time.Second)
 	for _, m := range c.machines(c.Layout.Log("old").Witnesses[:2]) {
 		m.Kill()
