@@ -28,6 +28,23 @@ func TestALeaderThatTheCellsCannotReachHandsOver(t *testing.T) {
 	})
 }
 
+func TestALeaderThatTheCellsCannotReachHandsOverAfterManyElections(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		for range 8 {
+			c.Net.Isolate(c.leader())
+			c.awaitHeads(3)
+			c.Net.Heal()
+			c.awaitHeads(2)
+		}
+		for _, v := range c.voters {
+			c.Net.Cut(v.Machine, c.leader())
+		}
+		size := c.size()
+		c.await("new heads", 16*time.Second, func() bool { return c.size() >= size+3 })
+	})
+}
+
 func TestALeaderThatLacksOneCellOfTwoHandsOver(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.voters[0].Kill()

@@ -53,7 +53,7 @@ func (s *sequencer) watchProgress(ctx context.Context) error {
 			last, size, looks, rounds = l, now.Frontier.Size, 0, contest{}
 			continue
 		}
-		if heirs := rounds.winners(); len(heirs) > 0 && s.node.MayHandOver() && l.isReplaceable(ctx, now) {
+		if heirs := rounds.winners(reachRounds); len(heirs) > 0 && s.node.MayHandOver() && l.isReplaceable(ctx, now) {
 			_ = s.node.HandOverInTurn(ctx, heirs, looks-fruitlessLooks) // the next look tries the next follower
 		}
 		if looks++; looks > fruitlessLooks-reachRounds {

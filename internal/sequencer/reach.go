@@ -25,6 +25,8 @@ const (
 	// A follower takes over once it has done better in reachRounds in a row. A slow replica answers one call and
 	// misses the next, so one round shows nothing. By the last, what a follower heard while it led no longer counts.
 	reachRounds = 4
+	// After decisiveRounds the log has been down for far longer than a change of leader takes, so that needs no budget.
+	decisiveRounds = 4 * reachRounds
 )
 
 // reachCall asks a sequencer whether it is in touch with enough cells to lead.
@@ -117,7 +119,11 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 			last, since, rounds = this, uptime, contest{}
 		case uptime-since >= stuckAfter:
 			rounds = s.compareReach(ctx, rounds)
-			if fit := rounds.winners(); len(fit) > 0 && s.node.MayHandOver() {
+			needed := decisiveRounds
+			if s.node.MayHandOver() {
+				needed = reachRounds
+			}
+			if fit := rounds.winners(needed); len(fit) > 0 {
 				s.env.Logger.Warn("handing over, since the cells are in touch with other sequencers and not with this one", "peers", fit)
 				_ = s.node.HandOverTo(ctx, fit) // the next round tries again
 			}
@@ -151,9 +157,9 @@ type contest struct {
 	wins  map[string]int // by follower, the rounds in a row in which it was in touch with the cells and the leader was not
 }
 
-func (c contest) winners() (names []string) {
+func (c contest) winners(rounds int) (names []string) {
 	for name, wins := range c.wins {
-		if wins >= reachRounds {
+		if wins >= rounds {
 			names = append(names, name)
 		}
 	}
