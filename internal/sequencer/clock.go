@@ -102,7 +102,7 @@ func (s *sequencer) inheritTime(ctx context.Context) {
 }
 
 // timestamp returns the time of the epoch that ends now.
-func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error) {
+func (l *leader) timestamp(ctx context.Context, now *view, uptime time.Duration) (kt.Timestamp, error) {
 	last := time.UnixMilli(int64(now.Last().Timestamp))
 	clocks, expected := l.node.Clocks(), last.Add(uptime-l.ended)
 	booted := l.booted.Load()
@@ -112,6 +112,9 @@ func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error
 	agreed, err := agreedTime(clocks, len(l.env.Log().Sequencers), expected)
 	if err == nil && booted != nil {
 		agreed = l.resistLeap(agreed, expected, clocks, uptime)
+	}
+	if err == nil && agreed.Sub(expected) > l.clockSlack() {
+		agreed, err = l.limitLeap(ctx, agreed, expected)
 	}
 	return kt.Timestamp(max(agreed.UnixMilli(), 0)), err
 }

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func TestALogThatStartedUnderFastClocksReturnsToTheTrueTime(t *testing.T) {
-	knownbug.Expect(t, "ahead of the true time")
 	c := newCluster(t, 1, 3)
 	c.awaitHeads(3)
 	for _, m := range c.sequencers {
@@ -29,4 +27,30 @@ func TestALogThatStartedUnderFastClocksReturnsToTheTrueTime(t *testing.T) {
 	if ahead := time.UnixMilli(int64(state.Timestamp)).Sub(c.Operator.Host.Now()); ahead > time.Minute {
 		t.Errorf("the head is %v ahead of the true time", ahead)
 	}
+}
+
+func TestARunningLogKeepsTheTrueTimeWhileEverySequencersClockIsAhead(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitHeads(3)
+	for _, m := range c.sequencers {
+		m.Skew = 5 * time.Hour
+	}
+	c.voters[0].PowerCut()
+	c.awaitHeads(150)
+	c.expectHeadAge(0, 2*time.Second)
+}
+
+func TestSlowClocksAtVotersHoldAColdStartBackOnlyWhileTheyAreMost(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for _, m := range c.sequencers {
+		m.PowerCut()
+		c.After(10*time.Minute, m.Restart)
+	}
+	c.voters[0].Skew, c.voters[1].Skew = -5*time.Hour, -5*time.Hour
+	c.Sleep(10 * time.Minute)
+	c.awaitHeads(3)
+	c.expectHeadAge(9*time.Minute, 11*time.Minute)
+	c.voters[1].Skew = 0
+	c.awaitHeads(3)
+	c.expectHeadAge(0, 2*time.Second)
 }

@@ -48,6 +48,8 @@ type leader struct {
 	due     time.Duration // the uptime at which the open epoch is to end
 	ended   time.Duration // the uptime at which this leader last ended one, or took office
 	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
+	// heldBack says that the other nodes' clocks refused the last leap.
+	heldBack bool
 	// reserveWait is how long the witnesses last took, and epochTime how long the last epoch did without them.
 	reserveWait, epochTime time.Duration
 	reserved               kt.Size // what the witnesses then reserved
@@ -104,7 +106,7 @@ func (l *leader) endEpoch(ctx context.Context) error {
 		return err
 	}
 	log, now, uptime := l.env.Log(), l.machine.view(), h.Uptime()
-	timestamp, err := l.timestamp(now, uptime)
+	timestamp, err := l.timestamp(ctx, now, uptime)
 	if err != nil {
 		return err
 	}

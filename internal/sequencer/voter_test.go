@@ -85,6 +85,7 @@ type voter struct {
 }
 
 func (v *voter) run(ctx context.Context, env *role.Env) error {
+	protocol.ServeClock(env.Mux, env.Host.Now)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := &protocol.ReplicaState{Phase: protocol.Serving, Voting: true, Cursor: v.cursor, Chain: v.last.Chain()}
 		if v.head != nil {

@@ -56,6 +56,7 @@ func Run(ctx context.Context, env *role.Env) error {
 	protocol.WitnessStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.WitnessState, error) {
 		return w.seen.Load(), nil
 	})
+	protocol.ServeClock(env.Mux, env.Host.Now)
 	protocol.Reserve.Handle(env.Mux, w.reserve)
 	protocol.SetClosure.Handle(env.Mux, w.setClosure)
 	w.observe()

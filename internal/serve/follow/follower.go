@@ -79,6 +79,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env, rosterFile)}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.Leases = lease.NewKeeper(env, f)
+	protocol.ServeClock(env.Mux, env.Host.Now)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
