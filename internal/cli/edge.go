@@ -22,8 +22,8 @@ func (a *app) edgeCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use: "edge --dir EDGE --listen HOST:PORT", Short: "Run an edge, which relays phones' requests to the right servers", Args: cobra.NoArgs,
-		Long: `Run an edge. It takes phones' requests at /LOG/v1/OPERATION over HTTP/1.1 and HTTP/2, checks their
-tokens, and relays each to a server that holds the label. It learns the logs and servers from the cluster.
+		Long: `Run an edge. It takes phones' requests at /LOG/v1/OPERATION over HTTP/1.1, HTTP/2 and pipelines, checks
+their tokens, and relays each to a server that holds the label. It learns the logs and servers from the cluster.
 
 Make EDGE with "edge init". The edge takes up a new token or certificate as it is written. On SIGTERM
 or SIGINT it answers the requests that it has, and stops. It logs to standard error, as JSON with --json.`,

@@ -68,7 +68,7 @@ func (a *app) migrateCommand() *cobra.Command {
 		return a.afterStep(ctx, f, log, a.startMove(ctx, f, log, pace))
 	})
 	addPaceFlags(start, &pace)
-	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk, the memory and what cannot be undone")
+	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk and what cannot be undone")
 	step("pause", "Stop freezing labels, and finish those that are frozen", func(ctx context.Context, f *deploy.Folder, log string) error {
 		return a.afterStep(ctx, f, log, operator(f).Pause(ctx, log))
 	})
