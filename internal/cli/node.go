@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/node"
 	"keyferry.example/keyferry/kt"
@@ -32,7 +33,7 @@ that it has, and stops. It ignores SIGHUP, and drops what it logs while nobody r
 			// A certificate's hook may send the first, and the second comes when the log's reader has gone.
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			a.log = newSpool(a.log)
-			o.Logger, o.Release = a.logger(level), release
+			o.Logger, o.Release, o.Witnessed = a.logger(level), release, local.RaiseMark
 			go a.startLogInPlace(cmd.Context())
 			if err := stopWithin(cmd.Context(), o.Linger+stopLimit, o.Logger, func() error { return node.Run(cmd.Context(), a.dir, o) }); err != nil {
 				return err

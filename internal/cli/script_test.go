@@ -32,6 +32,7 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Setenv("TMPDIR", os.TempDir()) // where all clusters reserve their ports
+			env.Setenv("XDG_CACHE_HOME", filepath.Join(env.WorkDir, ".cache"))
 			env.Defer(func() { stopClusters(t, env.WorkDir, "cluster*") })
 			return nil
 		},

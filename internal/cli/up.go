@@ -74,7 +74,9 @@ func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 func (a *app) up(ctx context.Context, shape local.Shape) error {
 	var c *local.Cluster
 	err := a.during("starting", func() (err error) { c, err = local.Up(ctx, a.dir, shape); return err })
-	if errors.Is(err, local.ErrUnwitnessed) {
+	if errors.As(err, new(local.GoneBackError)) {
+		return fmt.Errorf("%w; put the latest files back, or accept that by running up again with --vouch", err)
+	} else if errors.Is(err, local.ErrUnwitnessed) {
 		return fmt.Errorf("%w; if it was not, run up again with --vouch", err)
 	} else if err != nil {
 		return err

@@ -25,6 +25,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
 )
 
 const (
@@ -48,6 +49,8 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Wrap is given the listeners for other nodes and for phones.
 	Wrap func(l net.Listener, phones bool) net.Listener
+	// Witnessed is told the size of the latest head that a witness has synced.
+	Witnessed func(kt.Size)
 }
 
 type node struct {
@@ -149,7 +152,7 @@ func (n *node) assemble(held *closers) (err error) {
 	incarnation.RefuseWhileStarting(n.mux) // before the role, whose own answers replace these
 	n.service, err = n.newService(&role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
-		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders,
+		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
 	})
 	if err != nil {
 		return err

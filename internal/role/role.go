@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 // Env is a node's surroundings, real or simulated.
@@ -22,13 +23,15 @@ type Env struct {
 	Mirror host.Disk
 	// CheckFolders, if it is not nil, fails while the node has a store's files outside Disk and Mirror, where no erasure reaches them.
 	CheckFolders func() error
-	Net          rpc.Network
-	Mux          *rpc.Mux
-	Scheduler    *admission.Scheduler
-	Layout       layout.Source
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer // may be nil
-	TokenKeys    *tokenkey.Latest      // may be nil
+	// Witnessed, if it is not nil, is told the size of the latest head that a witness has synced.
+	Witnessed func(kt.Size)
+	Net       rpc.Network
+	Mux       *rpc.Mux
+	Scheduler *admission.Scheduler
+	Layout    layout.Source
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
+	TokenKeys *tokenkey.Latest      // may be nil
 }
 
 // Peers returns a new record of other nodes' speeds, which prefers those of the node's own region.

@@ -106,6 +106,9 @@ func (w *witness) change(ctx context.Context, apply func(protocol.WitnessState) 
 			close(w.broken)
 			return nil, w.failure
 		}
+		if w.env.Witnessed != nil {
+			w.env.Witnessed(next.Latest().Size)
+		}
 	} else if next.Warm == held.Warm && next.Joined == held.Joined {
 		return held, nil
 	}

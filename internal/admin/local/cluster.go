@@ -126,6 +126,7 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 		started := slices.DeleteFunc(stopped, func(name string) bool { return c.instance(name) != nil })
 		return errors.Join(err, c.each(started, c.Kill))
 	}
+	dropOldMarks()
 	if upgrading {
 		return markVersion(c.Dir)
 	}

@@ -112,6 +112,9 @@ func (c *Cluster) start(ctx context.Context, name string) error {
 	if !c.Detach {
 		dieWithParent(cmd.SysProcAttr)
 	}
+	if n := c.Node(name); n != nil && n.Role == layout.Witness {
+		cmd.Env = append(cmd.Env, markVariable+"="+c.markOf(n))
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

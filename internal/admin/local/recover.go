@@ -104,7 +104,7 @@ func (c *Cluster) RunFrom(ctx context.Context, log string) error {
 	if err := errors.Join(c.Stop(ctx, earlier...), c.Start(ctx, own...)); err != nil {
 		return err
 	}
-	if err := c.WaitReady(ctx, own...); err != nil || len(c.stoppedEdges()) == 0 {
+	if err := c.awaitUnrestored(ctx, own...); err != nil || len(c.stoppedEdges()) == 0 {
 		return err
 	}
 	return c.StartEdges(ctx) // phones reach the log only through them
@@ -126,5 +126,5 @@ func (c *Cluster) Abandon(ctx context.Context, logs []string) error {
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
-	return c.WaitReady(ctx)
+	return c.awaitUnrestored(ctx)
 }

@@ -33,16 +33,50 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 			return false, fmt.Errorf("log %s cannot start: %s", log.Name, state.Waiting)
 		case countWitnesses(state, isSilent) > 0: // it is still starting
 			return false, nil
-		case state.Unwitnessed && !vouch && !witnessesAgree(log, state):
-			return false, fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
-		case state.Unwitnessed && !vouch && !state.Unused && !c.witnessesInPlace(log, state):
-			return false, fmt.Errorf("log %s stopped at size %d, and its files have since been copied, so %w", log.Name, state.Head.Size, ErrUnwitnessed)
 		case state.Unwitnessed:
+			if err := c.checkNotRestored(log, state); err != nil && !vouch {
+				return false, err
+			}
 			err := cmp.Or(c.CheckNoLaterHead(ctx, log, state.Head.Size), c.CheckNotEnded(ctx, log))
 			if errors.As(err, new(deploy.OvertakenError)) {
 				return false, nil
 			}
+			if err == nil && vouch {
+				c.dropMarks(log)
+			}
 			return true, err
+		}
+		return true, nil
+	})
+}
+
+// checkNotRestored fails with ErrUnwitnessed unless the witnesses' disks can stand in for the operator's word.
+func (c *Cluster) checkNotRestored(log *layout.Log, state *protocol.SequencerState) error {
+	switch forgotten := c.forgottenHead(log); {
+	case forgotten > state.Head.Size:
+		return GoneBackError{fmt.Errorf("log %s has gone back to size %d, from %d when it last ran on this machine, so going on would fork it and lose updates", log.Name, state.Head.Size, forgotten)}
+	case !witnessesAgree(log, state):
+		return fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
+	case !state.Unused && !c.witnessesInPlace(log, state):
+		return fmt.Errorf("log %s stopped at size %d, and its files have since been copied, so %w", log.Name, state.Head.Size, ErrUnwitnessed)
+	}
+	return nil
+}
+
+// GoneBackError is ErrUnwitnessed for a log that is known to have been restored.
+type GoneBackError struct{ error }
+
+// Unwrap returns ErrUnwitnessed.
+func (GoneBackError) Unwrap() error { return ErrUnwitnessed }
+
+// awaitUnrestored is WaitReady, except that it fails for a log that may have been restored.
+func (c *Cluster) awaitUnrestored(ctx context.Context, names ...string) error {
+	return c.watchUntilReady(ctx, names, func(log *layout.Log, state *protocol.SequencerState) (bool, error) {
+		if !state.Unwitnessed || countWitnesses(state, isSilent) > 0 {
+			return false, nil
+		}
+		if err := c.checkNotRestored(log, state); err != nil {
+			return false, fmt.Errorf("%w; to go on from there, run `keyferry vouch %s %d`, and then this again", err, log.Name, state.Head.Size)
 		}
 		return true, nil
 	})
