@@ -16,7 +16,6 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/dump"
 	"keyferry.example/keyferry/internal/store/record"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -129,7 +128,7 @@ func TestAValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 }
 
 func TestAMovedValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
-	knownbug.Expect(t, "the value was recovered as erased")
+	t.Parallel()
 	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
 	r.must(r.insist(func() error { return r.operator.Start(t.Context(), "old", move.Pace{}) }))
 	r.must(r.insist(func() error { _, err := r.operator.Await(t.Context(), "old", func(move.Progress) {}); return err }))
@@ -137,7 +136,7 @@ func TestAMovedValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 	f := forger{r, place, r.open(place)}
 	f.editLabel("user1", func(p *record.Part) { p.Erased, p.Versions[0].Value = 1, nil })
 	f.reader.manifest.logs = f.reader.manifest.logs[:1] // the new log is lost
-	if outcome, err := f.reader.Rehearse(t.Context(), r.cluster.Folder); err == nil && outcome.Erased > 0 {
-		t.Error("the value was recovered as erased")
+	if outcome, err := f.reader.Rehearse(t.Context(), r.cluster.Folder); err == nil || !strings.Contains(err.Error(), "no erasure accounts") {
+		t.Errorf("the check came to %+v (%v)", outcome, err)
 	}
 }

@@ -23,24 +23,20 @@ type sparedValue struct {
 	unexplained bool // the trail has no such erasure
 }
 
-// spare looks in the other copies for a value that the holder has lost. An erasure with no record stands, unless a thief may have made it.
-// A true one leaves a mark or a tombstone, though a backup's head may be too early to show that. With neither, only a record accounts for it.
+// spare looks in the other copies for a value that the holder has lost. Only a record of an erasure accounts for that loss.
+// The copy's own word does not: erasing a moved value adds no version, and the end signs no mark that follows it.
 func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
 	last := lastAsOf(record, s.end.Size)
 	if record.Tombstoned() && int(last) == record.Count()-1 {
+		if tombstoneOf(record).Successor == r.Target.ID() { // so nothing is copied
+			return
+		}
 		last = max(last, 1) - 1
 	}
 	if _, _, opens := record.Value(last); opens {
 		return
 	}
 	explained := r.Trail.Explains(s.log.Name, label, record.Position(last), holder.timeOf(record.Position(last)))
-	closed := record.Tombstoned()
-	for later := last + 1; int(later) < record.Count() && !closed; later++ {
-		closed = isErasure(record, later)
-	}
-	if !explained && !r.Stolen && closed {
-		return
-	}
 	for _, v := range f.soundSpares(s, s.log.PartitionBits.OfLabel(hash)) {
 		var other store.Record
 		if v.Label(hash, s.end.Size, &other) == nil && int(last) < other.Count() {
@@ -50,7 +46,7 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 		}
 		other.Release()
 	}
-	if _, spared := f.spared[string(label)]; !spared && !explained && !closed {
+	if _, spared := f.spared[string(label)]; !spared && !explained {
 		f.vanished = append(f.vanished, string(label))
 	}
 }
@@ -80,16 +76,18 @@ func (f *findings) openLast(label []byte, record *store.Record, last kt.Version)
 	return record.Value(last)
 }
 
-// checkSpared leaves it to the operator whether an erasure with no record was a thief's.
+// checkSpared leaves it to the operator whether an erasure with no record was a thief's or a forger's.
+// A label that a later source has is copied from there, so its value here decides nothing.
 func (r *Recovery) checkSpared(_ context.Context, p *plan) error {
 	for _, s := range p.sources {
-		if len(s.vanished) > 0 {
-			return api.Errorf(api.Invalid, "the copies of log %q lack the current values of %q, and no erasure accounts for that, so they may have been altered. Give other copies. "+
+		inLater := func(label string) bool { return s.counted([]byte(label)) }
+		if s.vanished = slices.DeleteFunc(s.vanished, inLater); len(s.vanished) > 0 {
+			return api.Errorf(api.Invalid, "the copies of log %q lack the current values of %q, and no erasure accounts for that, so they may have been altered. Give other copies, or put the missing records in erasures/. "+
 				"To give those values up, erase the labels, which exits with 3, and name that with --erasure", s.log.Name, slices.Sorted(slices.Values(s.vanished)))
 		}
 		var labels []string
 		for _, label := range slices.Sorted(maps.Keys(s.spared)) {
-			if s.spared[label].unexplained && !r.Revive {
+			if s.spared[label].unexplained && !r.Revive && !inLater(label) {
 				labels = append(labels, fmt.Sprintf("%q", label))
 			}
 		}

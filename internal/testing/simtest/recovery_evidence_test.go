@@ -192,3 +192,36 @@ func TestARecoveryCompletesAnArchiveThatLacksATile(t *testing.T) {
 	r.recover(r.job("new", old))
 	r.need(second(os.Stat(middle)))
 }
+
+// An erasure that leaves no record gives the same files as a forger who deletes a value.
+func TestAValueThatIsGoneWithNoRecordIsGivenUpOnlyByName(t *testing.T) {
+	for _, followedBy := range []string{"a tombstone", "a mark after the end"} {
+		for _, wayOn := range []string{"another copy", "an erasure"} {
+			t.Run(followedBy+", and "+wayOn, func(t *testing.T) {
+				r := startRescue(t, 1)
+				if r.set("alice", "hers"); followedBy == "a tombstone" {
+					r.moveAll("old")
+				}
+				sound := r.backUp("old")
+				r.mustErase("alice")
+				altered := r.kill("old")
+				r.stop("new")
+				r.addLog()
+				job := func(copies ...backup) *recovery.Recovery {
+					return trusting(losing(r.job("third", copies...), "new"), sound)
+				}
+				if r.refuses(job(altered), "no erasure accounts"); wayOn == "an erasure" {
+					id, _ := r.eraseOver(r.operator.Net, r.folder, "alice") // which the dead logs fail
+					r.recover(wanting(job(altered), id))
+					r.expect("alice", "erased")
+					return
+				}
+				both := job(altered, sound)
+				r.refuses(both, "--revive")
+				both.Revive = true
+				r.recover(both)
+				r.expect("alice", "hers")
+			})
+		}
+	}
+}
