@@ -19,3 +19,11 @@ func (r *Replica) serveExport(ctx context.Context, q *store.ExportRequest) (*sto
 	}
 	return v.Disk().Export(q)
 }
+
+func (r *Replica) serveExportAsHeld(ctx context.Context, q *store.ExportRequest) (*store.ExportPage, error) {
+	v, err := r.follower.Await(ctx, q.Size, follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	return v.Disk().Export(q)
+}

@@ -127,6 +127,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.ListLabels.Handle(mux, r.serveListLabels)
 	protocol.HashLabels.Handle(mux, r.serveHashLabels)
 	store.ExportCall.Handle(mux, r.serveExport)
+	store.ExportAsHeldCall.Handle(mux, r.serveExportAsHeld)
 	purge.Call.Handle(mux, r.servePurge) // first, since a server that has only the next is taken for one of 0.6.0
 	protocol.ConfirmErasures.Handle(mux, r.serveConfirmErasures)
 }

@@ -17,6 +17,10 @@ import (
 // so a replica keeps no state and no journal for a backup, and any holder can answer for the next page.
 var ExportCall = rpc.Method[ExportRequest, ExportPage]{Name: "export-partition"}
 
+// ExportAsHeldCall is ExportCall, but a sealed log's replica answers without reading the erasures that later logs record.
+// So its pages may have erased values, and a backup that takes them must not succeed.
+var ExportAsHeldCall = rpc.Method[ExportRequest, ExportPage]{Name: "export-partition-as-held"}
+
 // A page ends once it has so many bytes, or so many leaves and labels have been read for it.
 const exportBytes, exportReads = 512 << 10, 1 << 15
 

@@ -158,11 +158,10 @@ func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
 	for _, s := range sources {
 		c := &copier{Backup: b, source: s, run: r, began: next.began, last: r.last.log(s.log), sources: sources}
 		copied, err := c.copyLog(ctx)
-		// A sealed log's replicas give nothing while the running log has no leader, which is when that log's backup matters most.
-		if api.Is(err, api.Unavailable) && ctx.Err() == nil && c.last != nil && c.last.head.Final {
-			copied = *c.last
-			r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it has only the last run's copy of the sealed log %q, which may keep erased values: %v", s.log.Name, err))
-		} else if err != nil {
+		if api.Is(err, api.Unavailable) && ctx.Err() == nil && s.head.Final {
+			copied, err = c.standInForSealed(ctx, err)
+		}
+		if err != nil {
 			return fmt.Errorf("log %q: %w", s.log.Name, err)
 		}
 		next.logs = append(next.logs, copied)

@@ -58,6 +58,27 @@ func (c *copier) copyLog(ctx context.Context) (logCopy, error) {
 	return next, nil
 }
 
+// standInForSealed returns a copy of a sealed log that may lack erasures, and has the run fail for that once it has committed.
+// The log's replicas cannot read those while the running log has no leader, which is when a backup matters most.
+// The last run's copy is preferred, since a replica that is cut off may hold values which that run had already dropped.
+func (c *copier) standInForSealed(ctx context.Context, refusal error) (logCopy, error) {
+	c.run.flaws = append(c.run.flaws, api.Errorf(api.Unfinished, "its copy of the sealed log %q may keep erased values: %v", c.log.Name, refusal))
+	sealedBefore := c.last != nil && c.last.head.Final
+	if sealedBefore && c.run.mayKeep(ctx, c.last.objects()...) {
+		return *c.last, nil
+	}
+	c.export = store.ExportAsHeldCall
+	copied, err := c.copyLog(ctx)
+	switch {
+	case err == nil:
+		return copied, nil
+	case sealedBefore:
+		c.run.flaws = append(c.run.flaws, fmt.Errorf("part of its copy of log %q cannot be read, or made afresh: %w", c.log.Name, err))
+		return *c.last, nil
+	}
+	return copied, refusal
+}
+
 // eachPartition does a job for each of a log's partitions, a few at a time, until one fails.
 func eachPartition(ctx context.Context, l *logCopy, step string, progress Progress, job func(context.Context, epoch.Partition) error) error {
 	ctx, stop := context.WithCancelCause(ctx)

@@ -1,28 +1,44 @@
 package backup
 
 import (
+	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store"
 )
 
-// A sealed log's replicas refuse while the running log has no leader.
-func TestTheRunningLogIsSavedThoughASealedLogsReplicasRefuse(t *testing.T) {
+// A sealed log's replicas cannot read its erasures while the running log has no leader.
+func TestEveryLogIsSavedWhileTheRunningOneHasNoLeader(t *testing.T) {
 	t.Parallel()
-	r, place, ctx := startRig(t, local.Shape{}), Folder(t.TempDir()), t.Context()
+	r, ctx := startRig(t, local.Shape{}), t.Context()
+	empty, unsealed, sealed, damaged := Folder(t.TempDir()), Folder(t.TempDir()), Folder(t.TempDir()), Folder(t.TempDir())
+	r.backUp(r.job(), unsealed)
 	r.moveAndSeal()
-	job := r.job()
-	r.backUp(job, place)
+	r.backUp(r.job(), sealed)
+	r.backUp(r.job(), damaged)
+	r.must(damaged.Remove(ctx, r.open(damaged).manifest.logs[0].partitions[0].layers[0][0].Name))
 	r.add(1)
-	job.Net = tappedNet{job.Net, func(node string) error {
-		if strings.HasPrefix(node, "old-") {
-			return api.Errorf(api.Unavailable, "it cannot read the erasures")
+	old, sequencer := r.cluster.Layout().Logs[0].Replicas()[0].Name, r.cluster.Layout().Logs[1].Sequencers[0].Name
+	r.must(r.cluster.Kill(sequencer))
+	for err := error(nil); !api.Is(err, api.Unavailable); time.Sleep(retryPause) { // until its last reading is too old
+		_, err = store.ExportCall.Call(ctx, r.cluster.Net(), old, &store.ExportRequest{Size: 1}, time.Minute)
+	}
+
+	places := []Folder{empty, unsealed, sealed, damaged}
+	r.must(host.Each(host.OS{}, len(places), len(places), func(i int) error {
+		if _, err := r.job().To(ctx, places[i]); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), "may keep erased values") {
+			t.Errorf("the run to place %d gave %v", i, err)
 		}
 		return nil
-	}}
-	if _, err := job.To(ctx, place); !api.Is(err, api.Unfinished) || len(r.open(place).manifest.logs) != 2 || len(r.accounts(place)) != len(r.want) {
-		t.Errorf("the run gave %v, and must keep the sealed log and save the other", err)
+	}))
+	for i, place := range places {
+		if !r.open(place).Summary().Logs[0].Sealed || !maps.Equal(r.accounts(place), r.want) {
+			t.Errorf("place %d lacks the seal or an account", i)
+		}
 	}
 }

@@ -29,6 +29,7 @@ type source struct {
 	log     *layout.Log
 	head    *epoch.Head
 	holders []store.Holder
+	export  rpc.Method[store.ExportRequest, store.ExportPage]
 	// mayBeOld says that the log may have signed later heads, of which no replica that answered has heard.
 	mayBeOld bool
 	skipped  atomic.Int64 // how many holders to pass over, since they have failed
@@ -60,7 +61,7 @@ func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Clust
 // chooseHead takes the latest signed head that any of a log's replicas has. It waits a while for enough voters, since a few may be far behind.
 func chooseHead(ctx context.Context, donors store.Donors, log *layout.Log, wait time.Duration) (*source, error) {
 	s, err := retry.Do(ctx, donors.Host, retry.Policy{Pause: retryPause, Patience: wait}, func(int) (*source, error) {
-		s := &source{donors: donors, log: log, holders: donors.Holders(ctx, donorsOf(log))}
+		s := &source{donors: donors, log: log, export: store.ExportCall, holders: donors.Holders(ctx, donorsOf(log))}
 		for _, h := range s.holders {
 			if (s.head == nil || h.Head.Size() > s.head.Size()) && len(h.Head.States) == log.PartitionBits.All().Len() && log.Config().VerifyHead(h.Head.Signed()) == nil {
 				s.head = h.Head
@@ -109,7 +110,7 @@ func (s *source) ask(ctx context.Context, p epoch.Partition, call func(replica s
 	}
 	attempts, began := 0, s.donors.Host.Uptime()
 	policy := retry.Policy{Pause: retryPause, If: func(err error) bool {
-		return attempts < len(holders) || !store.ExportCall.Unknown(err) && s.donors.Host.Uptime()-began < patience
+		return attempts < len(holders) || !s.export.Unknown(err) && s.donors.Host.Uptime()-began < patience
 	}}
 	return retry.Run(ctx, s.donors.Host, policy, func(int) error {
 		skipped := s.skipped.Load()
@@ -119,7 +120,7 @@ func (s *source) ask(ctx context.Context, p epoch.Partition, call func(replica s
 			return nil
 		}
 		s.skipped.CompareAndSwap(skipped, skipped+1)
-		if store.ExportCall.Unknown(err) {
+		if s.export.Unknown(err) {
 			return fmt.Errorf("%s runs a release that cannot be backed up, so upgrade a cell first: %w", name, err)
 		}
 		return fmt.Errorf("%s: %w", name, err)
@@ -131,7 +132,7 @@ func (s *source) eachPage(ctx context.Context, q store.ExportRequest, visit func
 	for more := true; more; {
 		var page *store.ExportPage
 		err := s.ask(ctx, q.Partition, func(replica string) (err error) {
-			page, err = store.ExportCall.Call(rpc.WhileHeard(ctx, longestPage), s.donors.Net, replica, &q, pageLimit)
+			page, err = s.export.Call(rpc.WhileHeard(ctx, longestPage), s.donors.Net, replica, &q, pageLimit)
 			return err
 		})
 		if err == nil {
