@@ -270,10 +270,10 @@ func (p put) mark(s *standing) *write.Draft {
 	switch _, value, _ := s.Value(0); {
 	case since > s.head.Size():
 		return nil
-	case had.IsZero() || s.frozen || s.head.Final:
+	case s.frozen || s.head.Final:
 	case p.intent == protocol.Doubt && s.Count() == 1 && bytes.Equal(value, p.value):
 		marked.Versions = epoch.Doubted
-	case p.intent == protocol.Distrust && since == s.Position(0).Size() && had.Next != p.published.Next:
+	case p.intent == protocol.Distrust && !had.IsZero() && since == s.Position(0).Size() && had.Next != p.published.Next:
 		marked = epoch.Publication{Next: p.published.Next, Versions: epoch.Recovered}
 	}
 	if marked != had {

@@ -30,6 +30,7 @@ const (
 )
 
 // decide records a verdict in a log unless that has one. It reports whether the log now has this one, and from which size.
+// A sealed log refuses the record. That is no defeat, since it also refuses any notice that it lacks, so the two can no longer race.
 func (r *Recovery) decide(ctx context.Context, log *layout.Log, v verdict) (size kt.Size, won bool, _ error) {
 	results, err := r.putTo(ctx, log, protocol.Record, []protocol.Item{protocol.RecordItem(topicVerdict, log.ID(), []byte{byte(v)})})
 	if err != nil {

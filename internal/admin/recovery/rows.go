@@ -50,8 +50,9 @@ func (s *source) publicationOfCopy(v survivor, record *store.Record, copied kt.V
 
 // isComplete reports whether a source is known to have every head that its log signed. Most witnesses reserved
 // each of those, so that is known if most have reserved nothing beyond the source's end.
+// It is never known of a backup: no head signs a revision, so whoever can write to the place could have taken one back.
 func (r *Recovery) isComplete(ctx context.Context, s *source) bool {
-	if s == nil || s.survivors[0].Head().Size() > s.end.Size {
+	if s == nil || s.survivors[0].Head().Size() > s.end.Size || slices.ContainsFunc(s.holders, func(v survivor) bool { return v.backup }) {
 		return false
 	}
 	agreeing := 0

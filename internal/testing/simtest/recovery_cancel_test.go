@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // watched is a network on which each of the operator's writes first passes a function, which may delay or fail it.
@@ -176,4 +177,25 @@ func TestAnErasureThatFollowedAFillIsNotMissedOnceThatIsCancelled(t *testing.T) 
 	if r.cancel("new"); len(r.unapplied()) > 0 {
 		t.Error("the erasure is said to be missed")
 	}
+}
+
+// Release 0.6.0 recorded a notice with no verdict, and a sealed log refuses that record for good.
+func TestANoticeWithNoVerdictStandsOnceItsLogIsSealed(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	notice := r.fill(r.job("new", r.kill("old"))).Notice
+	encoded, err := notice.Encode()
+	r.need(err)
+	r.need(second(r.operator.Put(ctx, "new", protocol.Record, []protocol.Item{protocol.RecordItem(chain.TopicRecovery, r.Layout.Log("new").ID(), encoded)})))
+	old := r.Layout.Log("old")
+	r.dismiss("old")
+	r.addLog()
+	r.migrate("new", move.Pace{})
+
+	r.Layout = &layout.Cluster{Logs: append([]*layout.Log{old}, r.Layout.Logs[1:]...)}
+	for _, witness := range r.machines(old.Witnesses) {
+		r.revive(witness)
+	}
+	r.failsWith(second(r.job("new").Cancel(ctx)), "no recovery to cancel")
+	r.need(notice.Sign(holderKey))
+	r.need(second(r.job("new").Publish(ctx, notice)))
 }

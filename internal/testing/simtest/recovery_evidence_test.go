@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -223,5 +224,44 @@ func TestAValueThatIsGoneWithNoRecordIsGivenUpOnlyByName(t *testing.T) {
 				r.expect("alice", "hers")
 			})
 		}
+	}
+}
+
+func TestASecondRecoveryNeedsAnAbandonedLogOnlyIfItsHeirIsLost(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	r.recover(r.job("new", r.kill("old")))
+	heir := r.kill("new")
+	r.stop(r.addLog())
+	r.refuses(losing(r.job(r.addLog()), "new", "third"), `no sound copy of log "old"`)
+	r.recover(losing(r.job("fourth", heir), "third"))
+	r.expect("alice", "hers")
+}
+
+// A journal that is cut between two frames is just what an earlier snapshot has, so only the witnesses can tell.
+func TestACopyWhoseJournalIsCutShortLosesNoUpdateUnasked(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "revoked")
+	r.Sleep(6 * time.Second)
+	r.set("alice", "current")
+	saved := r.oracle.last["old"]
+	last := r.kill("old")
+	files, segment, asked := last.disks["old-a-1"], "", 0
+	for name := range files {
+		if strings.HasPrefix(name, "journal-") {
+			segment = max(segment, name)
+		}
+	}
+	for whole := files[segment]; len(whole) > 0; whole = whole[:max(len(whole)-29, 0)] {
+		files[segment] = whole
+		ends, err := r.job("new", last).Preview(ctx, true)
+		if err == nil && ends[0].Size < saved {
+			t.Fatalf("with %d bytes of %s the log ends at head %d, and the update is in head %d", len(whole), segment, ends[0].Size, saved)
+		} else if err != nil && strings.Contains(err.Error(), "To give those updates up") {
+			asked++
+		}
+	}
+	if asked == 0 {
+		t.Error("no cut took the update away")
 	}
 }

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -99,4 +100,34 @@ func (r *rescue) holds(node, text string) bool {
 		}
 	}
 	return false
+}
+
+// Only a phone has written the label, so its mover's copy has no publication.
+func TestPublishingAPhonesFlaggedValueEndsItsFlag(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "A")
+	trusted := r.backUp("old")
+	r.set("alice", "B")
+	r.moveAll("old")
+	r.recover(stolen(r.job("new", r.kill("old")), trusted))
+	r.expectFlagged("alice", true)
+	r.expectRows("alice B 1 new:0 = saved new:1")
+	r.expectFlagged("alice", false)
+}
+
+// No head signs a revision, so whoever can write to a backup's place may have lowered alice's from 3.
+func TestNoRowIsTakenOnTheWordOfABackupsRevision(t *testing.T) {
+	for _, fromBackup := range []bool{false, true} {
+		t.Run(fmt.Sprint("backup=", fromBackup), func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			r.expectRows("alice current 1 = saved old:0")
+			last := r.kill("old")
+			last.running = fromBackup
+			if r.recover(r.job("new", last)); fromBackup {
+				r.expectRows("alice revoked 2 = conflict recovered new:0")
+			} else {
+				r.expectRows("alice next 2 = saved new:1")
+			}
+		})
+	}
 }

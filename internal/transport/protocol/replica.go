@@ -124,7 +124,7 @@ const (
 	// Distrust compares version 0 as Copy does, and adds no version. If the label still has the publication that
 	// came with that version, and its revision is not the item's, it takes the item's revision and epoch.Recovered.
 	Distrust
-	// Doubt compares likewise. If that is the label's only version and has the item's value, any publication becomes epoch.Doubted.
+	// Doubt compares likewise. If that is the label's only version and has the item's value, its publication becomes epoch.Doubted.
 	Doubt
 )
 
