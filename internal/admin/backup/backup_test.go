@@ -304,7 +304,7 @@ func TestFaults(t *testing.T) {
 		"each object rots": rotEachObject, "the root rots": flipEachBitOfTheRoot, "the listing is blind": hideTheListing,
 		"the place is full": fillThePlace, "a late write": writeAfterBeingOvertaken, "a commit's reply is lost": loseTheCommitsReply,
 		"the place is started afresh": startAfreshBesideAHungRun, "a spoilt tile": spoilATile, "an inherited stray file": inheritAStrayFile,
-		"operators' files": copyEveryKindOfFile,
+		"operators' files": copyEveryKindOfFile, "an inherited full place": inheritAFullPlace,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, place := *shared, Folder(t.TempDir())

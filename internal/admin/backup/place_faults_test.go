@@ -105,6 +105,33 @@ func fillThePlace(r *rig, place Folder) {
 	}
 }
 
+// fullPlace has no room for a root while it holds one object.
+type fullPlace struct {
+	Place
+	filler string
+}
+
+func (p fullPlace) Swap(ctx context.Context, name string, old, content []byte) error {
+	if _, err := p.Get(ctx, p.filler); err == nil {
+		return syscall.ENOSPC
+	}
+	return p.Place.Swap(ctx, name, old, content)
+}
+
+// A run of release 0.6.0 that filled the disk left its objects there, and no block for the next root.
+func inheritAFullPlace(r *rig, place Folder) {
+	failed, err := openRun(r.Context(), place)
+	r.must(errors.Join(err, failed.begin(r.Context())))
+	filler, err := failed.putAndCheck(r.Context(), []byte("filler"))
+	r.must(err)
+	r.backUp(r.job(), fullPlace{place, filler.Name})
+
+	needed := fullPlace{place, r.open(place).root.Manifest.Name}
+	if _, err := r.job().To(r.Context(), needed); !errors.Is(err, syscall.ENOSPC) || !maps.Equal(r.accounts(place), r.want) {
+		r.Errorf("in a place that the backup itself fills, the run got %v, or spoilt that backup", err)
+	}
+}
+
 func TestAFolderKeepsRoomForTheNextRoot(t *testing.T) {
 	r, dir := &rig{T: t}, t.TempDir()
 	r.must(Folder(dir).Swap(t.Context(), rootName, nil, []byte("root")))

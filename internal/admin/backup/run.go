@@ -3,12 +3,14 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -56,7 +58,20 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 
 // begin takes the next number, after which no earlier run can commit. It removes what killed runs have left.
 func (r *run) begin(ctx context.Context) error {
-	return r.advance(ctx, root{r.root.Format, r.root.Run + 1, r.root.Manifest}, &r.last)
+	next := root{r.root.Format, r.root.Run + 1, r.root.Manifest}
+	err := r.advance(ctx, next, &r.last)
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || r.encoded == nil {
+		return err
+	}
+	// A run of release 0.6.0 may have filled a Folder, and kept no block for the root. A Folder's lock cannot lapse, so no earlier
+	// run can still commit, and the garbage may go first. The empty removal makes the root that was read durable.
+	if err := r.place.Remove(ctx); err != nil {
+		return err
+	}
+	if err := r.sweep(ctx, &r.last); err != nil {
+		return err
+	}
+	return r.advance(ctx, next, &r.last)
 }
 
 // commit makes a manifest the place's backup, and then removes what only the last one needed.
