@@ -57,6 +57,7 @@ type cluster struct {
 	secrets  map[string][32]byte
 
 	vouchesFrom func() *deploy.Folder // nil if the operator has no folder
+	vouchedFor  []string              // each log and head that the operator has vouched for from that folder, as a recovery names them
 
 	audited map[headID]kt.Hash // all that auditors have signed
 
@@ -110,6 +111,7 @@ func (c *cluster) keepVouching() {
 			state := status(c, protocol.SequencerStatus, leader)
 			if state.Unwitnessed && !c.unattended && (!c.truthful || state.Head.Size == c.oracle.last[log.Name]) {
 				if c.vouchesFrom != nil {
+					c.vouchedFor = append(c.vouchedFor, fmt.Sprintf("%q at head %d,", log.Name, state.Head.Size))
 					c.vouchesFrom().Trail(c.operator).Vouch(ctx, log, state)
 				} else {
 					protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)

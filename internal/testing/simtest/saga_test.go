@@ -323,6 +323,9 @@ func (s *saga) waiving(job *recovery.Recovery) bool {
 		s.t.Fatalf("the witnesses are sound, and yet %v", err)
 	}
 	job.Gathered = err != nil && strings.Contains(err.Error(), "--erasures-gathered")
+	if job.Gathered && !slices.ContainsFunc(s.vouchedFor, func(vouch string) bool { return strings.Contains(err.Error(), vouch) }) {
+		s.t.Fatalf("the operator gave no such word, and yet %v", err)
+	}
 	return job.Unwitnessed || job.Gathered
 }
 
