@@ -364,11 +364,16 @@ func TestARecoveryClosesItsLogAfterEveryCheckAndUntilItIsCancelled(t *testing.T)
 	if r.need(second(r.job("new").Cancel(ctx))); !r.saves("old") {
 		t.Fatal("the log stays closed")
 	}
-	latest := backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old")))}
-	r.refuses(r.job("new"), "may have saved updates since")
-	r.refuses(r.job("new", latest), "recover to a log after it")
-	r.refuses(trusting(r.job("new"), last), "was cancelled")
-	r.need(fillAndPublish(ctx, wanting(trusting(r.job(r.addLog(), latest, r.kill("new")), last), id)))
+	r.restart("old")
+	r.set("bob", "saved since")
+	latest := r.kill("old")
+	for _, job := range []*recovery.Recovery{r.job("new"), r.job("new", latest), trusting(r.job("new"), last)} {
+		r.refuses(job, "this recovery was cancelled")
+	}
+	r.need(fillAndPublish(ctx, wanting(trusting(r.job(r.addLog(), latest, r.kill("new")), latest), id)))
+	if !r.holds("third-a-1", "saved since") {
+		t.Error("the update that followed the cancellation is lost")
+	}
 	if _, err := r.job("third").Cancel(ctx); err == nil || r.saves("old") {
 		t.Errorf("the log is open after the notice: %v", err)
 	}
@@ -387,5 +392,23 @@ func TestNoRecoveryIsCancelledAndNothingImportedWhileItsTargetIsSilent(t *testin
 	item := protocol.Item{Label: []byte("alice"), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("keys")}.Encode()}
 	if _, err := in.Import(ctx, []protocol.Item{item}); err == nil || !strings.Contains(err.Error(), "may have taken over") {
 		t.Errorf("the import gave %v", err)
+	}
+}
+
+// Nobody has cancelled, so only these checks stand between the notice and what the log has saved since its fill.
+func TestALogThatWasReopenedByForceHoldsUpTheNotice(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "first")
+	filled := r.backUp("old")
+	r.stop("old")
+	r.fill(r.job("new", filled))
+	r.reopenByForce("old")
+	r.set("alice", "second")
+	latest := r.kill("old")
+	r.refuses(r.job("new"), "is open at its witnesses, so it may have saved updates since")
+	r.refuses(r.job("new", latest), "To keep what they add, recover to a log after it")
+	r.need(fillAndPublish(ctx, trusting(r.job("new"), filled)))
+	if _, err := r.job("new").Cancel(ctx); err == nil || r.saves("old") {
+		t.Errorf("the log is open after the notice: %v", err)
 	}
 }
