@@ -21,9 +21,9 @@ import (
 // moveAndSeal ends the first log.
 func (r *rig) moveAndSeal() {
 	ctx := r.Context()
-	r.must(r.insist(func() error { return r.operator.Start(ctx, "old", move.Pace{}) }))
-	r.must(r.insist(func() error { _, err := r.operator.Await(ctx, "old", func(move.Progress) {}); return err }))
-	r.must(r.insist(func() error { _, err := r.operator.Seal(ctx, "old"); return err }))
+	r.must(r.operator.Start(ctx, "old", move.Pace{}))
+	r.must(second(r.operator.Await(ctx, "old", func(move.Progress) {})))
+	r.must(second(r.operator.Seal(ctx, "old")))
 }
 
 // archiveOfSealedLog returns what `retire` would write, with the index last.

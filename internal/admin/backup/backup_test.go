@@ -26,7 +26,6 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -65,12 +64,6 @@ func (r *rig) must(err error) {
 	}
 }
 
-// insist repeats a step that is refused for now, as any may be on a crowded machine.
-func (r *rig) insist(step func() error) error {
-	passing := func(err error) bool { return retry.Passing(err) || api.Is(err, api.Unfinished) }
-	return retry.Run(r.Context(), host.OS{}, retry.Policy{Pause: retryPause, Patience: time.Minute, If: passing}, func(int) error { return step() })
-}
-
 func secretOf(label string) string { return "<the key of " + label + ">" }
 
 func (r *rig) add(accounts int) {
@@ -80,16 +73,16 @@ func (r *rig) add(accounts int) {
 		r.want[label] = secretOf(label)
 		items = append(items, protocol.Item{Label: []byte(label), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte(r.want[label])}.Encode()})
 	}
-	r.must(r.insist(func() error { _, err := r.operator.Import(r.Context(), items); return err }))
+	r.must(second(r.operator.Import(r.Context(), items)))
 }
 
 func (r *rig) erase(label string) error {
 	r.want[label] = ""
-	return r.insist(func() error {
-		_, _, err := r.cluster.Trail(r.operator).Erase(r.Context(), [][]byte{[]byte(label)}, "", func(context.Context) error { return nil })
-		return err
-	})
+	_, _, err := r.cluster.Trail(r.operator).Erase(r.Context(), [][]byte{[]byte(label)}, "", func(context.Context) error { return nil })
+	return err
 }
+
+func second[T any](_ T, err error) error { return err }
 
 func noProgress(string, uint64, uint64) {}
 
@@ -206,13 +199,13 @@ func followAMove(t *testing.T, place Place) {
 		t.Error("a running log's replica was restored")
 	}
 
-	r.must(r.insist(func() error { return r.operator.Start(ctx, "old", move.Pace{Rate: 100}) }))
+	r.must(r.operator.Start(ctx, "old", move.Pace{Rate: 100}))
 	for moved := uint64(0); moved < uint64(len(r.want)); {
 		moved = r.backUp(r.job(), place).Logs[1].Labels
 	}
-	r.must(r.insist(func() error { _, err := r.operator.Await(ctx, "old", func(move.Progress) {}); return err }))
+	r.must(second(r.operator.Await(ctx, "old", func(move.Progress) {})))
 	r.eraseAndBackUp("user2", place)
-	r.must(r.insist(func() error { _, err := r.operator.Seal(ctx, "old"); return err }))
+	r.must(second(r.operator.Seal(ctx, "old")))
 	if !r.backUp(r.job(), place).Logs[0].Sealed {
 		t.Error("the backup lacks the seal")
 	}
@@ -379,7 +372,7 @@ func damageEachObject(r *rig, place Folder) {
 	}
 	full := r.job()
 	full.Full = true
-	r.must(r.insist(func() error { _, err := full.To(ctx, place); return err }))
+	r.must(second(full.To(ctx, place)))
 	r.must(place.Remove(ctx, r.open(place).manifest.logs[0].partitions[0].layers[0][0].Name))
 	r.backUp(r.job(), place) // which notices a missing object by itself
 
@@ -454,16 +447,10 @@ func silenceTheVoter(r *rig, place Folder) {
 	job, before := r.job(), r.open(place).root.Manifest.Name
 	net := deafNet{job.Net, r.cluster.Layout().Logs[0].VotingCells()[0].Holder(0).Name, new(atomic.Bool)}
 	job.Full, job.votersWait, job.Net = true, retryPause, tappedNet{net, func(string) error { net.deaf.Store(false); return nil }}
-	r.must(r.insist(func() error {
-		net.deaf.Store(true)
-		_, err := job.To(r.Context(), place)
-		if err == nil {
-			r.Fatal("a backup that heard no voter has succeeded")
-		} else if errors.Is(err, errMayBeOld) && api.Is(err, api.Unfinished) {
-			return nil
-		}
-		return err
-	}))
+	net.deaf.Store(true)
+	if _, err := job.To(r.Context(), place); !errors.Is(err, errMayBeOld) || !api.Is(err, api.Unfinished) {
+		r.Fatalf("a backup that heard no voter gave %v", err)
+	}
 	if r.open(place).root.Manifest.Name == before || !maps.Equal(r.accounts(place), r.want) {
 		r.Error("the follower's copy was not saved")
 	}

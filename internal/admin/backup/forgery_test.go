@@ -130,8 +130,8 @@ func TestAValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 func TestAMovedValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 	t.Parallel()
 	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
-	r.must(r.insist(func() error { return r.operator.Start(t.Context(), "old", move.Pace{}) }))
-	r.must(r.insist(func() error { _, err := r.operator.Await(t.Context(), "old", func(move.Progress) {}); return err }))
+	r.must(r.operator.Start(t.Context(), "old", move.Pace{}))
+	r.must(second(r.operator.Await(t.Context(), "old", func(move.Progress) {})))
 	r.backUp(r.job(), place)
 	f := forger{r, place, r.open(place)}
 	f.editLabel("user1", func(p *record.Part) { p.Erased, p.Versions[0].Value = 1, nil })

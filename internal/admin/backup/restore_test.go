@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/local"
@@ -14,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 )
 
 // firstCopy unpacks a backup's first log.
@@ -62,18 +64,19 @@ func TestARestoredSealedLogHasItsAuditorsSignature(t *testing.T) {
 	old := r.cluster.Layout().Logs[0]
 	r.moveAndSeal()
 	final := r.backUp(r.job(), place).Logs[0].Size
-	signed := func() error {
+	signed := func(int) error {
 		heads, err := protocol.AuditorHeads.Call(ctx, r.cluster.Net(), old.Replicas()[0].Name, new(final-1), pageLimit)
 		if err == nil && len(*heads) == 0 {
 			return api.Errorf(api.Unfinished, "the replica lacks the auditor's signature")
 		}
 		return err
 	}
-	r.must(r.insist(signed))
+	eventually := retry.Policy{Pause: retryPause, Patience: time.Minute} // the auditor signs, and a replica starts, in its own time
+	r.must(retry.Run(ctx, host.OS{}, eventually, signed))
 	r.must(r.cluster.Kill("old-auditor"))
 	r.backUp(r.job(), place)
 	r.restoreSealedLog(place)
-	r.must(r.insist(signed))
+	r.must(retry.Run(ctx, host.OS{}, eventually, signed))
 }
 
 func TestACheckPassesOverALogThatWasAddedSince(t *testing.T) {
