@@ -38,7 +38,7 @@ A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, an
 				return err
 			}
 			shown := a.progress("")
-			job.Folder, job.Net, job.Progress = f, f.Net(), shown.Step
+			job.Operator, job.Dir, job.Revision, job.Progress = operator(f), f.Dir, f.Revision(), shown.Step
 			summary, err := job.To(ctx, place)
 			if shown.Done(); errors.Is(err, backup.ErrOtherHistory) {
 				return misbehaviour{err}

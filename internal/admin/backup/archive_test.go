@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/archive"
@@ -46,13 +47,13 @@ func (r *rig) archiveOfSealedLog() []archive.File {
 	return slices.Concat(files, rest, []archive.File{index})
 }
 
-// withoutCells returns the operator's folder as it is once the first log's cells have left it.
-func (r *rig) withoutCells() *deploy.Folder {
+// withoutCells returns the layout as it is once the first log's cells have left it.
+func (r *rig) withoutCells() func() *layout.Cluster {
 	revised, err := deploy.Open(r.cluster.Dir)
 	r.must(err)
 	r.Cleanup(revised.Close)
 	revised.Layout().Logs[0].Cells = nil
-	return revised
+	return revised.Layout
 }
 
 func TestARetiredLogGoesOnlyOnceTheBackupHasItsWholeArchive(t *testing.T) {
@@ -80,8 +81,8 @@ func TestARetiredLogGoesOnlyOnceTheBackupHasItsWholeArchive(t *testing.T) {
 					t.Errorf("with a flipped bit in %s, the check gave %v", spoilt.Name, err)
 				}
 			}
-			job.Folder = r.withoutCells()
-			job.Folder.Layout().Logs[0].Retired = true
+			job.Layout = r.withoutCells()
+			job.Layout().Logs[0].Retired = true
 			if _, err := job.To(t.Context(), place); !api.Is(err, api.Unfinished) || len(r.open(place).manifest.logs) != 2 {
 				t.Fatalf("with %s spoilt (missing: %v), the run gave %v, or dropped the log", spoilt.Name, missing, err)
 			}
@@ -100,7 +101,7 @@ func TestARunReportsDamageInALogThatItOnlyKeeps(t *testing.T) {
 	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
 	job := r.job()
 	r.backUp(job, place)
-	job.Folder = r.withoutCells()
+	job.Layout = r.withoutCells()
 	r.must(place.Put(t.Context(), r.open(place).manifest.logs[0].partitions[0].layers[0][0].Name, []byte("rot")))
 	if _, err := job.To(t.Context(), place); !errors.Is(err, ErrDamaged) || len(r.open(place).manifest.logs) != 2 {
 		t.Errorf("the run gave %v, or dropped what is left of the log", err)

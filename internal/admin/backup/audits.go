@@ -19,7 +19,7 @@ func auditPath(log *layout.Log) string { return fmt.Sprintf("audits/%x", log.ID(
 
 // copyAudits adds that signature of each sealed log to some files, by path.
 func (b *Backup) copyAudits(ctx context.Context, r *run, next *manifest, files map[string][]object) error {
-	for _, log := range b.Folder.Layout().Logs {
+	for _, log := range b.Layout().Logs {
 		l, path := next.log(log), auditPath(log)
 		if l == nil || !l.head.Final || protocol.AuditorKey(log, log.Config()) == nil {
 			continue

@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/erasures"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -25,8 +23,10 @@ type Progress = func(step string, done, total uint64)
 
 // Backup says what to back up, and how.
 type Backup struct {
-	Folder *deploy.Folder // the operator's
-	Net    rpc.Network
+	move.Operator
+	// Dir is the operator's folder, and Revision is that of its cluster file.
+	Dir      string
+	Revision uint64
 	// Full has everything copied afresh.
 	Full bool
 	// KeepErased is how long after a partition was copied whole it is not copied whole again for the sake of an erasure.
@@ -105,7 +105,7 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	next := &manifest{began: kt.Timestamp(time.Now().UnixMilli()), first: b.Folder.Layout().Logs[0].ID(), revision: b.Folder.Revision()}
+	next := &manifest{began: kt.Timestamp(b.Host.Now().UnixMilli()), first: b.Layout().Logs[0].ID(), revision: b.Revision}
 	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last), b.checkReplaced(&r.last)); err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (m *manifest) mayFollow(last *manifest) error {
 }
 
 func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
-	sources, err := chooseHeads(ctx, store.Donors{Host: host.OS{}, Net: b.Net}, b.Folder.Layout(), cmp.Or(b.votersWait, patience))
+	sources, err := chooseHeads(ctx, store.Donors{Host: b.Host, Net: b.Net}, b.Layout(), cmp.Or(b.votersWait, patience))
 	for _, s := range sources {
 		c := &copier{Backup: b, source: s, run: r, began: next.began, last: r.last.log(s.log), sources: sources}
 		copied, err := c.copyLog(ctx)
@@ -180,11 +180,11 @@ func (b *Backup) copyErasures(ctx context.Context, r *run, next *manifest) error
 	if r.last.erasures.Name != "" {
 		lost = r.last.erasures.parse(ctx, r.place, &had)
 	}
-	set, cluster := new(erasures.Set), b.Folder.Layout()
+	set, cluster := new(erasures.Set), b.Layout()
 	if err := set.Add(had...); err != nil {
 		return err
 	}
-	answers := erasures.Peers{Host: host.OS{}, Net: b.Net}.Pull(ctx, set, cluster, erasures.Keepers(cluster), nil)
+	answers := erasures.Peers{Host: b.Host, Net: b.Net}.Pull(ctx, set, cluster, erasures.Keepers(cluster), nil)
 	switch {
 	case lost != nil && !errors.Is(lost, ErrDamaged):
 		return lost

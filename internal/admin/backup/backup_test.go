@@ -87,7 +87,7 @@ func second[T any](_ T, err error) error { return err }
 func noProgress(string, uint64, uint64) {}
 
 func (r *rig) job() *Backup {
-	return &Backup{Folder: r.cluster.Folder, Net: r.cluster.Net(), Progress: noProgress}
+	return &Backup{Operator: r.operator, Dir: r.cluster.Dir, Revision: r.cluster.Revision(), Progress: noProgress}
 }
 
 // backUp runs a backup, and checks that it holds every account.

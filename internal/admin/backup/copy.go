@@ -42,7 +42,7 @@ func (c *copier) copyLog(ctx context.Context) (logCopy, error) {
 		return next, err
 	}
 	next.partitions = make([]partitionCopy, next.bits.All().Len())
-	err := eachPartition(ctx, &next, "copying", c.Progress, func(ctx context.Context, p epoch.Partition) error {
+	err := eachPartition(ctx, c.Host, &next, "copying", c.Progress, func(ctx context.Context, p epoch.Partition) error {
 		return c.copyPartition(ctx, &next, p)
 	})
 	if err != nil {
@@ -80,12 +80,12 @@ func (c *copier) standInForSealed(ctx context.Context, refusal error) (logCopy, 
 }
 
 // eachPartition does a job for each of a log's partitions, a few at a time, until one fails.
-func eachPartition(ctx context.Context, l *logCopy, step string, progress Progress, job func(context.Context, epoch.Partition) error) error {
+func eachPartition(ctx context.Context, h host.Host, l *logCopy, step string, progress Progress, job func(context.Context, epoch.Partition) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var mu sync.Mutex
 	done := uint64(0)
-	_ = host.Each(host.OS{}, len(l.partitions), partitionsAtOnce, func(i int) error { // the first failure is the cause
+	_ = host.Each(h, len(l.partitions), partitionsAtOnce, func(i int) error { // the first failure is the cause
 		if ctx.Err() != nil {
 			return nil
 		}

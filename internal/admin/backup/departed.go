@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
@@ -21,7 +20,7 @@ import (
 
 // listed returns the folder's entry for a log in a backup, or nil.
 func (b *Backup) listed(l *logCopy) *layout.Log {
-	logs := b.Folder.Layout().Logs
+	logs := b.Layout().Logs
 	if i := slices.IndexFunc(logs, func(log *layout.Log) bool { return bytes.Equal(log.Configuration, l.configuration) }); i >= 0 {
 		return logs[i]
 	}
@@ -93,12 +92,11 @@ func (b *Backup) isLeftForGood(ctx context.Context, log *layout.Log) bool {
 	if log.Retired {
 		return true
 	}
-	o := move.Operator{Host: host.OS{}, Net: b.Net, Layout: b.Folder.Layout}
-	later := slices.DeleteFunc(o.Layout().After(log.Name), func(l *layout.Log) bool { return len(l.Cells) == 0 })
+	later := slices.DeleteFunc(b.Layout().After(log.Name), func(l *layout.Log) bool { return len(l.Cells) == 0 })
 	// A silent log might hold its final head, and sleeping phones would then still need its receipt.
-	if ending, err := o.Ending(ctx, log, later); err == nil && ending == move.Abandoned {
+	if ending, err := b.Ending(ctx, log, later); err == nil && ending == move.Abandoned {
 		return true
 	}
-	retired, _ := retire.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}.RecordsRetirement(ctx, log)
+	retired, _ := retire.Operator{Host: b.Host, Net: b.Net, Layout: b.Layout}.RecordsRetirement(ctx, log)
 	return retired
 }

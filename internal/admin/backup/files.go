@@ -41,7 +41,7 @@ func isBackedUp(name string) bool {
 }
 
 func (b *Backup) hasFile(name string) bool {
-	_, err := fs.Stat(os.DirFS(b.Folder.Dir), name)
+	_, err := fs.Stat(os.DirFS(b.Dir), name)
 	return err == nil
 }
 
@@ -51,7 +51,7 @@ func (b *Backup) contradicts(name string, last []object) bool {
 	if !strings.HasPrefix(path.Dir(name), deploy.ArchiveDir+"/") || len(last) != 1 {
 		return false
 	}
-	content, err := fs.ReadFile(os.DirFS(b.Folder.Dir), name)
+	content, err := fs.ReadFile(os.DirFS(b.Dir), name)
 	return err == nil && !last[0].holds(content[:min(int64(len(content)), last[0].Length)])
 }
 
@@ -67,7 +67,7 @@ func (m *manifest) pieces() map[string][]object {
 // copyFiles copies the operator's files. It keeps those of the last backup that the folder lacks, since
 // receipts, archives and erasures cannot be made again, and this may be another operator's folder.
 func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
-	last, files, folder := r.last.pieces(), map[string][]object{}, os.DirFS(b.Folder.Dir)
+	last, files, folder := r.last.pieces(), map[string][]object{}, os.DirFS(b.Dir)
 	if err := b.copyAudits(ctx, r, next, files); err != nil {
 		return err
 	}

@@ -156,7 +156,7 @@ func (r *Reader) unpackParts(ctx context.Context, l *logCopy, part epoch.Range, 
 	u.head = l.head
 	u.head.States = slices.Clone(l.head.States)
 	balances, damage := make([]dump.Sum, len(l.partitions)), make([]error, len(l.partitions))
-	err := eachPartition(ctx, l, "unpacking", r.progress, func(ctx context.Context, p epoch.Partition) error {
+	err := eachPartition(ctx, host.OS{}, l, "unpacking", r.progress, func(ctx context.Context, p epoch.Partition) error {
 		if balances[p] = l.partitions[p].balance; !part.Contains(p) {
 			return nil
 		}

@@ -1,0 +1,243 @@
+package simtest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	backups "keyferry.example/keyferry/internal/admin/backup"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/move"
+)
+
+// TestBackupSeeds runs `keyferry backup` through a move and a seal of three cells, beside updates and erasures, under every kind of fault.
+// Runs are killed at any write, lose replies and overtake each other. Then every log is lost, and a recovery reads the place.
+// A run that succeeds has each update, and lacks each erased value, that was confirmed before it began. No later run takes that back.
+func TestBackupSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runBackupSeed(t, seed) })
+	}
+}
+
+// backedUp is an account. Its values are numbered from 1, and one task at a time updates or erases it.
+type backedUp struct {
+	label string
+	tried int
+	confirmed
+	erasing int // the last value that some erasure may have destroyed
+	safe    int // the last value that was confirmed before a successful run began
+}
+
+// confirmed has the last value whose update has succeeded, and the last such value that a successful erasure has followed.
+type confirmed struct{ saved, erased int }
+
+func (a *backedUp) value(number int) string { return fmt.Sprintf("<%s #%d>", a.label, number) }
+
+// vault is a directory with one backup.
+type vault struct {
+	*rescue
+	objects map[string][]byte
+	all     []*backedUp
+}
+
+func runBackupSeed(t *testing.T, seed uint64) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as in runSaga
+	v := &vault{
+		rescue:  startRescueOf(t, seed, shape{logs: 2, sequencers: 3, movers: 1, witnesses: 3, followers: int(seed % 2), cells: []int{2, 1, 1}, bits: 1}),
+		objects: map[string][]byte{},
+	}
+	v.shape.witnesses, v.truthful = 3, true
+	load := &crowd{cluster: v.cluster}
+	for i := range 5 {
+		account := &backedUp{label: fmt.Sprint("account-", i)}
+		v.all = append(v.all, account)
+		load.every(2*time.Second, func() { v.change(account) })
+	}
+	v.need(v.run(v.soundPlace()))
+	for range 2 {
+		load.every(3*time.Second, v.runUnluckily)
+	}
+	nemesis, moving := v.unleash(1+v.Rand.IntN(2)), true
+	v.Operator.Host.Go(func() {
+		if v.Sleep(v.Between(0, 15*time.Second)); v.Chance(0.5) {
+			v.migrate("old", move.Pace{Rate: 1})
+		} else {
+			v.persist(func() error { return v.operator.Start(ctx, "old", move.Pace{Rate: 1, Percent: 50}) })
+		}
+		moving = false
+	})
+	v.Sleep(v.Between(20*time.Second, 40*time.Second))
+	nemesis.stop()
+	v.eventually(3*time.Minute, "the operator's move has ended", func() bool { return !moving })
+	load.stop()
+	if v.awaitServing(); v.Chance(0.5) {
+		v.Sleep(refillTime)
+		v.need(v.run(v.soundPlace()))
+	}
+	v.change(pick(v.cluster, v.all)) // which the backup lacks
+	v.recoverFromPlace()
+}
+
+func (v *vault) change(a *backedUp) {
+	if v.Chance(0.2) {
+		if a.erasing = a.tried; v.eraseFrom(v.folder, a.label) == nil {
+			a.erased = a.saved
+		} else {
+			a.erasing = math.MaxInt // its write may still be on its way
+		}
+		return
+	}
+	a.tried++
+	if second(v.device().Update(ctx, []byte(a.label), []byte(a.value(a.tried)))) == nil {
+		a.saved = a.tried
+	}
+}
+
+// run makes one backup, and checks the place if that succeeds.
+func (v *vault) run(place *simulatedPlace) error {
+	var before []confirmed
+	for _, a := range v.all {
+		before = append(before, a.confirmed)
+	}
+	job := backups.Backup{Operator: v.operator, Dir: v.folder.Dir, Full: v.Chance(0.1), Progress: func(string, uint64, uint64) {}}
+	if _, err := job.To(ctx, place); err != nil {
+		return err
+	}
+	for i, a := range v.all {
+		a.safe = max(a.safe, before[i].saved)
+		for number := 1; number <= before[i].erased; number++ {
+			if place.hasLeft(a.value(number)) {
+				v.fail("a run has succeeded, and the place still has %s", a.value(number))
+			}
+		}
+	}
+	return nil
+}
+
+func (v *vault) runUnluckily() {
+	place := v.soundPlace()
+	if v.Chance(0.4) {
+		place.writes = v.Rand.IntN(16)
+	}
+	err := v.run(place)
+	// A run that is overtaken may find that the other has removed what it was reading.
+	if err == nil || place.writes < 0 || !bytes.Equal(place.root, v.objects["backup.json"]) {
+		return
+	}
+	if refusal, refused := errors.AsType[*api.Error](err); !refused || !refusal.Code.Temporary() && refusal.Code != api.Unfinished || errors.Is(err, backups.ErrDamaged) {
+		v.fail("a run gave %v", err)
+	}
+}
+
+func (v *vault) recoverFromPlace() {
+	v.Sleep(2 * refillTime)
+	v.stop("old", "new")
+	job := v.job(v.addLog())
+	reader, err := backups.Open(ctx, &simulatedPlace{vault: v}, job.Progress)
+	v.need(err)
+	copies, release, err := reader.Copies(ctx, v.Layout, v.Layout.Logs)
+	defer release()
+	v.need(err)
+	job.Copies, job.Erasures, job.Stolen, job.Gathered = copies, []string{recovery.AllErasures}, v.Chance(0.3), len(v.vouchedFor) > 0
+	for _, log := range reader.Summary().Logs {
+		if v.need(copies[log.Name][0].Damage); job.Stolen {
+			job.Heads[log.Name] = recovery.Head{Size: log.Size}
+		}
+	}
+	v.recover(job)
+	for _, a := range v.all {
+		answer, err := v.device().Lookup(ctx, []byte(a.label))
+		if v.need(err); !slices.Contains(a.recoverable(), shown(answer)) {
+			v.fail("%s is recovered as %s, want one of %q", a.label, shown(answer), a.recoverable())
+		}
+	}
+}
+
+// recoverable returns all that a phone may be shown of the account after a recovery.
+func (a *backedUp) recoverable() (shown []string) {
+	for number := max(a.safe, a.erased+1); number <= a.tried; number++ {
+		shown = append(shown, a.value(number))
+	}
+	if a.safe == 0 {
+		shown = append(shown, "absent")
+	}
+	if a.erasing >= a.safe {
+		shown = append(shown, "erased")
+	}
+	return shown
+}
+
+// simulatedPlace is one run's use of a vault's objects. Its lock has always lapsed, as a bucket's may.
+type simulatedPlace struct {
+	*vault
+	writes int              // that it may still make. The last takes effect, and its reply is lost.
+	root   []byte           // as it last wrote that
+	listed map[string]int64 // by its last listing
+}
+
+var errRunKilled = errors.New("the run was killed")
+
+func (v *vault) soundPlace() *simulatedPlace { return &simulatedPlace{vault: v, writes: math.MaxInt} }
+
+// hasLeft searches the objects that the run has seen and not removed. An overtaken run may have written others since.
+func (p *simulatedPlace) hasLeft(text string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(p.listed)), func(name string) bool { return bytes.Contains(p.objects[name], []byte(text)) })
+}
+
+func (p *simulatedPlace) write(do func() error) (err error) {
+	if p.Sleep(p.Between(0, 50*time.Millisecond)); p.writes >= 0 {
+		err = do()
+	}
+	if p.writes--; p.writes < 0 {
+		return errRunKilled
+	}
+	return err
+}
+
+func (p *simulatedPlace) Get(_ context.Context, name string) ([]byte, error) {
+	if content, found := p.objects[name]; found {
+		return bytes.Clone(content), nil
+	}
+	return nil, fs.ErrNotExist
+}
+
+func (p *simulatedPlace) Put(_ context.Context, name string, content []byte) error {
+	return p.write(func() error { p.objects[name] = bytes.Clone(content); return nil })
+}
+
+func (p *simulatedPlace) Swap(_ context.Context, name string, old, content []byte) error {
+	return p.write(func() error {
+		if !bytes.Equal(p.objects[name], old) {
+			return backups.ErrBusy
+		}
+		p.objects[name], p.root = content, content
+		return nil
+	})
+}
+
+func (p *simulatedPlace) List(context.Context) (map[string]int64, error) {
+	p.listed = map[string]int64{}
+	for name, content := range p.objects {
+		p.listed[name] = int64(len(content))
+	}
+	return maps.Clone(p.listed), nil
+}
+
+func (p *simulatedPlace) Remove(_ context.Context, names ...string) (err error) {
+	for _, name := range names {
+		err = p.write(func() error { delete(p.objects, name); return nil })
+	}
+	return err
+}
+
+func (*simulatedPlace) Lock(context.Context, func()) (func(), error) { return func() {}, nil }
