@@ -258,10 +258,20 @@ func (e *TrailEntry) takenBy(log string, size kt.Size) bool {
 // the earliest time on any clock, so that one which ran ahead destroys no later value.
 func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool {
 	own, began := e.endIn(log), kt.Timestamp(e.Started.UnixMilli())
+	if e.failedAfterAnother(log) {
+		began = kt.Timestamp(e.Finished.UnixMilli())
+	}
 	for _, l := range e.Logs {
 		began = min(began, cmp.Or(l.Time, began))
 	}
 	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
+}
+
+// failedAfterAnother reports whether a log failed an erasure that an earlier log had taken. Until the earlier log's time, a mover could
+// still copy the value to it. So the operator's clock counts by when the command ended, and not by when it began.
+func (e *TrailEntry) failedAfterAnother(log string) bool {
+	i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Failure != "" })
+	return i > 0 && e.Logs[i-1].Time > 0
 }
 
 // endIn returns the head at which a log had erased the label, or zero if it did not take the erasure.

@@ -265,3 +265,30 @@ func TestACopyWhoseJournalIsCutShortLosesNoUpdateUnasked(t *testing.T) {
 		t.Error("no cut took the update away")
 	}
 }
+
+// Alice moves after the erasure has begun. The old log then takes it, and the new one never does.
+func TestAFailedErasureCoversTheCopyThatAMoveMadeWhileItRan(t *testing.T) {
+	for _, copied := range []string{"before it took the erasure", "after that"} {
+		t.Run(copied, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "personal")
+			var old backup
+			id, _ := r.eraseOver(watched{r.operator.Net, func(node string, _ *protocol.Puts) error {
+				if node == "new-a-1" {
+					return errFillKilled
+				} else if old.disks == nil {
+					r.moveAll("old")
+					old = r.backUp("old")
+				}
+				return nil
+			}}, r.folder, "alice")
+			if last := r.kill("old"); copied == "after that" {
+				old = last
+			}
+			moved := r.kill("new")
+			r.refuses(r.job(r.addLog(), old, moved), "--erasure "+id)
+			r.recover(wanting(r.job("third", old, moved), id))
+			r.expect("alice", "erased")
+		})
+	}
+}
