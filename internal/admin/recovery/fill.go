@@ -258,16 +258,14 @@ func (f *filler) send(ctx context.Context, b *batch) {
 	f.awaitSender()
 	f.Host.Go(func() {
 		defer f.senders.Release()
-		if f.cancelled.Load() {
+		// A busy target may not answer this, and the fill asks again when it ends.
+		if f.cancelled.Load() || errors.Is(f.checkVerdict(ctx), errCancelled) {
+			f.cancelled.Store(true)
 			return
 		}
 		results, err := f.put(ctx, full.intent, full.items)
 		if err == nil {
 			err = f.count(&full, results)
-		}
-		// A busy target may not answer this, and the fill asks again when it ends.
-		if err == nil && errors.Is(f.checkVerdict(ctx), errCancelled) {
-			f.cancelled.Store(true)
 		}
 		if err != nil {
 			f.fail(err)

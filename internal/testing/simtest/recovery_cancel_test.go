@@ -199,3 +199,28 @@ func TestANoticeWithNoVerdictStandsOnceItsLogIsSealed(t *testing.T) {
 	r.need(notice.Sign(holderKey))
 	r.need(second(r.job("new").Publish(ctx, notice)))
 }
+
+func TestAFillThatIsCancelledBeforeItsCopiesMakesNone(t *testing.T) {
+	for name, write := range map[string]int{"as it records its heads": 1, "once it has closed the log": 2} {
+		t.Run(name, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			r.set("alice", "personal")
+			snapshot := r.backUp("old")
+			r.stop("old")
+			job := r.job("new", snapshot)
+			job.Net = watched{job.Net, func(string, *protocol.Puts) error {
+				if write--; write == 0 {
+					r.cancel("new")
+					r.erase("alice")
+				}
+				return nil
+			}}
+			if r.failsWith(second(job.Fill(ctx)), "was cancelled"); r.holds("new-a-1", "personal") {
+				t.Error("the fill has written an erased value")
+			}
+			if !r.saves("old") {
+				t.Error("the fill has closed the log that was reopened")
+			}
+		})
+	}
+}
