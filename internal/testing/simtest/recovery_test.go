@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -400,21 +401,31 @@ func TestARecoveryKeepsAHeadThatReachedOnlyOneReplica(t *testing.T) {
 	}
 }
 
+// With no witnesses the old log serves again, and would save the record that the new one skips for its possible loss.
 func TestAnImportPassesOverALogThatARecoveryHasLeft(t *testing.T) {
-	r := startRescue(t, 1)
-	r.fill(r.job("new", r.kill("old")))
-	unchanged := r.Layout
-	notice := r.publish("new")
-	r.Layout = unchanged
-	r.restart("old")
-	load := func(label string, left []chain.End) error {
-		intake := &move.Intake{Operator: r.operator, Left: left, Waiting: func(string) {}}
-		return second(intake.Import(ctx, []protocol.Item{{Label: []byte(label), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("keys")}.Encode()}}))
-	}
-	r.need(load("alice", nil))
-	r.expect("alice", "keys")
-	if r.stop("new"); load("bob", notice.Ends) == nil {
-		t.Error("an import succeeded while the recovered log was down")
+	for witnesses, want := range map[int]protocol.Outcome{0: protocol.Differs, 3: protocol.Saved} {
+		t.Run(fmt.Sprint(witnesses, " witnesses"), func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, witnesses)
+			r.fill(r.job("new", r.kill("old")))
+			unchanged := r.Layout
+			notice := r.publish("new")
+			if r.Layout = unchanged; witnesses == 0 {
+				r.restart("old")
+			}
+			load := func(label string, left []chain.End) ([]protocol.Outcome, error) {
+				intake := &move.Intake{Operator: r.operator, Left: left, Waiting: func(string) {}}
+				return intake.Import(ctx, []protocol.Item{{Label: []byte(label), Value: chain.Value{Bytes: []byte("keys")}.Encode(), Published: epoch.Publication{Versions: 1}}})
+			}
+			outcomes, err := load("alice", nil)
+			if r.need(err); outcomes[0] != want {
+				t.Fatalf("the outcome is %d, and not %d", outcomes[0], want)
+			} else if want == protocol.Saved {
+				r.expect("alice", "keys")
+			}
+			if r.stop("new"); second(load("bob", notice.Ends)) == nil {
+				t.Error("an import succeeded while the recovered log was down")
+			}
+		})
 	}
 }
 
