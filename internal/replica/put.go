@@ -205,10 +205,6 @@ func (p put) end(s *standing, outcome protocol.Outcome) *write.Draft {
 
 // load takes one record of an import.
 func (p put) load(s *standing) *write.Draft {
-	// A value with no publication is not the account service's, and leaves its label out of step, as a phone's does.
-	if p.published.IsZero() {
-		p.loss = protocol.NoLoss
-	}
 	label, signed := s.state(p.loss)
 	if !signed {
 		return nil

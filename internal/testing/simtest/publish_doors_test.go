@@ -58,6 +58,8 @@ func TestAnImportCreatesNoLabelThatARecoveryMayHaveLost(t *testing.T) {
 	r.stop("old")
 	r.recover(r.job("new", earlier))
 	r.expectImport("alice", "A", 1, protocol.Differs)
+	// The command sends no publication while some log cannot take revisions.
+	r.need(second(r.operator.Import(ctx, []protocol.Item{{Label: []byte("alice"), Value: chain.Value{Bytes: []byte("A")}.Encode()}})))
 	r.expectRows("alice A 1 = conflict recovered new:none")
 }
 
