@@ -97,13 +97,13 @@ components:
           items: {$ref: "#/components/schemas/Row"}
     Row:
       type: object
-      description: It has exactly one of the three `label` fields, and one of the three `value` fields. Other fields are ignored.
+      description: It has exactly one of the three `label` fields, and one of the three `value` fields. Names match in any case, and other fields are ignored.
       required: [revision]
       properties:
         label: {type: string, description: Text of 1 to 255 bytes in UTF-8.}
         label_base64: {type: string}
         label_hex: {type: string}
-        value: {type: string, description: "Base64 of at most 65,536 bytes. Text that looks like hex or base32 is refused."}
+        value: {type: string, description: "Base64 of at most 65,536 bytes. Text that looks like hex or base32 is refused. Hex of under 32 digits is refused only if every `value` in the request looks so, with 16 digits in all."}
         value_base64: {type: string, description: "Base64, however it looks."}
         value_hex: {type: string}
         revision:

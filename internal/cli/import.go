@@ -86,7 +86,7 @@ func openInput(path string) (*os.File, error) {
 }
 
 // openTwice opens a file that can be read again from its start. What comes from a pipe, or is the rest of
-// a file that the shell has begun to read, is copied to a nameless file in spool.
+// a file that the shell has begun to read, is copied to a nameless file in spool, or else in the system's temporary folder.
 func openTwice(path, spool string) (*os.File, error) {
 	in, err := openInput(path)
 	if err != nil {
@@ -97,6 +97,9 @@ func openTwice(path, spool string) (*os.File, error) {
 	}
 	defer in.Close()
 	copied, err := os.CreateTemp(spool, "import")
+	if err != nil { // a publisher's folder is often mounted read-only
+		copied, err = os.CreateTemp("", "keyferry")
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -151,9 +152,12 @@ func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply
 		places []int
 	)
 	results, counts := make([]publish.Result, len(texts)), publish.Counts{}
+	inHex := valuesInHex(texts)
 	for i, text := range texts {
 		if row, err := ParseRow(text); err != nil {
 			results[i] = publish.Rejected(err)
+		} else if inHex[i] {
+			results[i] = publish.Rejected(fmt.Errorf("the value, like every other in the request, %w", errHex))
 		} else {
 			rows, places = append(rows, row), append(places, i)
 		}
@@ -167,6 +171,22 @@ func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply
 	report := counts.Of(publish.Publishing)
 	report["results"] = results
 	return reply{statusOf(counts), report}
+}
+
+// valuesInHex judges a request's values together, as a file's are. If they look like hex, it returns the rows that name no encoding.
+func valuesInHex(texts []json.RawMessage) map[int]bool {
+	var tally hexTally
+	undeclared := map[int]bool{}
+	for i := 0; i < len(texts) && !tally.disproved; i++ {
+		if r := (record{}); r.parse(texts[i], rowForm) == nil {
+			tally.add(r)
+			undeclared[i] = r.undeclared != ""
+		}
+	}
+	if tally.err() == nil {
+		return nil
+	}
+	return undeclared
 }
 
 // statusOf gives 200 only if every row is done, so that a caller which looks no further loses nothing.

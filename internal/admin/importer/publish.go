@@ -38,7 +38,7 @@ func (f *Feed) Check(ctx context.Context, in io.Reader) (lines int, _ error) {
 		return ctx.Err()
 	})
 	if !anyGood {
-		err = cmp.Or(err, firstBad)
+		err = cmp.Or(err, firstBad, errors.New("the file holds no row")) // as when the program that was to write it has failed
 	}
 	return lines, cmp.Or(err, hex.err())
 }

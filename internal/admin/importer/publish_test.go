@@ -90,8 +90,9 @@ func TestABadLineSpoilsNoOther(t *testing.T) {
 
 func TestAFileThatIsWrongAsAWholeIsRefused(t *testing.T) {
 	for file, want := range map[string]string{
-		"label,value,revision\na,eA==,1\n":                           "line 1",
-		`{"label": "a", "value": "eA=="}`:                            `"revision" is missing`,
+		"label,value,revision\na,eA==,1\n": "line 1",
+		"\n":                               "no row",
+		`{"label": "a", "value": "eA=="}`:  `"revision" is missing`,
 		`{"label": "a", "value": "0123456789abcdef", "revision": 1}`: "looks like hex",
 	} {
 		if _, err := newFeed(nil).Check(t.Context(), strings.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
@@ -128,6 +129,7 @@ func post(h http.Handler, token, body string) *httptest.ResponseRecorder {
 func batchOf(labels ...string) string { return `{"rows": [` + rowsOf(",", labels...) + `]}` }
 
 func TestTheStatusIs200OnlyIfEveryRowIsDone(t *testing.T) {
+	const shortHex = `{"label": "saved", "value": "0123456789abcdef", "revision": 1}`
 	h := Handler("secret", byLabel)
 	for _, c := range []struct {
 		token, body string
@@ -138,6 +140,8 @@ func TestTheStatusIs200OnlyIfEveryRowIsDone(t *testing.T) {
 		{"secret", "\ufeff" + batchOf("saved", "unchanged", "stale"), 200, "saved unchanged stale "},
 		{"secret", `{"rows": [null, 7, {}, ` + rowsOf("", "saved") + `]}`, 422, "invalid invalid invalid saved "},
 		{"secret", batchOf("", "conflict", "saved"), 409, "invalid conflict saved "},
+		{"secret", `{"rows": [` + shortHex + `, {"label": "saved", "value_hex": "00", "revision": 1}]}`, 422, "invalid saved "},
+		{"secret", `{"rows": [` + shortHex + `, ` + rowsOf("", "saved") + `]}`, 200, "saved saved "},
 		{"secret", batchOf("conflict", "retry"), 503, "conflict retry "},
 		{"secret", rowsOf("", "saved"), 400, ""},
 		{"secret", batchOf("saved") + batchOf("saved"), 400, ""},
