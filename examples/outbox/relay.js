@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import pg from "pg";
 
 /** @typedef {{ids: string[], label: string, value_hex: string | null, revision: string, replaces: string | null}} Change */
-/** @typedef {{outcome: string, replaces?: string, overrule?: string, error?: string}} Result */
+/** @typedef {{outcome: string, replaces?: string, overrule?: string, reason?: string, error?: string}} Result */
 
 const BATCH_ROWS = 2000;
 /** A request holds 16 MiB, and hex doubles each value. */
@@ -37,6 +37,12 @@ const BEHIND = `
   UPDATE outbox SET error = concat('the directory has a revision that this database never made: ', stale.overrule)
   FROM json_to_recordset($1) AS stale (ids uuid[], revision bigint, overrule text), accounts
   WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
+
+// Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
+const RESOLVE = `
+  UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
+  FROM (SELECT EXISTS (SELECT FROM fresh WHERE label = $4) AS sure) AS keys
+  WHERE id = ANY($1)`;
 
 const [url, tokenFile] = process.argv.slice(2);
 if (!url || !tokenFile) {
@@ -86,8 +92,8 @@ async function relayBatch() {
     return false;
   }
   const results = (await publish(changes)).map((result, i) => {
-    const { outcome, replaces = null, overrule, error } = result;
-    return { ...changes[i], outcome, replaces, overrule, error };
+    const { outcome, replaces = null, overrule, reason, error } = result;
+    return { ...changes[i], outcome, replaces, overrule, reason, error };
   });
   /** @type {(...outcomes: string[]) => typeof results} */
   const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
@@ -95,8 +101,9 @@ async function relayBatch() {
   await database.query(BEHIND, [JSON.stringify(having("stale"), ["ids", "revision", "overrule"])]);
   const done = having("saved", "unchanged", "stale");
   await forget(done);
-  for (const { ids, replaces } of having("conflict")) {
-    await database.query("UPDATE outbox SET replaces = $2 WHERE id = ANY($1)", [ids, replaces]);
+  for (const { ids, label, replaces, reason } of having("conflict")) {
+    const doubt = `the label was ${reason}, and this database may have lost a later change to the account`;
+    await database.query(RESOLVE, [ids, replaces, doubt, label]);
   }
   for (const { ids, error } of having("invalid")) {
     await database.query("UPDATE outbox SET error = $2 WHERE id = ANY($1)", [ids, error]);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { chmod, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { chmod, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -34,28 +34,62 @@ async function startPostgres(undo) {
   const user = process.getuid() === 0 ? { uid: 65534, gid: 65534 } : {}; // PostgreSQL refuses to run as root
   const control = (name, ...args) => run(join(programs, name), ["-D", "data", ...args], { cwd: folder, ...user });
   await control("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale");
-  await control("pg_ctl", "start", "--log=log", `--options=-c listen_addresses= -k ${folder}`);
+  const start = () => control("pg_ctl", "start", "--log=log", `--options=-c listen_addresses= -k ${folder}`);
+  await start();
   undo(() => control("pg_ctl", "stop"));
   Object.assign(process.env, { PGHOST: folder, PGPORT: "5432", PGUSER: "postgres", PGDATABASE: "postgres" });
-  const database = new pg.Client();
+  let database = new pg.Client();
   await database.connect();
   undo(() => database.end());
   await database.query(await readFile(here("schema.sql"), "utf8"));
-  return async (sql, ...values) => (await database.query(sql, values)).rows;
+  const sql = async (text, ...values) => (await database.query(text, values)).rows;
+  sql.backUp = () => control("pg_basebackup", "-D", "backup", "--checkpoint=fast", "--no-sync");
+  sql.restore = async () => {
+    await database.end();
+    await control("pg_ctl", "stop");
+    await rm(join(folder, "data"), { recursive: true });
+    await rename(join(folder, "backup"), join(folder, "data"));
+    await start();
+    database = new pg.Client();
+    await database.connect();
+  };
+  return sql;
+}
+
+async function startCluster(undo) {
+  const folder = await mkdtemp(join(tmpdir(), "outbox-"));
+  undo(() => rm(folder, { recursive: true }));
+  const dir = join(folder, "cluster");
+  const keyferry = (...args) => run(program, [...args, "--dir", dir, "--json"]);
+  await keyferry("up");
+  undo(() => keyferry("down"));
+  return { folder, dir, keyferry };
+}
+
+// Starts a publisher and a relay, and returns what kills both.
+async function startRelay(dir) {
+  const args = ["publisher", "--dir", join(dir, "publisher"), "--listen", "127.0.0.1:0", "--json"];
+  const publisher = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
+  const [line] = await once(createInterface(publisher.stdout), "line");
+  const { url, token_file } = JSON.parse(line);
+  const relay = spawn(process.execPath, [here("relay.js"), url, token_file], { stdio: "inherit" });
+  return () => {
+    relay.kill("SIGKILL");
+    publisher.kill("SIGKILL");
+  };
+}
+
+async function drain(sql, signal) {
+  while ((await sql("SELECT FROM outbox WHERE error IS NULL LIMIT 1")).length > 0) await sleep(100, null, { signal });
 }
 
 // Runs a publisher and a relay, and kills both at random moments, until the signal says to stop.
 async function keepKilling(dir, signal) {
   let kills = 0;
   for (; !signal.aborted; kills++) {
-    const args = ["publisher", "--dir", join(dir, "publisher"), "--listen", "127.0.0.1:0", "--json"];
-    const publisher = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
-    const [line] = await once(createInterface(publisher.stdout), "line");
-    const { url, token_file } = JSON.parse(line);
-    const relay = spawn(process.execPath, [here("relay.js"), url, token_file], { stdio: "inherit" });
+    const kill = await startRelay(dir);
     await sleep(draw(kills % 5 === 4 ? 20_000 : 3000), null, { signal }).catch(() => {});
-    relay.kill("SIGKILL");
-    publisher.kill("SIGKILL");
+    kill();
   }
   return kills;
 }
@@ -115,26 +149,52 @@ test("a relay gives up on a database that has gone silent", { timeout: 60_000 },
   assert.match(line, /timeout/);
 });
 
+test("a restored database revives no erased or revoked keys", { timeout: 300_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  const { dir, keyferry } = await startCluster(undo);
+  const relay = async () => {
+    const kill = await startRelay(dir);
+    await drain(sql, t.signal).finally(kill);
+  };
+  const set = (label, keys) => sql("UPDATE accounts SET keys = $2 WHERE label = $1", label, keys);
+  const lookUp = (label) =>
+    run(program, ["lookup", "--dir", dir, "--device", "contact", label]).catch((e) => e.stdout + e.stderr);
+
+  await sql("INSERT INTO accounts SELECT unnest('{erased,reused,revoked,changed,returned}'::text[]), 'first'");
+  await relay();
+  await sql("INSERT INTO accounts VALUES ('queued', 'first')");
+  await sql.backUp();
+  await relay();
+  for (const label of ["erased", "reused", "returned", "queued"]) {
+    await set(label, null);
+    await keyferry("erase", label);
+  }
+  for (const label of ["reused", "revoked", "changed", "changed"]) await set(label, "second");
+  await relay();
+
+  await sql.restore();
+  await sql("INSERT INTO outbox (label) SELECT label FROM accounts");
+  for (const label of ["changed", "returned"]) await set(label, "third");
+  await relay();
+  for (const label of ["erased", "queued"]) assert.match(await lookUp(label), /was erased/);
+  for (const label of ["reused", "revoked"]) assert.match(await lookUp(label), /second/);
+  for (const label of ["changed", "returned"]) assert.match(await lookUp(label), /third/);
+  const failed = (await sql("SELECT DISTINCT label FROM outbox ORDER BY label")).map((row) => row.label);
+  assert.deepEqual(failed, ["erased", "queued", "reused", "revoked"]);
+});
+
 test("the outbox reaches the directory through a move, however it is killed", { timeout: 900_000 }, async (t) => {
   const undo = undoer(t);
   const sql = await startPostgres(undo);
-  const folder = await mkdtemp(join(tmpdir(), "outbox-"));
-  undo(() => rm(folder, { recursive: true }));
-  const dir = join(folder, "cluster");
-  const keyferry = (...args) => run(program, [...args, "--dir", dir, "--json"]);
-  await keyferry("up");
-  undo(() => keyferry("down"));
+  const { folder, dir, keyferry } = await startCluster(undo);
 
   const diff = async () => {
     await writeFile(join(folder, "dump"), (await sql("TABLE dump")).map((row) => `${row.line}\n`).join(""));
     const { same, different, absent } = JSON.parse(await keyferry("diff", join(folder, "dump")).catch((e) => e.stdout));
     return { same, different, absent };
   };
-  const drained = async () => {
-    while ((await sql("SELECT FROM outbox WHERE error IS NULL LIMIT 1")).length > 0) {
-      await sleep(100, null, { signal: t.signal });
-    }
-  };
+  const drained = () => drain(sql, t.signal);
   const save = (label, keys) =>
     sql("INSERT INTO accounts VALUES ($1, $2) ON CONFLICT (label) DO UPDATE SET keys = $2", label, Buffer.from(keys));
 
@@ -168,10 +228,8 @@ test("the outbox reaches the directory through a move, however it is killed", { 
 
   stop.abort();
   const kills = await killers;
-  const [{ count, revisions }] = await sql("SELECT count(keys)::int, sum(revision) AS revisions FROM accounts");
-  t.diagnostic(
-    `${count} accounts had ${revisions} changes, and the two relays were killed ${kills.join(" and ")} times`,
-  );
+  const [{ count }] = await sql("SELECT count(keys)::int FROM accounts");
+  t.diagnostic(`There were ${count} accounts, and the two relays were killed ${kills.join(" and ")} times`);
   assert.ok(Math.min(...kills) > 1);
   assert.deepEqual(await diff(), { same: count, different: 0, absent: 0 });
 });

@@ -1,8 +1,11 @@
+-- Revisions follow the clock, so a change after a restore outranks those that the restore lost, and restored keys do not.
+CREATE FUNCTION microseconds() RETURNS bigint LANGUAGE sql AS 'SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint';
+
 -- A deleted or renamed account keeps its row, with no keys, so that the revision of its name never starts again.
 CREATE TABLE accounts (
   label    text PRIMARY KEY,
   keys     bytea,
-  revision bigint NOT NULL DEFAULT 0
+  revision bigint NOT NULL DEFAULT microseconds()
 );
 
 -- Each row says that an account has changed. The relay publishes the account as it is by then.
@@ -16,6 +19,11 @@ CREATE TABLE outbox (
 );
 CREATE INDEX ON outbox (attempts, added) WHERE error IS NULL;
 
+-- The outbox's rows that set an account's keys since the database last may have lost commits. PostgreSQL empties an
+-- unlogged table after a crash, and leaves its rows out of standbys and base backups.
+CREATE UNLOGGED TABLE fresh (id uuid PRIMARY KEY REFERENCES outbox ON DELETE CASCADE, label text NOT NULL);
+CREATE INDEX ON fresh (label);
+
 CREATE FUNCTION keep_name() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'a name must keep its row: set its keys to NULL, and insert any new name';
@@ -23,20 +31,20 @@ END $$;
 
 CREATE FUNCTION raise_revision() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  NEW.revision := OLD.revision + 1;
+  NEW.revision := greatest(OLD.revision + 1, microseconds());
   RETURN NEW;
 END $$;
 
 CREATE FUNCTION note_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO outbox (label) VALUES (NEW.label);
+  WITH noted AS (INSERT INTO outbox (label) VALUES (NEW.label) RETURNING id, label) INSERT INTO fresh TABLE noted;
   RETURN NULL;
 END $$;
 
 CREATE TRIGGER refuse_rename BEFORE UPDATE ON accounts FOR EACH ROW WHEN (NEW.label <> OLD.label) EXECUTE FUNCTION keep_name();
 CREATE TRIGGER refuse_deletion BEFORE DELETE OR TRUNCATE ON accounts EXECUTE FUNCTION keep_name();
 CREATE TRIGGER raise_revision BEFORE UPDATE OF keys ON accounts FOR EACH ROW EXECUTE FUNCTION raise_revision();
-CREATE TRIGGER note_change AFTER INSERT OR UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION note_change();
+CREATE TRIGGER note_change AFTER INSERT OR UPDATE OF keys ON accounts FOR EACH ROW EXECUTE FUNCTION note_change();
 
 -- One line of JSON for each account, as `keyferry diff` and `keyferry publish` read it.
 CREATE VIEW dump AS
