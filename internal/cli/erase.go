@@ -21,6 +21,7 @@ import (
 type eraseOptions struct {
 	reference      string
 	includingLater bool
+	sparingLater   bool
 }
 
 func (a *app) eraseCommand() *cobra.Command {
@@ -35,12 +36,14 @@ It names the nodes that did not, stopped ones included, and is safe to repeat. T
 labels, and is in D/erasures too: see 'keyferry erasures'.
 
 If it repeats an erasure that a recovery lacked, it first refuses to destroy a value that may have
-been saved after that erasure.`,
+been saved after that erasure. Say --sparing-later or --including-later.`,
 	}
 	bytesOf := base64Flag(cmd)
 	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
 	var o eraseOptions
 	cmd.Flags().BoolVar(&o.includingLater, "including-later", false, "in repeating an erasure that a recovery lacked, also destroy what was saved after it")
+	cmd.Flags().BoolVar(&o.sparingLater, "sparing-later", false, "in repeating such an erasure, keep each current value that was saved after the recovery")
+	cmd.MarkFlagsMutuallyExclusive("including-later", "sparing-later")
 	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
 	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
@@ -84,16 +87,21 @@ type erasedJSON struct {
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
-	if !o.includingLater {
-		if err := checkRepeat(ctx, f, labels); err != nil {
-			return err
-		}
+	trail := f.Trail(operator(f))
+	var err error
+	if o.sparingLater {
+		trail.Spared, err = planSparing(ctx, f, labels)
+	} else if !o.includingLater {
+		err = checkRepeat(ctx, f, labels)
+	}
+	if err != nil {
+		return err
 	}
 	var entry *deploy.TrailEntry
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked last, when every server that it knows has just answered.
-		entry, erasure, err = f.Trail(operator(f)).Erase(ctx, labels, o.reference, f.ConfirmCurrent)
+		entry, erasure, err = trail.Erase(ctx, labels, o.reference, f.ConfirmCurrent)
 		if err != nil {
 			return err
 		}
@@ -103,7 +111,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		return failure
 	}
 	entry.Complete = failure == nil
-	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject)); err != nil {
+	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject, len(trail.Spared))); err != nil {
 		return err
 	}
 	if exitCode(failure) == exitRefused {
@@ -112,9 +120,11 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	return failure
 }
 
-func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string) string {
+func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string, spared int) string {
 	var lines []string
-	if entry.Complete {
+	if entry.Complete && spared > 0 {
+		lines = append(lines, fmt.Sprintf("No log serves an earlier value of %s any more. Current values that were kept: %d.", subject, spared))
+	} else if entry.Complete {
 		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more.", subject))
 	}
 	if entry.Complete && entry.Unknown > 0 {
@@ -254,10 +264,30 @@ func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte) error {
 			"To erase regardless, say --including-later", err)
 	case len(saved) > 0:
 		return fmt.Errorf("nothing was erased: this repeats an erasure that a recovery lacked, and these labels may have been saved after it: %q\n"+
-			"To keep their later values, erase only the other labels, and then run 'keyferry erasures --withdraw ID'. Their erased values then stay readable as earlier versions.\n"+
+			"To keep their current values and destroy the rest, say --sparing-later. If you withdraw the erasure instead, their erased values stay readable as earlier versions.\n"+
 			"To destroy all their values, say --including-later", saved)
 	}
 	return nil
+}
+
+// planSparing returns what --sparing-later keeps. It fails unless it can tell that for every label.
+func planSparing(ctx context.Context, f *deploy.Folder, labels [][]byte) (move.Spared, error) {
+	trail := f.Trail(operator(f))
+	_, errTrail := trail.Browse(ctx)
+	past, errPast := pastRecoveries(f, trail)
+	if err := cmp.Or(errTrail, errPast); err != nil {
+		return nil, fmt.Errorf("nothing was erased: %w", err)
+	}
+	spared, unsparable, err := past.Spare(ctx, labels)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("nothing was erased: %w", err)
+	case len(unsparable) > 0:
+		return nil, fmt.Errorf("nothing was erased: the current values of these labels may be older than the recovery, or were saved in a log that is now sealed: %q\n"+
+			"Erase only the other labels, and these once they have been saved again. To destroy all their values now, say --including-later.\n"+
+			"If you run 'keyferry erasures --withdraw ID' instead, their erased values stay readable as earlier versions", unsparable)
+	}
+	return spared, nil
 }
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.

@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/erasures"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // copyReplicas backs up the old log's replicas, and returns the arguments that recover from those copies.
@@ -130,12 +129,19 @@ func TestARecoveryOfAClusterThatIsDownStartsItsEdge(t *testing.T) {
 }
 
 func TestTheRepeatOfALateErasureSparesALaterValue(t *testing.T) {
-	knownbug.Expect(t, "may have been saved after it")
 	d := startRecoveryDrill(t, "--lookup-servers=1")
 	d.recoverBeforeATrailIsBrought()
 	d.run(0, "update", "--device=another", "leaver", "later")
 	d.must(os.RemoveAll(filepath.Join(d.data("lookup-1"), "logs/old"))) // step 10
-	d.run(0, "erase", "leaver")
-	d.says(0, "later", "lookup", "--device=another", "leaver")
-	d.says(1, "was erased", "lookup", "--device=another", "leaver", "--log=new", "--version=0")
+	d.says(1, "--sparing-later", "erase", "leaver")
+	d.says(1, "no erasure", "erase", "stranger", "--sparing-later")
+	for range 2 {
+		d.says(0, "were kept: 1", "erase", "leaver", "--sparing-later")
+		d.says(0, "later", "lookup", "--device=another", "leaver")
+		d.says(1, "was erased", "lookup", "--device=another", "leaver", "--log=new", "--version=0")
+		d.run(0, "erasures")
+	}
+	vault := filepath.Join(t.TempDir(), "vault")
+	d.run(0, "backup", "--to", vault)
+	d.run(0, "backup", "check", vault)
 }

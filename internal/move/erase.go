@@ -57,6 +57,14 @@ type LogErasure struct {
 // Erase destroys the labels' values and openings in every log, sealed or not, and asks each replica
 // to confirm that. It does all that it can, and fails unless every replica has confirmed.
 func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) {
+	return o.EraseSparing(ctx, labels, nil)
+}
+
+// Spared has, by label, the logs in which an erasure is to keep that label's last value.
+type Spared map[string][]string
+
+// EraseSparing is Erase, but for the spared values.
+func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spared) (Erasure, error) {
 	erasure := Erasure{Known: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
 	var errs []error
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
@@ -68,7 +76,7 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 			report.From, err = o.freshSize(ctx, log)
 		}
 		if err == nil {
-			size, err = o.eraseIn(ctx, log, labels, marked, &erasure)
+			size, err = o.eraseIn(ctx, log, labels, spared, marked, &erasure)
 		}
 		if err != nil {
 			report.Failure = err.Error()
@@ -128,9 +136,15 @@ func (o Operator) NoteMissed(ctx context.Context, log *layout.Log) error {
 	return nil
 }
 
+// IsSealed reports whether a replica of a log has its final head.
+func (o Operator) IsSealed(ctx context.Context, log *layout.Log) (bool, error) {
+	state, err := o.replicaState(ctx, log)
+	return err == nil && state.Sealed, err
+}
+
 // timeOf returns zero for a log that is sealed, or does not say.
 func (o Operator) timeOf(ctx context.Context, log *layout.Log, size kt.Size) kt.Timestamp {
-	if state, err := o.replicaState(ctx, log); err != nil || state.Sealed {
+	if sealed, err := o.IsSealed(ctx, log); err != nil || sealed {
 		return 0
 	}
 	head, err := o.HeadAt(ctx, log, size)
@@ -157,8 +171,8 @@ func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) erro
 }
 
 // eraseIn commits the erasure for one log, and returns a size from which its replicas heed it.
-func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, mark bool, erasure *Erasure) (size kt.Size, err error) {
-	results, err := o.putErasures(ctx, log, labels, mark)
+func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, spared Spared, mark bool, erasure *Erasure) (size kt.Size, err error) {
+	results, err := o.putErasures(ctx, log, labels, spared, mark)
 	if err != nil {
 		return 0, err
 	}
@@ -180,7 +194,7 @@ func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte,
 
 // putErasures is Put for any number of labels. It stops at the first batch that fails.
 // With mark, even a label that has no value gets a version, which refuses the published rows that are on their way.
-func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte, mark bool) (all protocol.PutResults, err error) {
+func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte, spared Spared, mark bool) (all protocol.PutResults, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	batches := slices.Collect(slices.Chunk(labels, protocol.MaxErasures))
@@ -196,7 +210,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 				rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
 			}
 		}
-		results[i], err = o.Put(ctx, log.Name, protocol.Erase, items)
+		results[i], err = o.eraseOrPrune(ctx, log, items, spared)
 		if err != nil {
 			stop(err)
 		}
@@ -207,6 +221,36 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 	}
 	for _, r := range results {
 		all.Size, all.Each = max(all.Size, r.Size), append(all.Each, r.Each...)
+	}
+	return all, nil
+}
+
+// eraseOrPrune puts one batch. A spared label is never protocol.Refused, which would get all its values withheld.
+func (o Operator) eraseOrPrune(ctx context.Context, log *layout.Log, items []protocol.Item, spared Spared) (*protocol.PutResults, error) {
+	all := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
+	for _, intent := range []protocol.Intent{protocol.Prune, protocol.Erase} {
+		var places []int
+		var chosen []protocol.Item
+		for i, item := range items {
+			if slices.Contains(spared[string(item.Label)], log.Name) == (intent == protocol.Prune) {
+				places, chosen = append(places, i), append(chosen, item)
+			}
+		}
+		if len(chosen) == 0 {
+			continue
+		}
+		results, err := o.Put(ctx, log.Name, intent, chosen)
+		if intent == protocol.Prune && api.Is(err, api.Invalid) {
+			return nil, fmt.Errorf("to spare a value, its replicas must run this release: %w", err)
+		} else if err != nil {
+			return nil, err
+		}
+		all.Size = max(all.Size, results.Size)
+		for k, i := range places {
+			if all.Each[i] = results.Each[k]; intent == protocol.Prune && all.Each[i].Outcome == protocol.Refused {
+				return nil, api.Errorf(api.Invalid, "it has just been sealed, and can no longer spare a value")
+			}
+		}
 	}
 	return all, nil
 }

@@ -65,7 +65,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
-	case protocol.Erase, protocol.Precompute, protocol.Distrust, protocol.Doubt:
+	case protocol.Erase, protocol.Prune, protocol.Precompute, protocol.Distrust, protocol.Doubt:
 		return nil
 	default:
 		return query.CheckValue(item.Value, chain.KindRecord)
@@ -77,7 +77,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		return w.precompute(ctx, puts.Items)
 	}
 	var least kt.Size
-	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
+	if puts.Intent.Destroys() || puts.Intent == protocol.Seal { // an old head could settle these wrongly
 		v, err := w.follower.Freshest(ctx)
 		if err != nil {
 			return nil, err
@@ -108,7 +108,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 	}
 	v, err := w.drive(ctx, changes, least)
-	if err == nil && puts.Intent == protocol.Erase {
+	if err == nil && puts.Intent.Destroys() {
 		v, err = w.awaitApplied(ctx, v)
 	}
 	if err != nil {
@@ -119,7 +119,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		if c.notMoved && puts.Intent != protocol.Erase {
 			results[i].Outcome = protocol.Refused
 		}
-		if puts.Intent == protocol.Erase && !v.Head.Final {
+		if puts.Intent.Destroys() && !v.Head.Final {
 			if results[i].Emptied, err = w.emptied(v, c.hash); err != nil {
 				return nil, err
 			}
@@ -189,6 +189,8 @@ func (p put) rule(s *standing) *write.Draft {
 		return p.tombstone(s)
 	case protocol.Erase:
 		return p.erase(s)
+	case protocol.Prune:
+		return p.prune(s)
 	case protocol.Create:
 		return p.load(s)
 	case protocol.Distrust, protocol.Doubt:
@@ -309,6 +311,24 @@ func (p put) erase(s *standing) *write.Draft {
 		return nil
 	default:
 		return s.draft(epoch.Erase, erasedMark)
+	}
+}
+
+// prune keeps a label's last version, and if that is a tombstone, the one that was moved.
+func (p put) prune(s *standing) *write.Draft {
+	kept := s.Count() - 1
+	if s.Tombstoned() {
+		kept--
+	}
+	switch {
+	case s.Count() == 0:
+		return p.end(s, protocol.Absent)
+	case kept <= 0 || !s.head.Final && !s.opens(kt.Version(kept-1)):
+		return p.end(s, protocol.Saved)
+	case s.head.Final:
+		return p.end(s, protocol.Refused)
+	default:
+		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kt.Version(kept)}
 	}
 }
 

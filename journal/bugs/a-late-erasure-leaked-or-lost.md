@@ -6,15 +6,31 @@ Found by a tester of 0.6.0, a model, as admitted/05, and known before as K44.
 
 **Cause.** An erasure destroys all of a label's values.
 
-**It is open: the fix was undone.** In d2fbf63b, `erase --sparing-later` destroyed the values, added the mark of erasure, and saved the current value again, all in one write. Its tests and the outside script passed.
+**The first fix was undone.** In d2fbf63b, `erase --sparing-later` destroyed the values, added the mark of erasure, and saved the current value again, all in one write. Its tests and the outside script passed.
 A second tester, a model, then showed three faults, each silent where the old bug at least asks:
 
 1. Running the command twice destroyed the spared key. 3efc26a7 mended that.
 2. The value that it saved passed for the owner's, and so took `Reverted` off a key that was known to be replaced.
 3. The erasure's record did not say what was spared. A recovery from an earlier backup destroyed the key, against our argument that it would keep it.
 
-Another attempt needs to refuse a flagged value, and a new format of record that names the spared version.
+**The second fix adds no version.** `erase --sparing-later` destroys the versions below the current one, by the write that stores already apply to a label which ends in a tombstone.
+We had rejected that, in the belief that phones need a mark after erased versions. They need only a later version.
 
-**Test.** `TestTheRepeatOfALateErasureSparesALaterValue`, an expected failure.
+**Argument.**
 
-**Rejected.** Erasing only up to a version would leave erased versions with no mark after them, which changes what phones must accept.
+- *What is kept.* A value is spared only if it was saved as a second or later version, in the last filled log or one after it. So it is no copy of the erased value, and no value that a recovery has flagged.
+  It is kept in that log and all later ones, also as the version before a tombstone, so a move beside the command loses nothing. Earlier logs erase the whole label.
+- *What is refused.* A first version, a value from a sealed log, and one of which a later log has a different copy. A log that is sealed meanwhile fails the command, and records nothing.
+- *Fault 1.* With the flag, a current value is destroyed only if a missed erasure is shown to cover it. Records that cannot be read fail the command.
+- *Fault 2.* No version is added, so no flag, revision or conflict changes.
+- *Fault 3.* Before any log is asked, the record says that it covers nothing of that label in the sparing logs. Each log that answers then sets the end just before the kept version.
+  Both use the field `sooner`, which 0.6.0 reads alike, so there is no new format.
+- *A roll.* A replica of 0.6.0 cannot parse the new intent, and so destroys nothing.
+
+**Tests.** `TestTheRepeatOfALateErasureSparesALaterValue` was the expected failure, and now says the flag, since plain `erase` cannot tell a repeat from a new request to erase everything.
+`TestASparedValueOutlastsMovesAndRecoveries` runs fifteen orders of a save, a move, a seal, a backup and the repeat, searches the disks, and then recovers.
+The case's report asks for the flag to be added to its script, and a copy with only that change passes.
+
+**What is left.** The refused values. A sealed log erases only whole labels, and its copy of the key would be the last if its successor were lost.
+
+**Cost.** If the owner saved several values after the recovery, only the last is kept. Other erasures do no more work.

@@ -63,7 +63,7 @@ type TrailPart struct {
 }
 
 // startErasure records that some labels are about to be erased.
-func (f *Folder) startErasure(labels [][]byte, reference string, now time.Time) (*TrailEntry, error) {
+func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference string, now time.Time) (*TrailEntry, error) {
 	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
@@ -82,7 +82,24 @@ func (f *Folder) startErasure(labels [][]byte, reference string, now time.Time) 
 		place, _ := slices.BinarySearchFunc(e.Fingerprints, fingerprint, bytes.Compare)
 		e.places = append(e.places, place)
 	}
+	e.noteSpared(labels, spared)
 	return e, f.saveTrailEntry(e)
+}
+
+// noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
+// even if the command is killed. Each log that takes the erasure then adds a later part, which ends just before that value.
+func (e *TrailEntry) noteSpared(labels [][]byte, spared move.Spared) {
+	beforeEverything := protocol.Moment{Time: 1}
+	places := map[string][]int{}
+	for i, label := range labels {
+		for _, log := range spared[string(label)] {
+			places[log] = append(places[log], e.places[i])
+		}
+	}
+	for _, log := range slices.Sorted(maps.Keys(places)) {
+		slices.Sort(places[log])
+		e.Sooner = append(e.Sooner, TrailPart{log, beforeEverything, slices.Compact(places[log])})
+	}
 }
 
 // finishErasure adds the outcome to an erasure's record.

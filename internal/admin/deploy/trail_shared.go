@@ -37,6 +37,9 @@ const keeperPatience = 5 * time.Second
 // replicas and witnesses keep. Its index is empty until Gather has run.
 type Trail struct {
 	TrailIndex
+	// Spared has the values that Erase is to keep.
+	Spared move.Spared
+
 	folder   *Folder
 	operator move.Operator
 	gathered *erasures.Set
@@ -54,13 +57,13 @@ func (t *Trail) peers() erasures.Peers {
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
 func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*TrailEntry, move.Erasure, error) {
-	entry, err := t.folder.startErasure(labels, reference, t.operator.Host.Now())
+	entry, err := t.folder.startErasure(labels, t.Spared, reference, t.operator.Host.Now())
 	if err != nil {
 		return nil, move.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
 	}
 	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
 	t.offer(ctx, entry)
-	erasure, failure := t.operator.Erase(ctx, labels...)
+	erasure, failure := t.operator.EraseSparing(ctx, labels, t.Spared)
 	if failure = errors.Join(failure, t.operator.Purge(ctx, &erasure)); failure == nil {
 		failure = check(ctx)
 	}

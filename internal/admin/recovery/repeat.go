@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,15 +39,9 @@ func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]b
 	if err != nil {
 		return nil, err
 	}
-	histories := make([][]*kt.Found, len(labels))
-	for _, log := range append([]*layout.Log{last.log}, r.Layout().After(last.Log)...) {
-		found, err := r.Greatest(ctx, log, labels...)
-		if err != nil {
-			return nil, fmt.Errorf("log %q: %w", log.Name, err)
-		}
-		for i := range labels {
-			histories[i] = append(histories[i], found[i])
-		}
+	histories, err := r.histories(ctx, r.since(last.Log), labels)
+	if err != nil {
+		return nil, err
 	}
 	for i, label := range labels {
 		spares := func(e LateErasure) bool { return !last.copiedOnlyBefore(e) }
@@ -54,6 +50,92 @@ func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]b
 		}
 	}
 	return saved, nil
+}
+
+// since returns a log and those after it.
+func (r *Recovery) since(log string) []*layout.Log {
+	return append([]*layout.Log{r.Layout().Log(log)}, r.Layout().After(log)...)
+}
+
+// histories returns each label's greatest version in each of some logs.
+func (r *Recovery) histories(ctx context.Context, logs []*layout.Log, labels [][]byte) ([][]*kt.Found, error) {
+	histories := make([][]*kt.Found, len(labels))
+	for _, log := range logs {
+		if len(log.Cells) == 0 {
+			return nil, api.Errorf(api.Invalid, "log %q has left the cluster file", log.Name)
+		}
+		found, err := r.Greatest(ctx, log, labels...)
+		if err != nil {
+			return nil, fmt.Errorf("log %q: %w", log.Name, err)
+		}
+		for i := range labels {
+			histories[i] = append(histories[i], found[i])
+		}
+	}
+	return histories, nil
+}
+
+// Spare plans the repeat of an erasure that keeps later values. A label is left out only if it has no value, or a late erasure
+// is shown to cover its value. Any other value is either spared or named in unsparable. The trail must have been read.
+func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spared, unsparable [][]byte, _ error) {
+	fills, errFills := r.fills()
+	kept, err := r.SavedSince(ctx, labels)
+	if err := cmp.Or(errFills, err); err != nil {
+		return nil, nil, err
+	}
+	for _, label := range labels {
+		if len(fills) == 0 || !r.Trail.Names(label) {
+			return nil, nil, api.Errorf(api.Invalid, "no erasure that a recovery may have lacked names %q", label)
+		} else if len(r.Trail.MissedOf(label, fills)) == 0 { // as when the command is run again
+			kept = append(kept, label)
+		}
+	}
+	if len(kept) == 0 {
+		return nil, nil, nil
+	}
+	logs := r.since(fills[len(fills)-1].Log)
+	histories, err := r.histories(ctx, logs, kept)
+	if err != nil {
+		return nil, nil, err
+	}
+	sealed := 0
+	for i, log := range logs {
+		if is, err := r.IsSealed(ctx, log); err != nil {
+			return nil, nil, fmt.Errorf("log %q: %w", log.Name, err)
+		} else if is {
+			sealed = i + 1
+		}
+	}
+	spared = move.Spared{}
+	for i, label := range kept {
+		if live, _ := judgeHistory(histories[i]); !live {
+			continue
+		}
+		origin, sparable := originOf(histories[i], sealed)
+		if !sparable {
+			unsparable = append(unsparable, label)
+		}
+		for _, log := range logs[origin:] {
+			spared[string(label)] = append(spared[string(label)], log.Name)
+		}
+	}
+	return spared, unsparable, nil
+}
+
+// originOf takes the same as judgeHistory, and how many of those logs are sealed. It returns the place of the log in which the current value was saved.
+// A first version may be a copy of the very value that was erased, so it is not sparable. Nor is a value that was saved
+// in a log which is now sealed, and so can only erase whole labels. Nor is one of which a later log has a rival copy.
+func originOf(greatest []*kt.Found, sealed int) (origin int, sparable bool) {
+	for i, found := range greatest {
+		if _, changed := judgeHistory(greatest[i : i+1]); changed {
+			origin, sparable = i, i >= sealed
+		}
+		if value, _ := chain.ParseValue(found.Value); !found.Absent && value.Kind != chain.KindTombstone {
+			rival := func(later *kt.Found) bool { return !later.Absent && !bytes.Equal(later.Value, found.Value) }
+			return origin, sparable && !slices.ContainsFunc(greatest[i+1:], rival)
+		}
+	}
+	return origin, false
 }
 
 // judgeHistory takes a label's greatest version in the filled log and in each later one. It reports whether

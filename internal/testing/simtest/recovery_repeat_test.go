@@ -1,9 +1,14 @@
 package simtest
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
 )
 
@@ -68,6 +73,99 @@ func TestTheRepeatOfALateErasureAsksAboutAFirstVersionThatIsLater(t *testing.T) 
 			r.gatherTrail(colleague)
 			r.expect("alice", "later")
 			r.expectSavedSince(true)
+		})
+	}
+}
+
+// eraseSparing does what `keyferry erase alice --sparing-later` does.
+func (r *rescue) eraseSparing(meanwhile func()) error {
+	job, trail := r.job(""), r.folder.Trail(r.operator)
+	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	spared, unsparable, err := job.Spare(ctx, asBytes([]string{"alice"}))
+	if r.need(err); len(unsparable) > 0 {
+		return errUnsparable
+	}
+	meanwhile()
+	trail.Spared = spared
+	_, _, err = trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause)
+	return err
+}
+
+var errUnsparable = errors.New("the value cannot be spared")
+
+// Each story has these steps in some order, and then loses its running logs, of which it has only the backups.
+func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
+	for _, story := range []string{
+		"save backup spare", "save spare backup", "save spare spare backup", "save backup die",
+		"add save backup move spare", "add save move backup spare", "add save move spare backup", "add save spare move backup",
+		"add move save backup spare", "add move save spare backup", "add move seal save backup spare", "add save backup race",
+		"backup save spare", "add backup move save spare", "add move backup save spare", // these backups lack her key
+	} {
+		t.Run(story, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			sleeper, running, saved, want := l.device(), []string{"third"}, "erased", ""
+			l.need(second(sleeper.Own(ctx, []byte("alice"))))
+			var backups []backup
+			spare := func(meanwhile func()) {
+				l.need(l.eraseSparing(meanwhile))
+				for _, node := range l.disksWith(secretOf("alice")) {
+					// The abandoned log's disks are the operator's to wipe, and a sequencer trims its own log.
+					if !strings.HasPrefix(node, "new-") && !strings.Contains(node, "-seq-") {
+						t.Fatalf("the erased value is on %s", node)
+					}
+				}
+				l.checkUnapplied()
+				l.expect("alice", "later")
+				if slices.ContainsFunc(l.told(sleeper), func(c client.Change) bool { return c.Lie != "" }) {
+					t.Fatal("the owner's other device accuses the log")
+				}
+			}
+			steps := map[string]func(){
+				"add":   func() { running = append(running, l.addLog()) },
+				"save":  func() { l.set("alice", "later"); saved = "later" },
+				"move":  func() { l.moveAll("third") },
+				"seal":  func() { l.need(second(l.operator.Seal(ctx, "third"))); running = running[1:] },
+				"spare": func() { spare(func() {}) },
+				"race":  func() { spare(func() { l.moveAll("third") }) },
+				"die": func() {
+					if l.eraseSparing(func() { l.stop("third") }) == nil {
+						t.Fatal("a dead log took the erasure")
+					}
+				},
+				"backup": func() {
+					for _, log := range running {
+						backups, want = append(backups, l.backUp(log)), saved
+					}
+				},
+			}
+			for step := range strings.FieldsSeq(story) {
+				steps[step]()
+			}
+			l.stop(running...)
+			last := l.addLog()
+			if l.fill(l.job(last, backups...)); strings.HasSuffix(story, "die") {
+				l.withdraw(l.id)
+			}
+			l.publish(last)
+			l.expect("alice", want)
+		})
+	}
+}
+
+func TestAValueThatMayBeACopyOrIsSealedInIsNotSpared(t *testing.T) {
+	for name, step := range map[string]func(*lateTrail){
+		"a further fill": func(l *lateTrail) { l.fill(l.job(l.addLog(), l.kill("third"))) },
+		"a seal":         func(l *lateTrail) { l.addLog(); l.moveAll("third"); l.need(second(l.operator.Seal(ctx, "third"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			l.set("alice", "later")
+			step(l)
+			if err := l.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
+				t.Errorf("the repeat gave %v", err)
+			}
 		})
 	}
 }

@@ -126,7 +126,12 @@ const (
 	Distrust
 	// Doubt compares likewise. If that is the label's only version and has the item's value, its publication becomes epoch.Doubted.
 	Doubt
+	// Prune destroys all of a label's values but the last, and adds no version. A sealed log refuses it, and so does release 0.6.0.
+	Prune
 )
+
+// Destroys reports whether an intent destroys values.
+func (i Intent) Destroys() bool { return i == Erase || i == Prune }
 
 // MaxPuts bounds the items in one Put.
 const MaxPuts = 4096
@@ -204,7 +209,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	if intent&publishedIntent != 0 {
 		codePublications(c, p.Items)
 	}
-	c.Require(p.Intent <= Doubt && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= Prune && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.
