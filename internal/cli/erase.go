@@ -19,16 +19,18 @@ import (
 )
 
 type eraseOptions struct {
-	reference      string
-	includingLater bool
-	sparingLater   bool
+	reference        string
+	includingLater   bool
+	sparingLater     bool
+	includingUnknown bool
 }
 
 func (a *app) eraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "erase --dir D (LABEL | --file FILE)", Short: "Destroy accounts' values in every log", Args: cobra.MaximumNArgs(1),
 		Long: `Destroy accounts' values, and their commitments' openings, in every log, sealed or not. This
-cannot be undone. The commitments stay, so every other proof still verifies.
+cannot be undone. The commitments stay, so every other proof still verifies. If the directory lacks
+one of the labels, it erases nothing, since that label is probably mistyped.
 
 It succeeds once each replica and lookup server has confirmed that none of its files has the values, and
 each replica and most witnesses have stored a record of the erasure, so that no recovery undoes it.
@@ -44,6 +46,7 @@ been saved after that erasure. Say --sparing-later or --including-later.`,
 	cmd.Flags().BoolVar(&o.includingLater, "including-later", false, "in repeating an erasure that a recovery lacked, also destroy what was saved after it")
 	cmd.Flags().BoolVar(&o.sparingLater, "sparing-later", false, "in repeating such an erasure, keep each current value that was saved after the recovery")
 	cmd.MarkFlagsMutuallyExclusive("including-later", "sparing-later")
+	cmd.Flags().BoolVar(&o.includingUnknown, "including-unknown", false, "also mark labels that the directory does not have, which refuses their rows that are on their way")
 	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
 	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
@@ -88,13 +91,23 @@ type erasedJSON struct {
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
 	trail := f.Trail(operator(f))
+	_, errTrail := trail.Browse(ctx)
+	past, errPast := pastRecoveries(f, trail)
 	var err error
-	if o.sparingLater {
-		trail.Spared, err = planSparing(ctx, f, labels)
-	} else if !o.includingLater {
-		err = checkRepeat(ctx, f, labels)
+	// A folder whose records cannot be read names no late erasure, so the operator is repeating none, and a new one must not be held up.
+	switch unreadable := cmp.Or(errTrail, errPast); {
+	case o.sparingLater && unreadable != nil:
+		err = fmt.Errorf("nothing was erased: %w", unreadable)
+	case o.sparingLater:
+		trail.Spared, err = planSparing(ctx, past, labels)
+	case !o.includingLater && unreadable == nil:
+		err = checkRepeat(ctx, past, labels)
 	}
-	if err != nil {
+	var unchecked map[string]bool
+	if err == nil && !o.includingUnknown {
+		unchecked, err = checkKnown(ctx, f, trail, labels)
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	var entry *deploy.TrailEntry
@@ -116,8 +129,10 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	}
 	if exitCode(failure) == exitRefused {
 		return fmt.Errorf("%w\nThe erasure is not complete. Repeat it when those answer; a retired log or a lost machine must first leave the cluster file", failure)
+	} else if failure != nil {
+		return failure
 	}
-	return failure
+	return checkKnownAfter(labels, erasure.Known, unchecked)
 }
 
 func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string, spared int) string {
@@ -248,15 +263,8 @@ func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
 	return past.Unapplied(recovery.CompleteRepeat)
 }
 
-// checkRepeat refuses to repeat a late erasure over values that it may not have been meant for. A folder whose records
-// cannot be read names no late erasure, so the operator is repeating none, and a new one must not be held up.
-func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte) error {
-	trail := f.Trail(operator(f))
-	_, errTrail := trail.Browse(ctx)
-	past, errPast := pastRecoveries(f, trail)
-	if readable := errTrail == nil && errPast == nil; !readable {
-		return ctx.Err()
-	}
+// checkRepeat refuses to repeat a late erasure over values that it may not have been meant for.
+func checkRepeat(ctx context.Context, past *recovery.Recovery, labels [][]byte) error {
 	saved, err := past.SavedSince(ctx, labels)
 	switch {
 	case err != nil:
@@ -271,13 +279,7 @@ func checkRepeat(ctx context.Context, f *deploy.Folder, labels [][]byte) error {
 }
 
 // planSparing returns what --sparing-later keeps. It fails unless it can tell that for every label.
-func planSparing(ctx context.Context, f *deploy.Folder, labels [][]byte) (move.Spared, error) {
-	trail := f.Trail(operator(f))
-	_, errTrail := trail.Browse(ctx)
-	past, errPast := pastRecoveries(f, trail)
-	if err := cmp.Or(errTrail, errPast); err != nil {
-		return nil, fmt.Errorf("nothing was erased: %w", err)
-	}
+func planSparing(ctx context.Context, past *recovery.Recovery, labels [][]byte) (move.Spared, error) {
 	spared, unsparable, err := past.Spare(ctx, labels)
 	switch {
 	case err != nil:
