@@ -11,24 +11,26 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/chain"
 )
 
+// dieInFirstRequest restarts the phone with what it had stored when an Update made its first request.
+func (p *phone) dieInFirstRequest(value string) {
+	var stored map[string][]byte
+	p.network = func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
+		if stored == nil {
+			stored = maps.Clone(p.disk.records)
+		}
+		return nil, errLost
+	}
+	expectRefusal(p.t, p.try(value))
+	p.disk.records, p.network = stored, nil
+	p.restart()
+}
+
 func TestARepeatOfACallThatSentNothingKeepsItsBase(t *testing.T) {
 	const stale = "with a stolen key, and another"
-	dies := func(p *phone) {
-		var stored map[string][]byte
-		p.network = func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
-			if stored == nil {
-				stored = maps.Clone(p.disk.records)
-			}
-			return nil, errLost
-		}
-		expectRefusal(p.t, p.try(stale))
-		p.disk.records, p.network = stored, nil
-		p.restart()
-	}
+	dies := func(p *phone) { p.dieInFirstRequest(stale) }
 	for name, story := range map[string]func(*phone){
 		"another device revokes": func(p *phone) { dies(p); p.d.set("alice", "revoked") },
 		"this device revokes":    func(p *phone) { dies(p); p.update("alice", "revoked") },
@@ -128,18 +130,68 @@ func TestReplaceConflictsAcrossALostLogThatTheDeviceNeverFetched(t *testing.T) {
 	})
 }
 
+// eachFailedFirstUpdate runs a test for each way in which a new device's Update of Alice's label can end before it sends.
+func eachFailedFirstUpdate(t *testing.T, value string, test func(t *testing.T, p *phone, fail func())) {
+	refused := func(p *phone, value string) {
+		p.d.logs[0].down = true
+		expectRefusal(p.t, p.try(value))
+		p.d.logs[0].down = false
+	}
+	for name, fail := range map[string]func(*phone, string){
+		"refused": refused, "killed": (*phone).dieInFirstRequest,
+		"refused and restarted": func(p *phone, value string) { refused(p, value); p.restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				test(t, p, func() { fail(p, value) })
+			})
+		})
+	}
+}
+
 func TestARepeatOfADevicesFirstUpdateRevivesNoKey(t *testing.T) {
-	knownbug.Expect(t, "the repeat was saved over the revocation")
-	run(t, func(t *testing.T, d *directory) {
-		d.set("alice", "with a stolen key")
-		p := d.phone()
-		d.logs[0].down = true
-		expectRefusal(t, p.try("with a stolen key, and another"))
-		d.logs[0].down = false
-		p.own("alice")
-		p.update("alice", "revoked")
-		if p.try("with a stolen key, and another") == nil {
-			t.Error("the repeat was saved over the revocation")
-		}
-	})
+	const stolen, stale = "with a stolen key", "with a stolen key, and another"
+	for name, story := range map[string]struct {
+		looksUp   bool
+		meanwhile func(*phone)
+	}{
+		"this device owns and revokes": {false, func(p *phone) { p.own("alice"); p.update("alice", "revoked") }},
+		"this device revokes":          {false, func(p *phone) { p.update("alice", "revoked") }},
+		"it revokes after a seal":      {false, func(p *phone) { p.d.migrate(); p.update("alice", "revoked") }},
+		"Own shows a revocation":       {false, func(p *phone) { p.d.set("alice", "revoked"); p.own("alice") }},
+		"another device revokes":       {true, func(p *phone) { p.d.set("alice", "revoked") }},
+		"a lookup shows a revocation":  {true, func(p *phone) { p.d.set("alice", "revoked"); p.expect("alice", "revoked", 0) }},
+		"across a move":                {true, func(p *phone) { p.d.set("alice", "revoked"); p.d.migrate() }},
+		"across a recovery":            {true, func(p *phone) { p.d.set("alice", "revoked"); p.d.recover(); time.Sleep(2 * time.Hour) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachFailedFirstUpdate(t, stale, func(t *testing.T, p *phone, fail func()) {
+				if p.d.set("alice", stolen); story.looksUp {
+					p.expect("alice", stolen, 0)
+				}
+				fail()
+				story.meanwhile(p)
+				expectConflict(t, p.try(stale), "revoked")
+				p.update("alice", stale)
+			})
+		})
+	}
+}
+
+func TestARepeatOfADevicesFirstUpdateIsSavedIfNothingCameBetween(t *testing.T) {
+	for name, before := range map[string]func(*phone){
+		"a new label":    func(*phone) {},
+		"an unseen one":  func(p *phone) { p.d.set("alice", "first") },
+		"after a lookup": func(p *phone) { p.d.set("alice", "first"); p.expect("alice", "first", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachFailedFirstUpdate(t, "mine", func(_ *testing.T, p *phone, fail func()) {
+				before(p)
+				fail()
+				p.update("alice", "mine")
+				p.monitor()
+			})
+		})
+	}
 }

@@ -102,7 +102,7 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	case !owned: // or a wrong token would leave a label that cannot be monitored
 		w.d.edit(func(s *state.State) {
 			if a := s.Accounts[string(w.Label)]; a != nil && a.Untouched() {
-				s.Disown(w.Label)
+				state.Release(s, a)
 			}
 		})
 		return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
@@ -113,13 +113,15 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 // noteCall fixes the call's base. For an Update it stores that before anything is waited for, so that a repeat has the same.
 func (w *writer) noteCall(ctx context.Context) error {
 	var inDoubt bool
-	noted := read(w.d, func(s *state.State) bool {
-		writes := cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)).Writes
+	w.d.edit(func(s *state.State) {
+		writes := state.Writes(s, w.Label)
 		w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
 		inDoubt = w.Call.InDoubt(&writes)
-		return w.previous == nil && s.Amend(w.Label, func(a *state.Account) { w.Call.Begin(&a.Writes) })
+		if w.previous == nil {
+			state.Begin(s, w.Label, &w.Call)
+		}
 	})
-	if !noted {
+	if w.previous != nil {
 		return nil
 	}
 	err := w.d.flush(context.WithoutCancel(ctx))

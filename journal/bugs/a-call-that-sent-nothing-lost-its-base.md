@@ -17,4 +17,4 @@ And a flag for "this device has saved since" was read before the repeat's own se
 
 **Cost.** One more save for each `Update`, and state format 9. After a refusal and `Own`, the same value meets one conflict if another device has written.
 
-**Still open,** as a second review found: a label that is not yet owned has no account to hold the note. `TestARepeatOfADevicesFirstUpdateRevivesNoKey` expects that. No fix has been tried.
+A second review found that [a label which is not yet owned got no note](a-first-update-stored-no-base.md).

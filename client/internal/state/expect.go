@@ -27,6 +27,7 @@ func OwnNew(s *State, label []byte) error {
 	a, absence := NewAccount(label, log), update.Absence(log)
 	a.Home().FromZero, a.Settled, a.Last, a.Writes.Latest = true, true, absence.Content, absence
 	a.Writes.Join(absence.Place)
+	update.TakeCalls(&a.Writes, new(Writes(s, label)))
 	s.SetAccount(a)
 	return nil
 }

@@ -25,6 +25,7 @@ const (
 	kindAccount   = "3" // then the label
 	kindNotice    = "4" // then the serial
 	kindMark      = "5" // then the label
+	kindUnowned   = "6" // then the label
 	kindAddresses = "a"
 
 	serialLabel   = "n" // the last notice's serial, so that an old report never acknowledges a new notice
@@ -111,6 +112,9 @@ func (s *State) Keys() []string {
 	for label := range s.Accounts {
 		keys = append(keys, kindAccount+label)
 	}
+	for label := range s.Unowned {
+		keys = append(keys, kindUnowned+label)
+	}
 	for _, n := range s.Notices {
 		keys = append(keys, keyOf(kindNotice, n.Serial, ""))
 	}
@@ -144,6 +148,8 @@ func (s *State) Encode(key string) []byte {
 		}
 	case kind == kindAccount && s.Accounts[label] != nil:
 		return wire.Append(nil, s.Accounts[label])
+	case kind == kindUnowned && s.Unowned[label] != nil:
+		return wire.Append(nil, s.Unowned[label])
 	case kind == kindNotice:
 		if i, ok := slices.BinarySearchFunc(s.Notices, n, func(x Notice, n uint64) int { return cmp.Compare(x.Serial, n) }); ok {
 			return wire.Append(nil, &s.Notices[i])
@@ -227,6 +233,10 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 			a.Last = update.Content{}
 		}
 		return err == nil && s.plausible(a)
+	case kind == kindUnowned:
+		a := &Account{Label: []byte(label)}
+		put(&s.Unowned, label, a)
+		return wire.Parse(value, a) == nil && s.Accounts[label] == nil
 	case kind == kindNotice && label == "":
 		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), max(s.lastNotice, n)
 		return wire.Parse(value, &s.Notices[len(s.Notices)-1]) == nil

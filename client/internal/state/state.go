@@ -18,6 +18,7 @@ type State struct {
 	Trust    *Trust
 	Logs     []*Log              // the chain as far as it is known; during a call it only grows
 	Accounts map[string]*Account // by label
+	Unowned  map[string]*Account // by label; nothing monitors these, and they hold only the notes of calls
 	Notices  []Notice            // oldest first
 	Reverted Reverted            // an index of those
 	Recovery Recovery
@@ -42,7 +43,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
-	clone.Reverted = revertedIn(s.Notices)
+	clone.Reverted, clone.Unowned = revertedIn(s.Notices), maps.Clone(s.Unowned)
 	clone.Recovery.Heads, clone.Recovery.Marks = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Marks)
 	for _, log := range s.Logs {
 		copied := *log

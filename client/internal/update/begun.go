@@ -21,11 +21,38 @@ type Begun struct {
 }
 
 // Begin notes the call, unless it repeats one that has offered its value. Replace needs no note, since it is given its base.
-func (c *Call) Begin(s *State) {
-	if !c.replaces && !c.began.Set {
-		dropBegun(s, c.value)
-		s.Begun = append(s.Begun[max(len(s.Begun)+1-mostSent, 0):], Begun{Digest: c.value.Digest, Base: c.base.Place, Warned: c.warned, Own: c.own})
+// If the device has yet to join, a repeat follows the last version that a lookup showed, since the value may be an edit of that.
+func (c *Call) Begin(s *State, lookedUp kt.Optional[Place]) {
+	if c.replaces || c.began.Set {
+		return
 	}
+	note := Begun{Digest: c.value.Digest, Base: c.base.Place, Warned: c.warned, Own: c.own}
+	if note.Base == nowhere && lookedUp.Set && !c.resumed {
+		note.Base = lookedUp.Value
+	}
+	dropBegun(s, c.value)
+	s.Begun = append(s.Begun[max(len(s.Begun)+1-mostSent, 0):], note)
+}
+
+// TakeCalls gives a new state the notes of the one that it replaces, and the forgotten logs by which their calls number places.
+func TakeCalls(s, from *State) { s.Begun, s.Forgotten = from.Begun, from.Forgotten }
+
+// join has a new device's Update follow its first sight of the label. The device knows nothing of the versions before that
+// sight, so a repeat is overruled if any of them may have come since the first call. A repeat with no base that makes
+// the first sight itself is not, since it does only what the first call would have done by waiting longer.
+func (c *Call) join(s *State) {
+	bound := c.resumed && (c.base.Place != nowhere || s.Joined.Set)
+	s.Join(s.Latest.Place)
+	first := s.Joined.Value
+	if c.replaces || !first.After(c.base.Place) {
+		return
+	}
+	if bound && first.Versions > 0 {
+		c.Overrule()
+		return
+	}
+	c.base.Place = first
+	c.Begin(s, kt.Optional[Place]{})
 }
 
 // resume makes the call a repeat of the one that began with its value, if there is one.

@@ -197,10 +197,7 @@ func (s *State) take(sight Sight) {
 
 // decide is for a state whose latest version this call has seen to be the current one.
 func (c *Call) decide(s *State) Step {
-	s.Join(s.Latest.Place)
-	if !c.replaces {
-		c.base.Place = later(c.base.Place, s.Joined.Value) // a new device takes its first search
-	}
+	c.join(s)
 	base := c.base
 	if !c.replaces && s.Landed.Kind == Value {
 		base.Place = later(base.Place, s.Landed.Place)
@@ -336,7 +333,7 @@ func (c *Call) Withdraw(s *State) {
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 		if c.fresh {
 			s.release(c.value)
-			c.Begin(s)
+			c.Begin(s, kt.Optional[Place]{})
 		}
 	}
 }

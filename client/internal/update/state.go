@@ -78,7 +78,8 @@ func New(log int) State {
 // Skip returns the state of a new device whose first sight is of a sealed log, in which it has nothing to rely on.
 func (s *State) Skip(last Sight) State {
 	next := New(last.Log + 1)
-	next.Arrival, next.Forgotten = last.Tombstone, s.Forgotten
+	next.Arrival = last.Tombstone
+	TakeCalls(&next, s)
 	return next
 }
 
