@@ -60,7 +60,8 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
 		err = ErrPaused
 	}
-	if api.Is(err, api.Overloaded) || resumes && errors.Is(err, ErrPaused) {
+	// A budget that has no time for the last step of a resumed call may still be enough for a call that starts afresh.
+	if api.Is(err, api.Overloaded) || resumes && errors.Is(err, ErrPaused) && (!m.hurried || !m.inLastStep) {
 		c.d.postponed.Store(&m.passes)
 	}
 	// A log that keeps failing, or using up the time, must not leave the others' contacts counted as checked for ever.
@@ -95,6 +96,7 @@ type meter struct {
 	paused          bool
 	advanced        bool         // this call has checked some contact
 	rechecked       bool         // see monitor.Pass.Rechecked
+	inLastStep      bool         // see monitor.Pass.Renew
 	finished        map[int]bool // by log
 	passes, earlier passes       // this call's, and those that it has yet to resume
 	// onContacts counts the bytes of rounds about no owned label. If the last was one, contactsSince is the total before it.
@@ -141,6 +143,15 @@ func (m *meter) beginPass(log kt.Hash) *monitor.Pass {
 	}
 	m.passes[log] = pass
 	return pass
+}
+
+// renews reports whether a log's pass has a last step to take. It is called once no pass is running.
+func (m *meter) renews(log kt.Hash) bool {
+	if m == nil || m.passes[log] == nil || !m.passes[log].Renew() {
+		return false
+	}
+	m.inLastStep = true
+	return true
 }
 
 func (m *meter) pace() monitor.Pace {

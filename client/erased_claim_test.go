@@ -121,3 +121,23 @@ func TestAPageOfClosingMayEndInAnErasedVersion(t *testing.T) {
 		check(t, second(p.Monitor(ctx)))
 	})
 }
+
+func TestATombstoneThatIsShownAsErasedOnAnyPageOfClosingIsFollowed(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for _, entries := range []int{0, 100, 1000} { // after the tombstone, so that more pages follow it
+			d := start.fork()
+			p := d.phone()
+			p.update("alice", "mine")
+			p.monitor()
+			d.declare()
+			d.moveAs("alice", user("forged"))
+			d.pass(time.Duration(entries)*7*day, entries+1)
+			d.finish()
+			d.sleep(30)
+			p.showAsErased([]byte("alice"), 1)
+			if got := valuesOf(p.alarmed(client.LieCopy)); !slices.Equal(got, []string{"forged"}) {
+				t.Errorf("the changes are %q", got)
+			}
+		}
+	})
+}

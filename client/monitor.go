@@ -144,6 +144,11 @@ func (m *monitoring) checkChain(ctx context.Context) error {
 	m.due = read(m.d, monitor.Owned)
 	m.owned, m.aside, m.excused = map[int][]monitor.Sighting{}, map[int][]error{}, map[int]error{}
 	err := m.checkLogs(ctx, 0)
+	for log := 0; err == nil && log < m.d.logs(); log++ {
+		if l, _ := m.d.snapshot(log); meterOf(ctx).renews(l.ID) {
+			err = m.runPass(ctx, log, meterOf(ctx).passes[l.ID])
+		}
+	}
 	for log := range m.d.logs() {
 		if refusal := m.excused[log]; refusal != nil {
 			err = worse(err, m.excuse(log, refusal))
@@ -189,7 +194,10 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 	if l.History != state.Open {
 		return nil
 	}
-	pass := meterOf(ctx).beginPass(l.ID)
+	return m.runPass(ctx, log, meterOf(ctx).beginPass(l.ID))
+}
+
+func (m *monitoring) runPass(ctx context.Context, log int, pass *monitor.Pass) error {
 	for pass.Queue(read(m.d, func(s *state.State) []string { return pass.Due(s, s.Logs[log]) })) {
 		if err := m.finishPass(ctx, log, pass); err != nil {
 			return m.excuse(log, err)

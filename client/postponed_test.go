@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 const (
@@ -182,26 +183,51 @@ func TestACallAfterAPostponedOneMissesNothingSince(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
-				p, budget := d.phoneBeforeAMove(), client.Budget{Time: 30 * time.Second}
-				p.network = tamper(func(request *api.Request, result *api.BatchResult) {
-					if request.Op == api.OpContactMonitor && bytes.Contains(request.Body, []byte(contactLabel(0))) {
-						*result = api.BatchResult{Err: &api.Error{Code: api.Overloaded, RetryAfter: time.Minute}}
-					}
-				})
-				if _, err := p.MonitorWithin(ctx, budget); !api.Is(err, api.Overloaded) {
-					t.Fatal(err)
-				}
-				p.network = nil
+				p := d.phoneBeforeAMove()
+				p.postpone()
 				meanwhile(d)
 				d.set("alice", "forged")
 				afresh, err := p.Restore(p.Export())
 				check(t, err)
 				want, err := afresh.Monitor(ctx)
 				check(t, err)
-				got, err := p.MonitorWithin(ctx, budget)
+				got, err := p.MonitorWithin(ctx, halfAMinute)
 				if check(t, err); !reflect.DeepEqual(got, want) || len(got.Changes) != 1 {
 					t.Errorf("got %+v, want %+v", got, want)
 				}
+			})
+		})
+	}
+}
+
+var halfAMinute = client.Budget{Time: 30 * time.Second}
+
+// postpone has a busy log put a call of MonitorWithin off, once that has checked the owned labels.
+func (p *phone) postpone() {
+	p.network = tamper(func(request *api.Request, result *api.BatchResult) {
+		if request.Op == api.OpContactMonitor && bytes.Contains(request.Body, []byte(contactLabel(0))) {
+			*result = api.BatchResult{Err: &api.Error{Code: api.Overloaded, RetryAfter: time.Minute}}
+		}
+	})
+	if _, err := p.MonitorWithin(ctx, halfAMinute); !api.Is(err, api.Overloaded) {
+		p.t.Fatal(err)
+	}
+	p.network = nil
+}
+
+func TestACallAfterAPostponedOneRaisesEachAlarmAtOnce(t *testing.T) {
+	for lie, tell := range map[client.Lie]func(*directory){
+		client.LieAfterTombstone: func(d *directory) { d.logs[0].put("alice", user("forged")) },
+		client.LieSuccessor:      func(d *directory) { d.logs[0].record(chain.TopicSuccessor, d.logs[0], introduction(d.addLog(9), 2)) },
+	} {
+		t.Run(string(lie), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phoneBeforeAMove()
+				d.move("alice")
+				p.own("alice")
+				p.postpone()
+				tell(d)
+				expectLie(t, second(p.MonitorWithin(ctx, halfAMinute)), lie)
 			})
 		})
 	}

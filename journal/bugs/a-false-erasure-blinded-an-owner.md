@@ -15,4 +15,7 @@
 **The first fix was partial,** as a reviewer, a model, showed. If the search beside the claim was refused, the round was still stored, and `Update` then returned the tombstone as a winner.
 A round that ends in an erased version now adds nothing until a search has shown a later one, which can cost a busy log a repeat. `TestAnErasureIsNotBelievedWhileTheSearchBesideItIsRefused` failed before that.
 
-That rule at first refused an honest page of closing, which has no search beside it, as a second review showed. Only the last such page is judged now: `TestAPageOfClosingMayEndInAnErasedVersion`. So a false claim on an earlier page, or in a state of 0.6.0, can still be reported as an erasure.
+That rule at first refused an honest page of closing, which has no search beside it, as a second review showed: `TestAPageOfClosingMayEndInAnErasedVersion`.
+We then exempted every page but the last, which was wrong, since the log chooses where a page ends. A tombstone that was shown as erased there turned a forged copy into a plain change.
+The exemption is deleted. Once a round has ended in an erased version, the owner asks a search beside its closing, so one rule covers every round.
+`TestATombstoneThatIsShownAsErasedOnAnyPageOfClosingIsFollowed` failed before that. It costs one repeated round and one search, and only for a label with erased versions.

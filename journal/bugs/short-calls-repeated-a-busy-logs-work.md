@@ -11,3 +11,13 @@
 **Test:** `TestShortCallsKeepWhatABusyLogHasAnswered`, which was an expected failure, and `TestACallAfterAPostponedOneMissesNothingSince`.
 
 **Cost.** A successor that is declared between the two calls may be learned of one call later. A new process starts afresh.
+
+**The argument was wrong where a label has left the log,** as a reviewer, a model, showed. The resumed call kept the earlier call's word that such a label, or one of the log's records, had no new version. So it succeeded over a version after a tombstone, and only the next call raised the alarm.
+A resumed call now searches for each of those as its last step (`Pass.Renew`). If a hurried call runs out of time in that step, the next starts afresh, so no budget that was enough before is too short now.
+`TestACallAfterAPostponedOneRaisesEachAlarmAtOnce` failed before, for that alarm and for a second successor. The fix costs a resumed call one more round trip for each open log, and no successor is learned of late any more.
+
+| Tried, against the test's bound of 232 answers | Answers |
+| --- | --- |
+| Ask for new versions at the start of every resumed call | 521 |
+| Ask for them as the last step, by a descent or a recap, which a busy log puts off | 269 to 506 |
+| Ask as the last step, by a search alone, which also proves the answer | At most 181 in 40 runs |

@@ -20,7 +20,8 @@ type Owner struct {
 	label []byte
 	goal  goal
 	progress
-	failures int // of its rounds, while it held versions back
+	failures   int  // of its rounds, while it held versions back
+	metErasure bool // some round has ended in a version that the log calls erased, so even closing needs a search
 }
 
 // goal is how far an Owner has to get.
@@ -39,6 +40,7 @@ type progress struct {
 	current   bool                     // the device knows of every version
 	monitored bool                     // it has checked every distinguished entry, or in a running log those up to due
 	resumed   bool                     // an earlier call learned that: see Pass.Resume
+	waits     bool                     // unless the label lives in the log, its search waits for Pass.Renew
 	noReplay  bool                     // the log would not close the label on an auditor's word
 	descended bool                     // it has answered a descent
 	noDescent bool                     // it has called the request for a descent malformed
@@ -117,7 +119,7 @@ func (o *Owner) mustLearn(r *Round, a *state.Account) bool {
 	if t := a.Track(r.Log.Index); t.Holds() && o.search.Found != nil && o.search.Versions() == t.Versions() {
 		return false // it has them all, and lacks only their proof
 	}
-	return !o.current && (o.goal == checkEntries || a.LivesIn(r.Log.Index) || a.Track(r.Log.Index).Claimed())
+	return !o.current && (o.goal == checkEntries && !o.waits || a.LivesIn(r.Log.Index) || a.Track(r.Log.Index).Claimed())
 }
 
 // mustMonitor reports whether the owner has to ask about entries. In a sealed log that lasts until the track is dropped.
@@ -137,11 +139,18 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 		return
 	}
 	v := o.visit(r, a)
-	if monitor && v.canClose() {
-		v.askClose(t.Owner)
+	if o.resumed && !monitor && o.search.Found == nil { // a busy log does not put a lone search off, and it seldom shows news
+		v.askSearch(false)
 		return
 	}
 	searches := learn && o.search.Found == nil && needsSearch(a, t)
+	if monitor && v.canClose() {
+		if searches && o.metErasure {
+			v.askSearch(false)
+		}
+		v.askClose(t.Owner)
+		return
+	}
 	// A search holds all that an ownership from the first entry begins with.
 	begins := searches && t.Owner == nil && !start.Set && !r.Basis.Closing
 	if searches {

@@ -165,11 +165,14 @@ func (v *visit) review() error {
 	if t.Owner == nil {
 		return nil
 	}
-	// It may be the tombstone, unless a search has shown a later version. No search comes with closing, whose last page is judged.
-	midClosing := asks[*ownerClose](v.r) && !v.exhausted
-	if v.erased.Set && !midClosing && needsSearch(v.Account, t) && (v.search.Found == nil || v.search.Versions() <= uint64(v.erased.Value)) {
-		v.task.search.Found, v.task.current = nil, false
-		v.r.Abandon(cmp.Or(v.r.Deferred, errErasedLast))
+	// It may be the tombstone, unless a search has shown a later version.
+	if v.erased.Set && needsSearch(v.Account, t) && (v.search.Found == nil || v.search.Versions() <= uint64(v.erased.Value)) {
+		why := v.r.Deferred
+		if v.task.metErasure { // the first time, the log may not have been asked for that search
+			why = cmp.Or(why, errErasedLast)
+		}
+		v.task.search.Found, v.task.current, v.task.metErasure = nil, false, true
+		v.r.Abandon(why)
 		return nil
 	}
 	if v.exhausted && !v.learned && v.lacksVersions(t) {
