@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -191,6 +192,38 @@ func TestARepeatOfADevicesFirstUpdateIsSavedIfNothingCameBetween(t *testing.T) {
 				fail()
 				p.update("alice", "mine")
 				p.monitor()
+			})
+		})
+	}
+}
+
+func TestARepeatDoesNotMakeItsCallTheLaterOne(t *testing.T) {
+	const stale = "with a stolen key, and another"
+	for name, fail := range map[string]func(*phone){
+		"the first call sent its value": func(p *phone) { p.lose(stale, false) },
+		"it sent nothing":               func(p *phone) { p.dieInFirstRequest(stale) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				check(t, p.Acknowledge(ctx, p.update("alice", "with a stolen key")))
+				fail(p)
+				var waiting atomic.Pointer[api.Request]
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if request.Op != api.OpUpdate {
+						return deliver()
+					}
+					waiting.Store(request)
+					return nil, errLost
+				}
+				if err := p.try("revoked"); !errors.Is(err, client.ErrOutcomeUnknown) {
+					t.Fatal(err)
+				}
+				p.lose(stale, false)
+				check(t, second(d.RoundTrip(ctx, urls(0)[0], waiting.Load())))
+				p.restart()
+				p.update("alice", "revoked")
+				expectConflict(t, p.try(stale), "revoked")
 			})
 		})
 	}

@@ -22,7 +22,9 @@ type Attempt struct {
 	Missed bool
 	// Overtaken says that the label has had a later version since, or may have had one in a log that is gone.
 	Overtaken bool
-	Stage     Stage
+	// Outbid says that the device may have offered another value since the first call. No repeat clears it.
+	Outbid bool
+	Stage  Stage
 }
 
 // Stage says how far the outcome of an attempt has got towards the app.
@@ -57,11 +59,11 @@ func (as Attempts) repeatedBy(value Content) kt.Optional[Attempt] {
 	return kt.Optional[Attempt]{}
 }
 
-// edited returns a copy in which edit has been given each attempt, with its index.
-func (as Attempts) edited(edit func(int, *Attempt)) Attempts {
+// edited returns a copy in which edit has been given each attempt.
+func (as Attempts) edited(edit func(*Attempt)) Attempts {
 	as = slices.Clone(as)
 	for i := range as {
-		edit(i, &as[i])
+		edit(&as[i])
 	}
 	return as
 }
@@ -74,7 +76,7 @@ func (s *State) unreturned() Version {
 	return s.Landed
 }
 
-// with returns a copy that ends in an attempt. Pending attempts have a bound of their own, so an app that
+// with returns a copy that ends in an attempt, which outbids the others. Pending attempts have a bound of their own, so an app that
 // never acknowledges an outcome cannot crowd them out.
 func (as Attempts) with(latest Attempt) Attempts {
 	kept, pending, returned := Attempts{latest}, 1, 0
@@ -84,6 +86,7 @@ func (as Attempts) with(latest Attempt) Attempts {
 			count = &pending
 		}
 		if a.Digest != latest.Digest && *count < mostSent {
+			a.Outbid = true
 			kept, *count = append(kept, a), *count+1
 		}
 	}
@@ -129,18 +132,16 @@ func (s *State) dropLanded(value Content) {
 	}
 }
 
-// overtake marks the first n attempts.
-func (as Attempts) overtake(n int) Attempts {
-	return as.edited(func(i int, a *Attempt) { a.Overtaken = a.Overtaken || i < n })
+// overtake marks the attempts that are as described.
+func (as Attempts) overtake(is func(Attempt) bool) Attempts {
+	return as.edited(func(a *Attempt) { a.Overtaken = a.Overtaken || is(*a) })
 }
 
-func (as Attempts) overtakeAllBut(value Content) Attempts {
-	return as.edited(func(_ int, a *Attempt) { a.Overtaken = a.Overtaken || a.Digest != value.Digest })
-}
+func anyAttempt(Attempt) bool { return true }
 
 // fill ends the intent, for a slot that is seen to hold some version.
 func (s *State) fill(with Version) {
-	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
+	s.Attempts = s.Attempts.edited(func(a *Attempt) {
 		a.Nonce = kt.Hash{}
 		if slices.Contains(s.Sent, a.Digest) && !with.mayBe(Content{Value, a.Digest}, a.Write) && !s.Unseen.Set {
 			a.Missed = true

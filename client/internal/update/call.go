@@ -279,7 +279,7 @@ func (c *Call) HeedLoss(s *State, step Step, replaced bool) {
 	}
 	if s.Lose(0); s.Landed.Versions == 1 {
 		s.Landed = Version{}
-		s.Attempts = s.Attempts.overtake(len(s.Attempts))
+		s.Attempts = s.Attempts.overtake(anyAttempt)
 	}
 }
 
@@ -322,7 +322,8 @@ func (c *Call) Offer(s *State, nonce kt.Hash, write WriteID) {
 	// The intent drops its oldest value no later than the attempts do, so each of its values has an attempt.
 	others := slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 	s.Sent, c.write = append(others[max(len(others)+1-mostSent, 0):], c.value.Digest), write
-	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Write: write, Nonce: nonce, Replaced: replaced})
+	outbid := earlier.Value.Outbid || c.resumed && len(others) > 0
+	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Write: write, Nonce: nonce, Replaced: replaced, Outbid: outbid})
 }
 
 // Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
@@ -356,7 +357,7 @@ func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
 	s.editBegun(func(b *Begun) { b.returned = b.returned || b.Digest == c.value.Digest })
 	// While the value may yet land, this call's conflict has not said how an earlier one ends.
-	s.Attempts = s.Attempts.edited(func(_ int, a *Attempt) {
+	s.Attempts = s.Attempts.edited(func(a *Attempt) {
 		if a.Digest == c.value.Digest && !a.Slot.After(at) {
 			a.Stage = Returned
 		}

@@ -1,6 +1,8 @@
 package update
 
 import (
+	"slices"
+
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -49,6 +51,9 @@ func (s *State) Code(c *wire.Codec) {
 		if c.Reading() && returned != Pending {
 			a.Stage = ReturnedEarlier
 		}
+		if c.Reading() { // the safe guess, for formats before 9
+			a.Outbid = !slices.Equal(s.Sent, []kt.Hash{a.Digest})
+		}
 		if !sent {
 			a.Missed = true
 		}
@@ -90,6 +95,9 @@ func (s *State) CodeFormat9(c *wire.Codec) {
 		c.Bool(&b.Warned)
 		b.Own.code(c)
 	})
+	for i := range s.Attempts {
+		c.Bool(&s.Attempts[i].Outbid)
+	}
 }
 
 func (v *Version) code(c *wire.Codec) {

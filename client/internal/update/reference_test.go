@@ -39,7 +39,7 @@ type firstCall struct {
 	open     bool
 	previous kt.Optional[shown] // Replace's
 	slot     Place              // the last that it or a repeat offered the value for
-	outbid   bool               // the device has offered the other value since
+	outbid   bool               // the device may have offered the other value since the first call
 }
 
 type callMemory struct {
@@ -61,6 +61,8 @@ func (d *device) calling() {
 	}
 	if first := d.running.begun[d.value-'x']; first.Set {
 		d.base, d.resumed = first.Value, true
+	} else if d.state.Own.Log >= 0 { // a save that the device has seen by now cannot be a revocation of this call
+		d.base = later(d.base, d.worldly(d.state.Own))
 	}
 	d.running.begun[d.value-'x'], d.lasting.begun[d.value-'x'] = kt.Some(d.base), kt.Some(d.base)
 }
@@ -76,9 +78,9 @@ func (d *device) observe() {
 func (d *device) offering(slot Place, mayArrive bool) {
 	first := d.first()
 	if !first.open {
-		first = firstCall{open: mayArrive, previous: d.previous}
+		first = firstCall{open: mayArrive, previous: d.previous, outbid: d.resumed && d.running.first['y'-d.value].open}
 	}
-	if first.slot, first.outbid = slot, false; !first.open {
+	if first.slot = slot; !first.open {
 		first = firstCall{}
 	}
 	for _, s := range []*standing{&d.running, &d.lasting} {
@@ -165,7 +167,8 @@ func (t trial) byBase() (must, may bool) {
 	})
 	revoked := t.resumed && base != later(t.base, t.joined.Value) // its own later value may be a revocation
 	must = revoked || t.lost(base) || w.anyWritten(base, t.latest, t.binding)
-	return must, must || t.obscured(base)
+	unwatched := t.resumed && t.joined.Value.After(t.base) && t.joined.Value.Versions > 0 // its first sight may have come since
+	return must, must || t.obscured(base) || unwatched
 }
 
 // firstSaved reports whether the call, or the one that it repeats, has saved the value.

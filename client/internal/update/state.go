@@ -162,12 +162,11 @@ func (s *State) advance(v Version) (by Author) {
 	}
 	traced := s.Unseen.Value.Log >= 0 && s.Attempts.of(v.Content).Value.Write == v.Write // through a move, by its ID
 	switch {
-	case by == ThisDevice && s.Unseen.Set && !traced: // the slot may have held any other, and this one been put back over it
-		s.Attempts = s.Attempts.overtakeAllBut(v.Content)
-	case by == ThisDevice: // a value that arrives late overtakes none that was offered after it
-		s.Attempts = s.Attempts.overtake(slices.IndexFunc(s.Attempts, func(a Attempt) bool { return a.Digest == v.Digest }))
+	case by == ThisDevice: // a value that arrives late overtakes no call that began after its last offer
+		hidden := s.Unseen.Set && !traced // the slot may have held any other, and this one been put back over it
+		s.Attempts = s.Attempts.overtake(func(a Attempt) bool { return a.Digest != v.Digest && (a.Outbid || hidden) })
 	case by == Another, s.Unseen.Set: // what looks like a copy may have been put back over the value
-		s.Attempts = s.Attempts.overtake(len(s.Attempts))
+		s.Attempts = s.Attempts.overtake(anyAttempt)
 	}
 	if s.Unseen.Set && v.Versions <= 1 {
 		s.Seams = append(slices.Clip(s.Seams), Seam{v, s.Unseen.Value})

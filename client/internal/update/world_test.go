@@ -410,7 +410,7 @@ func (w *world) restart(i int, savedNothing bool) {
 	w.end(i, savedNothing)
 	var stored State
 	require(wire.Parse(wire.Append(nil, record{&d.state}), record{&stored}) == nil, "the state does not open")
-	d.state.told, d.state.Attempts = nowhere, d.state.Attempts.edited(func(_ int, a *Attempt) {
+	d.state.told, d.state.Attempts = nowhere, d.state.Attempts.edited(func(a *Attempt) {
 		if a.Stage == Returned {
 			a.Stage = ReturnedEarlier
 		}
