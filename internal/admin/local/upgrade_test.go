@@ -179,7 +179,7 @@ func (r *rig) operate(program string) {
 		r.command(program, "update", "--device=leaver", label, "key")
 	}
 	r.command(program, "erase", erased[0])
-	r.command(program, "erase", erased[2])
+	r.command(program, "erase", erased[2], "--including-unknown")
 	roster := must(exec.CommandContext(r.Context(), program, "cohort", "key", "--device=closer", "--dir", r.Dir).Output())
 	r.must(os.WriteFile(filepath.Join(r.Dir, "roster"), roster, 0o600))
 	r.command(program, "cohort", "enrol", "phones", filepath.Join(r.Dir, "roster"))
