@@ -104,6 +104,24 @@ func TestNoForgeryPassesForWhatTheHeadSigns(t *testing.T) {
 	}
 }
 
+// A real recovery does not first call VerifyCopy, as a check does.
+func TestARecoveryMatchesItsCopiesToTheHeadItself(t *testing.T) {
+	t.Parallel()
+	r, place := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
+	r.backUp(r.job(), place)
+	f := forger{r, place, r.open(place)}
+	f.editLabel("user1", func(p *record.Part) {
+		p.Versions[0].Value = chain.Value{Kind: chain.KindUser, Bytes: []byte("forged")}.Encode()
+	})
+	throwaway, err := local.UpRehearsal(t.Context(), t.TempDir(), r.cluster.Folder)
+	r.must(err)
+	defer throwaway.Discard()
+	copies := map[string][]recovery.Copy{"old": {{Name: "the forgery", Disk: f.folder()}}}
+	if _, err := f.reader.recoverInto(t.Context(), throwaway.Folder, r.cluster.Folder, copies); err == nil || !strings.Contains(err.Error(), "has been altered") {
+		t.Errorf("the recovery gave %v", err)
+	}
+}
+
 func TestAValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 	t.Parallel()
 	r, place := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())

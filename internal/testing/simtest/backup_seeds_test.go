@@ -85,7 +85,7 @@ func runBackupSeed(t *testing.T, seed uint64) {
 		v.need(v.run(v.soundPlace()))
 	}
 	v.change(pick(v.cluster, v.all)) // which the backup lacks
-	v.recoverFromPlace()
+	v.read(v.recoverFrom)
 }
 
 func (v *vault) change(a *backedUp) {
@@ -130,6 +130,7 @@ func (v *vault) runUnluckily() {
 		place.writes = v.Rand.IntN(16)
 	}
 	err := v.run(place)
+	v.read(func(*backups.Summary, map[string][]recovery.Copy) {})
 	// A run that is overtaken may find that the other has removed what it was reading.
 	if err == nil || place.writes < 0 || !bytes.Equal(place.root, v.objects["backup.json"]) {
 		return
@@ -139,18 +140,29 @@ func (v *vault) runUnluckily() {
 	}
 }
 
-func (v *vault) recoverFromPlace() {
+// read fails the test unless the place holds a whole backup. It unpacks that in no simulated time, so no run comes between.
+func (v *vault) read(use func(*backups.Summary, map[string][]recovery.Copy)) {
+	reader, err := backups.Open(ctx, &simulatedPlace{vault: v}, func(string, uint64, uint64) {})
+	if v.must(err); err != nil {
+		return
+	}
+	copies, release, err := reader.Copies(ctx, v.Layout, v.Layout.Logs)
+	defer release()
+	for _, copied := range copies {
+		err = errors.Join(err, copied[0].Damage)
+	}
+	if v.must(err); err == nil {
+		use(reader.Summary(), copies)
+	}
+}
+
+func (v *vault) recoverFrom(summary *backups.Summary, copies map[string][]recovery.Copy) {
 	v.Sleep(2 * refillTime)
 	v.stop("old", "new")
 	job := v.job(v.addLog())
-	reader, err := backups.Open(ctx, &simulatedPlace{vault: v}, job.Progress)
-	v.need(err)
-	copies, release, err := reader.Copies(ctx, v.Layout, v.Layout.Logs)
-	defer release()
-	v.need(err)
 	job.Copies, job.Erasures, job.Stolen, job.Gathered = copies, []string{recovery.AllErasures}, v.Chance(0.3), len(v.vouchedFor) > 0
-	for _, log := range reader.Summary().Logs {
-		if v.need(copies[log.Name][0].Damage); job.Stolen {
+	for _, log := range summary.Logs {
+		if job.Stolen {
 			job.Heads[log.Name] = recovery.Head{Size: log.Size}
 		}
 	}

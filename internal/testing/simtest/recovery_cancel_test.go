@@ -123,21 +123,25 @@ func TestAKilledFillThatIsCancelledMissesNoLaterErasure(t *testing.T) {
 }
 
 func TestAFillThatIsCancelledFromAnotherFolderFailsAndOwnsUpToItsLastBatch(t *testing.T) {
-	r := startWitnessedRescue(t, 1, 3)
-	r.set("alice", "personal")
-	job := r.job("new", r.kill("old"))
-	job.Net = watched{job.Net, func(_ string, puts *protocol.Puts) error {
-		if puts.Intent == protocol.Copy {
-			r.cancel("new")
-			r.erase("alice")
-		}
-		return nil
-	}}
-	if r.failsWith(second(job.Fill(ctx)), "was cancelled"); len(r.unapplied()) != 1 {
-		t.Error("the erasure counts, though a copy came after it")
-	}
-	if r.erase("alice"); len(r.unapplied()) > 0 {
-		t.Error("its repeat does not count")
+	for name, saveEvery := range map[string]int{"which was its only one": 0, "with another to come": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			labels := r.accounts(8)
+			job := r.job("new", r.kill("old"))
+			job.SaveEvery, job.Net = saveEvery, watched{job.Net, func(_ string, puts *protocol.Puts) error {
+				if puts.Intent == protocol.Copy {
+					r.cancel("new")
+					r.need(r.eraseFrom(r.folder, labels...))
+				}
+				return nil
+			}}
+			if r.failsWith(second(job.Fill(ctx)), "was cancelled"); len(r.unapplied()) != 1 {
+				t.Error("the erasure counts, though a copy came after it")
+			}
+			if r.need(r.eraseFrom(r.folder, labels...)); len(r.unapplied()) > 0 {
+				t.Error("its repeat does not count")
+			}
+		})
 	}
 }
 
