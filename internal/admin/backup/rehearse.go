@@ -97,6 +97,18 @@ func addedSince(cluster *layout.Cluster, copies map[string][]recovery.Copy) (nam
 	return names
 }
 
+// openHeads returns the backup's head of each log that has cells, unless a notice has ended it. An operator names those to overrule a cancelled fill.
+func (r *Reader) openHeads(cluster *layout.Cluster, told []chain.End) map[string]recovery.Head {
+	heads := map[string]recovery.Head{}
+	for _, log := range cluster.Logs {
+		ended := slices.ContainsFunc(told, func(end chain.End) bool { return end.Log == log.ID() })
+		if l := r.manifest.log(log); l != nil && len(log.Cells) > 0 && !ended {
+			heads[log.Name] = recovery.Head{Size: l.head.Size(), Root: l.head.Root}
+		}
+	}
+	return heads
+}
+
 func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*Rehearsal, error) {
 	shipped, err := deploy.ReadRecovery(live.Dir)
 	if err != nil {
@@ -104,7 +116,7 @@ func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder
 	}
 	logs, operator := throwaway.Layout().Logs, move.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
 	job := &recovery.Recovery{
-		Operator: operator, Target: logs[len(logs)-1], Copies: copies, Shipped: shipped.Notice, Earlier: shipped.Earlier,
+		Operator: operator, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
 		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, Trail: throwaway.TrailOf(live, operator), Erasures: []string{recovery.AllErasures},
 		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
 		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },

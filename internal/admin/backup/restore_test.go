@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // firstCopy unpacks a backup's first log.
@@ -99,5 +100,22 @@ func TestUnpackingKeepsTheAuthoritiesApartFromTheOperatorsFiles(t *testing.T) {
 	_, among := os.Stat(filepath.Join(out, "operator/config/authorities.pem"))
 	if _, apart := os.Stat(filepath.Join(out, "authorities.pem")); among == nil || apart != nil {
 		t.Errorf("among the operator's files: %v; apart: %v", among, apart)
+	}
+}
+
+func TestACheckPassesOverAFillThatWasCancelled(t *testing.T) {
+	t.Parallel()
+	r, ctx, place := startRig(t, local.Shape{}), t.Context(), Folder(t.TempDir())
+	r.backUp(r.job(), place)
+	old, filled, head := r.cluster.Layout().Logs[0], r.cluster.Layout().Logs[1], r.open(place).manifest.logs[0].head
+	heads, err := (&chain.Notice{Number: 1, Ends: []chain.End{{Log: old.ID(), Size: head.Size(), Root: head.Root}}}).Content()
+	r.must(err)
+	// That record is all that a fill leaves if it is cancelled before its first copy.
+	r.must(second(r.operator.Put(ctx, filled.Name, protocol.Record, []protocol.Item{protocol.RecordItem(protocol.TopicFilling, filled.ID(), heads)})))
+	r.add(1)
+	r.backUp(r.job(), place)
+	outcome, err := r.open(place).Rehearse(ctx, r.cluster.Folder)
+	if r.must(err); outcome.Copied != uint64(len(r.want)) {
+		t.Errorf("the rehearsal came to %+v", outcome)
 	}
 }
