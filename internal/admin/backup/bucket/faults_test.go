@@ -115,6 +115,28 @@ func TestAHolderLearnsThatItsLockWasTaken(t *testing.T) {
 	}
 }
 
+func TestALockOutlastsARenewalWhoseReplyIsLost(t *testing.T) {
+	store := &flakyStore{cut: true, tag: `"1"`}
+	place, rival := openTwice(t, store)
+	store.writer = place.writer
+	for _, lapses := range []time.Time{time.Unix(1, 0), time.Unix(2, 0)} {
+		taken := place.renew(t.Context(), lapses)
+		if lock, err := rival.Get(t.Context(), backup.LockName); taken || string(lock) != string(lapsingAt(lapses)) {
+			t.Errorf("taken is %v, and the lock is %q (%v)", taken, lock, err)
+		}
+	}
+}
+
+func TestTheClientWatchesItsConnections(t *testing.T) {
+	server := httptest.NewServer(nil)
+	defer server.Close()
+	conn, err := newHTTPClient(time.Minute).GetTransport().DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+	if _, watched := conn.(watchedConn); !watched {
+		t.Fatalf("it has dialled a %T (%v)", conn, err)
+	}
+	conn.Close()
+}
+
 func TestOnlyAStallEndsATransfer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
