@@ -127,7 +127,7 @@ func (v *vault) run(place *simulatedPlace) error {
 func (v *vault) runUnluckily() {
 	place := v.soundPlace()
 	if v.Chance(0.4) {
-		place.writes = v.Rand.IntN(16)
+		place.writes, place.survives = v.Rand.IntN(16), v.Chance(0.5)
 	}
 	err := v.run(place)
 	v.read(func(*backups.Summary, map[string][]recovery.Copy) {})
@@ -192,9 +192,10 @@ func (a *backedUp) recoverable() (shown []string) {
 // simulatedPlace is one run's use of a vault's objects. Its lock has always lapsed, as a bucket's may.
 type simulatedPlace struct {
 	*vault
-	writes int              // that it may still make. The last takes effect, and its reply is lost.
-	root   []byte           // as it last wrote that
-	listed map[string]int64 // by its last listing
+	writes   int              // that it may still make. The last takes effect, and its reply is lost.
+	survives bool             // that loss, and may then write again
+	root     []byte           // as it last wrote that
+	listed   map[string]int64 // by its last listing
 }
 
 var errRunKilled = errors.New("the run was killed")
@@ -207,10 +208,13 @@ func (p *simulatedPlace) hasLeft(text string) bool {
 }
 
 func (p *simulatedPlace) write(do func() error) (err error) {
-	if p.Sleep(p.Between(0, 50*time.Millisecond)); p.writes >= 0 {
+	if p.Sleep(p.Between(0, 50*time.Millisecond)); p.writes >= 0 || p.survives {
 		err = do()
 	}
-	if p.writes--; p.writes < 0 {
+	if p.Chance(0.02) { // the run is paused
+		p.Sleep(p.Between(0, 8*time.Second))
+	}
+	if p.writes--; p.writes == -1 || p.writes < 0 && !p.survives {
 		return errRunKilled
 	}
 	return err
@@ -247,7 +251,7 @@ func (p *simulatedPlace) List(context.Context) (map[string]int64, error) {
 
 func (p *simulatedPlace) Remove(_ context.Context, names ...string) (err error) {
 	for _, name := range names {
-		err = p.write(func() error { delete(p.objects, name); return nil })
+		err = errors.Join(err, p.write(func() error { delete(p.objects, name); return nil }))
 	}
 	return err
 }
