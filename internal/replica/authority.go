@@ -29,12 +29,15 @@ func (r *Replica) admitLeft(ctx context.Context, caller layout.Identity, labels 
 	return r.serveLeft(ctx, labels)
 }
 
-// admitUsed tells only the previous log which labels this one has. A replica's peers pass that on.
-func (r *Replica) admitUsed(ctx context.Context, caller layout.Identity, labels *protocol.Labels) (*protocol.Flags, error) {
-	if log := r.cell.Place().Log; caller.Role != layout.Operator && caller.Log != log.Name && caller.Log != log.Predecessor {
-		return nil, api.Errorf(api.Forbidden, "%s does not belong to the predecessor of log %q", caller.Name, log.Name)
+// forPredecessor admits a question about labels only from the previous log, this one or the operator.
+func (r *Replica) forPredecessor(serve func(context.Context, *protocol.Labels) (*protocol.Flags, error),
+) func(context.Context, layout.Identity, *protocol.Labels) (*protocol.Flags, error) {
+	return func(ctx context.Context, caller layout.Identity, labels *protocol.Labels) (*protocol.Flags, error) {
+		if log := r.cell.Place().Log; caller.Role != layout.Operator && caller.Log != log.Name && caller.Log != log.Predecessor {
+			return nil, api.Errorf(api.Forbidden, "%s does not belong to the predecessor of log %q", caller.Name, log.Name)
+		}
+		return serve(ctx, labels)
 	}
-	return r.serveUsed(ctx, labels)
 }
 
 // admitInclude proves copies only to the movers that make them, and rows to publishers.

@@ -27,6 +27,17 @@ func (n *node) serveUsed(ctx context.Context, labels *protocol.Labels) (*protoco
 	return n.flag(ctx, protocol.Used, labels, func(r *store.Record) bool { return r.Count() > 0 })
 }
 
+// serveCopyErased implements protocol.CopyErased.
+func (n *node) serveCopyErased(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
+	return n.flag(ctx, protocol.CopyErased, labels, func(r *store.Record) bool {
+		if r.Count() == 0 {
+			return false
+		}
+		_, value, opens := r.Value(0)
+		return !opens || bytes.Equal(value, erasedMark)
+	})
+}
+
 // flag has each label's holder apply a test to its record, which stays true once it is. The seal makes it true of all.
 func (n *node) flag(ctx context.Context, call rpc.Method[protocol.Labels, protocol.Flags], labels *protocol.Labels, test func(*store.Record) bool) (*protocol.Flags, error) {
 	flags := make(protocol.Flags, len(labels.Each))

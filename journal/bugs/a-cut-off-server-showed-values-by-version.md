@@ -22,9 +22,18 @@ while its own has no leader. That names the token keys.
 We wrongly took that for enough, since a server that has left the cluster file gets no such lease. A reviewer, a model, showed that a machine which was replaced
 under its name does, and then shows erased values for good. So most voters must also show that the server lacks no epoch, and with only one voter
 it must have heard of no later revision. `TestTheNextLogsLeaseIsNotEnoughForAServerThatIsCutOffFromItsOwn` fails without that.
-A replaced only voter that has the latest files still takes its own word.
 The allowance that took "unknown call" from a replica of 0.5.0 for such a lease is gone, since a replica that is starting says that too.
 `TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease` fails without this, and the reviewer's case passes.
+
+**A replaced only voter** that had the latest files still took its own word. So in a log with one voting cell, that lease now shows only a label that has a tombstone, and only
+after the next log has said, for that request, that the label's first version there is not erased.
+That is safe because a tombstone follows its copy, and an erasure succeeds only once the next log has destroyed that copy too. The next log answers at its leader's latest head.
+
+We rejected having the voter, or the next log, call the voter's listed address: a connection to the old machine can outlive the change. Giving an only voter no such lease would bring back the bug above.
+
+`TestAReplacedOnlyVoterWithTheLatestFilesShowsNoErasedValue` fails without this, for a moved label and an unmoved one. It replaces the expected failure, which replaced no machine and erased nothing, and so forbade what owners need.
+The cost is one call for each such request while the old log has no leader. Meanwhile unmoved labels show no past value, and none does beside a next log of 0.6.0.
+`erase --sparing-later` can leave the copy alone, so such a machine can still show the versions that it destroyed.
 
 **Cost.** While neither a log nor its successor has had a leader for `idle_lease`, owners cannot read the versions that they have missed.
 Such a request also reads the clocks once, which was not measured.

@@ -1,20 +1,48 @@
 package lease
 
 import (
+	"bytes"
 	"context"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// InTouch reports whether the server was granted a lease within the last idle_lease, however short that lease was, by its own
-// log or by a later one. If not, values may have been erased and token keys dropped without its knowledge.
-func (k *Keeper) InTouch() bool {
-	s, now := k.state.Load(), readClocks(k.env.Host)
-	if now.before(s.inTouchUntil) {
-		return true
+// Touch says how far a server can be sure that no value has been erased, and no token key dropped, without its knowledge.
+type Touch uint8
+
+// The degrees of touch. Each of the last two needs a lease that was granted within the last idle_lease, however short it was.
+const (
+	OutOfTouch Touch = iota
+	// ByOnlyVoter rests on a later log's lease, and on the word of this log's only voter. That voter's machine may have been
+	// replaced unknown to it, so a value may be shown only if it has moved, and CopyIntact then holds for it.
+	ByOnlyVoter
+	InTouch
+)
+
+// Touch returns the server's degree of touch.
+func (k *Keeper) Touch() Touch {
+	s, now, log := k.state.Load(), readClocks(k.env.Host), k.server.Place().Log
+	switch grace := max(log.IdleLease-s.duration, 0); {
+	case len(s.leases) > 0 && now.before(s.leases[len(s.leases)-1].expires.add(grace)):
+		return InTouch
+	case !now.before(s.inTouchUntil):
+		return OutOfTouch
+	case len(log.VotingCells()) == 1:
+		return ByOnlyVoter
 	}
-	grace := max(k.server.Place().Log.IdleLease-s.duration, 0)
-	return len(s.leases) > 0 && now.before(s.leases[len(s.leases)-1].expires.add(grace))
+	return InTouch
+}
+
+// CopyIntact reports whether the next log says that it has not erased a label.
+func (k *Keeper) CopyIntact(ctx context.Context, label []byte) bool {
+	next := k.successor()
+	if next == nil {
+		return false
+	}
+	labels := &protocol.Labels{Each: [][]byte{bytes.Clone(label)}}
+	erased, err := protocol.CopyErased.CallBest(ctx, k.env.Net, &k.successors, k.server.Place().Counterparts(next), labels, runningLimit)
+	return err == nil && len(*erased) == 1 && !(*erased)[0]
 }
 
 // KeepInTouch turns to the next log while a moving log has no leader, since owners read this one on their way to that. Its lease

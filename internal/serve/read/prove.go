@@ -23,6 +23,8 @@ type proving struct {
 	draft   []byte
 	tops    *kt.TopCache
 	short   bool // an owner's closing is in the short form
+
+	copyIntact bool // from askAboutCopy
 }
 
 // Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
@@ -40,6 +42,7 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if err != nil {
 		return api.Reply{}, err
 	}
+	copyIntact := r.askAboutCopy(ctx, q, v)
 	if q.NeedsHolder() { // it waits with no buffers, which would each grow to the longest proof
 		if err := q.Turn.Begin(); err != nil {
 			return api.Reply{}, err
@@ -47,6 +50,7 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	}
 	p := r.provings.Get().(*proving)
 	p.source = kt.Source{Head: at, Window: r.config.Window, Closing: q.Closing, Auditor: audited}
+	p.copyIntact = copyIntact
 	reply, err := r.proveIn(ctx, p, q, v, own, out)
 	r.provings.Put(p) // but not after a panic
 	return reply, err
@@ -64,7 +68,7 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 		return api.Reply{}, err
 	}
 	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
-	if err := r.withhold(q, v, p.label); err != nil {
+	if err := r.withhold(q, v, p.label, p.copyIntact); err != nil {
 		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(err)))
 	}
 	if q.OwnerClose.Replayed {

@@ -1,10 +1,12 @@
 package read
 
 import (
+	"context"
 	"crypto/subtle"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/lease"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -13,7 +15,7 @@ import (
 var errOutOfTouch = api.Errorf(api.Unavailable, "this server has had no lease for too long to know of erasures and dropped token keys, so it shows no value")
 
 // withhold returns why a query gets no proof, if its label's record alone decides that.
-func (r *Path) withhold(q *query.Query, v *follow.View, label kt.LabelReader) error {
+func (r *Path) withhold(q *query.Query, v *follow.View, label kt.LabelReader, copyIntact bool) error {
 	switch {
 	case !q.NeedsHolder():
 	case q.AsksTombstone():
@@ -22,10 +24,21 @@ func (r *Path) withhold(q *query.Query, v *follow.View, label kt.LabelReader) er
 			return kt.ErrUnseen
 		}
 	// A sealed log's holdings check the lease that they have from the running log.
-	case !v.Head.Final && showsValue(q, label) && !r.follower.Leases.InTouch():
-		return errOutOfTouch
+	case !v.Head.Final && showsValue(q, label):
+		if touch := r.follower.Leases.Touch(); touch == lease.OutOfTouch || touch == lease.ByOnlyVoter && (!copyIntact || !isTombstoned(label)) {
+			return errOutOfTouch
+		}
 	}
 	return nil
+}
+
+// askAboutCopy gets the next log's word for withhold, if that may need it.
+func (r *Path) askAboutCopy(ctx context.Context, q *query.Query, v *follow.View) (intact bool) {
+	if _, shows := q.FirstShown(); !shows || !q.NeedsHolder() || v.Head.Final || r.follower.Leases.Touch() != lease.ByOnlyVoter {
+		return false
+	}
+	q.Turn.End()
+	return r.follower.Leases.CopyIntact(ctx, q.Label)
 }
 
 func endsWith(label kt.LabelReader, commitment kt.Hash) bool {

@@ -7,7 +7,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -66,9 +65,31 @@ func TestTheNextLogsLeaseIsNotEnoughForAServerThatIsCutOffFromItsOwn(t *testing.
 	cutOffInAMove(t, []int{1}, true)
 }
 
-func TestAnOnlyVoterWithTheLatestFilesShowsNoValueWhileCutOff(t *testing.T) {
-	knownbug.Expect(t, "showed the value after its lease")
-	cutOffInAMove(t, []int{1}, false)
+func TestAReplacedOnlyVoterWithTheLatestFilesShowsNoErasedValue(t *testing.T) {
+	for _, percent := range []float64{0.001, 100} {
+		k := startKeyed(t, sim.New(t, 1), shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, bits: 2})
+		labels, lost := k.confide(2), k.Machine("old-a-1")
+		k.unattended = true
+		k.must(k.operator.Start(ctx, "old", move.Pace{Percent: percent}))
+		k.Sleep(10 * time.Second)
+		asker := []*sim.Machine{k.Machine("operator")}
+		k.Net.Isolate(lost)
+		k.Net.Partition([]*sim.Machine{lost}, asker)
+		replacement := lost.Clone()
+		replacement.Restart()
+		k.awaitServing()
+		k.mustErase(labels[0])
+		k.Net.Heal()
+		k.Net.Partition([]*sim.Machine{lost}, append(k.machines(k.Layout.Log("old").Sequencers), replacement))
+		k.Net.Partition([]*sim.Machine{replacement}, asker)
+		k.Sleep(k.Layout.Log("old").IdleLease)
+		if k.showsFirstValue(lost.Name, "kept", labels[0]) {
+			t.Errorf("with %v%% moved, it showed the erased value", percent)
+		}
+		if percent == 100 && !k.showsFirstValue(lost.Name, "kept", labels[1]) {
+			t.Error("it withheld a value that its owner needs in order to follow the move")
+		}
+	}
 }
 
 func TestASearchWithACommitmentGetsItsTombstoneOrOneRefusal(t *testing.T) {

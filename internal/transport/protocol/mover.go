@@ -24,6 +24,8 @@ var (
 	ReachesPredecessor = rpc.Method[rpc.None, bool]{Name: "reaches-predecessor", Callers: []layout.Role{layout.Viewer}, Foreign: true}
 	// Used asks the next log whether each label has a version in it, or it is sealed, as of some instant during the call.
 	Used = rpc.Method[Labels, Flags]{Name: "used", Callers: []layout.Role{layout.Replica, layout.Lookup}, Foreign: true}
+	// CopyErased asks it likewise whether each label's first version is erased, or the log is sealed. Release 0.6.0 lacks it.
+	CopyErased = rpc.Method[Labels, Flags]{Name: "copy-erased", Callers: Used.Callers, Foreign: true}
 )
 
 // Scan selects the labels of some partitions whose ranks are at least From and below To.
