@@ -14,12 +14,16 @@ import (
 
 // guarding puts a rule before the searches and monitoring of the labels that start so, except by an owner's own token. The rule is told whether the request has a Seen.
 func guarding(label string, rule func(url string, proves bool) *api.Error) network {
+	return guardingTickets(label, func(url string, proves bool, _ kt.Ticket) *api.Error { return rule(url, proves) })
+}
+
+func guardingTickets(label string, rule func(url string, proves bool, _ kt.Ticket) *api.Error) network {
 	judge := func(url string, r api.Request) *api.Error {
 		if q, err := kt.ParseSearchRequest(r.Body); r.Op == api.OpSearch && err == nil && strings.HasPrefix(string(q.Label), label) {
-			return rule(url, q.Seen != kt.Hash{})
+			return rule(url, q.Seen != kt.Hash{}, q.Ticket)
 		}
 		if q, err := kt.ParseContactMonitorRequest(r.Body); r.Op == api.OpContactMonitor && err == nil && strings.HasPrefix(string(q.Label), label) {
-			return rule(url, q.Seen != kt.Hash{})
+			return rule(url, q.Seen != kt.Hash{}, q.Ticket)
 		}
 		return nil
 	}
@@ -68,8 +72,9 @@ func TestAPhoneClosesALogWithTombstonesThatHaveLeftItsList(t *testing.T) {
 			p.own("bob")
 			d.move("bob")
 			p.monitor()
-			contact := "2\x00\x00\x00\x00\x00\x00\x00\x00bob" // in the first log, and it ends with the commitment
-			p.disk.records[contact] = p.disk.records[contact][:len(p.disk.records[contact])-len(kt.Hash{})]
+			contact := "2\x00\x00\x00\x00\x00\x00\x00\x00bob" // in the first log
+			later := 2*len(kt.Hash{}) + 1 + len(kt.Ticket{})  // the commitment, and the fields after it
+			p.disk.records[contact] = p.disk.records[contact][:len(p.disk.records[contact])-later]
 			p.restart()
 			p.monitor()
 			check(p.t, p.Disown(p.t.Context(), []byte("bob")))
@@ -89,6 +94,42 @@ func TestAPhoneClosesALogWithTombstonesThatHaveLeftItsList(t *testing.T) {
 				}
 				d.finish()
 				if !p.monitor().Closed(0) {
+					t.Fatal("the log is not closed")
+				}
+			})
+		})
+	}
+}
+
+func TestAPhoneShowsItsTicketExceptToServersThatCannotReadIt(t *testing.T) {
+	for name, rule := range map[string]func(string, bool, kt.Ticket) *api.Error{
+		"its token needs one": func(url string, _ bool, ticket kt.Ticket) *api.Error { return needsProof(url, ticket != kt.Ticket{}) },
+		"servers of 0.6.0": func(url string, proves bool, ticket kt.Ticket) *api.Error {
+			if ticket != (kt.Ticket{}) {
+				return api.Errorf(api.Invalid, "malformed request")
+			}
+			return needsProof(url, proves)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("bob", "key")
+				d.set("bobby", "key")
+				p := d.phone()
+				p.own("bobby")
+				d.declare()
+				d.move("bob")
+				d.move("bobby")
+				p.monitor()
+				check(t, p.Disown(t.Context(), []byte("bobby")))
+				p.expect("bob", "key", 1)
+				p.network = guardingTickets("bob", rule)
+				for range 2 {
+					d.sleep(15)
+					p.restart()
+					p.monitor()
+				}
+				if d.finish(); !p.monitor().Closed(0) {
 					t.Fatal("the log is not closed")
 				}
 			})

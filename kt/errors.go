@@ -24,8 +24,8 @@ var (
 var (
 	// ErrInvalidRequest reports a request that no correct client would make of this log.
 	ErrInvalidRequest = errors.New("kt: invalid request")
-	// ErrUnseen reports a request whose Seen is not the commitment that it should be. Only someone who was shown a version
-	// knows that, so the request proves an earlier search. The error is the same whether or not the version exists.
+	// ErrUnseen reports a request whose Seen or Ticket is not what it should be. Only someone who was shown a version
+	// knows both, so the request proves an earlier search. The error is the same whether or not the version exists.
 	ErrUnseen = errors.New("kt: the request does not prove an earlier search")
 	// ErrNotFound reports a search for a version past the greatest, or an update with nothing to show.
 	ErrNotFound = errors.New("kt: no such version")

@@ -40,7 +40,7 @@ func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label Label
 	if err != nil {
 		return out, false, err
 	}
-	if !p.hasSeen(q.Seen, uint64(p.recorder.count)) {
+	if !p.hasSeen(q.Seen, q.Ticket, uint64(p.recorder.count)) {
 		return out, false, ErrUnseen
 	}
 	absent = p.recorder.count == 0
@@ -54,16 +54,20 @@ func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label Label
 	return response, absent, err
 }
 
-// hasSeen reports whether seen is zero, or the commitment to the last of the label's first so many versions.
-func (p *Prover) hasSeen(seen Hash, versions uint64) bool {
-	if seen == (Hash{}) {
-		return true
-	}
-	if versions == 0 || versions > uint64(p.recorder.count) {
+func (p *Prover) hasSeen(seen Hash, ticket Ticket, versions uint64) bool {
+	return seen == Hash{} || ProvesSearch(p.recorder.label, versions, seen, ticket)
+}
+
+// ProvesSearch reports whether seen is the commitment to the last of a label's first so many versions, and ticket is zero or that label's.
+func ProvesSearch(label LabelReader, versions uint64, seen Hash, ticket Ticket) bool {
+	if versions == 0 || versions > uint64(label.Count()) {
 		return false
 	}
-	commitment := p.recorder.label.Commitment(Version(versions - 1))
-	return subtle.ConstantTimeCompare(seen[:], commitment[:]) == 1
+	commitment, own := label.Commitment(Version(versions-1)), Ticket{}
+	if ticket != own { // whether or not the commitment is right, so that the time taken does not tell
+		own = TicketOf(label.Step(0).Proof)
+	}
+	return subtle.ConstantTimeCompare(seen[:], commitment[:])&subtle.ConstantTimeCompare(ticket[:], own[:]) == 1
 }
 
 func (p *Prover) appendFound(out []byte, fixed Optional[Version]) ([]byte, error) {

@@ -7,6 +7,16 @@ import "crypto/sha256"
 // Last is the size of the user's view, or zero if it has none. Encode panics if a label, a map or a
 // list of values has more than 255 elements. A parsed request shares memory with its bytes.
 
+// Ticket shows that its bearer has been answered about one label. A commitment alone does not, since proofs of absence show
+// those of other labels. It is a digest of the VRF proof of version 0, which is in no answer about another label.
+type Ticket [16]byte
+
+// TicketOf returns the ticket of the label whose version 0 has some VRF proof.
+func TicketOf(proof []byte) Ticket {
+	digest := sha256.Sum256(proof)
+	return Ticket(digest[:])
+}
+
 // SearchRequest asks for one version of a label, or for its greatest.
 type SearchRequest struct {
 	Last    Size
@@ -14,17 +24,20 @@ type SearchRequest struct {
 	Version Optional[Version]
 	// Seen is an extension: the commitment to the label's greatest version, or zero. See [ErrUnseen].
 	Seen Hash
+	// Ticket may go with Seen, or is zero.
+	Ticket Ticket
 }
 
 // Encode returns the request's bytes.
 func (q SearchRequest) Encode() []byte {
-	return appendTrailer(appendOptional(encodeSubject(q.Last, q.Label), q.Version), q.Seen)
+	return appendSeen(appendOptional(encodeSubject(q.Last, q.Label), q.Version), q.Seen, q.Ticket)
 }
 
 // ParseSearchRequest is the inverse of Encode.
 func ParseSearchRequest(in []byte) (SearchRequest, error) {
 	r := reader{rest: in}
-	q := SearchRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readTrailer(&r)}
+	q := SearchRequest{Last: readLast(&r), Label: readOpaque[uint8](&r), Version: readOptional[Version](&r)}
+	q.Seen, q.Ticket = readSeen(&r)
 	return q, r.end()
 }
 
@@ -41,17 +54,20 @@ type ContactMonitorRequest struct {
 	Entries []MapEntry
 	// Seen is an extension: the commitment to the greatest version among the entries, or zero. See [ErrUnseen].
 	Seen Hash
+	// Ticket may go with Seen, or is zero.
+	Ticket Ticket
 }
 
 // Encode returns the request's bytes.
 func (q ContactMonitorRequest) Encode() []byte {
-	return appendTrailer(appendMap(encodeSubject(q.Last, q.Label), q.Entries), q.Seen)
+	return appendSeen(appendMap(encodeSubject(q.Last, q.Label), q.Entries), q.Seen, q.Ticket)
 }
 
 // ParseContactMonitorRequest is the inverse of Encode.
 func ParseContactMonitorRequest(in []byte) (ContactMonitorRequest, error) {
 	r := reader{rest: in}
-	q := ContactMonitorRequest{readLast(&r), readOpaque[uint8](&r), readMap(&r), readTrailer(&r)}
+	q := ContactMonitorRequest{Last: readLast(&r), Label: readOpaque[uint8](&r), Entries: readMap(&r)}
+	q.Seen, q.Ticket = readSeen(&r)
 	return q, r.end()
 }
 
@@ -261,6 +277,22 @@ func readTrailer(r *reader) (seen Hash) {
 		r.require(seen != Hash{})
 	}
 	return seen
+}
+
+// appendSeen appends the proof of an earlier search, in which a ticket needs a commitment before it.
+func appendSeen(out []byte, seen Hash, ticket Ticket) []byte {
+	if out = appendTrailer(out, seen); seen == (Hash{}) || ticket == (Ticket{}) {
+		return out
+	}
+	return append(out, ticket[:]...)
+}
+
+func readSeen(r *reader) (seen Hash, ticket Ticket) {
+	if seen = readTrailer(r); len(r.rest) > 0 {
+		copy(ticket[:], r.take(uint64(len(ticket))))
+		r.require(ticket != Ticket{})
+	}
+	return seen, ticket
 }
 
 func appendMapEntry(out []byte, e MapEntry) []byte {

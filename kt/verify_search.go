@@ -14,6 +14,7 @@ type Found struct {
 	Commitment Hash
 	// FirstCommitment is that of version 0, which every search proves.
 	FirstCommitment Hash
+	Ticket          Ticket
 	// Terminal is the entry at which the search ended.
 	Terminal Position
 	// Watch is nil unless the user must monitor this version, to be sure that its owner sees it too.
@@ -85,6 +86,7 @@ func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
 	for i := range x.keys {
 		x.keys[i].unbound = x.keys[i].committed // until the search finds that version in an entry
 	}
+	found.Ticket = TicketOf(x.steps[0].proof)
 	found.Opening, found.Commitment = opening, Commit(opening, found.label, target, found.Value)
 	x.keys.commit(target, found.Commitment)
 	if fixed.Set {

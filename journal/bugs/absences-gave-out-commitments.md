@@ -17,7 +17,21 @@ The case edge/02 did too, so its set-up now fails. A copy with a token for each 
 The case edge/03 passes, but its token now runs out of guesses, so it shows less. So does the script of the clients' tester, a model, who
 showed that an owner collects about one commitment an epoch through its own label.
 
-**What is left.** A collected commitment fits a chosen label and version about once in as many tries as the log has versions. A token gets 76 tries
-in its first hour at each server, where its rate allowed 3.6 million. A proof that binds the label would close that, but phones must send it first. It was not built.
+That left a guess, which fits about once in as many tries as the log has versions. A token gets 76 tries in its first hour at each server, and a new token or a restart gives it more.
+
+**The second fix binds the proof to its label.** A request may add a ticket, which is a digest of the VRF proof of the label's version 0. Only the log's key makes that proof, and only answers about that label have it.
+With the scope `tickets`, a request without one is refused before the label is read. The ticket is taken from a proof that the phone has verified, so no altered reply can spoil it.
+
+The report proposed hashing the proof into the commitment. A server of 0.6.0 would call that `forbidden`, and the first server could not tell it from a bare commitment. Search keys would not do, since a proof of absence shows those too.
+
+**Why it takes a scope.** A phone of 0.6.0 has kept only its contact's leaves, and a proof of absence shows a whole leaf. So its honest request and a lucky guess are the same bytes, and no server can answer one and refuse the other.
+Refusing both would let a log hide a forgery from that phone by taking the label off its list. Only the account service knows which app gets a token.
+
+**Tests.** `TestABareCommitmentDoesNotConfirmAnUnlistedLabel` was an expected failure. Its token now has the scope, and it tries no ticket, a wrong one and the right one.
+`TestAPhoneShowsItsTicketExceptToServersThatCannotReadIt` failed at first for a label that was disowned after its move, since an owner kept no ticket.
+
+**What is left.** A former contact has the ticket, and so can still guess at later versions, within the count.
+
+**Cost of tickets.** A contact that has a duty takes 16 more bytes of state, or up to about 115 in an app that cannot follow a recovery. Against servers of 0.6.0, an unlisted contact takes two more rounds.
 
 **Cost,** not measured. Edges pass such searches on with the phone's token. The branch for a split list of doubts was not run.

@@ -112,7 +112,7 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 			r.MinSize = max(r.MinSize, r.Basis.Final.Size)
 		}
 		seen := cmp.Or(known.Seen, known.Watch.Seen(r.Basis.View)) // an earlier format has it only while it watches the tombstone
-		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known, c.rightTo(label, seen)})
+		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known, c.rightTo(label, seen, known.Ticket)})
 	case !watch:
 		return false
 	case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
@@ -121,7 +121,7 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 		return false
 	case c.binder.plan(r, known.Watch.Label()):
 	case !users || !awaitsWord:
-		r.ask(&contactWatch{watching(known.Watch), c, c.rightTo(label, known.Watch.Seen(r.Basis.View))})
+		r.ask(&contactWatch{watching(known.Watch), c, c.rightTo(label, known.Watch.Seen(r.Basis.View), known.Ticket)})
 	}
 	return true
 }
@@ -164,7 +164,7 @@ type tombstoneSearch struct {
 
 func (q *tombstoneSearch) request(r *Round) api.Request {
 	body := q.body(r)
-	body.Seen = q.right.shown()
+	body.Seen, body.Ticket = q.right.shown()
 	return api.Request{Op: api.OpSearch, Body: body.Encode()}
 }
 
@@ -179,7 +179,7 @@ func (q *tombstoneSearch) judge(r *Round) error {
 	case s.Versions() < q.known.Versions || s.Opened.Tombstone != q.known.Tombstone:
 		return lied(r.Log, state.LieRewritten, q.label, "a tombstone that it showed before is gone")
 	}
-	r.note(q.label, state.Contact{Watch: q.found.Watch, Seen: q.found.Commitment})
+	r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket, Seen: q.found.Commitment})
 	return nil
 }
 
@@ -202,11 +202,11 @@ func watching(contact *kt.Contact) watch {
 	return watch{proven: proven{about{contact.Label()}}, contact: contact}
 }
 
-func (q *watch) request(r *Round) api.Request { return q.requestWith(r, kt.Hash{}) }
+func (q *watch) request(r *Round) api.Request { return q.requestWith(r, right{}) }
 
-func (q *watch) requestWith(r *Round, seen kt.Hash) api.Request {
+func (q *watch) requestWith(r *Round, g right) api.Request {
 	body := q.contact.Request(r.Basis.View)
-	body.Seen = seen
+	body.Seen, body.Ticket = g.shown()
 	return api.Request{Op: api.OpContactMonitor, Body: body.Encode(), Closing: r.Basis.Closing}
 }
 
@@ -224,7 +224,7 @@ type contactWatch struct {
 	right right
 }
 
-func (q *contactWatch) request(r *Round) api.Request { return q.requestWith(r, q.right.shown()) }
+func (q *contactWatch) request(r *Round) api.Request { return q.requestWith(r, q.right) }
 
 func (q *contactWatch) refused(r *Round, refusal *api.Error) error {
 	return q.right.refused(r, refusal, &q.watch)

@@ -186,8 +186,17 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone, com
 		d.Leave(tombstone, state.CopyNone)
 	default:
 		d.Leave(tombstone, state.CopyDue)
-		d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}) // for reportLateCopies
+		d.noteTombstone(version, tombstone, commitment)
 	}
+}
+
+// noteTombstone is for reportLateCopies, and for the duty that remains if the label is disowned.
+func (d *draft) noteTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
+	shown := state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}
+	if found := d.searched.Found; found != nil {
+		shown.Ticket = found.Ticket
+	}
+	d.r.note(d.Label, shown)
 }
 
 // takeLateTombstone checks what it still can of a tombstone whose copy the owner has taken already.
@@ -201,7 +210,7 @@ func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone,
 	if next := d.Track(t.Log + 1); next != nil && next.Copy != state.CopyNone && next.Versions() == 0 {
 		next.Arrival = tombstone
 	}
-	d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}) // for reportLateCopies
+	d.noteTombstone(version, tombstone, commitment)
 }
 
 func (d *draft) takeValue(news state.Notice, v update.Version, verdict update.Verdict) {

@@ -106,7 +106,7 @@ func (q *lookup) judge(r *Round) error {
 	case s.Versions() < q.known:
 		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
 	}
-	shown := state.Contact{Watch: s.Watch, Versions: s.Versions(), Tombstone: s.Opened.Tombstone}
+	shown := state.Contact{Watch: s.Watch, Ticket: s.Ticket, Versions: s.Versions(), Tombstone: s.Opened.Tombstone}
 	if shown.Moved() {
 		shown.Seen = s.Commitment
 	}
@@ -162,7 +162,7 @@ type versionSearch struct {
 }
 
 func (q *versionSearch) judge(r *Round) error {
-	r.note(q.label, state.Contact{Watch: q.found.Watch})
+	r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket})
 	return nil
 }
 

@@ -121,7 +121,7 @@ type copySearch struct {
 }
 
 func (q *copySearch) judge(r *Round) error {
-	r.note(q.label, state.Contact{Watch: q.found.Watch})
+	r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket})
 	return nil
 }
 

@@ -16,25 +16,35 @@ import (
 type right struct {
 	by       *contacts
 	label    string
-	seen     kt.Hash // zero if the device did not keep it
-	switches int     // how often this pass has gone from one form of the request to the other
+	seen     kt.Hash   // zero if the device did not keep it
+	ticket   kt.Ticket // likewise
+	switches int       // how often this pass has gone from one form of the request to the other
 }
 
 // mostSwitches is odd, so a pass that servers send to and fro stays with the proof until its patience ends.
 const mostSwitches = 9
 
-func (c *contacts) rightTo(label string, seen kt.Hash) right {
-	return right{c, label, seen, c.switches[label]}
+func (c *contacts) rightTo(label string, seen kt.Hash, ticket kt.Ticket) right {
+	return right{c, label, seen, ticket, c.switches[label]}
 }
 
 func (g right) needed() bool { return g.switches%2 == 1 }
 
-// shown returns the request's Seen.
-func (g right) shown() kt.Hash {
+// shown returns the request's Seen and Ticket. Every second attempt leaves the ticket out, since release 0.6.0 cannot read it.
+func (g right) shown() (seen kt.Hash, ticket kt.Ticket) {
 	if g.needed() {
-		return g.seen
+		seen = g.seen
 	}
-	return kt.Hash{}
+	if g.switches%4 == 1 {
+		ticket = g.ticket
+	}
+	return seen, ticket
+}
+
+// showsAll reports whether the request has every proof that the device can give.
+func (g right) showsAll() bool {
+	seen, ticket := g.shown()
+	return g.seen == kt.Hash{} || seen == g.seen && ticket == g.ticket
 }
 
 var errTooOld = api.Errorf(api.Unavailable, "one of its servers asks for proof of an earlier search, and another cannot read it")
@@ -47,7 +57,7 @@ func (g right) refused(r *Round, refusal *api.Error, plain question) error {
 		r.find(g)
 	case refusal.Code != api.Forbidden:
 		return plain.refused(r, refusal)
-	case g.needed() || g.seen == kt.Hash{}:
+	case g.showsAll():
 		r.find(forbidden{g, refusal})
 	default:
 		r.find(g)

@@ -119,9 +119,9 @@ func (q *look) judge(r *Round) error {
 		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
 	}
 	if sight.Kind == update.Tombstone {
-		r.note(q.label, state.Contact{Watch: q.found.Watch, Versions: sight.Versions, Tombstone: sight.Tombstone, Seen: sight.Commitment})
+		r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket, Versions: sight.Versions, Tombstone: sight.Tombstone, Seen: sight.Commitment})
 	} else if sight.After(q.known) {
-		r.note(q.label, state.Contact{Watch: q.found.Watch})
+		r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket})
 	}
 	return nil
 }

@@ -83,7 +83,8 @@ func (k *Contact) Code(c *wire.Codec) {
 	codeOptional(c, &k.Watch, (*kt.Contact).Encode, kt.ParseContact)
 	wire.Uint(c, &k.Versions)
 	codeTombstone(c, &k.Tombstone)
-	copied := k.Copy != kt.Hash{}
+	ticketed := k.Ticket != kt.Ticket{}
+	copied := ticketed || k.Copy != kt.Hash{}
 	forbidden := copied || k.Checked.ForbiddenIn > 0
 	seen := forbidden || k.Seen != kt.Hash{}
 	checked := seen || k.Checked != Checked{}
@@ -103,6 +104,9 @@ func (k *Contact) Code(c *wire.Codec) {
 	}
 	if !ends(c) && (c.Reading() || copied) {
 		c.Fixed(k.Copy[:])
+	}
+	if !ends(c) && (c.Reading() || ticketed) {
+		c.Fixed(k.Ticket[:])
 	}
 }
 

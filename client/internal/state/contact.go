@@ -24,6 +24,8 @@ type Contact struct {
 	Seen kt.Hash
 	// Copy is the [CopyPrint] of Value, or zero. Formats before 9 did not keep it.
 	Copy kt.Hash
+	// Ticket is kept while the contact has a duty. It is zero if no search has given one, or in a format before 9.
+	Ticket kt.Ticket
 }
 
 // CopyPrint joins a value's digest to the commitment that the value has as version 0. A copy keeps its opening, so a device
@@ -72,7 +74,7 @@ func (c Contact) Merge(shown Contact) (_ Contact, err error) {
 	if !c.Moved() {
 		c.Tombstone = shown.Tombstone
 	}
-	c.Seen = cmp.Or(c.Seen, shown.Seen)
+	c.Seen, c.Ticket = cmp.Or(c.Seen, shown.Seen), cmp.Or(shown.Ticket, c.Ticket)
 	c.Watch, err = c.Watch.Merge(shown.Watch)
 	return c, err
 }
@@ -83,7 +85,7 @@ func (s *State) SetContact(l *Log, label string, known Contact) {
 		known.Checked.WatchedIn = 0
 	}
 	if known.Watch == nil && !known.Moved() {
-		known.Checked.ForbiddenIn = 0
+		known.Checked.ForbiddenIn, known.Ticket = 0, kt.Ticket{}
 	}
 	if known == (Contact{}) {
 		delete(l.Contacts, label)

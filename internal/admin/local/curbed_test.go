@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -69,8 +68,6 @@ func TestATokenThatGuessesCommitmentsIsSoonToldNothing(t *testing.T) {
 
 // A proof of absence can show such a commitment to a token that never looked its label up.
 func TestABareCommitmentDoesNotConfirmAnUnlistedLabel(t *testing.T) {
-	const symptom = "the token learned that the label exists"
-	knownbug.Expect(t, symptom)
 	r := up(t, local.Shape{Cells: 1})
 	label, server, value := r.users(1)[0], r.Layout().Logs[0].Replicas()[0].URL(), []byte("\x00key")
 	found := must(r.ClientOptions().Transport.RoundTrip(r.Context(), server, &api.Request{
@@ -78,8 +75,11 @@ func TestABareCommitmentDoesNotConfirmAnUnlistedLabel(t *testing.T) {
 	}))
 	before, _, _ := bytes.Cut(found.Body, append([]byte{0, 0, 0, byte(len(value))}, value...))
 	guess := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Commit(kt.Opening(before[len(before)-len(kt.Opening{}):]), label, 0, value)}
-	request := &api.Request{Op: api.OpContactMonitor, Body: guess.Encode(), Token: r.Minter().Limited(token.Only()).Lookup(time.Hour, 0)}
-	if _, err := r.ClientOptions().Transport.RoundTrip(r.Context(), server, request); !api.Is(err, api.Forbidden) {
-		t.Error(symptom)
+	shown := must(must(kt.NewVerifier(r.Layout().Logs[0].Config(), nil)).Search(kt.Basis{AnyAge: true}, kt.SearchRequest{Label: label}, found.Body, false))
+	for _, guess.Ticket = range []kt.Ticket{{}, {1}, shown.Ticket} {
+		request := &api.Request{Op: api.OpContactMonitor, Body: guess.Encode(), Token: r.Minter().Limited(token.Only()).Ticketed().Lookup(time.Hour, 0)}
+		if _, err := r.ClientOptions().Transport.RoundTrip(r.Context(), server, request); api.Is(err, api.Forbidden) == (guess.Ticket == shown.Ticket) {
+			t.Errorf("the ticket %x gave %v", guess.Ticket, err)
+		}
 	}
 }

@@ -55,6 +55,8 @@ func (q *Query) authorise(grant *Grant) error {
 // searches that met a tombstone.
 func (q *Query) authoriseUnlisted(listed token.Labels) error {
 	switch {
+	case listed.NeedsTickets() && q.Contact.Ticket == kt.Ticket{} && q.Search.Ticket == kt.Ticket{}:
+		return errUnlisted
 	case q.Contact.Seen != kt.Hash{}:
 	case q.Search.Seen != kt.Hash{} && !q.Search.Version.Set:
 		q.Unlisted = true

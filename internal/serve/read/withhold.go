@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"crypto/subtle"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/serve/follow"
@@ -20,7 +19,7 @@ func (r *Path) withhold(q *query.Query, v *follow.View, label kt.LabelReader, co
 	case !q.NeedsHolder():
 	case q.AsksTombstone():
 		// All other labels get one refusal at one cost, whether they exist, have changed or have not.
-		if !endsWith(label, q.Search.Seen) || !isTombstoned(label) {
+		if !kt.ProvesSearch(label, uint64(label.Count()), q.Search.Seen, q.Search.Ticket) || !isTombstoned(label) {
 			return kt.ErrUnseen
 		}
 	// A sealed log's holdings check the lease that they have from the running log.
@@ -39,14 +38,6 @@ func (r *Path) askAboutCopy(ctx context.Context, q *query.Query, v *follow.View)
 	}
 	q.Turn.End()
 	return r.follower.Leases.CopyIntact(ctx, q.Label)
-}
-
-func endsWith(label kt.LabelReader, commitment kt.Hash) bool {
-	if label.Count() == 0 {
-		return false
-	}
-	last := label.Commitment(kt.Version(label.Count() - 1))
-	return subtle.ConstantTimeCompare(last[:], commitment[:]) == 1
 }
 
 // isTombstoned takes a label that has some version.

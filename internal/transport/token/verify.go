@@ -184,7 +184,7 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	case !c.grants(scopeLookup) && !c.grants(scopeLatest):
 		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s, %s or %s", scopeLookup, scopeLatest, scopeOwner)
 	}
-	pass.Lookups.latestOnly = c.grants(scopeLatest)
+	pass.Lookups.latestOnly, pass.Lookups.ticketed = c.grants(scopeLatest), c.grants(scopeTickets)
 	pass.Edge = c.grants(scopeEdge) && !pass.Lookups.limited && !pass.Lookups.latestOnly
 	pass.verified, pass.account = now, admission.NewAccount(cmp.Or(max(c.Rate, 0), v.policy.Rate), burst)
 	return pass, nil
