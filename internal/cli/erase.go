@@ -124,7 +124,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		return failure
 	}
 	entry.Complete = failure == nil
-	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject, len(trail.Spared))); err != nil {
+	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject, o.sparingLater)); err != nil {
 		return err
 	}
 	if exitCode(failure) == exitRefused {
@@ -135,10 +135,10 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	return checkKnownAfter(labels, erasure.Known, unchecked)
 }
 
-func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string, spared int) string {
+func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string, sparing bool) string {
 	var lines []string
-	if entry.Complete && spared > 0 {
-		lines = append(lines, fmt.Sprintf("No log serves an earlier value of %s any more. Current values that were kept: %d.", subject, spared))
+	if entry.Complete && sparing {
+		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more, except a current one that was saved after the recovery.", subject))
 	} else if entry.Complete {
 		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more.", subject))
 	}

@@ -136,7 +136,7 @@ func TestTheRepeatOfALateErasureSparesALaterValue(t *testing.T) {
 	d.says(1, "--sparing-later", "erase", "leaver")
 	d.says(1, "no erasure", "erase", "stranger", "--sparing-later")
 	for range 2 {
-		d.says(0, "were kept: 1", "erase", "leaver", "--sparing-later")
+		d.says(0, "except a current one", "erase", "leaver", "--sparing-later")
 		d.says(0, "later", "lookup", "--device=another", "leaver")
 		d.says(1, "was erased", "lookup", "--device=another", "leaver", "--log=new", "--version=0")
 		d.run(0, "erasures")

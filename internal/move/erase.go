@@ -60,8 +60,15 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 	return o.EraseSparing(ctx, labels, nil)
 }
 
-// Spared has, by label, the logs in which an erasure is to keep that label's last value.
-type Spared map[string][]string
+// Spared says, by label, which values an erasure is to keep.
+type Spared map[string]Sparing
+
+// Sparing keeps the last value that a label has in each of some logs when the erasure arrives there.
+type Sparing struct {
+	Logs []string
+	// Unless is a value, in its envelope, that is destroyed even if it is the last.
+	Unless []byte
+}
 
 // EraseSparing is Erase, but for the spared values.
 func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spared) (Erasure, error) {
@@ -232,7 +239,12 @@ func (o Operator) eraseOrPrune(ctx context.Context, log *layout.Log, items []pro
 		var places []int
 		var chosen []protocol.Item
 		for i, item := range items {
-			if slices.Contains(spared[string(item.Label)], log.Name) == (intent == protocol.Prune) {
+			sparing := spared[string(item.Label)]
+			prunes := slices.Contains(sparing.Logs, log.Name)
+			if prunes {
+				item.Value = sparing.Unless
+			}
+			if prunes == (intent == protocol.Prune) {
 				places, chosen = append(places, i), append(chosen, item)
 			}
 		}

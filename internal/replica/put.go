@@ -93,7 +93,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	isCopy := puts.Intent == protocol.Copy || puts.Intent == protocol.Distrust || puts.Intent == protocol.Doubt
 	cleared := isCopy
-	if puts.Intent == protocol.Erase {
+	if puts.Intent.Destroys() {
 		var err error
 		if cleared, err = w.filled(ctx); err != nil {
 			return nil, err
@@ -103,9 +103,6 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy}
-		if puts.Intent == protocol.Erase && item.Opening != (kt.Opening{}) {
-			changes[i].rule = p.eraseAndBar
-		}
 	}
 	v, err := w.drive(ctx, changes, least)
 	if err == nil && puts.Intent.Destroys() {
@@ -116,7 +113,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	for i, c := range changes {
 		// What an unmoved label has here was copied after the previous log erased it.
-		if c.notMoved && puts.Intent != protocol.Erase {
+		if c.notMoved && !puts.Intent.Destroys() {
 			results[i].Outcome = protocol.Refused
 		}
 		if puts.Intent.Destroys() && !v.Head.Final {
@@ -187,10 +184,13 @@ func (p put) rule(s *standing) *write.Draft {
 	switch p.intent {
 	case protocol.Tombstone:
 		return p.tombstone(s)
-	case protocol.Erase:
+	case protocol.Erase, protocol.Prune:
+		if kept, spares := p.spares(s); spares {
+			return p.prune(s, kept)
+		} else if p.opening != (kt.Opening{}) {
+			return p.eraseAndBar(s)
+		}
 		return p.erase(s)
-	case protocol.Prune:
-		return p.prune(s)
 	case protocol.Create:
 		return p.load(s)
 	case protocol.Distrust, protocol.Doubt:
@@ -314,21 +314,28 @@ func (p put) erase(s *standing) *write.Draft {
 	}
 }
 
-// prune keeps a label's last version, and if that is a tombstone, the one that was moved.
-func (p put) prune(s *standing) *write.Draft {
-	kept := s.Count() - 1
+// spares returns the version that a Prune keeps: the label's last, or if that is a tombstone, the one that was moved.
+func (p put) spares(s *standing) (kept kt.Version, _ bool) {
+	last := s.Count() - 1
 	if s.Tombstoned() {
-		kept--
+		last--
 	}
+	if p.intent != protocol.Prune || last < 0 {
+		return 0, false
+	}
+	_, value, opens := s.Value(kt.Version(last))
+	return kt.Version(last), opens && !bytes.Equal(value, erasedMark) && !bytes.Equal(value, p.value)
+}
+
+// prune destroys the values below a version.
+func (p put) prune(s *standing, kept kt.Version) *write.Draft {
 	switch {
-	case s.Count() == 0:
-		return p.end(s, protocol.Absent)
-	case kept <= 0 || !s.head.Final && !s.opens(kt.Version(kept-1)):
+	case kept == 0 || !s.head.Final && !s.opens(kept-1):
 		return p.end(s, protocol.Saved)
 	case s.head.Final:
 		return p.end(s, protocol.Refused)
 	default:
-		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kt.Version(kept)}
+		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kept}
 	}
 }
 

@@ -27,8 +27,13 @@ We had rejected that, in the belief that phones need a mark after erased version
   Both use the field `sooner`, which 0.6.0 reads alike, so there is no new format.
 - *A roll.* A replica of 0.6.0 cannot parse the new intent, and so destroys nothing.
 
+**A tester, a model, found two faults in that.**
+
+- A key that was saved while the command ran was destroyed, since a label that had only the copy got a plain erasure. Each label's erasure now names the one value that it gives up, and the replica keeps any other last value, in the same compare-and-set.
+- A log that was filled in the middle of a move has second versions from before the fill, and one was spared. In the filled log, the version must now come after the fill. `TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared` shows it.
+
 **Tests.** `TestTheRepeatOfALateErasureSparesALaterValue` was the expected failure, and now says the flag, since plain `erase` cannot tell a repeat from a new request to erase everything.
-`TestASparedValueOutlastsMovesAndRecoveries` runs fifteen orders of a save, a move, a seal, a backup and the repeat, searches the disks, and then recovers.
+`TestASparedValueOutlastsMovesAndRecoveries` runs twenty orders of a save, a move, a seal, a backup and the repeat, searches the disks, and then recovers.
 The case's report asks for the flag to be added to its script, and a copy with only that change passes.
 
 **What is left.** The refused values. A sealed log erases only whole labels, and its copy of the key would be the last if its successor were lost.

@@ -87,12 +87,12 @@ func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference str
 }
 
 // noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
-// even if the command is killed. Each log that takes the erasure then adds a later part, which ends just before that value.
+// even if the command is killed. Each log that takes the erasure then says where it ends, which is before any such value.
 func (e *TrailEntry) noteSpared(labels [][]byte, spared move.Spared) {
 	beforeEverything := protocol.Moment{Time: 1}
 	places := map[string][]int{}
 	for i, label := range labels {
-		for _, log := range spared[string(label)] {
+		for _, log := range spared[string(label)].Logs {
 			places[log] = append(places[log], e.places[i])
 		}
 	}
@@ -117,6 +117,9 @@ func (f *Folder) finishErasure(e *TrailEntry, erasure move.Erasure, complete boo
 }
 
 func (e *TrailEntry) notePartsOf(log move.LogErasure, emptied []protocol.Moment) {
+	if len(emptied) > 0 { // so noteSpared's part has served its turn
+		e.Sooner = slices.DeleteFunc(e.Sooner, func(part TrailPart) bool { return part.Log == log.Log })
+	}
 	last := map[int]protocol.Moment{} // a label may have been named twice
 	for i, at := range emptied {
 		if at.Size = cmp.Or(at.Size, log.Size); at.Size > last[e.places[i]].Size {

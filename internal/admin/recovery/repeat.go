@@ -75,28 +75,27 @@ func (r *Recovery) histories(ctx context.Context, logs []*layout.Log, labels [][
 	return histories, nil
 }
 
-// Spare plans the repeat of an erasure that keeps later values. A label is left out only if it has no value, or a late erasure
-// is shown to cover its value. Any other value is either spared or named in unsparable. The trail must have been read.
+// Spare plans the repeat of an erasure that keeps later values. It gives up a current value only if a late erasure is shown to
+// cover it. Any other is either spared, as one that is saved meanwhile will be, or named in unsparable. The trail must have been read.
 func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spared, unsparable [][]byte, _ error) {
-	fills, errFills := r.fills()
-	kept, err := r.SavedSince(ctx, labels)
-	if err := cmp.Or(errFills, err); err != nil {
-		return nil, nil, err
-	}
-	for _, label := range labels {
-		if len(fills) == 0 || !r.Trail.Names(label) {
-			return nil, nil, api.Errorf(api.Invalid, "no erasure that a recovery may have lacked names %q", label)
-		} else if len(r.Trail.MissedOf(label, fills)) == 0 { // as when the command is run again
-			kept = append(kept, label)
-		}
-	}
-	if len(kept) == 0 {
-		return nil, nil, nil
-	}
-	logs := r.since(fills[len(fills)-1].Log)
-	histories, err := r.histories(ctx, logs, kept)
+	fills, err := r.fills()
 	if err != nil {
 		return nil, nil, err
+	}
+	if i := slices.IndexFunc(labels, func(label []byte) bool { return len(fills) == 0 || !r.Trail.Names(label) }); i >= 0 {
+		return nil, nil, api.Errorf(api.Invalid, "no erasure that a recovery may have lacked names %q", labels[i])
+	}
+	fill := fills[len(fills)-1]
+	logs := r.since(fill.Log)
+	// In this order, a value that SavedSince does not name was already current in the histories.
+	histories, errHistories := r.histories(ctx, logs, labels)
+	saved, errSaved := r.SavedSince(ctx, labels)
+	if err := cmp.Or(errHistories, errSaved); err != nil {
+		return nil, nil, err
+	}
+	mayBeLater := map[string]bool{}
+	for _, label := range saved {
+		mayBeLater[string(label)] = true
 	}
 	sealed := 0
 	for i, log := range logs {
@@ -107,19 +106,49 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 		}
 	}
 	spared = move.Spared{}
-	for i, label := range kept {
-		if live, _ := judgeHistory(histories[i]); !live {
-			continue
+	for i, label := range labels {
+		sparing, first := move.Sparing{}, sealed
+		switch live, _ := judgeHistory(histories[i]); {
+		case !live:
+		case !mayBeLater[string(label)] && len(r.Trail.MissedOf(label, fills)) > 0:
+			if home := slices.IndexFunc(histories[i], isHome); home >= 0 {
+				sparing.Unless = histories[i][home].Value
+			} else {
+				unsparable = append(unsparable, label)
+			}
+		default:
+			var sparable bool
+			if first, sparable = originOf(histories[i], sealed); sparable && first == 0 {
+				if sparable, err = r.followsFill(ctx, fill, label, histories[i][0]); err != nil {
+					return nil, nil, err
+				}
+			}
+			if !sparable {
+				unsparable = append(unsparable, label)
+			}
 		}
-		origin, sparable := originOf(histories[i], sealed)
-		if !sparable {
-			unsparable = append(unsparable, label)
+		for _, log := range logs[first:] {
+			sparing.Logs = append(sparing.Logs, log.Name)
 		}
-		for _, log := range logs[origin:] {
-			spared[string(label)] = append(spared[string(label)], log.Name)
-		}
+		spared[string(label)] = sparing
 	}
 	return spared, unsparable, nil
+}
+
+// followsFill reports whether a label's last value in a filled log came after the fill. A log that was receiving a move has earlier ones.
+func (r *Recovery) followsFill(ctx context.Context, fill Basis, label []byte, greatest *kt.Found) (bool, error) {
+	version := greatest.Version
+	if !isHome(greatest) {
+		version--
+	}
+	added, err := r.Additions(ctx, r.Layout().Log(fill.Log), version, label)
+	return err == nil && fill.FilledBy > 0 && added[0].Entry.Size() > fill.FilledBy, err
+}
+
+// isHome reports whether a label's greatest version in a log shows that it lives there.
+func isHome(greatest *kt.Found) bool {
+	value, _ := chain.ParseValue(greatest.Value) // a replica has checked the envelope
+	return !greatest.Absent && value.Kind != chain.KindTombstone
 }
 
 // originOf takes the same as judgeHistory, and how many of those logs are sealed. It returns the place of the log in which the current value was saved.
@@ -130,7 +159,7 @@ func originOf(greatest []*kt.Found, sealed int) (origin int, sparable bool) {
 		if _, changed := judgeHistory(greatest[i : i+1]); changed {
 			origin, sparable = i, i >= sealed
 		}
-		if value, _ := chain.ParseValue(found.Value); !found.Absent && value.Kind != chain.KindTombstone {
+		if isHome(found) {
 			rival := func(later *kt.Found) bool { return !later.Absent && !bytes.Equal(later.Value, found.Value) }
 			return origin, sparable && !slices.ContainsFunc(greatest[i+1:], rival)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
 )
 
 // expectSavedSince checks whether `keyferry erase` would ask before it erased alice. It never asks about bob, whom no erasure named.
@@ -99,6 +100,7 @@ func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
 		"save backup spare", "save spare backup", "save spare spare backup", "save backup die",
 		"add save backup move spare", "add save move backup spare", "add save move spare backup", "add save spare move backup",
 		"add move save backup spare", "add move save spare backup", "add move seal save backup spare", "add save backup race",
+		"slip backup", "add move slip backup", "erase slip backup", "backup erase", "add move backup erase",
 		"backup save spare", "add backup move save spare", "add move backup save spare", // these backups lack her key
 	} {
 		t.Run(story, func(t *testing.T) {
@@ -128,6 +130,8 @@ func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
 				"seal":  func() { l.need(second(l.operator.Seal(ctx, "third"))); running = running[1:] },
 				"spare": func() { spare(func() {}) },
 				"race":  func() { spare(func() { l.moveAll("third") }) },
+				"slip":  func() { spare(func() { l.set("alice", "later"); saved = "later" }) },
+				"erase": func() { l.need(l.eraseSparing(func() {})); l.expect("alice", "erased") },
 				"die": func() {
 					if l.eraseSparing(func() { l.stop("third") }) == nil {
 						t.Fatal("a dead log took the erasure")
@@ -167,5 +171,23 @@ func TestAValueThatMayBeACopyOrIsSealedInIsNotSpared(t *testing.T) {
 				t.Errorf("the repeat gave %v", err)
 			}
 		})
+	}
+}
+
+func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
+	r := startRescue(t, 1)
+	colleague := r.colleague()
+	r.set("alice", "first")
+	r.moveAll("old")
+	r.set("alice", "personal")
+	r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
+	if r.eraseFrom(colleague, "alice") == nil {
+		t.Fatal("an erasure that reached no node succeeded")
+	}
+	r.Net.Heal()
+	r.recover(r.job("new", r.kill("old")))
+	r.gatherTrail(colleague)
+	if err := r.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
+		t.Errorf("the repeat gave %v", err)
 	}
 }
