@@ -5,10 +5,10 @@
 **Cause.** The command learned that a label was unknown only from the erasure itself, which marks such a label in order to refuse a first row that is on its way.
 
 **Fix.** It first reads the labels as `diff` does, and erases nothing if one has no version. `--including-unknown` keeps the mark for the first row.
-A label that an earlier erasure names needs no flag, so a repeat after a lossy recovery works as before.
+A label that a complete erasure names needs no flag, so a repeat after a lossy recovery works as before.
 
 **Rejected.** Refusing while a log is silent would block the erasure that a recovery asks for. So that erasure goes ahead. If it completes and finds the label unknown, it exits with 1.
-A slip made while a log is down therefore exits with 3, and its repeat with 0. A slip that names another account cannot be told at all.
+At first any record made a label known, so a tester, a model, showed the repeat of a slip that had exited with 3 passing. A slip that names another account cannot be told at all.
 
 **Test.** `internal/cli/testdata/erase_sealed.txtar`. The case passes.
 

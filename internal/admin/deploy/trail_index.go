@@ -161,6 +161,11 @@ func (x *TrailIndex) List(label []byte) []TrailEntry {
 // Names reports whether some erasure named a label.
 func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
 
+// HasErased reports whether an erasure of a label has completed.
+func (x *TrailIndex) HasErased(label []byte) bool {
+	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.Complete })
+}
+
 // Bases implements recovery.Trail.
 func (x *TrailIndex) Bases() []recovery.Basis { return x.bases }
 
