@@ -17,16 +17,15 @@ const REST_MS = 500;
 const REPORTED = [200, 409, 422, 503];
 
 // One statement reads `replaces` and the account, so the account is always read after the conflict that named it.
-// Rows that have had to wait go last. A label or a value that is too long is cut just past its limit, so that the
+// A row that has to wait queues again. A label or a value that is too long is cut just past its limit, so that the
 // publisher refuses that row and not the whole request.
 const CHANGES = `
   SELECT ids, left(label, 256) AS label, encode(substr(keys, 1, 65537), 'hex') AS value_hex, revision, replaces
   FROM (
-    SELECT *, sum(length(keys)) OVER (ORDER BY attempts, added ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS ahead
+    SELECT *, sum(length(keys)) OVER (ORDER BY due ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS ahead
     FROM (
-      SELECT label, array_agg(id) AS ids, (array_agg(replaces ORDER BY added))[1] AS replaces,
-        min(attempts) AS attempts, min(added) AS added
-      FROM (SELECT * FROM outbox WHERE error IS NULL ORDER BY attempts, added LIMIT $1) AS first
+      SELECT label, array_agg(id) AS ids, (array_agg(replaces ORDER BY added))[1] AS replaces, min(due) AS due
+      FROM (SELECT * FROM outbox WHERE error IS NULL ORDER BY due LIMIT $1) AS first
       GROUP BY label
     ) AS changed JOIN accounts USING (label)
   ) AS sized
@@ -41,8 +40,10 @@ const BEHIND = `
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
 const RESOLVE = `
   UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
-  FROM (SELECT EXISTS (SELECT FROM fresh WHERE label = $4) AS sure) AS keys
+  FROM (SELECT EXISTS (SELECT FROM fresh WHERE label = $4 AND started = pg_postmaster_start_time()) AS sure) AS keys
   WHERE id = ANY($1)`;
+
+const REQUEUE = "UPDATE outbox SET attempts = attempts + 1, due = clock_timestamp() WHERE id = ANY($1)";
 
 const [url, tokenFile] = process.argv.slice(2);
 if (!url || !tokenFile) {
@@ -111,7 +112,7 @@ async function relayBatch() {
   const waiting = having("retry");
   if (waiting.length > 0) {
     console.error(`${waiting.length} accounts have to wait: ${waiting[0].error}`);
-    await database.query("UPDATE outbox SET attempts = attempts + 1 WHERE id = ANY($1)", [idsOf(waiting)]);
+    await database.query(REQUEUE, [idsOf(waiting)]);
   }
   return done.length > 0;
 }

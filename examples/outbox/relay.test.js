@@ -106,8 +106,10 @@ test("rows that wait, are large or are behind hold up no other, and none is lost
   const undo = undoer(t);
   const sql = await startPostgres(undo);
   // This publisher gives each row the outcome with which its label begins.
+  let onBatch = async () => {};
   const publisher = createServer(async (request, response) => {
     const body = await text(request);
+    await onBatch(body);
     const results = JSON.parse(body).rows.map(({ label, value_hex }) => ({
       outcome: value_hex.length > 2 * 65536 ? "invalid" : label.split("-")[0],
       error: "as the test says",
@@ -136,6 +138,16 @@ test("rows that wait, are large or are behind hold up no other, and none is lost
   assert.equal((await sql("SELECT FROM outbox WHERE error IS NULL")).length, 2500);
   await assert.rejects(sql("UPDATE accounts SET label = 'other' WHERE label = 'saved-1'"), /keep its row/);
   await assert.rejects(sql("DELETE FROM accounts WHERE label = 'saved-1'"), /keep its row/);
+
+  // A whole batch of new rows arrives for each that is sent, and the rows that wait must still get their turns.
+  const retried = await new Promise((resolve) => {
+    const batches = [];
+    onBatch = async (body) => {
+      if (batches.push(body.includes('"retry-')) > 8) resolve(batches.slice(2));
+      else await sql(add, `saved-${batches.length}-`, 2000, 1);
+    };
+  });
+  assert.ok(retried.includes(true));
 });
 
 test("a relay gives up on a database that has gone silent", { timeout: 60_000 }, async (t) => {

@@ -13,20 +13,25 @@ CREATE TABLE outbox (
   id       uuid PRIMARY KEY DEFAULT gen_random_uuid(), -- a counter could repeat after a failover
   label    text NOT NULL REFERENCES accounts,
   added    timestamptz NOT NULL DEFAULT clock_timestamp(),
+  due      timestamptz NOT NULL DEFAULT clock_timestamp(), -- its place in the queue
   attempts bigint NOT NULL DEFAULT 0,
   replaces text, -- the version that a conflict has named
   error    text  -- why the directory will never take the account as it was
 );
-CREATE INDEX ON outbox (attempts, added) WHERE error IS NULL;
+CREATE INDEX ON outbox (due) WHERE error IS NULL;
 
 -- The outbox's rows that set an account's keys since the database last may have lost commits. PostgreSQL empties an
 -- unlogged table after a crash, and leaves its rows out of standbys and base backups.
-CREATE UNLOGGED TABLE fresh (id uuid PRIMARY KEY REFERENCES outbox ON DELETE CASCADE, label text NOT NULL);
+CREATE UNLOGGED TABLE fresh (
+  id      uuid PRIMARY KEY REFERENCES outbox ON DELETE CASCADE,
+  label   text NOT NULL,
+  started timestamptz NOT NULL DEFAULT pg_postmaster_start_time() -- since a copy of a stopped server does have the rows
+);
 CREATE INDEX ON fresh (label);
 
 CREATE FUNCTION keep_name() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  RAISE 'a name must keep its row: set its keys to NULL, and insert any new name';
+  RAISE 'a name must keep its row: set its keys to NULL, erase its label in the directory, and insert any new name';
 END $$;
 
 CREATE FUNCTION raise_revision() RETURNS trigger LANGUAGE plpgsql AS $$

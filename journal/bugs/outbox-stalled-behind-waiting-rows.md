@@ -9,3 +9,6 @@
 **Test:** examples/outbox/relay.test.js. No new test was run against the code without the fix.
 
 **Cost,** not measured. An update of each waiting row.
+
+**The fix caused a bug,** which the clients' tester, a model, showed. Under more than 2,000 changes for each head, a row that had waited once stayed behind every later row, for good.
+A row now goes to the back of the queue as it then is. The relay's first test keeps the queue full, and requires that the waiting rows are tried again.
