@@ -62,7 +62,9 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	m := a.progress("importing")
 	intake := &move.Intake{Operator: operator(f), Left: shipped.Ends(), Waiting: func(obstacle string) { m.Say("waiting, since " + obstacle) }}
 	result, err := importer.Load(ctx, in, intake.Import, func(done int) { m.Set(uint64(done), uint64(total)) })
-	m.Done()
+	if m.Done(); err == nil {
+		err = importer.Reread(in)
+	}
 	if err != nil {
 		return fmt.Errorf("%w (%d of %d records are imported; running the same command again is safe)", err, result.Saved, total)
 	}

@@ -9,3 +9,6 @@
 **Test:** TestAFileThatChangesAfterItsCheckIsRefused. No new test was run against the code without the fix.
 
 **Cost,** not measured. One hash for each MiB.
+
+**The rest of it.** The clients' tester, a model, appended a row while the command waited for its last head, and it exited with 0. The commands now read the file once more at the end.
+`TestAFeedFailsIfItsFileGrowsWhileItWaits` shows it.

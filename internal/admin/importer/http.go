@@ -128,6 +128,18 @@ func (b *chargedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// rowList refuses a second list, which package json would let replace the first.
+type rowList struct {
+	texts *[maxRequestRows + 1]json.RawMessage // further rows are skipped, and take no memory
+}
+
+func (l *rowList) UnmarshalJSON(text []byte) error {
+	if l.texts != nil {
+		return errors.New(`"rows" appears twice`)
+	}
+	return json.Unmarshal(text, &l.texts)
+}
+
 // readBatch returns the text of each row.
 func readBatch(w http.ResponseWriter, from io.ReadCloser) ([]json.RawMessage, error) {
 	deadlines := http.NewResponseController(w)
@@ -138,12 +150,12 @@ func readBatch(w http.ResponseWriter, from io.ReadCloser) ([]json.RawMessage, er
 	}
 	_ = deadlines.SetReadDeadline(time.Time{}) // or its passing would end the request's context
 	var batch struct {
-		Rows *[maxRequestRows + 1]json.RawMessage `json:"rows"` // further rows are skipped, and take no memory
+		Rows rowList `json:"rows"`
 	}
-	if json.Unmarshal(body, &batch) != nil || batch.Rows == nil { // the decoder's own error could quote a label
+	if json.Unmarshal(body, &batch) != nil || batch.Rows.texts == nil { // the decoder's own error could quote a label
 		return nil, errors.New(`the body must be one JSON object of the form {"rows": [` + rowForm + `]}`)
 	}
-	return slices.DeleteFunc(batch.Rows[:], func(text json.RawMessage) bool { return text == nil }), nil
+	return slices.DeleteFunc(batch.Rows.texts[:], func(text json.RawMessage) bool { return text == nil }), nil
 }
 
 func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply {

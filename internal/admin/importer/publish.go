@@ -121,8 +121,10 @@ func (f *Feed) Run(ctx context.Context, in io.ReadSeeker) (Report, error) {
 	f.report.Counts, f.deadline = publish.Counts{}, h.Uptime()+f.Patience
 	for {
 		f.again = false
-		if err := f.pass(ctx, in); err != nil || !f.again {
+		if err := f.pass(ctx, in); err != nil {
 			return f.report, err
+		} else if !f.again {
+			return f.report, Reread(in)
 		}
 		if err := f.wait(ctx); err != nil {
 			return f.report, err

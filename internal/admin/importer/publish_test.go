@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -119,6 +120,17 @@ func TestAFeedRepeatsOnlyTheRowsWithNoOutcome(t *testing.T) {
 	}
 }
 
+func TestAFeedFailsIfItsFileGrowsWhileItWaits(t *testing.T) {
+	feed, file := newFeed(io.Discard), strings.NewReader(rowsOf("\n", "saved"))
+	feed.Send = func(ctx context.Context, rows []publish.Row) ([]publish.Result, error) {
+		file.Reset(rowsOf("\n", "saved", "saved"))
+		return byLabel(ctx, rows), nil
+	}
+	if _, err := feed.Run(t.Context(), Steady(file)); !errors.Is(err, errChanged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func post(h http.Handler, token, body string) *httptest.ResponseRecorder {
 	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, publishPath, strings.NewReader(body))
 	r.Header.Set("Authorization", "Bearer "+token)
@@ -144,6 +156,7 @@ func TestTheStatusIs200OnlyIfEveryRowIsDone(t *testing.T) {
 		{"secret", `{"rows": [` + shortHex + `, ` + rowsOf("", "saved") + `]}`, 200, "saved saved "},
 		{"secret", batchOf("conflict", "retry"), 503, "conflict retry "},
 		{"secret", rowsOf("", "saved"), 400, ""},
+		{"secret", `{"rows": [` + rowsOf("", "saved") + `], "rows": []}`, 400, ""},
 		{"secret", batchOf("saved") + batchOf("saved"), 400, ""},
 		{"secret", `{"rows": [` + strings.Repeat("0,", maxRequestRows) + `0]}`, 413, ""},
 		{"secret", strings.Repeat(" ", maxRequestBytes+1), 413, ""},

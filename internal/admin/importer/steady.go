@@ -25,6 +25,15 @@ type steady struct {
 // rewritten meanwhile can neither add unchecked lines nor drop any unseen. It can seek only to the start.
 func Steady(file io.ReadSeeker) io.ReadSeeker { return &steady{file: file, seed: maphash.MakeSeed()} }
 
+// Reread fails if a file from Steady has changed since it was read, as when its writer had not finished.
+func Reread(file io.ReadSeeker) error {
+	_, err := file.Seek(0, io.SeekStart)
+	if err == nil {
+		_, err = io.Copy(io.Discard, file)
+	}
+	return err
+}
+
 func (s *steady) Read(p []byte) (int, error) {
 	if s.block.Len() == 0 {
 		if err := s.fill(); err != nil {
