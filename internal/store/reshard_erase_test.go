@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/purge"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -135,6 +136,14 @@ func TestACopyThatIsNoLongerWantedGoesWithoutAHandOver(t *testing.T) {
 		if kept, strays, err := leaveUnattached(t, inherited); kept != inherited || (err != nil) != inherited || strays != inherited {
 			t.Errorf("with files from before its start (%v), the store kept the value: %v, %v", inherited, kept, err)
 		}
+	}
+}
+
+func TestAnUnattachedCopyKeepsNoErasedValueAfterARestart(t *testing.T) {
+	const symptom = "the erased value is still on the disk"
+	knownbug.Expect(t, symptom)
+	if kept, _, _ := leaveUnattached(t, true); kept {
+		t.Error(symptom)
 	}
 }
 
