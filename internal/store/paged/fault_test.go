@@ -273,6 +273,23 @@ func TestAnErasedValueLeavesTheFiles(t *testing.T) {
 			s.commit(s.write(0, epoch.Tombstone, 1))
 			s.commit(epoch.Write{Hash: hashOf(0), Kind: epoch.Erase, First: s.counts[0] - 1, Label: name(0)})
 		},
+		"among other erasures and writes": func(s *server) {
+			erase(s)
+			for range 10 {
+				s.live(1)
+				s.commit(s.write(1, epoch.Erase, 1))
+			}
+		},
+		"in a sealed log, and again after a power cut": func(s *server) {
+			s.sealing = true
+			s.commit(s.write(0, epoch.Tombstone, 1))
+			s.catchUp()
+			must(0, s.store.Withhold(s.Context(), []epoch.LabelHash{hashOf(0)}))
+			s.cutPower()
+			s.stop()
+			s.catchUp()
+			must(0, s.store.Withhold(s.Context(), []epoch.LabelHash{hashOf(0)}))
+		},
 		"in a sealed log, which no epoch tells of": func(s *server) {
 			s.sealing = true
 			s.commit(s.write(0, epoch.Tombstone, 1))
