@@ -27,6 +27,7 @@ type registrarKeys struct {
 }
 
 func (k *registrarKeys) check(ctx context.Context, key tokenkey.Use) error {
+	excused := false // by a replica of 0.6.0, which gives the registrar no lease
 	for _, log := range slices.Backward(k.env.Layout().Logs) {
 		if k.heard.Load() || len(log.Cells) == 0 {
 			continue
@@ -35,12 +36,13 @@ func (k *registrarKeys) check(ctx context.Context, key tokenkey.Use) error {
 		if err == nil {
 			k.env.TokenKeys.Learn(promise.TokenKeys)
 		}
-		if err == nil && promise.Fenced < epoch.EndRank || api.Is(err, api.Forbidden) { // a replica of 0.6.0 gives the registrar no lease
+		if err == nil && promise.Fenced < epoch.EndRank {
 			k.heard.Store(true)
 		}
+		excused = excused || api.Is(err, api.Forbidden)
 	}
 	switch {
-	case !k.heard.Load():
+	case !k.heard.Load() && !excused:
 		return api.Errorf(api.Unavailable, "the registrar has yet to hear from a running log which token keys are trusted")
 	case k.env.TokenKeys.Drops(key):
 		return tokenkey.ErrDropped

@@ -39,7 +39,8 @@ The cost is one call for each such request while the old log has no leader. Mean
 Such a request also reads the clocks once, which was not measured.
 
 **The registrar** took no lease, so with restored files it accepted a dropped key. It now asks a running log's replicas for one before it honours its first
-token, and refuses until then. Replicas of 0.6.0 give it none, so in a roll it goes by its files. `TestARegistrarWithOldFilesHonoursNoDroppedKey`
+token, and refuses until then. Replicas of 0.6.0 give it none, so in a roll it goes by its files, and asks again for each request.
+At first one such refusal ended the check until a restart, which a tester, a model, found by reading. `TestARegistrarWithOldFilesHonoursNoDroppedKey`
 covers that check. It was not tried on a restored registrar's real process.
 
 **What is left.** A server whose two clocks both stood still can show values for the rest of one lease.
