@@ -75,7 +75,7 @@ func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progres
 	if err := r.checkCopiesAgain(ctx, p, filled); err != nil {
 		return err
 	}
-	return cmp.Or(r.checkWitnesses(ctx, p), r.checkStillLossless(ctx, p), r.checkStillClosed(ctx, p), r.CheckApplied(AnyRepeat))
+	return cmp.Or(r.checkWitnesses(ctx, p), r.checkStillLossless(ctx, p), r.checkStillClosed(ctx, p), r.checkEarlierEnds(ctx, p, filled), r.CheckApplied(AnyRepeat))
 }
 
 // checkCopiesAgain refuses copies that have turned up once the target is full, if they would have given a later head with more updates.

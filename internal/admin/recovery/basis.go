@@ -33,6 +33,8 @@ type Basis struct {
 	Read    []string `json:"read,omitempty"`
 	Dropped []string `json:"dropped,omitempty"`
 	Stolen  bool     `json:"stolen,omitempty"`
+	// EndsChecked says that the fill refused any end before a witness's head, unless it was named. Releases up to 0.6.0 did not.
+	EndsChecked bool `json:"ends_checked,omitempty"`
 	// Afterwards has the erasures that release 0.5.0 had applied by the time of its notice. They count until the log is left.
 	Afterwards []string `json:"afterwards,omitempty"`
 	// Follows has the cancellations that came before the fill, and so do not concern it.
@@ -51,7 +53,7 @@ func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMil
 
 // beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
 func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
-	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.WholeIDs(), Withdrawn: r.Trail.WithdrawnHere(), Unwitnessed: r.Unwitnessed, Stolen: r.Stolen}
+	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.WholeIDs(), Withdrawn: r.Trail.WithdrawnHere(), Unwitnessed: r.Unwitnessed, Stolen: r.Stolen, EndsChecked: true}
 	for _, note := range r.Trail.Bases() {
 		if note.Reopened != "" {
 			b.Follows = append(b.Follows, note.cancellation())
@@ -156,7 +158,8 @@ func (r *Recovery) basisInFolder(log *layout.Log, left bool) (b Basis, found boo
 	return b, err == nil, nil
 }
 
-// NoteEarlierFills puts in the trail what release 0.5.0 noted of its finished fills in this folder. The trail must have been gathered.
+// NoteEarlierFills puts in the trail what release 0.5.0 noted of its finished fills in this folder,
+// and the end of each fill that release 0.6.0 cancelled half way. The trail must have been gathered.
 func (r *Recovery) NoteEarlierFills(ctx context.Context) error {
 	for _, log := range r.Layout().Logs {
 		if slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == log.ID() && b.Began > 0 }) {
@@ -173,7 +176,7 @@ func (r *Recovery) NoteEarlierFills(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return r.endCancelledFills(ctx)
 }
 
 // fills returns the basis of each fill whose copies may still be served, oldest first. If a basis is lost, or an earlier release

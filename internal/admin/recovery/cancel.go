@@ -86,36 +86,88 @@ func reopenedSince(cluster *layout.Cluster, bases []Basis, target *layout.Log, l
 // Cancel opens the logs before the target again at their witnesses, and returns their names. It leaves out any that a seal or a notice has ended.
 // No fill that has left one of them can be finished afterwards.
 func (r *Recovery) Cancel(ctx context.Context) (opened []string, _ error) {
-	notices, err := r.published()
+	closed, err := r.findClosed(ctx)
+	if err == nil {
+		err = r.checkCanReopen(ctx, closed)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// The newest goes first, since a log must run before it can say that it has no notice.
-	for _, log := range slices.Backward(r.earlier()) {
-		ending, err := r.Ending(ctx, log, r.Layout().After(log.Name))
-		if ending != move.Unended || slices.ContainsFunc(notices, func(n *chain.Notice) bool { _, ended := n.End(log.ID()); return ended }) {
-			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("log %q stays closed, because %w. It may have recorded a notice, so start it and run this again. "+
-				"If it is lost, add a log after it, and recover to that one with --lost", log.Name, err)
+	for _, log := range closed {
+		if log.silence != nil {
+			return nil, fmt.Errorf("the recovery is cancelled, and log %q can run again. But %w", opened[0], log.errUnknown())
 		}
-		if err := r.reopen(ctx, log); err != nil {
+		if err := r.reopen(ctx, log.Log); err != nil {
 			return nil, err
 		}
 		opened = slices.Insert(opened, 0, log.Name)
 	}
-	if len(opened) == 0 {
+	return opened, nil
+}
+
+// closedLog is a log before the target that no seal or notice is known to have ended.
+type closedLog struct {
+	*layout.Log
+	silence error // of a later log, which may hold such a notice
+}
+
+func (log closedLog) errUnknown() error {
+	return fmt.Errorf("log %q stays closed, because %w. It may have recorded a notice, so start it and run this again. "+
+		"If it is lost, add a log after it, and recover to that one with --lost", log.Name, log.silence)
+}
+
+// findClosed returns the newest first, since a log must run before it can say that it has no notice.
+func (r *Recovery) findClosed(ctx context.Context) (closed []closedLog, _ error) {
+	notices, err := r.published()
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range slices.Backward(r.earlier()) {
+		ending, err := r.Ending(ctx, log, r.Layout().After(log.Name))
+		if ending == move.Unended && !slices.ContainsFunc(notices, func(n *chain.Notice) bool { _, ended := n.End(log.ID()); return ended }) {
+			closed = append(closed, closedLog{log, err})
+		}
+	}
+	if len(closed) == 0 {
 		return nil, api.Errorf(api.Invalid, "log %q has taken over, so there is no recovery to cancel", r.Target.Name)
 	}
-	return opened, nil
+	return closed, nil
+}
+
+// checkCanReopen refuses a cancellation that is known not to lead back. Its verdict is final, and would take away the way on too.
+func (r *Recovery) checkCanReopen(ctx context.Context, closed []closedLog) error {
+	if closed[0].silence != nil {
+		return closed[0].errUnknown()
+	}
+	filling, err := r.readNotice(ctx, protocol.TopicFilling)
+	if err != nil {
+		return err
+	}
+	for i, log := range closed {
+		if filling != nil && slices.Contains(filling.Ends, chain.End{Log: log.ID()}) && i+1 < len(closed) && closed[i+1].silence != nil {
+			return api.Errorf(api.Invalid, "the recovery gave log %q up as lost, and only that log can say that it has no notice which ends %q. Nothing was cancelled, so finish the recovery",
+				log.Name, closed[i+1].Name)
+		}
+		if err := errStaysClosed(log.Log, r.witnessed(ctx, log.Log)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func errStaysClosed(log *layout.Log, states []*protocol.WitnessState) error {
+	if silent := lackingMajority(log, states); len(silent) > 0 {
+		return api.Errorf(api.Unavailable, "log %q stays closed until most of its witnesses answer: start %s", log.Name, strings.Join(silent, ", "))
+	}
+	return nil
 }
 
 func (r *Recovery) reopen(ctx context.Context, log *layout.Log) error {
 	if err := r.cancelFills(ctx, log); err != nil {
 		return err
 	}
-	if silent := lackingMajority(log, r.setClosure(ctx, log, protocol.Open)); len(silent) > 0 {
-		return api.Errorf(api.Unavailable, "log %q stays closed until most of its witnesses answer: start %s", log.Name, strings.Join(silent, ", "))
+	if err := errStaysClosed(log, r.setClosure(ctx, log, protocol.Open)); err != nil {
+		return fmt.Errorf("the recovery is cancelled, but %w", err)
 	}
 	// A fill records itself before it closes a log. So this finds any that began meanwhile, and whose closure has just been undone.
 	return r.cancelFills(ctx, log)
@@ -128,31 +180,56 @@ func (r *Recovery) cancelFills(ctx context.Context, log *layout.Log) error {
 		return err
 	}
 	for _, later := range r.Layout().After(log.Name) {
-		noted := func(says func(Basis) bool) bool {
-			return slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == later.ID() && says(b) })
-		}
-		_, err := r.Read(ctx, later.Name, protocol.TopicFilling.Label(later.ID()))
-		if err != nil && !api.Is(err, api.NotFound) {
+		if err := r.cancelFill(ctx, log, later, bases); err != nil {
 			return err
-		} else if err != nil && !noted(func(b Basis) bool { return b.Began > 0 }) {
-			continue
 		}
-		size, won, err := r.decide(ctx, later, cancelled)
-		if err != nil {
-			return err
-		} else if !won {
-			return api.Errorf(api.Invalid, "log %q has begun to record its notice, so it is too late to cancel: finish that recovery", later.Name)
-		}
-		if noted(func(b Basis) bool { return b.Reopened == log.Name && b.Ended > 0 }) {
-			continue
-		}
-		// The note also ends a fill that was killed, so that later erasures count as having reached its copies.
-		note := Basis{Log: later.Name, ID: later.ID(), Reopened: log.Name, Ended: r.now(), FilledBy: size}
-		if i := slices.IndexFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }); i >= 0 {
-			note.Ended, note.FilledBy = bases[i].Ended, bases[i].FilledBy
-		}
-		if err := r.Trail.Note(ctx, note); err != nil {
-			return err
+	}
+	return nil
+}
+
+// cancelFill ends the fill of a later log, if that has had one.
+func (r *Recovery) cancelFill(ctx context.Context, log, later *layout.Log, bases []Basis) error {
+	noted := func(says func(Basis) bool) bool {
+		return slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == later.ID() && says(b) })
+	}
+	_, err := r.Read(ctx, later.Name, protocol.TopicFilling.Label(later.ID()))
+	if err != nil && !api.Is(err, api.NotFound) {
+		return err
+	} else if err != nil && !noted(func(b Basis) bool { return b.Began > 0 }) {
+		return nil
+	}
+	size, won, err := r.decide(ctx, later, cancelled)
+	if err != nil {
+		return err
+	} else if !won {
+		return api.Errorf(api.Invalid, "log %q has begun to record its notice, so it is too late to cancel: finish that recovery", later.Name)
+	}
+	if noted(func(b Basis) bool { return b.Reopened == log.Name && b.Ended > 0 }) {
+		return nil
+	}
+	// The note also ends a fill that was killed, so that later erasures count as having reached its copies.
+	note := Basis{Log: later.Name, ID: later.ID(), Reopened: log.Name, Ended: r.now(), FilledBy: size}
+	if i := slices.IndexFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }); i >= 0 {
+		note.Ended, note.FilledBy = bases[i].Ended, bases[i].FilledBy
+	}
+	return r.Trail.Note(ctx, note)
+}
+
+// endCancelledFills repeats each cancellation that release 0.6.0 made of an unfinished fill. It noted no end, so every later erasure counted as missed.
+// That stays so while the filled log is silent.
+func (r *Recovery) endCancelledFills(ctx context.Context) error {
+	bases := r.Trail.Bases()
+	for _, log := range r.Layout().Logs {
+		for _, later := range r.Layout().After(log.Name) {
+			if len(later.Cells) == 0 || !reopenedSince(r.Layout(), bases, later, log.Name) || slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }) {
+				continue
+			}
+			if ending, err := r.Ending(ctx, log, []*layout.Log{later}); err != nil || ending != move.Unended {
+				continue
+			}
+			if err := r.cancelFill(ctx, log, later, bases); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -80,6 +80,29 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 		"Updates that were confirmed there would be lost. Give later copies with --copy. To give those updates up, say %s", s.log.Name, s.end.Size, s.beyond.heads, r.describe(s.end))
 }
 
+// checkEarlierEnds stands in for checkLatest if an earlier release, which had no such check, has filled the target.
+func (r *Recovery) checkEarlierEnds(ctx context.Context, p *plan, filled *progress) error {
+	if slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.EndsChecked }) {
+		return nil
+	}
+	for _, log := range r.among(p.abandoned) {
+		end, _ := p.notice.End(log.ID())
+		told, _ := p.past.end(log.ID())
+		if _, chosen := r.Heads[log.Name]; chosen || end.Size == 0 || told == end || slices.Contains(filled.premises.chosen, log.Name) {
+			continue
+		}
+		later := slices.ContainsFunc(r.witnessed(ctx, log), func(w *protocol.WitnessState) bool { return w != nil && w.Latest().Size > end.Size })
+		if s := p.source(log.Name); s != nil && slices.ContainsFunc(s.survivors, s.reaches) { // which may show those heads to be idle
+			later = r.lookBeyond(ctx, s).updates
+		}
+		if later {
+			return api.Errorf(api.Invalid, "log %q was filled from head %d of %q, and a witness or a copy holds a later head. To keep the updates that were confirmed there, "+
+				"recover to a log after it, from later copies. To give those updates up, say %s", r.Target.Name, end.Size, log.Name, r.describe(end))
+		}
+	}
+	return nil
+}
+
 // checkStillLossless refuses to go on with a fill that took itself to lose nothing, once a log has signed a later head. Its copies
 // take rows with no conflict, and that head may hold a revision or an erasure which would have refused one.
 func (r *Recovery) checkStillLossless(ctx context.Context, p *plan) error {

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,15 @@ func (r *rescue) cancel(to string) {
 	r.restart("old")
 }
 
+func (r *rescue) cancelAsEarlierRelease(to string) {
+	job := r.job(to)
+	r.need(job.Trail.Note(ctx, recovery.Basis{Log: to, ID: job.Target.ID(), Reopened: "old"}))
+	for _, witness := range r.Layout.Log("old").Witnesses {
+		r.need(second(protocol.SetClosure.Call(ctx, job.Net, witness.Name, new(protocol.Open), time.Second)))
+	}
+	r.restart("old")
+}
+
 // recoverBoth stops the first two logs, and recovers to the third from their latest heads.
 func (r *rescue) recoverBoth() {
 	r.t.Helper()
@@ -78,12 +88,7 @@ func TestACancelledFillTakesNoNotice(t *testing.T) {
 		"by this release":     func(r *rescue) { r.cancel("new") },
 		"once a log is added": func(r *rescue) { r.cancel(r.addLog()) },
 		"by release 0.6.0, which noted it under the newest log": func(r *rescue) {
-			job := r.job(r.addLog())
-			r.need(job.Trail.Note(ctx, recovery.Basis{Log: "third", ID: job.Target.ID(), Reopened: "old"}))
-			for _, witness := range r.Layout.Log("old").Witnesses {
-				r.need(second(protocol.SetClosure.Call(ctx, job.Net, witness.Name, new(protocol.Open), time.Second)))
-			}
-			r.restart("old")
+			r.cancelAsEarlierRelease(r.addLog())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,4 +232,35 @@ func TestAFillThatIsCancelledBeforeItsCopiesMakesNone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACancellationThatCannotFinishLeavesTheFillAlone(t *testing.T) {
+	for _, witnessesLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("witnesses lost=", witnessesLost), func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			r.set("alice", "hers")
+			if r.stop("new"); witnessesLost {
+				for _, witness := range r.machines(r.Layout.Log("new").Witnesses) {
+					witness.Kill()
+				}
+			}
+			r.fill(losing(r.job(r.addLog(), r.kill("old")), "new"))
+			if _, err := r.job("third").Cancel(ctx); err == nil {
+				t.Fatal("the old log was reopened, though the lost one may hold a notice")
+			}
+			r.publish("third")
+			r.expect("alice", "hers")
+		})
+	}
+}
+
+func TestACancellationThatNoWitnessHearsLeavesTheFillAlone(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	r.fill(r.job("new", r.kill("old")))
+	witness := r.Machine("old-witness-1")
+	witness.Kill()
+	r.failsWith(second(r.job("new").Cancel(ctx)), "until most of its witnesses answer")
+	r.revive(witness)
+	r.Sleep(refillTime)
+	r.publish("new")
 }

@@ -51,3 +51,44 @@ func TestAColleagueLearnsWhichErasuresAnEarlierReleasesFillApplied(t *testing.T)
 	r.publish("third")
 	r.expect("alice", "erased")
 }
+
+// unchecking is a trail in which a fill does not note that it has compared its ends with the witnesses', as in release 0.6.0.
+type unchecking struct{ recovery.Trail }
+
+func (t unchecking) Note(ctx context.Context, b recovery.Basis) error {
+	b.EndsChecked = false
+	return t.Trail.Note(ctx, b)
+}
+
+func TestAnEarlierReleasesFillFromAStaleCopyTakesNoNoticeUnasked(t *testing.T) {
+	for wayOn, want := range map[string]string{"its head is named": "revoked", "another log is filled": "current"} {
+		t.Run(wayOn, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 3)
+			stale, latest := r.supersede("revoked", "current")
+			first := r.job("new", stale)
+			first.Trail = unchecking{first.Trail}
+			r.fill(first)
+			r.refuses(r.job("new"), "To give those updates up")
+			if r.refuses(r.job("new", stale), "To give those updates up"); want == "revoked" {
+				r.need(fillAndPublish(ctx, trusting(r.job("new"), stale)))
+				r.publish("new")
+			} else {
+				r.recover(trusting(r.job(r.addLog(), latest, r.kill("new")), latest))
+			}
+			r.expect("alice", want)
+		})
+	}
+}
+
+func TestSharingEndsAKilledFillThatAnEarlierReleaseCancelled(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "personal")
+	r.killFill(r.job("new", r.kill("old")), 1)
+	r.cancelAsEarlierRelease("new")
+	sharing := r.job("")
+	r.need(second(sharing.Trail.Gather(ctx, nil, false)))
+	r.need(sharing.NoteEarlierFills(ctx))
+	if r.erase("alice"); len(r.unapplied()) > 0 {
+		t.Error("a complete erasure is said to be missed")
+	}
+}
