@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -34,6 +35,8 @@ const (
 	RehearsalDir = ".backup-check"
 	// sampledLabels is how many of each log's labels a phone looks up after a rehearsal.
 	sampledLabels = 32
+	// phonePatience is long, since a machine that is busy with the rehearsal says nothing of the backup.
+	phonePatience = time.Minute
 )
 
 // Rehearsal is what a rehearsed recovery came to.
@@ -175,6 +178,7 @@ func sample(copies map[string][]recovery.Copy) (labels [][]byte, _ error) {
 func lookUp(ctx context.Context, throwaway *deploy.Folder, keys chain.RecoveryKeys, labels [][]byte) error {
 	options := throwaway.ClientOptions()
 	options.RecoveryKeys, options.Archive = keys, archive.FS(os.DirFS(filepath.Join(throwaway.Dir, deploy.ArchiveDir)))
+	options.ReadPatience = phonePatience
 	phone, err := client.New(options)
 	if err != nil {
 		return err

@@ -119,3 +119,13 @@ func TestACheckPassesOverAFillThatWasCancelled(t *testing.T) {
 		t.Errorf("the rehearsal came to %+v", outcome)
 	}
 }
+
+// A phone gives a silent log under a second, and a check on a busy machine must not fail for that.
+func TestAChecksPhoneOutwaitsAStalledReplica(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, local.Shape{Logs: 1})
+	replica, resumed := r.cluster.Layout().Logs[0].Replicas()[0].Name, make(chan error, 1)
+	r.must(r.cluster.Pause(replica))
+	time.AfterFunc(8*time.Second, func() { resumed <- r.cluster.Resume(replica) })
+	r.must(errors.Join(lookUp(t.Context(), r.cluster.Folder, chain.RecoveryKeys{}, [][]byte{[]byte("user1")}), <-resumed))
+}
