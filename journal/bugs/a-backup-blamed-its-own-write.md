@@ -8,6 +8,6 @@ Found by a tester of 0.6.0, a model, as outside/09.
 
 **Fix.** Each object's metadata names its writer. Comparing contents is not enough, since two rivals write the same root.
 
-**Test.** `TestASwapWhoseReplyIsLostSucceeds`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestASwapWhoseReplyIsLostSucceeds`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** One read after a refused write.

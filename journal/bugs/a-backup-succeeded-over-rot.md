@@ -8,6 +8,6 @@ Found by a tester of 0.6.0, a model, as ledger/07.
 
 **Fix.** A run reads all that it keeps, and copies damaged parts afresh. We rejected sampling, since most runs would still succeed over damage.
 
-**Test.** `TestFaults/each_object_rots`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestFaults/each_object_rots`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** Each run reads the whole backup once. We did not time that.

@@ -8,6 +8,6 @@ Found by a tester of 0.6.0, a model, as vault/06.
 
 **Fix.** The listing must show the root and the manifest that the run has just written. Refusing such prefixes outright would have shut out sound backups on stores that list them.
 
-**Test.** `TestFaults/the_listing_is_blind`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestFaults/the_listing_is_blind`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** None.

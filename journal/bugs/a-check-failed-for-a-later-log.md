@@ -11,3 +11,6 @@ Found by a tester of 0.6.0, a model, as admitted/19, and known before as part of
 **Test.** `TestACheckPassesOverALogThatWasAddedSince`. The outside script fails on 0.6.0, and passed unchanged.
 
 **Cost.** None.
+
+**The check also failed after a cancelled fill,** as the tools' tester, a model, showed. It asked for `--head`, which it does not have. It now names the backup's own heads, as the operator would.
+`TestACheckPassesOverAFillThatWasCancelled` fails without that, and the tester's script passes.

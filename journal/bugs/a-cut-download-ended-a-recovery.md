@@ -8,6 +8,6 @@ Found by a tester of 0.6.0, a model, as outside/05.
 
 **Fix.** A download whose body fails is tried five times.
 
-**Test.** `TestADownloadThatIsCutShortIsRepeated`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestADownloadThatIsCutShortIsRepeated`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** None.

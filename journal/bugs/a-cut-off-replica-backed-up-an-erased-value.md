@@ -6,5 +6,7 @@ It now needs a reading from the last two seconds. So a sealed log cannot be back
 `TestASealedLogsReplicaThatCannotReadErasuresGivesNoBackup` covers it, though it was not run against the old code. The case passes.
 
 **The fix caused a bug,** which a reviewer, a model, showed: the sealed log's refusal failed the whole run, so a running log with no leader could not
-be backed up either. A run now keeps its last copy of the sealed log, saves the rest, and exits with 3. `TestTheRunningLogIsSavedThoughASealedLogsReplicasRefuse`
-fails without that, and the reviewer's case passes. A place that has no copy from after the seal still gets nothing until there is a leader.
+be backed up either. A run now keeps its last copy of the sealed log, saves the rest, and exits with 3.
+That still left a place with no copy from after the seal empty-handed. Such a run now asks the replicas for what they hold, by a call of its own, and also exits with 3.
+So it may take an erased value, but no run that succeeds does, and the next one compares each partition's erasures and copies it afresh. Leaving the sealed log out would have cost sleeping phones its tree.
+`TestEveryLogIsSavedWhileTheRunningOneHasNoLeader` kills the sequencer, and fails without that call. The reviewer's case and leads/13 pass.

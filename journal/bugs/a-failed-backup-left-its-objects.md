@@ -8,6 +8,9 @@ Found by a tester of 0.6.0, a model, as vault/11 and vault/13.
 
 **Fix.** A failed run removes its objects, a run stops when its lock is taken, and a folder keeps a block for the root. Our first idea was that a refused commit has not landed. It may have, so only a later root decides. Still open: a bucket whose quota a killed run has filled, and a folder that 0.6.0 has already filled.
 
-**Test.** `TestFaults`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestFaults`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** One block, and up to a minute as a failed run ends.
+
+**A folder that 0.6.0 had filled stayed full,** as a tester, a model, had read. It has no spare block, so no run could replace the root. A run that meets a full disk there now removes the garbage first.
+That is safe because a folder's lock lasts as long as its process, so no earlier run can still commit. `TestFaults/an_inherited_full_place` fails without it, and a copy of vault/13 in which 0.6.0 fills the disk passes.

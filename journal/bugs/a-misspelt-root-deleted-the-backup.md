@@ -8,6 +8,6 @@ Found by a tester of 0.6.0, a model, as vault/15.
 
 **Fix.** The root must encode to the same text again, white space aside.
 
-**Test.** `TestFaults/the_root_rots`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestFaults/the_root_rots`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** None.

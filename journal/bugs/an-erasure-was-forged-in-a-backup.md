@@ -14,4 +14,8 @@ Found by a reviewer of this round's fixes, a model, on real processes.
 
 **Rejected.** The reviewer suggested refusing every last version that does not open. A sound backup has one if an erasure came while it ran.
 
-**What is left.** The same forgery still deletes a value that has moved on, since erasing one adds no version. That matters only if the log that it moved to is lost. `TestAMovedValueThatVanishesFromABackupNeedsAnErasure` is expected to fail for it. No fix has been tried. The likely one demands a record there too.
+**The second fix.** The same forgery still deleted a value that had moved on, since erasing one adds no version. A mark after the chosen head was as weak, since that head does not sign it.
+So we removed both exceptions, and added none: only a record accounts for a value that a recovery needs. It does not need one whose label is in a later source, or has moved to the target. A first draft lacked that rule, and two earlier tests showed it.
+
+`TestAMovedValueThatVanishesFromABackupNeedsAnErasure` and `TestAValueThatIsGoneWithNoRecordIsGivenUpOnlyByName` fail without it. The second takes both ways on.
+The cost is that a true erasure whose record is lost now stops a recovery, until the operator brings that record or erases again.

@@ -8,6 +8,6 @@ Found by a tester of 0.6.0, a model, as vault/10.
 
 **Fix.** Archives and receipts are written by the code that first publishes them.
 
-**Test.** `TestFaults`, which was not run without the fix. The outside script, which fails on 0.6.0, passed unchanged in one run.
+**Test.** `TestFaults`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
 **Cost.** None.

@@ -1,0 +1,13 @@
+# Leads of recovery and backups that were ruled out
+
+Testers and reviewers, all models, had read these or seen them once. Those that were bugs have entries of their own.
+
+| Lead | Evidence |
+| --- | --- |
+| `decide` counts a refused write as won | Only a sealed log refuses the verdict, and it refuses any new notice too, so there is no race left to decide. `TestANoticeWithNoVerdictStandsOnceItsLogIsSealed` shows that a cancellation still fails there. It fails with the suggested `== Saved`, which would keep later signatures from a notice that 0.6.0 recorded. |
+| A truncated journal passes for an earlier copy | Cut between frames, it *is* an earlier copy. `TestACopyWhoseJournalIsCutShortLosesNoUpdateUnasked` cuts at every 29th byte, and with witnesses no cut loses the update unasked. With no witness and no other copy, nothing is left that could tell. |
+| A second `recover --lost` asks for an abandoned log's copies | It does so if the log that took over is lost, and the values are then nowhere else. `TestASecondRecoveryNeedsAnAbandonedLogOnlyIfItsHeirIsLost` shows both sides. We did not have the tester's exact steps. |
+| One lost reply ends a bucket's lock | `TestALockOutlastsARenewalWhoseReplyIsLost` passes. |
+| A theft flags nothing in a sealed log | By reading: `--stolen` needs a head for every log that is read, and a log counts as sealed only if the operator trusts its final head. |
+| 12 partition bits use up the descriptors | This had a fix that was run only at 7 bits. On real processes with 12 bits, 30,000 accounts and a limit of 1,024 descriptors, `backup`, `check`, `unpack` and `recover --backup` all succeeded, and `diff` found every account. `unpack` took 255 s on a busy machine. |
+| K59: the guards had not met `--stolen`, moves or several cells | `TestBackupSeeds` has all three. It found [one bug](a-failed-erasure-missed-its-moved-copy.md). After that fix, it and `TestRecoverySeeds` passed seeds 0 to 299 and 71000 to 71199. It declares thefts, but has no thief who writes. |
