@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // await has a phone expect a value of alice's within a day.
@@ -116,6 +117,9 @@ func TestExpectations(t *testing.T) {
 		"?B +B wait recover":                          "B",
 		"?B =X recover +B":                            "B",
 		"migrate +B monitor ?C recover monitor +C":    "B C",
+		"new monitor ?A migrate retire wait +A":       "! A",
+		"new monitor ?A migrate retire +A wait":       "A",
+		"?B migrate retire wait +B":                   "! B",
 		"new ?A +A wait":                              "",
 		"+A month new ?A wait":                        "",
 		"+T +A month new ?A":                          "T A",
@@ -400,5 +404,25 @@ func TestAnExpectationOutlastsAValueThatMayYetLand(t *testing.T) {
 		arrive()
 		d.sleep(2)
 		p.alarmed(client.LieUnpublished)
+	})
+}
+
+// No client can pass this, since a value that came in time leaves the same archive and the same copy.
+func TestAValueThatCameLateInALogThatRetiredUnreadIsAnAlarm(t *testing.T) {
+	knownbug.Expect(t, `the owner heard only ["B"]`)
+	run(t, func(t *testing.T, d *directory) {
+		if heard := tellExpectations(t, d, "?B wait +B month migrate retire"); !slices.Contains(heard, "!") {
+			t.Errorf("the owner heard only %q", heard)
+		}
+	})
+}
+
+// No client can pass this and still notice a dropped revocation, which leaves the same log.
+func TestAValueThatTheServiceSkipsForAnotherIsNoAlarm(t *testing.T) {
+	knownbug.Expect(t, `the owner heard ["T" "!"]`)
+	run(t, func(t *testing.T, d *directory) {
+		if heard := tellExpectations(t, d, "?B +T wait"); slices.Contains(heard, "!") {
+			t.Errorf("the owner heard %q", heard)
+		}
 	})
 }

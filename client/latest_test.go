@@ -1,20 +1,38 @@
 package client_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
 func TestATokenForLatestValuesFlagsNoKeyThatReplacedAKeptOne(t *testing.T) {
-	replaceAKeptKey(t, true)
+	replaceAKeptKey(t, true, func(*phone) {})
 }
 
-func TestAnOrdinaryTokenFlagsNoKeyThatReplacedAKeptOne(t *testing.T) { replaceAKeptKey(t, false) }
+func TestAnOrdinaryTokenFlagsNoKeyThatReplacedAKeptOne(t *testing.T) {
+	replaceAKeptKey(t, false, func(*phone) {})
+}
+
+// No client can pass this, since that release kept no opening, and the token is shown only the copy's commitment.
+func TestATokenForLatestValuesFlagsNoKeyThatReplacedOneFromRelease060(t *testing.T) {
+	knownbug.Expect(t, "Reverted is true")
+	replaceAKeptKey(t, true, func(p *phone) {
+		for key, contact := range p.disk.records {
+			if strings.HasSuffix(key, "alice") { // its last field is the one that 0.6.0 lacked
+				p.disk.records[key] = contact[:len(contact)-len(kt.Hash{})]
+			}
+		}
+	})
+}
 
 // replaceAKeptKey has a recovery lose only another label's update. Alice replaces her key before her contact looks again.
-func replaceAKeptKey(t *testing.T, latestOnly bool) {
+func replaceAKeptKey(t *testing.T, latestOnly bool, beforeRecovery func(*phone)) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withRecoveryKey)
 		d.set("alice", "kept")
@@ -22,6 +40,7 @@ func replaceAKeptKey(t *testing.T, latestOnly bool) {
 		kept := d.fork()
 		d.set("bob", "lost")
 		p.expect("carol", "", 0)
+		beforeRecovery(p)
 		p.recoverTo(kept)
 		kept.set("alice", "its replacement")
 		p.network = forbiddingIf(func(r api.Request) bool {
@@ -62,4 +81,34 @@ func TestAKeptKeyThatIsErasedAfterARecoveryIsNotFlagged(t *testing.T) {
 			t.Errorf("Erased is %v and Reverted is %v", answer.Erased, answer.Reverted)
 		}
 	})
+}
+
+func TestAnOwnerIsToldOfALossOnlyIfTheErasedCopyWasOne(t *testing.T) {
+	for name, verify := range map[string]func(*phone, string){
+		"it wrote the value": func(p *phone, value string) { p.update("alice", value) },
+		"it read the value":  func(p *phone, value string) { p.d.set("alice", value); p.own("alice") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, start *directory) {
+				for _, lost := range []bool{false, true} {
+					d := start.fork()
+					p := d.phone(withRecoveryKey)
+					verify(p, "kept")
+					kept := d.fork()
+					if d.set("bob", "lost"); lost {
+						verify(p, "lost")
+					}
+					p.expect("carol", "", 0)
+					p.recoverTo(kept)
+					kept.erase("alice")
+					report, err := p.Monitor(ctx)
+					check(t, err)
+					warned := slices.ContainsFunc(report.Changes, func(c client.Change) bool { return c.Caveat == client.CaveatReverted })
+					if warned != lost || report.Owned[0].Reverted != lost || !slices.Contains(valuesOf(report), "(erased)") {
+						t.Errorf("lost: %v, but the caveat is %v, the flag %v and the changes %q", lost, warned, report.Owned[0].Reverted, valuesOf(report))
+					}
+				}
+			})
+		})
+	}
 }

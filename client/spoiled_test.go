@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,20 @@ func TestAStateThatTookATombstoneForErasedIsMended(t *testing.T) {
 		p := d.spoiled("erased-tombstone")
 		d.set("alice", "forged")
 		p.monitor("forged")
+	})
+}
+
+// A reply to Own showed the tombstone as erased while the search beside it was refused, and the device stored that as a change.
+func TestAStateThatTookATombstoneForErasedReportsNoErasure(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "mine")
+		d.logs[0].Advance(10, time.Second)
+		d.declare()
+		d.move("alice")
+		report, err := d.spoiled("erasure-to-report").Monitor(ctx)
+		if check(t, err); slices.Contains(valuesOf(report), "(erased)") {
+			t.Errorf("the changes are %q", valuesOf(report))
+		}
 	})
 }
 

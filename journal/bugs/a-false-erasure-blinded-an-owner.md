@@ -19,3 +19,8 @@ That rule at first refused an honest page of closing, which has no search beside
 We then exempted every page but the last, which was wrong, since the log chooses where a page ends. A tombstone that was shown as erased there turned a forged copy into a plain change.
 The exemption is deleted. Once a round has ended in an erased version, the owner asks a search beside its closing, so one rule covers every round.
 `TestATombstoneThatIsShownAsErasedOnAnyPageOfClosingIsFollowed` failed before that. It costs one repeated round and one search, and only for a label with erased versions.
+
+A state of 0.6.0 could also hold the false erasure as a change that was still to be reported. The round that opens the tombstone now withdraws that change.
+`TestAStateThatTookATombstoneForErasedReportsNoErasure` has a state that 0.6.0 really wrote, and failed before. That release also dropped the digest of the value before the tombstone, so the honest copy is still shown to the user once.
+
+**What the protocol leaves.** Nothing signed says that an earlier version's bytes are gone. So a proxy can still blank a foreign version that has since been replaced. The owner is told of that version all the same, as a change with `Erased` set, and of the current value.

@@ -8,7 +8,7 @@
 
 **Argument.** A phone may expect today's value in order to revoke a key that is still queued. If it expected that key, both expectations stay, and a dropped revocation is still an alarm. If it did not, that key is reported as a change when it lands.
 
-**K55 cannot be mended in the client.** A service that skips a value for another device's leaves the same log as one that drops a revocation. And once a log is gone unread, nothing shows whether the value was ever there. In both, silence would hide a dropped revocation, so the alarm stays.
+**K55 cannot be mended in the client.** A service that skips a value for another device's leaves the same log as one that drops a revocation. And once a log is gone unread, nothing shows whether the value was ever there. In both, silence would hide a dropped revocation, so the alarm stays. `TestAValueThatTheServiceSkipsForAnotherIsNoAlarm` is the expected failure.
 
 **Test:** five new stories in `TestExpectations`, two of which fail on 0.6.0.
 

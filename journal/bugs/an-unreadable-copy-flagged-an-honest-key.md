@@ -8,4 +8,11 @@
 
 **Test:** `TestATokenForLatestValuesFlagsNoKeyThatReplacedAKeptOne`, which was an expected failure, and `TestAKeptKeyThatIsErasedAfterARecoveryIsNotFlagged`, which fails on 0.6.0.
 
-**Cost.** 32 bytes of state and two hashes for each contact, in an app that has recovery keys. A contact that was last looked up by 0.6.0 can still be flagged once.
+**Cost.** 32 bytes of state and two hashes for each contact, in an app that has recovery keys.
+
+**The first fix left out the owner,** whose searches are no lookups. An owner whose kept key was erased after a recovery was told of a loss. Its searches now work out the same commitment, which costs 32 bytes for each account.
+`TestAnOwnerIsToldOfALossOnlyIfTheErasedCopyWasOne` failed before, and also requires the warning when the value really was lost.
+
+**What no client can do.** A contact that 0.6.0 last looked up can still be flagged once. That release kept a digest of the value, and no opening. Under `lookup-latest` the recovered log shows only the copy's commitment, which hides the value from anyone without the opening.
+So a copy of the last value and a copy of a revoked one look alike, and not flagging would hide a real loss. `TestATokenForLatestValuesFlagsNoKeyThatReplacedOneFromRelease060` is the expected failure.
+Looking every contact up again at the upgrade would narrow the gap without closing it, and would send every phone's whole list to the log at once. We did not build that. An app can have it by calling `Sync`.

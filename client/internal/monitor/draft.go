@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"keyferry.example/keyferry/client/internal/state"
@@ -15,12 +16,13 @@ import (
 // takes note of it and goes on, since the owner has to be able to write over it.
 type draft struct {
 	*state.Account
-	r        *Round
-	notices  []state.Notice
-	searched *Sighting               // the call's latest search for the label, which may have no Found
-	erased   kt.Optional[kt.Version] // the last version taken, if the log only says that it is erased
-	// recoveredBy is the size by which a recovery promised version 0, until that is read. It is otherwise zero.
-	recoveredBy kt.Size
+	r         *Round
+	notices   []state.Notice
+	searched  *Sighting               // the call's latest search for the label, which may have no Found
+	erased    kt.Optional[kt.Version] // the last version taken, if the log only says that it is erased
+	tombstone kt.Optional[kt.Version] // one that the round has taken
+	// copiedBy is the size by which a recovery, or the record of a final head, promised any copy, until version 0 is read. It is otherwise zero.
+	copiedBy kt.Size
 }
 
 // here returns the track for the round's log.
@@ -91,7 +93,7 @@ func (d *draft) judge(u state.Added) error {
 	if before := d.skippedBefore(); u.First == 0 && before != nil {
 		before.NextCopyAt = u.Position.Size()
 	}
-	if d.recoveredBy > 0 && u.Position >= kt.Position(d.recoveredBy) {
+	if d.copiedBy > 0 && u.Position >= kt.Position(d.copiedBy) {
 		// Contacts were told that the label is absent. It is no alarm, since another device may have saved a lost value again.
 		if d.Last.Kind == update.Value {
 			d.report(state.Notice{Caveat: state.CaveatReverted})
@@ -101,7 +103,7 @@ func (d *draft) judge(u state.Added) error {
 		}
 		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
 	}
-	d.recoveredBy = 0
+	d.copiedBy = 0
 	d.expire(u.Lacked)
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Openings[i], u.Commitments[i], u.Position); err != nil {
@@ -145,6 +147,9 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 	if stored == nil && content.Kind == update.Tombstone {
 		return d.neverErased("a tombstone")
 	}
+	if stored == nil && d.here().Copy == state.CopyPossible && state.CopyPrint(d.Last.Digest, commitment) == d.Copy {
+		content = d.Last // the erased version is the copy of that value
+	}
 	verdict := d.Writes.Meet(sight)
 	if verdict == update.Rewritten {
 		d.report(state.Notice{Version: version, Lie: state.LieRewritten})
@@ -174,6 +179,7 @@ func (d *draft) neverErased(what string) error {
 }
 
 func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
+	d.tombstone = kt.Some(version)
 	lost := d.Last.Kind == update.Value && (tombstone.CopiedBy == 0 || d.here().Copy == state.CopyDue)
 	if lost && d.Settled {
 		d.report(state.Notice{Version: version, Lie: state.LieCopy})
@@ -256,6 +262,7 @@ func (d *draft) agree(found Sighting) error {
 	default: // the ownership is past version 0, even if it began too late to read it
 		t.Copy = state.CopyNone
 	}
+	d.Copy = cmp.Or(found.copyPrint(d.r.State.Trust), d.Copy)
 	greatest := update.Place{Log: t.Log, Versions: found.Versions()}
 	if d.Writes.Withholds(greatest, found.View.Size()) {
 		if !found.Sealed {

@@ -111,8 +111,7 @@ func (q *lookup) judge(r *Round) error {
 		shown.Seen = s.Commitment
 	}
 	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
-		shown.Value = sha256.Sum256(s.Value)
-		shown.Copy = state.CopyPrint(shown.Value, kt.Commit(s.Opening, q.label, 0, s.Value))
+		shown.Value, shown.Copy = sha256.Sum256(s.Value), s.copyPrint(r.State.Trust)
 	}
 	r.note(q.label, shown)
 	if !s.Absent && chain.IsReserved(q.label) {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 
 	"keyferry.example/keyferry/api"
@@ -40,6 +41,14 @@ func (s Sighting) content() update.Content {
 		return update.Content{Kind: update.Absent}
 	}
 	return update.ContentOf(s.Value)
+}
+
+// copyPrint returns the value's [state.CopyPrint]. It is zero for an absence or a tombstone, and in an app that follows no recovery.
+func (s Sighting) copyPrint(trust *state.Trust) kt.Hash {
+	if s.Absent || s.Opened.Kind == chain.KindTombstone || !trust.Recoverable {
+		return kt.Hash{}
+	}
+	return state.CopyPrint(sha256.Sum256(s.Value), kt.Commit(s.Opening, s.Label, 0, s.Value))
 }
 
 // Place returns where the version found is, or the absence.

@@ -41,18 +41,24 @@ func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	v := &visit{task: o, base: r.State.Accounts[string(a.Label)], progress: o.progress, draft: draft{Account: a.Clone(), r: r}}
 	v.searched = &v.search
 	if v.here().Copy == state.CopyPossible && (a.Last.Kind == update.Value || v.awaitsValue()) {
-		v.recoveredBy = r.State.Recovery.FilledBy(r.Log.ID)
+		v.copiedBy = r.State.Recovery.FilledBy(r.Log.ID)
+		if log := r.Log.Index; log > 0 && v.copiedBy == 0 && a.Last.Kind == update.Absent { // so that a first value can be seen to be late
+			v.copiedBy = r.State.Logs[log-1].RecordedBy
+		}
 	}
 	r.visits = append(r.visits, v)
 	r.find(v)
 	return v
 }
 
-func (v *visit) apply(s *state.State, _ *state.Log) {
+func (v *visit) apply(s *state.State, l *state.Log) {
 	overtaken := s.Accounts[string(v.Label)] != v.base // by another round
 	unstarted := v.base == nil && v.here() != nil && v.here().Owner == nil
 	if overtaken || unstarted {
 		return
+	}
+	if v.tombstone.Set {
+		state.RetractErasure(s, l.ID, v.Label, v.tombstone.Value)
 	}
 	for _, n := range v.notices {
 		s.TellOwner(v.Account, n)
@@ -149,7 +155,7 @@ func (v *visit) versionsOp() api.Op {
 // An expected value has to be there by its deadline.
 func (v *visit) needsPosition() bool {
 	topic, _ := chain.ParseLabel(v.Label)
-	return v.awaitsValue() || v.here().Versions() == 0 && (v.promised() || v.recoveredBy > 0 || topic == chain.TopicFinal || v.skippedBefore() != nil)
+	return v.awaitsValue() || v.here().Versions() == 0 && (v.promised() || v.copiedBy > 0 || topic == chain.TopicFinal || v.skippedBefore() != nil)
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.

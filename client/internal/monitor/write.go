@@ -131,6 +131,11 @@ func (q *look) apply(s *state.State, l *state.Log) {
 	w.Answers[sight.Place], w.filledAt = q.found, sizeOf{}
 	w.answered, w.DoubtsSeal = sight.Size, q.found.Absent
 	w.Call.Found(sight)
+	if a, copied := s.Accounts[string(q.label)], q.found.copyPrint(s.Trust); a != nil && copied != a.Copy && copied != (kt.Hash{}) {
+		a = a.Clone()
+		a.Copy = copied
+		s.SetAccount(a)
+	}
 	if a := s.Accounts[string(q.label)]; a != nil && !a.Settled {
 		s.SetAccount(a.StartingAt(sight, l.Verifier.RightmostDistinguished(q.found.View)))
 	}

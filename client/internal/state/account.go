@@ -21,6 +21,8 @@ type Account struct {
 
 	// Last is the latest version that the ownership has read, unless that is a tombstone.
 	Last update.Content
+	// Copy is the [CopyPrint] of the value that the owner's latest search showed, or zero. Formats before 9 did not keep it.
+	Copy kt.Hash
 	// Settled says that the device has once seen the current version. For a reserved label, it says that
 	// the device has read the record.
 	Settled bool
@@ -284,13 +286,22 @@ func (s *State) Disown(label []byte) {
 	if a := s.Accounts[string(label)]; a != nil && a.Settled && !a.Reserved() && s.Trust.Recoverable {
 		l := s.Logs[min(a.Writes.Latest.Log, len(s.Logs)-1)]
 		if known := l.Contacts[string(label)]; !s.VerifiedAfter(l, string(label)) {
-			known.Value = s.LastVerified(a, len(s.Logs))
+			last := s.LastVerified(a, len(s.Logs))
+			known.Value, known.Copy = last, printOf(last, known, a)
 			s.SetContact(l, string(label), known)
 		}
 	}
 	dropUnowned(s, label)
 	delete(s.Accounts, string(label))
 	s.touch(kindAccount, 0, string(label))
+}
+
+// printOf returns the only CopyPrint that may be that of a value: a lookup's, or else the owner's. The account may be nil.
+func printOf(value kt.Hash, known Contact, a *Account) kt.Hash {
+	if a == nil || known.Value == value && known.Copy != (kt.Hash{}) {
+		return known.Copy
+	}
+	return a.Copy
 }
 
 // AnyAccount reports whether some account is as described.

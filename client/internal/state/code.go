@@ -144,6 +144,9 @@ func (a *Account) Code(c *wire.Codec) {
 	if !ends(c) {
 		a.Expected.CodeFormat9(c)
 	}
+	if !ends(c) && (c.Reading() || a.Copy != kt.Hash{}) {
+		c.Fixed(a.Copy[:])
+	}
 }
 
 func (a *Account) codeFormat8(c *wire.Codec) {

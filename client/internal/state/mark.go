@@ -43,7 +43,7 @@ func (s *State) Mark(label string, last kt.Hash, met bool) {
 	if earlier := s.Recovery.Marks[label]; earlier.Uncompared() && earlier.Last != last || s.Recovery.Suspects([]byte(label), last) {
 		last, met = unkept, false
 	}
-	setMark(s, label, Mark{Last: last, Met: met, Copy: s.Logs[0].Contacts[label].Copy})
+	setMark(s, label, Mark{Last: last, Met: met, Copy: printOf(last, s.Logs[0].Contacts[label], s.Accounts[label])})
 }
 
 // Compared ends the duty to compare a label. The caller must first have raised the caveat, if there was a loss.

@@ -154,6 +154,17 @@ func (s *State) Acknowledge(through uint64) {
 	}
 }
 
+// RetractErasure drops the report that a version is erased, which release 0.6.0 could store for a tombstone.
+func RetractErasure(s *State, log kt.Hash, label []byte, version kt.Version) {
+	s.Notices = slices.DeleteFunc(s.Notices, func(n Notice) bool {
+		wrong := n.Erased && n.Lie == "" && n.Caveat == "" && n.Log.ID == log && n.Version == version && bytes.Equal(n.Label, label)
+		if wrong {
+			s.touch(kindNotice, n.Serial, "")
+		}
+		return wrong
+	})
+}
+
 // SetAddresses takes the latest list of addresses.
 func (s *State) SetAddresses(file []byte) {
 	if !bytes.Equal(file, s.Addresses) {
