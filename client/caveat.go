@@ -22,6 +22,7 @@ const (
 	CaveatSkipped = Caveat(state.CaveatSkipped)
 	// CaveatUnread says that an update went past other devices' versions of a label, and that their log was gone before
 	// Monitor had read them. Any of them may have been a forgery. The change has the label, and the first such version.
+	// It is also raised for a version that LookupVersion returned, if an erasure has made its monitoring impossible.
 	CaveatUnread = Caveat(state.CaveatUnread)
 
 	// CaveatRecovered says that the recovery keys or the app have sent the device to a new log. What the

@@ -228,8 +228,11 @@ func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		setAside := read(m.d, func(s *state.State) bool {
+		goesOn := read(m.d, func(s *state.State) bool {
 			label := culprit(err, pass)
+			if lie, ok := errors.AsType[*MisbehaviorError](err); ok && lie.Unproven && lie.Lie == LieProof && pass.GiveUp(s, s.Logs[log], label) {
+				return true
+			}
 			if label == nil || !pass.SetAside(s, label) {
 				return false
 			}
@@ -237,7 +240,7 @@ func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass
 			m.due = slices.DeleteFunc(m.due, func(due string) bool { return due == string(label) })
 			return true
 		})
-		if !setAside {
+		if !goesOn {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -59,12 +59,34 @@ func TestAStateWithAnAlteredStepIsMended(t *testing.T) {
 }
 
 func TestAnAlteredStepThatIsThenErasedStopsNoMonitoring(t *testing.T) {
-	knownbug.Expect(t, "an answer that does not verify")
-	run(t, func(_ *testing.T, d *directory) {
+	run(t, func(t *testing.T, d *directory) {
 		addVersionsTogether(d)
-		p := d.spoiled("altered-step")
+		p, honest := d.spoiled("altered-step"), d.phone()
+		check(t, second(honest.LookupVersion(ctx, 0, []byte("alice"), 6)))
 		d.erase("alice")
 		d.sleep(20)
+		if c := p.monitor("").Changes[0]; c.Caveat != client.CaveatUnread || string(c.Label) != "alice" || c.Version != 6 {
+			t.Errorf("got %+v, want a caveat about version 6", c)
+		}
+		p.monitor()
+		honest.monitor()
+	})
+}
+
+func TestOnlyAnErasureEndsAWatchWhoseProofsFail(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		sent, altered := addVersionsTogether(d)
+		p := d.phone()
+		p.network = tamper(func(request *api.Request, result *api.BatchResult) {
+			result.Body = bytes.ReplaceAll(result.Body, sent, altered)
+			if search, _ := kt.ParseSearchRequest(request.Body); request.Op == api.OpSearch && search.Version.Value == 5 {
+				*result = api.BatchResult{Err: api.Errorf(api.NotFound, "no such version")}
+			}
+		})
+		check(d.t, second(p.LookupVersion(ctx, 0, []byte("alice"), 6)))
+		d.sleep(20)
+		p.alarmed(client.LieProof)
+		p.network = nil
 		p.monitor()
 	})
 }

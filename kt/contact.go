@@ -109,6 +109,15 @@ func (c *Contact) Bind(found *Found) *Contact {
 	return bound
 }
 
+// Without returns c without the entries that cannot be monitored without one version's commitment. It also returns those entries.
+func (c *Contact) Without(step Version) (_ *Contact, dropped []MapEntry) {
+	if c == nil {
+		return nil, nil
+	}
+	dropped = slices.DeleteFunc(c.Entries(), func(e MapEntry) bool { return !slices.Contains(appendMonitoringLadder(nil, e.Version), step) })
+	return newContact(c.label, c.entries.without(dropped), c.keys), dropped
+}
+
 // mayBeUnbound reports whether any search could have left a version's commitment unbound. Each search proves its target,
 // and the first steps of its ladder, which are one less than a power of two.
 func (c *Contact) mayBeUnbound(known knownVersion) bool {
