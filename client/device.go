@@ -22,6 +22,7 @@ type family struct {
 	network *fetch.Network
 	targets sync.Map // *fetch.Log by *state.Identity
 	board   noticeBoard
+	indexes indexFetches
 	doubts  monitor.Doubts
 }
 

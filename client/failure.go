@@ -59,7 +59,13 @@ func (d *device) consultArchive(ctx context.Context, log int, cause error) error
 	if l.Retired {
 		return errRetired
 	}
-	files, err := archive.Open(ctx, d.options.Archive, l.Config)
+	var files *archive.Archive
+	var err error
+	if silent && !fetch.CatchesUp(ctx) {
+		files, err = awaitIndex(ctx, d, &l)
+	} else {
+		files, err = archive.Open(ctx, d.options.Archive, l.Config)
+	}
 	if err != nil || silent && !api.Is(refused.Err, api.Unavailable) && showsHead(ctx, d, l.Identity) { // so it is the log itself that lags
 		return cause
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func withArchiveDelay(delay time.Duration) func(*client.Options) {
@@ -24,7 +23,6 @@ func withArchiveDelay(delay time.Duration) func(*client.Options) {
 }
 
 func TestASilentArchiveHoldsUpOneLookupBriefly(t *testing.T) {
-	knownbug.Expect(t, "a lookup took")
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withArchiveDelay(20 * time.Second))
 		d.logs[0].down = true
@@ -37,12 +35,45 @@ func TestASilentArchiveHoldsUpOneLookupBriefly(t *testing.T) {
 	})
 }
 
-func TestASlowArchiveGetsThroughToTheFirstLookup(t *testing.T) {
-	run(t, func(_ *testing.T, d *directory) {
-		d.set("alice", "key")
-		d.migrate()
-		d.retire(0)
-		p := d.phone(withArchiveDelay(10 * time.Second))
-		p.expect("alice", "key", 1)
+func TestASlowArchiveStrandsNoProgram(t *testing.T) {
+	bounded := func(p *phone) {
+		limited, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		check(p.t, second(p.Lookup(limited, []byte("alice"))))
+	}
+	for name, before := range map[string]func(*phone){
+		"its one lookup has a deadline": bounded,
+		"it has no storage": func(p *phone) {
+			p.tune = append(p.tune, func(o *client.Options) { o.Storage = client.NoStorage })
+			p.restart()
+		},
+		"it runs again":  func(p *phone) { _, _ = p.Lookup(ctx, []byte("alice")); p.restart() },
+		"it calls again": func(p *phone) { _, _ = p.Lookup(ctx, []byte("alice")); time.Sleep(10 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(_ *testing.T, d *directory) {
+				d.set("alice", "key")
+				d.migrate()
+				d.retire(0)
+				p := d.phone(withArchiveDelay(10 * time.Second))
+				before(p)
+				p.expect("alice", "key", 1)
+			})
+		})
+	}
+}
+
+func TestASilentArchiveHoldsUpOnlyTheFirstCallWithADeadline(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withArchiveDelay(time.Minute))
+		d.logs[0].down = true
+		for i := range 100 {
+			limited, cancel := context.WithTimeout(ctx, time.Minute)
+			began := time.Now()
+			if expectRefusal(t, second(p.Lookup(limited, []byte("alice")))); i > 0 && time.Since(began) > 3*time.Second {
+				t.Errorf("lookup %d took %v", i, time.Since(began))
+			}
+			cancel()
+		}
 	})
 }

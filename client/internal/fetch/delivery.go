@@ -120,6 +120,9 @@ func During(ctx context.Context, call Effort) context.Context {
 	return context.WithValue(ctx, callKey{}, call)
 }
 
+// CatchesUp reports whether a context is that of monitoring.
+func CatchesUp(ctx context.Context) bool { return ctx.Value(callKey{}) == CatchUp }
+
 // Begin starts an allowance of time. The label, unless it is nil, tells which replicas to ask.
 func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, order Order) *Delivery {
 	usual, hedge := log.Health.begin(e)

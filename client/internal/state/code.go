@@ -76,6 +76,9 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 	if !ends(c) {
 		c.Bool(&l.SealExamined)
 	}
+	if !ends(c) {
+		c.Bool(&l.AwaitsIndex)
+	}
 }
 
 // Code implements wire.Message. It leaves out the last fields while they are zero.

@@ -58,7 +58,9 @@ type Progress struct {
 	Inherited []kt.Hash
 	// SealExamined says that the log or its archive has shown the successor record at the final head.
 	SealExamined bool
-	Judged       Judged
+	// AwaitsIndex says that the last call to ask whether the log has an archive did not wait for the answer.
+	AwaitsIndex bool
+	Judged      Judged
 }
 
 // Stranger is a verified response to a client with no view.
