@@ -134,9 +134,10 @@ func TestReplaceConflictsAcrossALostLogThatTheDeviceNeverFetched(t *testing.T) {
 // eachFailedFirstUpdate runs a test for each way in which a new device's Update of Alice's label can end before it sends.
 func eachFailedFirstUpdate(t *testing.T, value string, test func(t *testing.T, p *phone, fail func())) {
 	refused := func(p *phone, value string) {
-		p.d.logs[0].down = true
+		home := p.d.home("alice")
+		home.down = true
 		expectRefusal(p.t, p.try(value))
-		p.d.logs[0].down = false
+		home.down = false
 	}
 	for name, fail := range map[string]func(*phone, string){
 		"refused": refused, "killed": (*phone).dieInFirstRequest,
@@ -162,6 +163,7 @@ func TestARepeatOfADevicesFirstUpdateRevivesNoKey(t *testing.T) {
 		"it revokes after a seal":      {false, func(p *phone) { p.d.migrate(); p.update("alice", "revoked") }},
 		"Own shows a revocation":       {false, func(p *phone) { p.d.set("alice", "revoked"); p.own("alice") }},
 		"another device revokes":       {true, func(p *phone) { p.d.set("alice", "revoked") }},
+		"a first lookup shows one":     {false, func(p *phone) { p.d.set("alice", "revoked"); p.expect("alice", "revoked", 0) }},
 		"a lookup shows a revocation":  {true, func(p *phone) { p.d.set("alice", "revoked"); p.expect("alice", "revoked", 0) }},
 		"across a move":                {true, func(p *phone) { p.d.set("alice", "revoked"); p.d.migrate() }},
 		"across a recovery":            {true, func(p *phone) { p.d.set("alice", "revoked"); p.d.recover(); time.Sleep(2 * time.Hour) }},
@@ -180,19 +182,35 @@ func TestARepeatOfADevicesFirstUpdateRevivesNoKey(t *testing.T) {
 	}
 }
 
+func TestALookupInAClosedLogIsTheBaseOfAFirstUpdatesRepeat(t *testing.T) {
+	eachFailedFirstUpdate(t, "stolen, and another", func(t *testing.T, p *phone, fail func()) {
+		p.d.set("alice", "stolen")
+		p.expect("alice", "stolen", 0)
+		p.d.migrate()
+		p.monitor()
+		fail()
+		p.d.set("alice", "revoked")
+		expectConflict(t, p.try("stolen, and another"), "revoked")
+	})
+}
+
 func TestARepeatOfADevicesFirstUpdateIsSavedIfNothingCameBetween(t *testing.T) {
 	for name, before := range map[string]func(*phone){
-		"a new label":    func(*phone) {},
-		"an unseen one":  func(p *phone) { p.d.set("alice", "first") },
+		"a new label":   func(*phone) {},
+		"an unseen one": func(p *phone) { p.d.set("alice", "first") },
+		"after a lookup in a log that it has closed": func(p *phone) { p.d.set("alice", "first"); p.expect("alice", "first", 0); p.d.migrate(); p.monitor() },
 		"after a lookup": func(p *phone) { p.d.set("alice", "first"); p.expect("alice", "first", 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachFailedFirstUpdate(t, "mine", func(_ *testing.T, p *phone, fail func()) {
-				before(p)
-				fail()
-				p.update("alice", "mine")
-				p.monitor()
-			})
+			for _, meanwhile := range []func(*directory){func(*directory) {}, (*directory).migrate} {
+				eachFailedFirstUpdate(t, "mine", func(_ *testing.T, p *phone, fail func()) {
+					before(p)
+					fail()
+					meanwhile(p.d)
+					p.update("alice", "mine")
+					p.monitor()
+				})
+			}
 		})
 	}
 }

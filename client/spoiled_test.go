@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -57,5 +58,16 @@ func TestAStateThatStillAwaitsACopyIsMended(t *testing.T) {
 		check(t, p.Expect(ctx, []byte("alice"), []byte("revoked"), d.now().Add(time.Hour)))
 		d.sleep(1)
 		p.alarmed(client.LieUnpublished)
+	})
+}
+
+// The device repeated an update while its revocation was on its way, and then saw that land.
+func TestAStateThatTookARepeatForTheLaterCallRevivesNoKey(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "stolen")
+		offer, err := os.ReadFile("testdata/state-8-late-revocation.request")
+		check(t, err)
+		check(t, second(d.RoundTrip(ctx, urls(0)[0], &api.Request{Op: api.OpUpdate, Body: offer, Token: "owner of alice"})))
+		expectConflict(t, d.spoiled("late-revocation").try("stolen, and another"), "revoked")
 	})
 }

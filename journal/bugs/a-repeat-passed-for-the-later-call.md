@@ -8,6 +8,7 @@
 
 **Argument.** Take a call, and another value of this device's that lands after that call began. If that value was offered at any time after the call began, the call is marked, or it has yet to offer and its note compares the device's last save. Either way its repeat conflicts.
 So a repeat writes only over a value whose every offer came before the first call, which the first call was meant to replace. A state of 0.6.0 has no marks, so each attempt counts as marked unless it is the only value in doubt.
+At first that missed a state in which the revocation had already landed, as a second tester, a model, showed. An attempt that lost its slot before the device's last save now opens as overtaken: `TestAStateThatTookARepeatForTheLaterCallRevivesNoKey`.
 
 **Rejected.** Letting every landing overtake every other attempt needs no mark. But then an old value that arrives late would make the repeat of its revocation conflict.
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -121,8 +122,15 @@ func (a *Account) Code(c *wire.Codec) {
 		wire.Uint(c, &t.Start.Value)
 	})
 	a.Writes.Code(c)
+	if !a.codeLater(c) {
+		update.InferOrder(&a.Writes)
+	}
+}
+
+// codeLater reports whether the record has the fields of format 9.
+func (a *Account) codeLater(c *wire.Codec) bool {
 	if ends(c) {
-		return
+		return false
 	}
 	for i := range a.Tracks {
 		t := &a.Tracks[i]
@@ -132,7 +140,7 @@ func (a *Account) Code(c *wire.Codec) {
 		t.Held.code(c)
 	}
 	if ends(c) {
-		return
+		return false
 	}
 	a.Writes.CodeFormat7(c)
 	for i := range a.Tracks {
@@ -141,15 +149,15 @@ func (a *Account) Code(c *wire.Codec) {
 	if !ends(c) {
 		a.codeFormat8(c)
 	}
-	if !ends(c) {
-		a.Writes.CodeFormat9(c)
+	if ends(c) {
+		return false
 	}
-	if !ends(c) {
-		a.Expected.CodeFormat9(c)
-	}
+	a.Writes.CodeFormat9(c)
+	a.Expected.CodeFormat9(c)
 	if !ends(c) && (c.Reading() || a.Copy != kt.Hash{}) {
 		c.Fixed(a.Copy[:])
 	}
+	return true
 }
 
 func (a *Account) codeFormat8(c *wire.Codec) {

@@ -21,10 +21,11 @@ func Writes(s *State, label []byte) update.State {
 
 // Begin notes a call to Update.
 func Begin(s *State, label []byte, call *update.Call) {
-	var lookedUp kt.Optional[update.Place]
+	var lookedUp kt.Optional[update.Version]
 	for _, l := range s.Logs {
-		if known := l.Contacts[string(label)]; known.Versions > 0 {
-			lookedUp = kt.Some(update.Place{Log: l.Index, Versions: known.Versions})
+		if known := l.Contacts[string(label)]; known.verified() != (kt.Hash{}) { // with no versions, that was in an earlier log
+			at, value := update.Place{Log: l.Index, Versions: known.Versions}, update.Content{Kind: update.Value, Digest: known.verified()}
+			lookedUp = kt.Some(update.Version{Place: at, Content: value})
 		}
 	}
 	if !s.Amend(label, func(a *Account) { call.Begin(&a.Writes, lookedUp) }) {

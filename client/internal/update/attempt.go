@@ -161,6 +161,14 @@ func (s *State) InferAttempts() {
 	inferPlaces(s)
 }
 
+// InferOrder is for attempts from a release that lost the order of their calls. Any other value of the device's may have come later.
+func InferOrder(s *State) {
+	s.Attempts = s.Attempts.edited(func(a *Attempt) {
+		a.Outbid = !slices.Equal(s.Sent, []kt.Hash{a.Digest})
+		a.Overtaken = a.Overtaken || a.Missed && !a.Slot.After(s.Own)
+	})
+}
+
 // inferPlaces is for attempts from a release that stored no places. It takes each to have replaced the version before its slot.
 func inferPlaces(s *State) {
 	for i := range s.Attempts {

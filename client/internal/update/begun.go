@@ -12,6 +12,8 @@ import (
 type Begun struct {
 	Digest kt.Hash
 	Base   Place
+	// Seen is what the device saw at that base, if it had yet to join the label. It is otherwise Unknown.
+	Seen Content
 	// Warned says that the app had been given that base with the flag of a recovery.
 	Warned bool
 	// Own is [State.Own] as the app called.
@@ -22,13 +24,17 @@ type Begun struct {
 
 // Begin notes the call, unless it repeats one that has offered its value. Replace needs no note, since it is given its base.
 // If the device has yet to join, a repeat follows the last version that a lookup showed, since the value may be an edit of that.
-func (c *Call) Begin(s *State, lookedUp kt.Optional[Place]) {
+func (c *Call) Begin(s *State, lookedUp kt.Optional[Version]) {
 	if c.replaces || c.began.Set {
 		return
 	}
-	note := Begun{Digest: c.value.Digest, Base: c.base.Place, Warned: c.warned, Own: c.own}
-	if note.Base == nowhere && lookedUp.Set && !c.resumed {
-		note.Base = lookedUp.Value
+	note := Begun{Digest: c.value.Digest, Base: c.base.Place, Seen: c.seen, Warned: c.warned, Own: c.own}
+	switch {
+	case note.Base != nowhere || !lookedUp.Set:
+	case c.resumed: // that lookup came after the first call, and so may its version have
+		c.Overrule()
+	default:
+		note.Base, note.Seen = lookedUp.Value.Place, lookedUp.Value.Content
 	}
 	dropBegun(s, c.value)
 	s.Begun = append(s.Begun[max(len(s.Begun)+1-mostSent, 0):], note)
@@ -41,25 +47,32 @@ func TakeCalls(s, from *State) { s.Begun, s.Forgotten = from.Begun, from.Forgott
 // sight, so a repeat is overruled if any of them may have come since the first call. A repeat with no base that makes
 // the first sight itself is not, since it does only what the first call would have done by waiting longer.
 func (c *Call) join(s *State) {
-	bound := c.resumed && (c.base.Place != nowhere || s.Joined.Set)
+	joined := s.Joined.Set
 	s.Join(s.Latest.Place)
-	first := s.Joined.Value
+	first := Version{Place: s.Joined.Value}
 	if c.replaces || !first.After(c.base.Place) {
 		return
 	}
-	if bound && first.Versions > 0 {
+	if s.Latest.Place == first.Place {
+		first = s.Latest
+	}
+	unchanged := first.Versions <= 1 && first.Same(c.seen) && c.base.Log >= 0 // it has only moved
+	if c.base.Place == nowhere {
+		unchanged = !joined || first.Versions == 0
+	}
+	if c.resumed && !unchanged {
 		c.Overrule()
 		return
 	}
-	c.base.Place = first
-	c.Begin(s, kt.Optional[Place]{})
+	c.base.Place, c.seen = first.Place, first.Content
+	c.Begin(s, kt.Optional[Version]{})
 }
 
 // resume makes the call a repeat of the one that began with its value, if there is one.
 func (c *Call) resume(s *State) {
 	for _, b := range s.Begun {
 		if b.Digest == c.value.Digest && !b.returned {
-			c.base.Place, c.warned, c.own, c.resumed = b.Base, b.Warned, b.Own, true
+			c.base.Place, c.seen, c.warned, c.own, c.resumed = b.Base, b.Seen, b.Warned, b.Own, true
 		}
 	}
 }

@@ -46,6 +46,7 @@ type Call struct {
 	warned    bool                 // the app was given the base with the flag of a recovery, or was given no base
 	overruled bool                 // the call must not write, although no other device may have: see [Call.Overrule]
 	resumed   bool                 // it repeats a call that sent nothing: see [Begun]
+	seen      Content              // see [Begun.Seen]
 	own       Place                // see [Begun.Own]
 
 	tip    kt.Optional[Sight] // the last search for the greatest version
@@ -334,7 +335,7 @@ func (c *Call) Withdraw(s *State) {
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 		if c.fresh {
 			s.release(c.value)
-			c.Begin(s, kt.Optional[Place]{})
+			c.Begin(s, kt.Optional[Version]{})
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package update
 
 import (
-	"slices"
-
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -51,9 +49,6 @@ func (s *State) Code(c *wire.Codec) {
 		if c.Reading() && returned != Pending {
 			a.Stage = ReturnedEarlier
 		}
-		if c.Reading() { // the safe guess, for formats before 9
-			a.Outbid = !slices.Equal(s.Sent, []kt.Hash{a.Digest})
-		}
 		if !sent {
 			a.Missed = true
 		}
@@ -91,7 +86,10 @@ func (s *State) CodeFormat9(c *wire.Codec) {
 	s.Warned.code(c)
 	wire.Slice(c, &s.Begun, func(b *Begun, c *wire.Codec) {
 		c.Fixed(b.Digest[:])
-		b.Base.code(c)
+		base := Version{Place: b.Base, Content: b.Seen}
+		if base.code(c); c.Reading() {
+			b.Base, b.Seen = base.Place, base.Content
+		}
 		c.Bool(&b.Warned)
 		b.Own.code(c)
 	})

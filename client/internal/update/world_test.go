@@ -290,7 +290,7 @@ func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 		}
 		d.call.Value.Replace(Version{Place: at, Content: contentFor(previous.value)}, false)
 	}
-	d.call.Value.Begin(&d.state, kt.Optional[Place]{})
+	d.call.Value.Begin(&d.state, kt.Optional[Version]{})
 	d.calling()
 }
 
