@@ -98,7 +98,7 @@ func TestOneSlowClockCannotHoldTheLogBack(t *testing.T) {
 	for _, cold := range []bool{false, true} {
 		seeds(t, 3, func(t *testing.T, seed uint64) {
 			c := newCluster(t, seed, 3)
-			slow, right, late := c.sequencers[seed], c.sequencers[(seed+1)%3], c.sequencers[(seed+2)%3]
+			slow, right, late := c.sequencers[seed%3], c.sequencers[(seed+1)%3], c.sequencers[(seed+2)%3]
 			slow.Skew = -2 * time.Minute
 			c.awaitHeads(2)
 			right.Pause()
