@@ -39,7 +39,7 @@ type lag struct {
 	end          uint64 // the round's last index, or zero if nothing waited
 	bytes, ticks int    // of the round
 	slow         int    // the ticks of slow rounds since the last trial, less one for each quick round
-	quick        int    // counts the quick rounds
+	outdone      int    // the ticks for which a follower's passed trial still counts
 }
 
 // yieldIfStuck is called at each tick. The caller holds mu.
@@ -49,7 +49,15 @@ func (n *Node[Result]) yieldIfStuck() {
 	if r == nil || len(n.peers) < 2 {
 		return
 	}
-	if n.timeRound(&r.lag); r.lag.ticks < slowTicks || r.lag.slow < stuckTicks {
+	r.lag.outdone = max(r.lag.outdone-1, 0)
+	if n.timeRound(&r.lag); r.lag.ticks < slowTicks {
+		return
+	}
+	if r.lag.outdone > 0 { // it waits for a slow round, since its link may have recovered during the trial
+		n.env.Logger.Warn("standing down, since its entries are slow to reach the other sequencers, and theirs reach each other")
+		n.abstaining, r.lag.outdone = abstainTicks, 0
+	}
+	if r.lag.slow < stuckTicks {
 		return
 	}
 	r.lag.slow = 0
@@ -58,15 +66,10 @@ func (n *Node[Result]) yieldIfStuck() {
 		trial:  uint32(leastTrial + r.lag.bytes*len(n.peers)/(len(n.peers)-1)),
 		within: uint32(min(time.Duration(r.lag.ticks)*tick/2, trialLimit).Milliseconds()),
 	}
-	quick := r.lag.quick
 	n.env.Host.Go(func() {
-		fit := n.fitFollowers(trial)
-		n.drive(func() {
-			if len(fit) > 0 && n.reign == r && r.lag.quick == quick {
-				n.env.Logger.Warn("standing down, since its entries are slow to reach the other sequencers, and theirs reach each other")
-				n.abstaining = abstainTicks
-			}
-		})
+		if len(n.fitFollowers(trial)) > 0 {
+			n.drive(func() { r.lag.outdone = abstainTicks })
+		}
 	})
 }
 
@@ -94,7 +97,7 @@ func (n *Node[Result]) timeRound(l *lag) {
 	}
 	if commit > l.commit && l.ticks < slowTicks { // most begin and end between two ticks
 		// A link that loses packets is quick between its stalls, so one quick round does not make up for them.
-		l.slow, l.quick = max(l.slow-l.ticks-1, 0), l.quick+1
+		l.slow = max(l.slow-l.ticks-1, 0)
 	}
 	l.commit, l.end, l.bytes, l.ticks = commit, 0, 0, 0
 	if last, _ := n.storage.LastIndex(); last > commit { // which never fails in memory
@@ -155,4 +158,15 @@ func (n *Node[Result]) peersThat(call func(*peer) bool) []*peer {
 		return nil
 	})
 	return slices.DeleteFunc(passed, func(p *peer) bool { return p == nil })
+}
+
+// StandDown ends the reign, and keeps its node out of the election.
+func (r *Reign[Result]) StandDown() {
+	n := r.node
+	n.drive(func() {
+		if n.reign == r && n.abstaining == 0 {
+			n.env.Logger.Warn("standing down, since it cannot reach a sequencer that is fit to lead")
+			n.abstaining = abstainTicks
+		}
+	})
 }
