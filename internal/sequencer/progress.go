@@ -20,19 +20,30 @@ import (
 // A leader has fruitlessLooks, a progressPause apart. Counting looks leaves out the time for which its machine was frozen.
 const fruitlessLooks, progressPause = 10, time.Second
 
+const fitnessLimit = 4 * askLimit
+
 // fitnessCall asks a sequencer whether most witnesses answer it, and most voting cells of its own layout.
 var fitnessCall = rpc.Method[discounted, reach]{Name: "sequencer-fitness", Callers: []layout.Role{layout.Sequencer}}
 
 // discounted names the replicas whose answers show nothing, since any leader may refuse their ballots.
 type discounted struct {
 	Doubled []string `json:"doubled"`
+	// For, unless it is empty, names the sequencer that is to answer. Any other passes the question on.
+	For string `json:"for,omitempty"`
 }
 
 func (s *sequencer) serveFitness(ctx context.Context, d *discounted) (*reach, error) {
+	if d.For != "" && d.For != s.env.Self.Name {
+		return fitnessCall.Call(ctx, s.env.Net, d.For, &discounted{Doubled: d.Doubled}, fitnessLimit)
+	}
+	return &reach{s.reachesCells(ctx, d.Doubled) && s.reachesWitnesses(ctx)}, nil
+}
+
+func (s *sequencer) reachesCells(ctx context.Context, doubled []string) bool {
 	log := s.env.Log()
-	voters := slices.DeleteFunc(votingReplicas(log), func(n *layout.Node) bool { return slices.Contains(d.Doubled, n.Name) })
+	voters := slices.DeleteFunc(votingReplicas(log), func(n *layout.Node) bool { return slices.Contains(doubled, n.Name) })
 	states, _ := askAll(ctx, s.env.Host, s.env.Net, protocol.ReplicaStatus, voters, askLimit) // a silent one stays nil
-	return &reach{inMostCells(log, voters, func(i int) bool { return states[i] != nil }) && s.reachesWitnesses(ctx)}, nil
+	return inMostCells(log, voters, func(i int) bool { return states[i] != nil })
 }
 
 func (s *sequencer) reachesWitnesses(ctx context.Context) bool {
@@ -54,7 +65,7 @@ func (s *sequencer) watchProgress(ctx context.Context) error {
 			continue
 		}
 		if heirs := rounds.winners(reachRounds); len(heirs) > 0 && s.node.MayHandOver() && l.isReplaceable(ctx, now) {
-			_ = s.node.HandOverInTurn(ctx, heirs, looks-fruitlessLooks) // the next look tries the next follower
+			l.passOn(ctx, heirs, looks-fruitlessLooks)
 		}
 		if looks++; looks > fruitlessLooks-reachRounds {
 			rounds = s.askFitness(ctx, rounds)
@@ -63,12 +74,24 @@ func (s *sequencer) watchProgress(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// passOn makes one attempt to hand over, and the next tries the next heir. Once all have been tried, one that is fit
+// may be out of this leader's reach. It then stands down, since its successor may reach that one.
+func (l *leader) passOn(ctx context.Context, heirs []string, attempt int) {
+	_ = l.node.HandOverInTurn(ctx, heirs, attempt) // success ends the reign
+	if attempt <= len(heirs) || l.leading.Load() != l {
+		return
+	}
+	if _, hearsay := l.fitFollowers(ctx); hearsay {
+		l.reign.StandDown()
+	}
+}
+
 // askFitness plays one more round, which each follower wins unless it says that it is unfit.
 func (s *sequencer) askFitness(ctx context.Context, before contest) contest {
 	peers, after := s.peers(), contest{wins: map[string]int{}}
-	answers, question := make([]*reach, len(peers)), &discounted{s.status().Doubled}
+	answers, question := make([]*reach, len(peers)), &discounted{Doubled: s.status().Doubled}
 	_ = host.Each(s.env.Host, len(peers), len(peers), func(i int) error { // a silent one stays nil
-		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i].Name, question, 4*askLimit)
+		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i].Name, question, fitnessLimit)
 		if err == nil {
 			answers[i] = answer
 		} else if fitnessCall.Unknown(err) { // it is starting, or runs 0.6.0 and would never pass the lead on
@@ -82,6 +105,26 @@ func (s *sequencer) askFitness(ctx context.Context, before contest) contest {
 		}
 	}
 	return after
+}
+
+// fitFollowers names those that tell this sequencer that they are fit, and reports whether any has told another follower so.
+func (s *sequencer) fitFollowers(ctx context.Context) (direct []string, hearsay bool) {
+	peers, doubled := layout.Names(s.peers()), s.status().Doubled
+	n := len(peers)
+	fit := make([]bool, n*n)
+	_ = host.Each(s.env.Host, n*n, n*n, func(i int) error { // silence shows nothing
+		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i%n], &discounted{doubled, peers[i/n]}, fitnessLimit)
+		fit[i] = err == nil && answer.InTouch
+		return err
+	})
+	for i := range fit {
+		if fit[i] && i/n == i%n {
+			direct = append(direct, peers[i/n])
+		} else if fit[i] {
+			hearsay = true
+		}
+	}
+	return direct, hearsay
 }
 
 func (s *sequencer) peers() []*layout.Node {

@@ -119,17 +119,34 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 			last, since, rounds = this, uptime, contest{}
 		case uptime-since >= stuckAfter:
 			rounds = s.compareReach(ctx, rounds)
-			needed := decisiveRounds
-			if s.node.MayHandOver() {
-				needed = reachRounds
-			}
-			if fit := rounds.winners(needed); len(fit) > 0 {
+			if fit := s.rivals(ctx, rounds); len(fit) > 0 {
 				s.env.Logger.Warn("handing over, since the cells are in touch with other sequencers and not with this one", "peers", fit)
 				_ = s.node.HandOverTo(ctx, fit) // the next round tries again
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// rivals names the followers to which a contest would have the leader hand over now. After many changes of leader, one that
+// reaches the witnesses too goes first, or the lead could pass to and fro between two that each lack something.
+func (s *sequencer) rivals(ctx context.Context, rounds contest) []string {
+	if s.node.MayHandOver() {
+		return rounds.winners(reachRounds)
+	}
+	winners := rounds.winners(decisiveRounds)
+	if len(winners) == 0 {
+		return nil
+	}
+	fit, _ := s.fitFollowers(ctx)
+	both := slices.DeleteFunc(slices.Clone(winners), func(name string) bool { return !slices.Contains(fit, name) })
+	switch {
+	case len(both) > 0:
+		return both
+	case len(fit) > 0:
+		return fit
+	}
+	return winners
 }
 
 // yieldIfClockIsWrong hands over to a follower that has the log's time, if this leader does not. A node checks

@@ -79,11 +79,11 @@ func (l *leader) askWitnesses(ctx context.Context, names []string) {
 	}
 }
 
-// witnessReachCall asks a sequencer whether most witnesses answer it.
+// witnessReachCall asks a sequencer whether most witnesses answer it. Most cells must too, or it would only hand the lead back.
 var witnessReachCall = rpc.Method[rpc.None, reach]{Name: "sequencer-witness-reach", Callers: []layout.Role{layout.Sequencer}}
 
 func (s *sequencer) serveWitnessReach(ctx context.Context, _ *rpc.None) (*reach, error) {
-	return &reach{s.pollWitnesses(ctx, witnessLimit).mostAnswer()}, nil
+	return &reach{s.pollWitnesses(ctx, witnessLimit).mostAnswer() && s.reachesCells(ctx, nil)}, nil
 }
 
 // yieldIfCutFromWitnesses hands over to a follower that reaches most witnesses, if this leader does not.
