@@ -31,6 +31,9 @@ func (p *process) dial(node string) *Machine {
 		return nil
 	}
 	for m := reached.original; m != nil; m = m.original {
+		if p.machine.Layout != nil && p.machine.Layout == m.Layout && m.Layout != reached.Layout { // it has the former address
+			return m
+		}
 		if p.reaches(m) && (!p.reaches(reached) || w.Chance(w.Net.StaleNames)) {
 			reached = m
 		}

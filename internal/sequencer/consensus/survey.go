@@ -62,6 +62,9 @@ func (n *Node[Result]) answerSurvey(ctx context.Context, caller layout.Identity,
 	n.roster.Learn(q.stamp.Known)
 	n.roster.Hear(caller.Name, q.stamp.ID)
 	stamp := n.roster.Stamp()
+	if stamp.ID == (incarnation.ID{}) {
+		return nil, api.Errorf(api.Unavailable, "%s has yet to be found at its address", n.env.Self.Name)
+	}
 	if err := cmp.Or(n.roster.Sync(ctx), n.roster.Err()); err != nil {
 		return nil, err
 	}

@@ -3,12 +3,46 @@ package simtest
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
 )
+
+// replaceElsewhere gives a node another machine and address. The lost machine keeps the earlier layout.
+func (c *cluster) replaceElsewhere(lost *sim.Machine) *sim.Machine {
+	replacement, outdated := c.clone([]*sim.Machine{lost})[0], new(layout.Cluster)
+	encoded, err := json.Marshal(c.Layout)
+	c.must(cmp.Or(err, json.Unmarshal(encoded, outdated)))
+	lost.Layout, c.Layout.Node(lost.Name).Address = outdated, "elsewhere"
+	return replacement
+}
+
+func TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: size, cells: []int{1, 1, 1}, bits: 1})
+			label, lost, stale := c.accounts(3)[0], c.Machine("old-seq-1"), c.Machine("old-seq-2")
+			replacement := c.replaceElsewhere(lost)
+			lost.PowerCut()
+			replacement.Kill()
+			replacement.Disk.Wipe()
+			replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
+			replacement.Restart()
+			c.Sleep(10 * time.Second)
+
+			stale.Layout = lost.Layout
+			restartAll([]*sim.Machine{lost, stale})
+			c.Sleep(30 * time.Second)
+			stale.Layout = nil
+			stale.Restart()
+			c.saveAndWait(label, 10*time.Second)
+			c.finish()
+		})
+	}
+}
 
 // A voter has checked its address, and is cut off before it announces its ID. It is still running when it comes back.
 func TestAMachineThatWasReplacedWhileJoiningHarmsNobody(t *testing.T) {
@@ -18,10 +52,7 @@ func TestAMachineThatWasReplacedWhileJoiningHarmsNobody(t *testing.T) {
 	lost.Restart()
 	c.Sleep(2 * time.Second)
 
-	replacement, outdated := c.clone([]*sim.Machine{lost})[0], new(layout.Cluster)
-	encoded, err := json.Marshal(c.Layout)
-	c.must(cmp.Or(err, json.Unmarshal(encoded, outdated)))
-	lost.Layout, c.Layout.Node(lost.Name).Address = outdated, "elsewhere"
+	replacement := c.replaceElsewhere(lost)
 	c.Net.Isolate(lost)
 	c.Net.Intercept = func(m sim.Message) bool { return m.Answer || m.To != lost } // nobody has its address
 	replacement.Disk.Wipe()

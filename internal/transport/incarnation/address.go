@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -92,6 +93,7 @@ func (r *Roster) addressOf(name string) (string, error) {
 }
 
 // checkAddress succeeds if most sequencers list the node at the address that its own layout has, and reach this process there.
+// A sequencer's own word does not count, unless it is alone.
 func (r *Roster) checkAddress(ctx context.Context) error {
 	own, err := r.addressOf(r.env.Self.Name)
 	if err != nil {
@@ -104,23 +106,23 @@ func (r *Roster) checkAddress(ctx context.Context) error {
 	if len(names) == 0 { // as in a sealed log, whose new replica has yet to reach the seal
 		return errors.New("the log has no sequencers")
 	}
+	needed := len(names)/2 + 1
+	names = slices.DeleteFunc(names, func(name string) bool { return name == r.env.Self.Name })
+	needed = min(needed, len(names))
 	objections := make([]error, len(names))
 	_ = host.Each(r.env.Host, len(names), len(names), func(i int) error { // objections has the errors
-		if objections[i] = r.compareAddress(ctx, names[i], own); objections[i] == nil && 2*int(agreeing.Add(1)) > len(names) {
+		if objections[i] = r.compareAddress(ctx, names[i], own); objections[i] == nil && int(agreeing.Add(1)) >= needed {
 			finish()
 		}
 		return nil
 	})
-	if 2*int(agreeing.Load()) > len(names) {
+	if int(agreeing.Load()) >= needed {
 		return nil
 	}
 	return fmt.Errorf("too few sequencers have answered that they expect this node at %s: %w", own, errors.Join(objections...))
 }
 
 func (r *Roster) compareAddress(ctx context.Context, sequencer, own string) error {
-	if sequencer == r.env.Self.Name {
-		return nil
-	}
 	listed, err := askAddress.Call(ctx, r.env.Net, sequencer, new(r.process), addressLimit)
 	if err == nil && *listed != own {
 		return fmt.Errorf("the config/ of %s has it at %s", sequencer, *listed)

@@ -49,6 +49,7 @@ func TestARefusalOutlastsAPowerCutAndAClockThatGoesBack(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	first.chooseID()
 	first.Join()
 	first.Learn(Table{"peer": {2, 1}})
 	if err := first.Sync(t.Context()); err != nil {
@@ -60,6 +61,7 @@ func TestARefusalOutlastsAPowerCutAndAClockThatGoesBack(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	second.chooseID()
 	if second.Admit("peer", ID{1, 1}) == nil || second.Admit("peer", ID{}) == nil || second.Admit("peer", ID{2, 1}) != nil {
 		t.Error("it does not admit just the peer's latest process")
 	}

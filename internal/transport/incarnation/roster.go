@@ -76,7 +76,6 @@ func Open(env *role.Env, name string) (*Roster, error) {
 	if err := r.Load(); err != nil {
 		return nil, err
 	}
-	r.chooseID()
 	announce.HandleFrom(env.Mux, r.answer)
 	askAddress.HandleFrom(env.Mux, r.answerAddress)
 	hearSuccessor.HandleFrom(env.Mux, r.answerHearing)

@@ -1,0 +1,15 @@
+# One sequencer with old files admitted a replaced machine
+
+Class 2, found by the core's tester, a model, in the fix of K5. One of three sequencers was replaced, and another got the new `config/` late. The old machine booted and joined, and its replacement exited for good.
+
+**Causes.** The joining sequencer counted its own word towards the majority, and that is the word in doubt. With five it did not join, but it had chosen an ID on opening its folder, and gave it to the stale peer in answer to a survey.
+
+**Fix.** A sequencer needs as many peers to find it as its survey needs: two of three sequencers, or three of five. It has no ID before that, and answers no survey.
+
+**Argument.** Both changes only refuse more, and a refused survey counts as silence. A cold start cannot lock up, since a node answers the check of addresses before it has an ID, and that check waits for no survey.
+An ID that a predecessor stored on the same disk had passed the check in its time, so it is below that of any later replacement.
+
+**Test.** `TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn` failed for both sizes, each with the tester's symptom. The simulator had missed this because every node dialled by the latest layout. One with old files now reaches the old machine.
+A test of the roster now picks its IDs itself, with the same assertions.
+
+**Cost.** One of three sequencers now starts only once both peers list its address and can call it. A cold start can take one more try, of 100 ms.
