@@ -80,16 +80,18 @@ func TestASurveyOfAnEarlierReleaseIsRefusedAndHarmsNobody(t *testing.T) {
 func TestAJoiningSequencerIsHeardWhileItWaitsForAPeer(t *testing.T) {
 	c := startWithThreeOfEach(t)
 	joining, peer := c.Machine("old-seq-1"), c.Machine("old-seq-2")
-	c.Machine("old-seq-3").PowerCut()
+	third := c.Machine("old-seq-3") // which lets it take an ID, and answers no survey
+	c.After(15*time.Second, third.PowerCut)
 	joining.Restart()
 	last, longest := c.Elapsed(), time.Duration(0)
 	c.Net.Intercept = func(m sim.Message) bool {
 		if m.From == joining && m.To == peer && !m.Answer && (m.Method == "raft-survey" || m.Method == "announce-incarnation") {
 			last, longest = c.Elapsed(), max(longest, c.Elapsed()-last)
 		}
-		return true
+		return m.To != third || m.Method != "raft-survey"
 	}
-	if c.Sleep(30 * time.Second); longest == 0 || longest > 3*time.Second {
+	c.Sleep(45 * time.Second)
+	if longest = max(longest, c.Elapsed()-last); longest > 3*time.Second {
 		t.Errorf("it went unheard for %v", longest)
 	}
 }
