@@ -13,3 +13,5 @@ An ID that a predecessor stored on the same disk had passed the check in its tim
 A test of the roster now picks its IDs itself, with the same assertions.
 
 **Cost.** One of three sequencers now starts only once both peers list its address and can call it. A cold start can take one more try, of 100 ms.
+
+**A fault of our first try.** A sequencer that had given out its ID, and whose peer then died, failed every later check and fell silent. Its predecessor would have taken it for dead. It now goes on announcing that ID.

@@ -59,7 +59,9 @@ type Node[Result any] struct {
 	commits queue[commit]
 	changed host.Signal // fires when a reign ends or a command is applied
 
-	found       *wal.Log // on disk at the start; nil if there was none, and once recovered
+	found *wal.Log // on disk at the start; nil if there was none, and once recovered
+	// surveyed says that some peer has stored an ID of this process.
+	surveyed    atomic.Bool
 	savingTerm  sync.Mutex
 	saved       atomic.Uint64                 // the term on disk
 	writing     atomic.Pointer[time.Duration] // the uptime at which the present write began

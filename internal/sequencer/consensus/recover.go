@@ -88,12 +88,15 @@ func (n *Node[Result]) consultPeers(ctx context.Context, leap bool, limit time.D
 			return v, err
 		}
 	}
+	if n.surveyed.Load() { // the claim may now fail, and its predecessor must not take it for dead
+		n.env.Host.Go(func() { n.roster.Announce(ctx) })
+	}
 	if err := n.roster.Claim(ctx); err != nil {
 		return v, err
 	}
-	ctx, finish := context.WithCancel(ctx)
+	attempt, finish := context.WithCancel(ctx)
 	defer finish()
-	n.env.Host.Go(func() { n.roster.StayHeard(ctx) })
+	n.env.Host.Go(func() { n.roster.StayHeard(attempt) })
 	standings, err := n.surveyPeers(ctx, n.peers, 0, limit)
 	v.binding = leap || len(standings) == len(n.peers)
 	if err == nil && leap && len(standings) < len(n.peers) {
@@ -130,6 +133,7 @@ func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uin
 		if err == nil && answer.stamp.ID.Legacy() {
 			return errOutdated(peers[i].name)
 		} else if err == nil {
+			n.surveyed.Store(true)
 			standings[i] = standing{peers[i], *answer}
 			n.roster.Learn(answer.stamp.Known)
 		}
