@@ -65,7 +65,7 @@ func TestLinkSeeds(t *testing.T) {
 			c.accounts(1)
 			c.unattended = true
 			log := c.Layout.Log("old")
-			c.shakeHands(pick(c, []time.Duration{0, 70, 250})*time.Millisecond, c.Layout.Nodes())
+			c.shakeHands(pick(c, []time.Duration{0, 70 * time.Millisecond, 250 * time.Millisecond}), c.Layout.Nodes())
 			c.Sleep(5 * time.Second)
 			c.spoilLinks(log)
 			c.awaitAnyLeadersHeads(time.Duration(len(log.Sequencers)) * time.Minute) // about the longest term of each
