@@ -70,6 +70,8 @@ type ConflictError struct {
 	// MaybeSaved says that the call repeated one which saved the value, or may have, before Winner replaced it.
 	// Winner may be a revocation of that value, so do not make the same edit to it unless the user asks again.
 	MaybeSaved bool
+	// Repeat says that the call repeated one which had no outcome. Its value may then be older than Winner.
+	Repeat bool
 }
 
 func (e *ConflictError) Error() string {

@@ -321,7 +321,7 @@ func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answ
 	answer.Outcome = update.ContentOf(w.stored).Digest
 	if outcome.Action == update.Conflict {
 		a := w.d.account(w.Label)
-		return Answer{}, &ConflictError{Winner: answer, MaybeSaved: a == nil || w.Call.MaybeSaved(&a.Writes)}
+		return Answer{}, &ConflictError{Winner: answer, MaybeSaved: a == nil || w.Call.MaybeSaved(&a.Writes), Repeat: w.Call.IsRepeat()}
 	}
 	return answer, nil
 }

@@ -67,6 +67,16 @@ func deaf(ts *testscript.TestScript, _ bool, args []string) {
 	})
 }
 
+// mute is "mute APP CLUSTER FILE": it is front for a proxy that, while FILE exists, drops the token from each offer of a value.
+func mute(ts *testscript.TestScript, _ bool, args []string) {
+	trigger := ts.MkAbs(args[2])
+	interpose(ts, args[0], args[1], func(r *httputil.ProxyRequest) {
+		if _, err := os.Stat(trigger); err == nil && offerNonce(r.In) != "" {
+			r.Out.Header.Del("Authorization")
+		}
+	}, nil)
+}
+
 // offerNonce returns the nonce of a request that offers a value, and otherwise "".
 func offerNonce(r *http.Request) string {
 	if r.URL.Path != api.PathPrefix+string(api.OpUpdate) {

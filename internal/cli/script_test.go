@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", RequireExplicitExec: true,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"abreast": abreast, "age": age, "addresses": addresses, "crash": crash, "deaf": deaf, "exits": exits, "front": front, "dismiss": dismiss, "strand": strand, "repeat": repeat},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"abreast": abreast, "age": age, "addresses": addresses, "crash": crash, "deaf": deaf, "mute": mute, "exits": exits, "front": front, "dismiss": dismiss, "strand": strand, "repeat": repeat},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Setenv("TMPDIR", os.TempDir()) // where all clusters reserve their ports

@@ -18,9 +18,8 @@ func (a *app) updateCommand() *cobra.Command {
 		Long: `Save a value and verify the head that includes it. The device owns the label from then on.
 
 If another device writes at the same moment and wins, nothing is saved and the exit code is 3.
-If the outcome is unknown, run the same command again. It then saves the value once, or exits
-with 3 if another came first. If a later version may have replaced the value, it exits with 1,
-since running it once more would undo that version.`,
+If the outcome is unknown, run the same command again. It then saves the value once. If another
+version has come since the first run, it exits with 1, since running it once more would undo that version.`,
 	}
 	bytesOf := base64Flag(cmd)
 	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
@@ -44,7 +43,7 @@ since running it once more would undo that version.`,
 			return err
 		}
 		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
-			if answer = conflict.Winner; conflict.MaybeSaved {
+			if answer = conflict.Winner; conflict.MaybeSaved || conflict.Repeat {
 				err = errors.New(conflict.Error()) // a script that tries again while it is refused must stop here
 			}
 		}

@@ -340,6 +340,9 @@ func (c *Call) Withdraw(s *State) {
 	}
 }
 
+// IsRepeat reports whether an earlier call with the value has had no outcome.
+func (c *Call) IsRepeat() bool { return c.resumed || c.began.Set }
+
 // MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
 func (c *Call) MaybeSaved(s *State) bool {
 	if c.fresh && c.slot.Set && !c.began.Set && !c.mayHaveLanded() { // it made the only offer, and has seen that lose
