@@ -8,9 +8,11 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 )
 
@@ -24,6 +26,10 @@ type currentAuthorities struct {
 	// changed is called when the authorities do, since a connection is checked only as it opens.
 	changed func()
 	changes uint64
+
+	renewing  sync.Mutex    // not mu, since an app's transport may wait for a handshake, which needs that
+	renewed   api.Transport // the last whose connections were ended
+	renewedAt uint64        // after so many changes
 }
 
 // adopt compares revisions only between two thefts, since a thief can have signed any. It returns how often the authorities have changed.
@@ -38,6 +44,16 @@ func (c *currentAuthorities) adopt(list *addresses.List, theft uint64) uint64 {
 		c.list, c.theft = *list, theft
 	}
 	return c.changes
+}
+
+// renew ends a transport's connections. Clients that share one would otherwise each end the others' requests.
+func (c *currentAuthorities) renew(transport api.Transport, changes uint64) {
+	c.renewing.Lock()
+	defer c.renewing.Unlock()
+	if changes > c.renewedAt || !reflect.ValueOf(transport).Comparable() || transport != c.renewed {
+		c.renewed, c.renewedAt = transport, changes
+		api.Forget(transport)
+	}
 }
 
 // vouchFor accepts the issuers of a certificate if one is current. An earlier authority is then only the way to that one,

@@ -57,7 +57,7 @@ func ParseBundle(content []byte) (*Bundle, error) {
 	}
 	options := file.options()
 	transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
-	options.Transport, options.adopted, current.changed = transport, current.adopt, transport.Forget
+	options.Transport, options.adopted, options.renew, current.changed = transport, current.adopt, current.renew, transport.Forget
 	options.Archive, err = archiveAt(file.Archive, anyRoots)
 	if err != nil {
 		return nil, bundleError(err)

@@ -76,6 +76,36 @@ func TestADroppedAuthoritysServerGetsNoFurtherRequest(t *testing.T) {
 	}
 }
 
+type countingForgetter struct {
+	api.Transport
+	forgets int
+}
+
+func (f *countingForgetter) Forget() { f.forgets++ }
+
+func TestClientsThatShareATransportEndItsConnectionsOnceForEachChange(t *testing.T) {
+	authority, _ := certified()
+	b := must(ParseBundle(must(json.Marshal(map[string]any{
+		"format": "keyferry public 1", "archive": "file:///archive", "authorities": string(authority),
+		"logs": []map[string]any{{"configuration": kttest.New(kt.P256, 0, time.Hour).Config.Encode()}},
+	}))))
+	shared, other := new(countingForgetter), new(countingForgetter)
+	var clients []func(*addresses.List, uint64)
+	for _, transport := range []api.Transport{shared, shared, shared, other} {
+		o := b.Options
+		o.Transport = transport
+		clients = append(clients, o.heedAuthorities())
+	}
+	for revision := range uint64(2) {
+		for _, heed := range clients {
+			heed(&addresses.List{Revision: revision + 1, Authorities: [][]byte{{byte(revision)}}}, 0)
+		}
+	}
+	if shared.forgets != 2 || other.forgets != 2 {
+		t.Errorf("two changes ended the transports' connections %d and %d times", shared.forgets, other.forgets)
+	}
+}
+
 // answerWithLoopback answers one question of DNS over a stream.
 func answerWithLoopback(conn net.Conn) {
 	defer conn.Close()

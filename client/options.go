@@ -91,6 +91,7 @@ type Options struct {
 
 	// adopted tells a bundle's roots of a new list of addresses, as fetch.Options.Adopted does.
 	adopted func(*addresses.List, uint64) (changes uint64)
+	renew   func(_ api.Transport, changes uint64)
 }
 
 // Pin is a sealed log's final head, as the app ships it. A device then accepts no other end to that
@@ -179,7 +180,7 @@ func (o *Options) heedAuthorities() func(*addresses.List, uint64) {
 	return func(list *addresses.List, theft uint64) {
 		if changes := o.adopted(list, theft); changes != heeded {
 			heeded = changes
-			api.Forget(o.Transport)
+			o.renew(o.Transport, changes)
 		}
 	}
 }
