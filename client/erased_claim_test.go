@@ -107,19 +107,21 @@ func TestAnErasureIsNotBelievedWhileTheSearchBesideItIsRefused(t *testing.T) {
 	})
 }
 
+func (d *directory) phoneBehindALongErasedHistory() *phone {
+	p := d.phone()
+	p.update("alice", "mine")
+	p.monitor()
+	for range 300 {
+		d.set("alice", "key")
+	}
+	d.erase("alice")
+	d.migrate()
+	d.sleep(30)
+	return p
+}
+
 func TestAPageOfClosingMayEndInAnErasedVersion(t *testing.T) {
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "mine")
-		p.monitor()
-		for range 300 {
-			d.set("alice", "key")
-		}
-		d.erase("alice")
-		d.migrate()
-		d.sleep(30)
-		check(t, second(p.Monitor(ctx)))
-	})
+	run(t, func(t *testing.T, d *directory) { check(t, second(d.phoneBehindALongErasedHistory().Monitor(ctx))) })
 }
 
 func TestATombstoneThatIsShownAsErasedOnAnyPageOfClosingIsFollowed(t *testing.T) {
@@ -139,5 +141,23 @@ func TestATombstoneThatIsShownAsErasedOnAnyPageOfClosingIsFollowed(t *testing.T)
 				t.Errorf("the changes are %q", got)
 			}
 		}
+	})
+}
+
+func TestCallsOfOneRoundTripCloseALogWithErasedVersions(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phoneBehindALongErasedHistory()
+		p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			time.Sleep(100 * time.Millisecond)
+			return deliver()
+		}
+		var err error
+		for range 40 {
+			if _, err = p.MonitorWithin(ctx, client.Budget{Time: 150 * time.Millisecond}); err == nil {
+				break
+			}
+			p.restart()
+		}
+		check(t, err)
 	})
 }

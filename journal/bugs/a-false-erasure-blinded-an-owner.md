@@ -19,6 +19,7 @@ That rule at first refused an honest page of closing, which has no search beside
 We then exempted every page but the last, which was wrong, since the log chooses where a page ends. A tombstone that was shown as erased there turned a forged copy into a plain change.
 The exemption is deleted. Once a round has ended in an erased version, the owner asks a search beside its closing, so one rule covers every round.
 `TestATombstoneThatIsShownAsErasedOnAnyPageOfClosingIsFollowed` failed before that. It costs one repeated round and one search, and only for a label with erased versions.
+A tester, a model, then showed that a `MonitorWithin` with time for one round trip repeated that round for ever. A hurried call now asks the search at once: `TestCallsOfOneRoundTripCloseALogWithErasedVersions`.
 
 A state of 0.6.0 could also hold the false erasure as a change that was still to be reported. The round that opens the tombstone now withdraws that change.
 `TestAStateThatTookATombstoneForErasedReportsNoErasure` has a state that 0.6.0 really wrote, and failed before. That release also dropped the digest of the value before the tombstone, so the honest copy is still shown to the user once.

@@ -20,8 +20,10 @@ type Owner struct {
 	label []byte
 	goal  goal
 	progress
-	failures   int  // of its rounds, while it held versions back
-	metErasure bool // some round has ended in a version that the log calls erased, so even closing needs a search
+	failures int // of its rounds, while it held versions back
+	// alwaysSearches asks a search even beside closing. It is set once a round has ended in a version that the log calls erased,
+	// and in a hurried call, which has no time to repeat that round.
+	alwaysSearches bool
 }
 
 // goal is how far an Owner has to get.
@@ -145,7 +147,7 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 	}
 	searches := learn && o.search.Found == nil && needsSearch(a, t)
 	if monitor && v.canClose() {
-		if searches && o.metErasure {
+		if searches && o.alwaysSearches {
 			v.askSearch(false)
 		}
 		v.askClose(t.Owner)

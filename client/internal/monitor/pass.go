@@ -112,6 +112,7 @@ func (p *Pass) Plan(r *Round) error {
 		}
 		if p.owners[label] == nil {
 			p.owners[label] = monitoring([]byte(label))
+			p.owners[label].alwaysSearches = p.pace == Hurried
 		}
 		if err := p.owners[label].Plan(r); err != nil {
 			return err

@@ -174,10 +174,10 @@ func (v *visit) review() error {
 	// It may be the tombstone, unless a search has shown a later version.
 	if v.erased.Set && needsSearch(v.Account, t) && (v.search.Found == nil || v.search.Versions() <= uint64(v.erased.Value)) {
 		why := v.r.Deferred
-		if v.task.metErasure { // the first time, the log may not have been asked for that search
+		if v.task.alwaysSearches { // the first time, the log may not have been asked for that search
 			why = cmp.Or(why, errErasedLast)
 		}
-		v.task.search.Found, v.task.current, v.task.metErasure = nil, false, true
+		v.task.search.Found, v.task.current, v.task.alwaysSearches = nil, false, true
 		v.r.Abandon(why)
 		return nil
 	}
