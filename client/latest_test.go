@@ -1,8 +1,8 @@
 package client_test
 
 import (
+	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -23,16 +23,15 @@ func TestAnOrdinaryTokenFlagsNoKeyThatReplacedAKeptOne(t *testing.T) {
 func TestATokenForLatestValuesFlagsNoKeyThatReplacedOneFromRelease060(t *testing.T) {
 	knownbug.Expect(t, "Reverted is true")
 	replaceAKeptKey(t, true, func(p *phone) {
-		for key, contact := range p.disk.records {
-			if strings.HasSuffix(key, "alice") { // its last field is the one that 0.6.0 lacked
-				p.disk.records[key] = contact[:len(contact)-len(kt.Hash{})]
-			}
-		}
+		state, err := os.ReadFile("testdata/state-8-contact") // from the same lookups
+		check(p.t, err)
+		p.Client, err = p.Restore(state)
+		check(p.t, err)
 	})
 }
 
 // replaceAKeptKey has a recovery lose only another label's update. Alice replaces her key before her contact looks again.
-func replaceAKeptKey(t *testing.T, latestOnly bool, beforeRecovery func(*phone)) {
+func replaceAKeptKey(t *testing.T, latestOnly bool, restarted func(*phone)) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(withRecoveryKey)
 		d.set("alice", "kept")
@@ -40,8 +39,8 @@ func replaceAKeptKey(t *testing.T, latestOnly bool, beforeRecovery func(*phone))
 		kept := d.fork()
 		d.set("bob", "lost")
 		p.expect("carol", "", 0)
-		beforeRecovery(p)
 		p.recoverTo(kept)
+		restarted(p)
 		kept.set("alice", "its replacement")
 		p.network = forbiddingIf(func(r api.Request) bool {
 			search, _ := kt.ParseSearchRequest(r.Body)
