@@ -1,0 +1,12 @@
+# Leads about consensus
+
+| Lead | Outcome |
+| --- | --- |
+| One of 49 patterns of cuts left no leader for the cells | We lack that pattern, but seeds found [others](bugs/the-fit-sequencer-was-out-of-the-leaders-reach.md). |
+| K66, and a leader of five with a throttled link that stayed | Both fit [a bug that fresh seeds showed](bugs/a-quick-round-saved-a-stalling-leader.md). We cannot prove that it was their cause. |
+| The backstop's probes allow only 300 ms | Ruled out at the supported 250 ms, with handshakes: `TestALeaderThatGetsNoBallotsHandsOverAtTheGreatestDistance`. |
+| Movers share a hold if they outnumber the partitions | They do, and the sound one's reports let the fence on. Thirty seeds, each with one of three movers cut off, all finished in time. One for each mover is now a test. |
+| K26: if a cell fails while another lags, heads wait for the slow one | Stays, by reading. A head needs two cells that have applied it. The only cure is to slow the move to the slowest cell, [which cost five sixths of its pace](a-move-beside-a-slow-machine.md). |
+| K60: a cold start waited for cells that were copying | Stays, by reading. Those cells are the evidence that the sequencers were not restored. It was not rerun at that size. |
+| K63: `not-leader` at a seal, at a load of 600 | By reading, each of the seal's calls repeats that refusal for ten seconds, and the command can be run again. Not reproduced, and nor was the failure beside a silent name server. |
+| K29: a sequencer with a clock past its certificate refuses peers whose certificates are over a year apart | Open, with no attempt. The delayed message of its second half is untried too. |
