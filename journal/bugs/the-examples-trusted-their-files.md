@@ -9,3 +9,5 @@
 **Test:** `TestMessengerAfterMishaps`. Nothing tests the syncs, and the Swift has never been compiled.
 
 **Cost.** None.
+
+A reviewer, a model, saw that the Kotlin and Swift examples synced the new, empty note but not its folder, which is all that records it. They now sync the folder too. No test cuts their power, and the Swift file has never been compiled.

@@ -9,6 +9,7 @@ import keyferry.Options
 import keyferry.Tokens
 import java.io.Closeable
 import java.io.File
+import java.nio.channels.FileChannel
 import java.security.MessageDigest
 
 /** Pass the public.json from the app's assets, and a file in Context.noBackupFilesDir. */
@@ -62,6 +63,7 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
         for (change in (0 until report.changeCount()).map(report::changeAt)) {
             if (change.caveat != "" && change.value != null) { // only a revived one has both
                 distrust(change.label, change.value).outputStream().use { it.fd.sync() } // before the acknowledgement is stored
+                FileChannel.open(state.absoluteFile.parentFile.toPath()).use { it.force(true) } // the folder has the file's name
             }
             show(change)
         }

@@ -73,6 +73,8 @@ final class Directory {
                 let note = distrust(change.label!, value)
                 try Data().write(to: note)
                 try FileHandle(forWritingTo: note).synchronize() // before the acknowledgement is stored
+                let folder = Darwin.open(note.deletingLastPathComponent().path, O_RDONLY) // which has the file's name
+                try FileHandle(fileDescriptor: folder, closeOnDealloc: true).synchronize()
             }
             show(change)
         }
