@@ -10,4 +10,4 @@ async function storageFor(name) {
   return { ...storage, close: async () => writeFileSync(name, serialize(await storage.load())) };
 }
 
-await tell(process.argv[2], storageFor, JSON.parse(process.argv[3]));
+console.log((await tell(process.argv[2], storageFor, JSON.parse(process.argv[3]))) ?? "");

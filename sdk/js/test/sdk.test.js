@@ -11,6 +11,7 @@ import { chromium } from "playwright-core";
 import webpack from "webpack";
 import { serve } from "../example/serve.js";
 import { Cluster, run } from "./cluster.js";
+import { checkContract } from "./contract.js";
 
 /** The Ed25519 public key of the seed of 32 zeros, with which the story attests. */
 const DEVICE_KEY = "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29";
@@ -77,24 +78,25 @@ async function question(page, name) {
   return plain(page.getByRole("alert"));
 }
 
-function inNode(chapter) {
+function inNode(chapter, steps) {
   const env = { ...process.env, NODE_EXTRA_CA_CERTS: cluster.authorities };
-  return run("node", ["node.js", chapter, JSON.stringify({ origin, user: "node", pin })], { cwd: app, env });
+  return run("node", ["node.js", chapter, JSON.stringify({ origin, user: "node", pin, steps })], { cwd: app, env });
 }
 
-function inChromium(chapter) {
+function inChromium(chapter, steps) {
   const tell = async ([chapter, setting]) =>
     (await import("/test/story.js")).tell(chapter, (await import("keyferry")).indexedDBStorage, setting);
-  return onPage(origin, (page) => page.evaluate(tell, [chapter, { origin, user: "chromium", pin }]));
+  return onPage(origin, (page) => page.evaluate(tell, [chapter, { origin, user: "chromium", pin, steps }]));
 }
+
+const java = [`-Djava.library.path=${jvm}`, "-cp", `${jvm}/classes:${jvm}/story.jar`];
 
 async function inKotlin(chapter, on = cluster) {
   const tokens = {
     LOOKUP_TOKEN: await on.keyferry("token"),
     OWNER_TOKEN: await on.keyferry("token", "kotlin"),
   };
-  const args = [`-Djava.library.path=${jvm}`, "-cp", `${jvm}/classes:${jvm}/story.jar`, "StoryKt", chapter, on.dir];
-  await run("java", args, { env: { ...process.env, ...tokens } });
+  await run("java", [...java, "StoryKt", chapter, on.dir], { env: { ...process.env, ...tokens } });
 }
 
 function tellInJavaScript(chapter) {
@@ -125,6 +127,16 @@ for (const chapter of ["beforeMove", "restarts", "overlaps", "expects", "mistake
 }
 for (const chapter of ["yields", "bursts", "archives"]) tellInJavaScript(chapter);
 test("beforeMove, in Kotlin", needsJava, () => inKotlin("beforeMove"));
+
+const languages = [
+  ["Go", {}, (_, dir) => run("go", ["run", "../contract", dir])],
+  ["Node", {}, (steps) => inNode("contract", steps)],
+  ["Chromium", needsBrowser, (steps) => inChromium("contract", steps)],
+  ["Kotlin", needsJava, (_, dir) => run("java", [...java, "ContractKt", dir])],
+];
+for (const [language, needs, take] of languages) {
+  test(`the contract, in ${language}`, needs, () => checkContract(cluster, language, take));
+}
 
 test("the example page saves a value once, and keeps its state from a second tab", needsBrowser, () =>
   onPage(origin, async (page) => {

@@ -1,6 +1,7 @@
 // One user's devices, before a move, after it, and after the old log's retirement. The same chapters run
 // in Node and in Chromium, each in a fresh process or page, so all that lasts between them is the storage.
 import * as keyferry from "keyferry";
+import { take } from "./steps.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
 const contacts = Array.from({ length: 120 }, (_, i) => `contact-${i}`);
@@ -259,9 +260,10 @@ const chapters = {
 };
 
 /** `storageFor` returns a device's storage by its name, and `origin` is the example's server. */
-export async function tell(chapter, storageFor, { origin, user, pin }) {
+export async function tell(chapter, storageFor, { origin, user, pin, steps }) {
   const get = async (path) => (await fetch(origin + path)).text();
   const bundle = JSON.parse(await get("/public.json"));
+  if (chapter === "contract") return take(steps, storageFor, bundle);
   const cache = {};
   const tokens = (label) => (cache[label] ??= get(label ? `/token?label=${text(label)}` : "/token"));
   const clients = [];

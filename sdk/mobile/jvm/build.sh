@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # build.sh OUT: binds the facade as gomobile does for Android, but for this machine's JVM, and compiles the
-# Kotlin example with Story.kt. The generated Go, C and Java are unchanged. Only Android's log and its
+# Kotlin example with the tests here. The generated Go, C and Java are unchanged. Only Android's log and its
 # Context class are stood in for. Needs a JDK, a C compiler and kotlinc.
 set -euo pipefail
 out=$1
@@ -31,4 +31,4 @@ END
 (cd "$bound" && go mod init gobind 2>/dev/null && go work init . "$OLDPWD" && go build -buildmode=c-shared -o "$out/libgojni.so")
 
 javac -nowarn -d "$out/classes" "$out"/android/content/*.java "$out"/java/*/*.java
-kotlinc -Werror -cp "$out/classes" -include-runtime -d "$out/story.jar" mobile/example/Directory.kt mobile/jvm/Story.kt
+kotlinc -Werror -cp "$out/classes" -include-runtime -d "$out/story.jar" mobile/example/Directory.kt mobile/jvm/*.kt
