@@ -161,3 +161,48 @@ func TestCallsOfOneRoundTripCloseALogWithErasedVersions(t *testing.T) {
 		check(t, err)
 	})
 }
+
+// Nothing signed says that a replaced version still has its bytes, so that one may be reported as erased. All else must be
+// reported as after the honest answer.
+func TestAVersionThatIsShownAsErasedHidesNoChangeInAnySmallHistory(t *testing.T) {
+	move := func(d *directory) { d.declare(); d.moveAs("alice", user("forged")) }
+	for name, end := range map[string]func(*directory){
+		"running": func(d *directory) { d.set("alice", "forged") }, "moved": move,
+		"sealed": func(d *directory) { move(d); d.finish(); d.sleep(30) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, start *directory) {
+				for i := range 3 * 4 * 4 {
+					blanked, long, earlier := i%3, i/3%4, i/12
+					d := start.fork()
+					d.logs[0].Advance(earlier, time.Second)
+					p := d.phone()
+					p.update("alice", "mine")
+					p.monitor()
+					want := []string{"one", "two", "forged"}
+					for v, value := range want[:2] {
+						if d.set("alice", value); long>>v&1 != 0 {
+							d.pass(2*window, 2)
+						}
+					}
+					end(d)
+					p.showAsErased([]byte("alice"), kt.Version(blanked+1))
+					report, err := p.Monitor(ctx)
+					if name != "running" && blanked != 1 { // the value before the tombstone is there to compare
+						expectLie(t, err, client.LieCopy)
+					}
+					got := valuesOf(report)
+					if blanked < 2 && slices.Contains(got, "(erased)") {
+						want[blanked] = "(erased)"
+					}
+					if !slices.Equal(got, want) {
+						t.Errorf("in story %d the changes are %q, want %q", i, got, want)
+					}
+					check(t, p.Acknowledge(ctx, report))
+					p.restart()
+					p.monitor()
+				}
+			})
+		})
+	}
+}
