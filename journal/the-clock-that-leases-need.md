@@ -42,3 +42,13 @@ The manual states the assumption, and what a deployment must do about it. One so
 
 `TestAnyOneOfThreeClocksEndsALeaseBeforeTheFirstTombstone` tests the edge, at a replica and a lookup server. Two clocks stand still, the move passes the silent server, and the third clock reads only the time of the first head with a tombstone.
 The server must refuse. Taking any one clock out of the rule fails exactly that clock's cases. `TestDecide` has the last instant of a lease by each clock.
+
+## Counted as a bug
+
+In the round of correctness this is K42, and `TestAThawedServerGivesNoMovedValueWhenEveryClockIsBehind` is its expected failure. We looked again for a fix that keeps leases, and built none, since the argument above rules each out.
+
+- **Ask only while a move is declared.** The server can be frozen before the declaration. It then thaws knowing of no move.
+- **Have the phone send its own head.** It does. A phone that has slept since before the freeze holds no later one.
+- **Have the phone ask two servers.** That is "never answer alone" at the phone, and two machines on one host freeze together.
+
+The argument covers fast sequencers too. Let their clocks run fast instead of stopping the server's and the phone's: no node can tell those two runs apart. A wider margin than 1.5% only moves the edge.

@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -18,42 +19,52 @@ func TestAnyOneOfThreeClocksEndsALeaseBeforeTheFirstTombstone(t *testing.T) {
 	for _, server := range []string{"old-c-1", "old-lookup-1"} {
 		for _, sound := range []string{"uptime", "wall", "phone"} {
 			t.Run(server+"/"+sound, func(t *testing.T) {
-				c := start(t, 7, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
-				search := kt.SearchRequest{Label: []byte(c.accounts(1)[0])}.Encode()
-				answers := func(phone time.Time) bool {
-					return second(c.RoundTrip(ctx, server, &api.Request{Op: api.OpSearch, Body: search, Nonce: api.TimeNonce(phone)})) == nil
-				}
-				c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
-				c.Sleep(5 * time.Second)
-				m := c.Machine(server)
-				if c.Net.Isolate(m); !answers(c.Now()) {
-					t.Fatal("a server that was cut off did not answer under its lease")
-				}
-				stopped, thaw := c.Now(), m.Resume
-				if sound == "uptime" {
-					m.Pause()
-				} else {
-					thaw = m.Freeze()
-				}
-				c.must(c.operator.Start(ctx, "old", move.Pace{}))
-				var moved time.Time
-				c.eventually(2*time.Minute, "the silent server's label has moved", func() bool {
-					state := status(c, protocol.ReplicaStatus, "old-a-1")
-					moved = time.UnixMilli(int64(state.Timestamp))
-					return state.Census.Labels > state.Census.Live
-				})
-				wall, phone := stopped, stopped
-				switch sound {
-				case "wall":
-					wall = moved
-				case "phone":
-					phone = moved
-				}
-				m.Skew = wall.Sub(c.Now())
-				if thaw(); answers(phone) {
-					t.Error("it gave the moved label's old value")
-				}
+				thawAfterATombstone(t, server, sound)
 			})
 		}
+	}
+}
+
+// No server that ever answers alone can pass this: see journal/the-clock-that-leases-need.md.
+func TestAThawedServerGivesNoMovedValueWhenEveryClockIsBehind(t *testing.T) {
+	knownbug.Expect(t, "it gave the moved label's old value")
+	thawAfterATombstone(t, "old-lookup-1", "none")
+}
+
+func thawAfterATombstone(t *testing.T, server, sound string) {
+	c := start(t, 7, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	search := kt.SearchRequest{Label: []byte(c.accounts(1)[0])}.Encode()
+	answers := func(phone time.Time) bool {
+		return second(c.RoundTrip(ctx, server, &api.Request{Op: api.OpSearch, Body: search, Nonce: api.TimeNonce(phone)})) == nil
+	}
+	c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
+	c.Sleep(5 * time.Second)
+	m := c.Machine(server)
+	if c.Net.Isolate(m); !answers(c.Now()) {
+		t.Fatal("a server that was cut off did not answer under its lease")
+	}
+	stopped, thaw := c.Now(), m.Resume
+	if sound == "uptime" {
+		m.Pause()
+	} else {
+		thaw = m.Freeze()
+	}
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	var moved time.Time
+	c.eventually(2*time.Minute, "the silent server's label has moved", func() bool {
+		state := status(c, protocol.ReplicaStatus, "old-a-1")
+		moved = time.UnixMilli(int64(state.Timestamp))
+		return state.Census.Labels > state.Census.Live
+	})
+	wall, phone := stopped, stopped
+	switch sound {
+	case "wall":
+		wall = moved
+	case "phone":
+		phone = moved
+	}
+	m.Skew = wall.Sub(c.Now())
+	if thaw(); answers(phone) {
+		t.Error("it gave the moved label's old value")
 	}
 }
