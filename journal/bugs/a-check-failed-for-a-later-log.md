@@ -14,3 +14,4 @@ Found by a tester of 0.6.0, a model, as admitted/19, and known before as part of
 
 **The check also failed after a cancelled fill,** as the tools' tester, a model, showed. It asked for `--head`, which it does not have. It now names the backup's own heads, as the operator would.
 `TestACheckPassesOverAFillThatWasCancelled` fails without that, and the tester's script passes.
+A tester also saw it fail after step 7, on a backup from before the notice's head. It names that earlier head too, and `TestACheckTakesABackupFromBeforeANoticesHead` fails otherwise.

@@ -11,3 +11,4 @@ Testers and reviewers, all models, had read these or seen them once. Those that 
 | A theft flags nothing in a sealed log | By reading: `--stolen` needs a head for every log that is read, and a log counts as sealed only if the operator trusts its final head. |
 | 12 partition bits use up the descriptors | This had a fix that was run only at 7 bits. On real processes with 12 bits, 30,000 accounts and a limit of 1,024 descriptors, `backup`, `check`, `unpack` and `recover --backup` all succeeded, and `diff` found every account. `unpack` took 255 s on a busy machine. |
 | K59: the guards had not met `--stolen`, moves or several cells | `TestBackupSeeds` has all three. It found [one bug](a-failed-erasure-missed-its-moved-copy.md). After that fix, it and `TestRecoverySeeds` passed seeds 0 to 299 and 71000 to 71199. It declares thefts, but has no thief who writes. |
+| Seed 32000033 of `TestBackupSeeds` failed with a bare "timed out" | No replica had answered for 20 s. A real network marks such a call as unanswered, so the command exits with 3, but the simulated one does not. The run now calls it a refusal itself, which `TestABackupThatNoReplicaAnswersIsRefusedForNow` shows, and the seed's check is unchanged. Seeds 0 to 299 and 32000000 to 32000499 then passed. |

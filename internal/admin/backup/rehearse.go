@@ -100,12 +100,14 @@ func addedSince(cluster *layout.Cluster, copies map[string][]recovery.Copy) (nam
 	return names
 }
 
-// openHeads returns the backup's head of each log that has cells, unless a notice has ended it. An operator names those to overrule a cancelled fill.
+// openHeads returns the backup's head of each log that has cells, unless it reaches the end that a notice gives the log.
+// An operator names those to overrule a cancelled fill, or to go back to before that end.
 func (r *Reader) openHeads(cluster *layout.Cluster, told []chain.End) map[string]recovery.Head {
 	heads := map[string]recovery.Head{}
 	for _, log := range cluster.Logs {
-		ended := slices.ContainsFunc(told, func(end chain.End) bool { return end.Log == log.ID() })
-		if l := r.manifest.log(log); l != nil && len(log.Cells) > 0 && !ended {
+		l := r.manifest.log(log)
+		reached := func(end chain.End) bool { return end.Log == log.ID() && end.Size <= l.head.Size() }
+		if l != nil && len(log.Cells) > 0 && !slices.ContainsFunc(told, reached) {
 			heads[log.Name] = recovery.Head{Size: l.head.Size(), Root: l.head.Root}
 		}
 	}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
@@ -128,4 +130,20 @@ func TestAChecksPhoneOutwaitsAStalledReplica(t *testing.T) {
 	r.must(r.cluster.Pause(replica))
 	time.AfterFunc(8*time.Second, func() { resumed <- r.cluster.Resume(replica) })
 	r.must(errors.Join(lookUp(t.Context(), r.cluster.Folder, chain.RecoveryKeys{}, [][]byte{[]byte("user1")}), <-resumed))
+}
+
+func TestACheckTakesABackupFromBeforeANoticesHead(t *testing.T) {
+	t.Parallel()
+	r, earlier, later := startRig(t, local.Shape{}), Folder(t.TempDir()), Folder(t.TempDir())
+	r.backUp(r.job(), earlier)
+	r.add(1)
+	r.backUp(r.job(), later)
+	logs, head := r.cluster.Layout().Logs, r.open(later).manifest.logs[0].head
+	notice := chain.Notice{Number: 1, Ends: []chain.End{{Log: logs[0].ID(), Size: head.Size(), Root: head.Root}}, Successor: move.AsSuccessor(logs[1]), FilledBy: 1 << 20}
+	encoded, err := notice.Encode()
+	r.must(errors.Join(err, r.cluster.ChangeRecovery(func(shipped *deploy.Recovery) { shipped.Notice = encoded })))
+	outcome, err := r.open(earlier).Rehearse(t.Context(), r.cluster.Folder)
+	if r.must(err); outcome.Copied != uint64(len(r.want)-1) {
+		t.Errorf("the rehearsal came to %+v", outcome)
+	}
 }

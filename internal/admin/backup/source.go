@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
@@ -122,6 +124,9 @@ func (s *source) ask(ctx context.Context, p epoch.Partition, call func(replica s
 		s.skipped.CompareAndSwap(skipped, skipped+1)
 		if s.export.Unknown(err) {
 			return fmt.Errorf("%s runs a release that cannot be backed up, so upgrade a cell first: %w", name, err)
+		}
+		if errors.Is(err, host.ErrTimeout) {
+			return api.Errorf(api.Unavailable, "%s: %v", name, err)
 		}
 		return fmt.Errorf("%s: %w", name, err)
 	})

@@ -17,6 +17,8 @@ import (
 	backups "keyferry.example/keyferry/internal/admin/backup"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store"
 )
 
 // TestBackupSeeds runs `keyferry backup` through a move and a seal of three cells, beside updates and erasures, under every kind of fault.
@@ -257,3 +259,12 @@ func (p *simulatedPlace) Remove(_ context.Context, names ...string) (err error) 
 }
 
 func (*simulatedPlace) Lock(context.Context, func()) (func(), error) { return func() {}, nil }
+
+func TestABackupThatNoReplicaAnswersIsRefusedForNow(t *testing.T) {
+	v := &vault{rescue: startRescue(t, 1), objects: map[string][]byte{}}
+	v.Net.Intercept = func(m sim.Message) bool { return m.Method != store.ExportCall.Name }
+	err := v.run(v.soundPlace())
+	if refusal, refused := errors.AsType[*api.Error](err); !refused || refusal.Code != api.Unavailable {
+		t.Errorf("the run gave %v", err)
+	}
+}
