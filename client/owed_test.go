@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -17,16 +18,16 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Every short order of these events is played, and then the phone monitors.
+// Every short order of these events is played, and then the phone monitors. So does a copy of it that dies at every save.
 func TestEveryForeignVersionThatAnUpdatePassesIsNamed(t *testing.T) {
 	events := []string{"theft", "merge", "lost merge", "move", "retirement", "recovery"}
 	for _, first := range []string{"theft", "move"} {
 		for _, next := range events {
 			t.Run(first+", "+next, func(t *testing.T) {
-				run(t, func(t *testing.T, start *directory) {
+				run(t, func(_ *testing.T, start *directory) {
 					for i := range len(events) * len(events) * 2 {
 						n := len(events)
-						playOwed(t, start.fork(), first, next, events[i%n], events[i/n%n], events[n-1-i/n/n])
+						playOwed(start.fork(), first, next, events[i%n], events[i/n%n], events[n-1-i/n/n])
 					}
 				})
 			})
@@ -34,7 +35,7 @@ func TestEveryForeignVersionThatAnUpdatePassesIsNamed(t *testing.T) {
 	}
 }
 
-func playOwed(t *testing.T, d *directory, story ...string) {
+func playOwed(d *directory, story ...string) {
 	theft := slices.Index(story, "theft")
 	if theft < 0 || !slices.Contains(story[theft:], "merge") && !slices.Contains(story[theft:], "lost merge") {
 		return
@@ -73,6 +74,23 @@ func playOwed(t *testing.T, d *directory, story ...string) {
 			p.restart()
 		}
 	}
+	dying := d.phone(withRecoveryKey)
+	dying.disk.records = maps.Clone(p.disk.records)
+	for range 12 { // each call dies after one save
+		dying.restart()
+		dying.disk.failAt = dying.disk.saves + 2
+		if _, err := dying.Monitor(ctx); !errors.Is(err, client.ErrNotSaved) {
+			break
+		}
+	}
+	dying.disk.failAt = 0
+	dying.restart()
+	p.expectNamed(ledger, story)
+	dying.expectNamed(ledger, story)
+}
+
+func (p *phone) expectNamed(ledger []client.Answer, story []string) {
+	t, d := p.t, p.d
 	report, err := p.Monitor(ctx)
 	for _, owed := range ledger {
 		if !slices.ContainsFunc(report.Changes, func(c client.Change) bool {
