@@ -154,7 +154,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/loss.go", "\tmark, suspect :=", "if current.Version > 0 {\ns.Compared(label)\n}\nmark, suspect :="},
 	}}, unwarned},
 	{Bug{"late-recovered-copy", []Edit{
-		{"client/internal/monitor/draft.go", "if d.recoveredBy > 0 &&", "if false &&"},
+		{"client/internal/monitor/draft.go", "if d.copiedBy > 0 &&", "if false &&"},
 	}}, unnoticed},
 	{Bug{"notice-read-first", []Edit{
 		{"client/recovery.go", "!s.Recovery.Compared", "s.Accounts[string(chain.TopicRecovery.Label(s.Logs[0].ID))] == nil"},
