@@ -6,6 +6,6 @@
 
 **Fix.** The wrapper has each of the archive's files revalidated.
 
-**Test:** the chapter "archives". It was not run without the fix, but the case was.
+**Test:** the chapter "archives". It fails with the fix taken out, as does the case on 0.6.0.
 
 **Cost.** One conditional request for a file that was cached.

@@ -6,6 +6,6 @@
 
 **Fix.** Calls that read begin twelve at a time. Each gives its place up after a second, so a silent log cannot hold every place.
 
-**Test:** the chapter "bursts". It was not run without the fix, but the case was.
+**Test:** the chapter "bursts". It fails with the fix taken out, as does the case on 0.6.0.
 
 **Cost.** While a log is silent, a burst is refused at only twelve calls a second.

@@ -6,6 +6,6 @@
 
 **Fix.** The storage notes each state in an empty cache, outside IndexedDB. If the note is there and the database is not, opening fails until the app calls `deleteIndexedDBStorage`.
 
-**Test:** "a database that the browser has dropped is no new device until the app says so", in `make test-sdk`. It was not run without the fix.
+**Test:** "a database that the browser has dropped is no new device until the app says so", in `make test-sdk`. It fails with the fix taken out.
 
 **Cost.** A page that deletes the database itself must use the new call.

@@ -6,6 +6,6 @@
 
 **Fix.** Both wrappers rebuild it from its public fields, by one function. The mobile answer has gained `Outcome`.
 
-**Test:** "afterCrash, in Kotlin", in `make test-sdk`. It was not run without the fix, but the case was.
+**Test:** "afterCrash, in Kotlin", in `make test-sdk`. It fails with the fix taken out, as does the case on 0.6.0.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Each such type has a serial number.
 
-**Test:** "afterCrash, in Kotlin". It was not run without the fix, but the case was.
+**Test:** "afterCrash, in Kotlin". It fails with the fix taken out, as does the case on 0.6.0.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It takes a signal, and phones have `ownNewIn`.
 
-**Test:** the chapter "mistakes". It was not run without the fix, but the case was.
+**Test:** the chapter "mistakes". It fails with the fix taken out, as does the case on 0.6.0.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It gives a label only if there is one, or an alarm names it. No refusal has a wait of zero. The codes `no-token` and `not-loaded` are new.
 
-**Test:** `TestAFailureNamesALabelOnlyIfItIsAboutThatOne`, `TestAFailedTokenSourceIsNotAskedAgainAtOnce`, and the chapter "mistakes". They were not run without the fix.
+**Test:** `TestAFailureNamesALabelOnlyIfItIsAboutThatOne`, `TestAFailedTokenSourceIsNotAskedAgainAtOnce`, and the chapter "mistakes". Each fails with its fix taken out.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** That import is marked for it to ignore.
 
-**Test:** "webpack bundles the package for a browser". It was not run without the fix, but the case was.
+**Test:** "webpack bundles the package for a browser". It fails with the fix taken out, as does the case on 0.6.0.
 
 **Cost.** The tests install webpack.
