@@ -85,6 +85,15 @@ func (c *Client) Connect(node, method string) {
 	_, _, _ = c.link(destination{node, method, 0}).state() // a failure is the next call's to report
 }
 
+// Forget has later calls to a node dial afresh, as they must once its address has changed.
+func (c *Client) Forget(node string) {
+	for to, l := range c.links.Range {
+		if to.(destination).node == node && c.links.CompareAndDelete(to, l) {
+			go l.(*link).retire()
+		}
+	}
+}
+
 // Close ends every connection, and so every call.
 func (c *Client) Close() { c.cancel() }
 
