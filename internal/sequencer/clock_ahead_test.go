@@ -54,3 +54,14 @@ func TestSlowClocksAtVotersHoldAColdStartBackOnlyWhileTheyAreMost(t *testing.T) 
 	c.awaitHeads(3)
 	c.expectHeadAge(0, 2*time.Second)
 }
+
+func TestAVotersAbsenceLetsNoFastClockPrevail(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitHeads(3)
+	for _, m := range append(c.except(), c.voters[0].Machine) {
+		m.Skew = 5 * time.Hour
+	}
+	c.voters[1].Kill()
+	c.awaitHeads(100)
+	c.expectHeadAge(0, 2*time.Second)
+}

@@ -40,7 +40,7 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, err
 		reached, unable int
 	)
 	nodes := slices.Concat(votingReplicas(l.env.Log()), l.env.Log().Witnesses)
-	_ = host.Each(l.env.Host, len(nodes), len(nodes), func(i int) error { // a silent one has no say
+	_ = host.Each(l.env.Host, len(nodes), len(nodes), func(i int) error { // the counts have the result
 		reading, err := protocol.Clock.Call(ctx, l.env.Net, nodes[i].Name, &rpc.None{}, witnessLimit)
 		mu.Lock()
 		defer mu.Unlock()
@@ -61,9 +61,9 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, err
 	if reached+len(behind)+unable == 0 {
 		return time.Time{}, errNoOtherClock
 	}
-	if reached >= len(behind) {
+	if len(behind) == 0 || 2*reached >= len(nodes)-unable { // once they differ, silence does not consent
 		return agreed, nil
 	}
 	slices.SortFunc(behind, time.Time.Compare)
-	return behind[(len(behind)+reached)/2], nil
+	return behind[min((len(behind)+reached)/2, len(behind)-1)], nil
 }

@@ -20,3 +20,5 @@ If none answers, it ends no epoch, which no cell could have voted on. A node of 
 We prefer that to an error that nothing can undo.
 
 **What remains.** With most of all the log's clocks ahead, every node sees just what it would after an outage.
+
+**A fault of the first try.** It went by half of those that answered. The quorum's tester, a model, showed that one fast voter then prevailed while a right one restarted. Once any clock is behind, half of all must now agree: `TestAVotersAbsenceLetsNoFastClockPrevail`.
