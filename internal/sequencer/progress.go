@@ -107,20 +107,23 @@ func (s *sequencer) askFitness(ctx context.Context, before contest) contest {
 	return after
 }
 
-// fitFollowers names those that tell this sequencer that they are fit, and reports whether any has told another follower so.
-func (s *sequencer) fitFollowers(ctx context.Context) (direct []string, hearsay bool) {
+// fitFollowers returns what each follower tells this sequencer of its fitness, and reports whether any has told another follower that it is fit.
+func (s *sequencer) fitFollowers(ctx context.Context) (direct map[string]bool, hearsay bool) {
 	peers, doubled := layout.Names(s.peers()), s.status().Doubled
 	n := len(peers)
-	fit := make([]bool, n*n)
-	_ = host.Each(s.env.Host, n*n, n*n, func(i int) error { // silence shows nothing
+	answers := make([]*reach, n*n)
+	_ = host.Each(s.env.Host, n*n, n*n, func(i int) error { // a silent one stays nil
 		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i%n], &discounted{doubled, peers[i/n]}, fitnessLimit)
-		fit[i] = err == nil && answer.InTouch
+		if err == nil {
+			answers[i] = answer
+		}
 		return err
 	})
-	for i := range fit {
-		if fit[i] && i/n == i%n {
-			direct = append(direct, peers[i/n])
-		} else if fit[i] {
+	direct = map[string]bool{}
+	for i, answer := range answers {
+		if answer != nil && i/n == i%n {
+			direct[peers[i/n]] = answer.InTouch
+		} else if answer != nil && answer.InTouch {
 			hearsay = true
 		}
 	}

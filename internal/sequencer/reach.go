@@ -138,8 +138,9 @@ func (s *sequencer) rivals(ctx context.Context, rounds contest) []string {
 	if len(winners) == 0 {
 		return nil
 	}
-	fit, _ := s.fitFollowers(ctx)
-	both := slices.DeleteFunc(slices.Clone(winners), func(name string) bool { return !slices.Contains(fit, name) })
+	said, _ := s.fitFollowers(ctx)
+	both := slices.DeleteFunc(slices.Clone(winners), func(name string) bool { fit, told := said[name]; return told && !fit })
+	fit := slices.DeleteFunc(layout.Names(s.peers()), func(name string) bool { return !said[name] })
 	switch {
 	case len(both) > 0:
 		return both

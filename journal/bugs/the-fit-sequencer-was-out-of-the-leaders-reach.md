@@ -25,3 +25,5 @@ With five spoiled links, three seeds of 6,000 kept passing the lead between two 
 `TestTheOnlySequencerThatReachesMostOthersComesToLead` is expected to fail.
 
 **Cost.** A leader that has signed nothing for over ten seconds makes up to 16 more calls a second.
+
+**A fault of the third change.** It passed over a winner that ran 0.6.0 and so could not say that it was fit, as the quorum's tester, a model, showed in a mixed cluster. Only one that says that it is unfit is passed over now.
