@@ -15,3 +15,9 @@ A test of the roster now picks its IDs itself, with the same assertions.
 **Cost.** One of three sequencers now starts only once both peers list its address and can call it. A cold start can take one more try, of 100 ms.
 
 **A fault of our first try.** A sequencer that had given out its ID, and whose peer then died, failed every later check and fell silent. Its predecessor would have taken it for dead. It now goes on announcing that ID.
+
+**What the quorum's tester, a model, found in this fix.**
+
+- A cold start of three sequencers started nobody if one link was cut one way, or one had old files. Both ends failed the check, and the third got no answer to its survey. We had counted that cost for one sequencer only.
+  Its own word now counts after all, once most sequencers have listened for three seconds and heard no other process of the node. So only a replacement that is paused or cut off, beside a stale peer, can still be displaced.
+- The old sequencer of a replaced region vouched for the old voter beside it. One with no ID now vouches for no voter.

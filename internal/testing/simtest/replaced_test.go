@@ -26,15 +26,21 @@ func TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn(t *testing.T) {
 			c := start(t, 1, shape{logs: 1, sequencers: size, cells: []int{1, 1, 1}, bits: 1})
 			label, lost, stale := c.accounts(3)[0], c.Machine("old-seq-1"), c.Machine("old-seq-2")
 			replacement := c.replaceElsewhere(lost)
+			voter := c.Machine("old-a-1")
+			replacements := append(c.clone([]*sim.Machine{voter}), replacement)
+			voter.Layout, c.Layout.Node(voter.Name).Address = lost.Layout, "elsewhere too"
 			lost.PowerCut()
-			replacement.Kill()
-			replacement.Disk.Wipe()
-			replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
-			replacement.Restart()
+			voter.PowerCut()
+			for _, m := range replacements {
+				m.Kill()
+				m.Disk.Wipe()
+				m.OnExit = func(err error) { c.fail("the replacement of %s has stopped: %v", m.Name, err) }
+				m.Restart()
+			}
 			c.Sleep(10 * time.Second)
 
 			stale.Layout = lost.Layout
-			restartAll([]*sim.Machine{lost, stale})
+			restartAll([]*sim.Machine{lost, voter, stale})
 			c.Sleep(30 * time.Second)
 			stale.Layout = nil
 			stale.Restart()
@@ -42,6 +48,15 @@ func TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn(t *testing.T) {
 			c.finish()
 		})
 	}
+}
+
+func TestAColdStartOutlastsACutBetweenTwoSequencers(t *testing.T) {
+	c := startWithThreeOfEach(t)
+	sequencers := c.machines(c.Layout.Log("old").Sequencers)
+	c.Net.Intercept = func(m sim.Message) bool { return m.Answer || m.From != sequencers[0] || m.To != sequencers[1] }
+	restartAll(sequencers)
+	c.Sleep(15 * time.Second)
+	c.awaitFurtherHeads(15 * time.Second)
 }
 
 // A voter has checked its address, and is cut off before it announces its ID. It is still running when it comes back.

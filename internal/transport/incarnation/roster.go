@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
@@ -29,6 +30,9 @@ type Roster struct {
 	changed   host.Signal
 	contacted host.Signal // fired at each change to contacts
 	process   process
+
+	listening       atomic.Bool  // see isUnrivalled
+	unrivalledUntil atomic.Int64 // an uptime
 
 	mu     sync.Mutex
 	own    ID
