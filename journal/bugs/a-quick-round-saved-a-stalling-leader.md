@@ -9,4 +9,4 @@ We ran 60 seeds on the code before that change: 24 of 120 runs failed. The test'
 
 **Safety.** This changes only when a leader stops counting its followers' answers.
 
-**Cost.** None that we know of.
+**Cost.** If every link stalls, with over a second between stalls, the lead passes on more often. The quorum's tester, a model, counted four changes in 70 s where there had been none, and as many heads.

@@ -105,7 +105,7 @@ func (f *Folder) takeUp() (changed bool, _ error) {
 		return false, err
 	}
 	f.config.Store(next)
-	for _, before := range now.manifest.Layout.Nodes() {
+	for _, before := range now.Layout.Nodes() {
 		if after := f.Node(before.Name); after != nil && after.Address != before.Address { // the former machine may still run
 			f.net.Forget(before.Name)
 		}
