@@ -178,10 +178,10 @@ func TestTheLeadersRegionIsCutOffInAMove(t *testing.T) {
 			}
 			c.eventually(2*time.Minute, "the move ends without the region", func() bool { return c.progress().Done })
 			c.Net.Heal()
-			load.stop()
-			c.awaitServing()
+			c.awaitServing() // the region catches up under load
 			c.oracle.checkHeads()
-			c.oracle.checkLabels()
+			load.stop() // or a version that is saved between its listing and its lookup would look lost
+			c.finish()
 		})
 	}
 }
