@@ -368,7 +368,7 @@ func TestTheHeapStaysWithinItsBudget(t *testing.T) {
 	for _, test := range []struct {
 		memory int64
 		epochs int
-	}{{3 << 20, 90}, {1 << 20, 20}} {
+	}{{3 << 20, 90}, {2 << 20, 60}, {1 << 20, 20}} {
 		s := newServer(t, 6, 1)
 		s.config.Memory = test.memory
 		most := s.config.heap()
