@@ -102,6 +102,7 @@ type saga struct {
 	versions []*version
 	users    []*user
 	robbed   bool
+	theft    bool             // a fill has declared one
 	distant  []*deploy.Folder // have the trails that the operator lacks
 	harmed   bool             // most witnesses of a dead log may have been stopped, emptied or restored
 	failed   []string         // the IDs of the erasures that no log took, and that the operator no longer wants
@@ -351,13 +352,18 @@ func (s *saga) failToEraseOne() {
 
 // givingUp withdraws each failed erasure that a recovery asks about, unless it is wanted. After a theft it is asked about others too.
 func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
+	s.theft = s.theft || job.Stolen
 	if _, err := job.Preview(ctx, true); err != nil {
 		for _, asked := range regexp.MustCompile(`erasure (\S+) did not complete`).FindAllStringSubmatch(err.Error(), -1) {
 			if slices.Contains(s.failed, asked[1]) {
 				s.withdraw(asked[1])
-			} else {
-				job.Erasures = append(job.Erasures, asked[1])
+				continue
 			}
+			complete := func(e deploy.TrailEntry) bool { return e.ID == asked[1] && e.Complete }
+			if !s.theft && slices.ContainsFunc(job.Trail.(*deploy.Trail).List(nil), complete) {
+				s.t.Fatalf("the erasure completed and there has been no theft, and yet %v", err)
+			}
+			job.Erasures = append(job.Erasures, asked[1])
 		}
 	}
 	return job
@@ -550,6 +556,9 @@ func (s *saga) eraseOnAFork(root moment, dead []string) {
 	if next := s.Layout.Successor(dead[0]); next != nil {
 		found, err := s.operator.Greatest(ctx, next, []byte(label))
 		if s.need(err); !found[0].Absent {
+			if root.held[label] != nil {
+				s.t.Fatalf("%s had not moved, and yet its erasure has left a version in log %s", label, next.Name)
+			}
 			s.logs[next.Name].held[label] = &version{label: label, erased: true}
 		}
 	}
