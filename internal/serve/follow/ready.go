@@ -14,7 +14,10 @@ import (
 func (f *Follower) Ready() bool {
 	state := f.State()
 	current := f.Leases.Current(state.Cursor.Heads)
-	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.outage.Load())
+	if state.Sealed {
+		current = f.Leases.KnowsTokenKeys()
+	}
+	return state.Phase == protocol.Serving && f.Audits.Current() && (current || f.outage.Load())
 }
 
 // Uncounted says why a voter's log has a leader that gets no vote from it, or is empty. It reads on from "it is".
@@ -31,9 +34,11 @@ func (f *Follower) Uncounted() string {
 }
 
 // watchOutage finds out, while the lease cannot be renewed, whether the log has lost its leader or this server the log.
+// A sealed log's server needs only its first lease, and until then finds out whether it is cut off.
 func (l *life) watchOutage(ctx context.Context) error {
-	for !l.State().Sealed {
-		l.outage.Store(l.Leases.Leaderless() && l.mostCellsLackALeader(ctx))
+	for !l.State().Sealed || !l.Leases.KnowsTokenKeys() {
+		sealed := l.State().Sealed
+		l.outage.Store((sealed || l.Leases.Leaderless()) && l.mostCellsLackALeader(ctx, sealed))
 		if err := host.Sleep(ctx, l.env.Host, 500*time.Millisecond); err != nil {
 			return err
 		}
@@ -42,7 +47,7 @@ func (l *life) watchOutage(ctx context.Context) error {
 }
 
 // mostCellsLackALeader asks the cells that this server may follow for a lease. Silence is no evidence.
-func (f *Follower) mostCellsLackALeader(ctx context.Context) bool {
+func (f *Follower) mostCellsLackALeader(ctx context.Context, sealed bool) bool {
 	place := f.Place()
 	_, cells := f.above()
 	errs := make([]error, len(cells))
@@ -55,7 +60,7 @@ func (f *Follower) mostCellsLackALeader(ctx context.Context) bool {
 		lacking, asked = 1, asked+1
 	}
 	for _, err := range errs {
-		if err == nil {
+		if err == nil && !sealed { // a sealed log's own leader is of no use
 			return false
 		} else if rpc.Answered(err) {
 			lacking++

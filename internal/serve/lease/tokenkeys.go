@@ -19,6 +19,9 @@ func (k *Keeper) learnTokenKeys(promise *protocol.Promise) {
 	}
 }
 
+// KnowsTokenKeys reports whether the server has had a lease since it started.
+func (k *Keeper) KnowsTokenKeys() bool { return k.heardTokenKeys.Load() }
+
 // CheckTokenKey returns nil if the server may tell a token of that key anything about a user's label.
 // It waits briefly for the server's first lease.
 func (k *Keeper) CheckTokenKey(ctx context.Context, key tokenkey.Use) error {

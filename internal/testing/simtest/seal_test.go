@@ -138,3 +138,23 @@ func TestATombstoneThatIsGivenToACrossingPhoneHasNoHintOfTheSeal(t *testing.T) {
 		t.Error("the label's holder hinted at the seal")
 	}
 }
+
+func TestASealedServerWithNoLeaseIsReadyOnlyIfItsPeersAreNoBetterOff(t *testing.T) {
+	const name = "old-a-1"
+	c := start(t, 4, usual)
+	c.moveAfter(8)
+	_, err := c.operator.SealNow(ctx, "old")
+	c.must(err)
+	c.Sleep(10 * time.Second)
+	c.Machine(name).Kill()
+	c.Net.Isolate(c.Machine(name))
+	c.Machine(name).Restart()
+	if c.Sleep(30 * time.Second); c.ready[name]() {
+		t.Error("it is ready while it is cut off")
+	}
+	for _, replica := range c.Layout.Log("new").Replicas() {
+		c.Machine(replica.Name).Kill()
+	}
+	c.Net.Heal()
+	c.eventually(time.Minute, "it is ready although the running log is down", func() bool { return c.ready[name]() })
+}
