@@ -49,7 +49,7 @@ func Prefetch(mapped []byte) {
 	const most = 128 << 10 // Linux ignores what is beyond a disk's readahead, and this is the usual one
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
 	end, call := start+uintptr(len(mapped)), unix.RawSyscall
-	if len(mapped) > 8*most {
+	if len(mapped) > 8*most || AvoidsFaults() {
 		call = unix.Syscall
 	}
 	for from := start &^ uintptr(os.Getpagesize()-1); start < end && from < end; from += most {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,7 @@ type instance struct {
 	mux     *rpc.Mux
 	mount   *gateway.Mount
 	metrics *prometheus.Registry
+	hung    atomic.Bool // see watchDisk
 }
 
 func (n *node) sharedService(env *role.Env) *service {
@@ -78,8 +80,15 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	}
 	i.mount = &gateway.Mount{Backend: i.backend, Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
-	return &shared.Instance{Ready: i.ready, Sealed: sealed, Run: func(ctx context.Context) error {
+	ready := func() bool { return !i.hung.Load() && i.ready() }
+	return &shared.Instance{Ready: ready, Sealed: sealed, Run: func(ctx context.Context) error {
 		defer held.close()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if onOwnDisk(deploy.InstanceData(n.Data, self.Log), n.Data) {
+			host.AvoidFaults(host.Fetch)
+			go watchDisk(ctx, env.Disk, &i.hung)
+		}
 		s.running.Store(self.Log, i)
 		defer s.running.Delete(self.Log)
 		return i.run(ctx)
@@ -140,7 +149,7 @@ func notServing(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, 
 func (s *sharedServer) mount(at gateway.Address) *gateway.Mount {
 	log := s.node.folder.LogAt(at.Host, at.Path, at.Piped)
 	switch i := s.instance(log); {
-	case i != nil:
+	case i != nil && !i.hung.Load():
 		return i.mount
 	case log != "", len(at.Path) > 0: // the path may be of a log that a revision is about to bring
 		return s.idle

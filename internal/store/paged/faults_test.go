@@ -1,6 +1,7 @@
 package paged
 
 import (
+	"os"
 	"sync"
 	"testing"
 	"unsafe"
@@ -9,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // guardedDisk can make its views unreadable, so that a read of a page that has not been fetched shows as damage.
@@ -51,9 +51,15 @@ func (d *guardedDisk) guard() {
 	}
 }
 
-// A page that is left to a fault halts the whole process if its disk hangs.
+func (d *guardedDisk) fetch(piece []byte) {
+	for start, view := range d.views.Range {
+		if from := addressOf(piece) - start.(int); from >= 0 && from < len(view.([]byte)) {
+			unix.Mprotect(view.([]byte)[from-from%os.Getpagesize():from+len(piece)], unix.PROT_READ)
+		}
+	}
+}
+
 func TestSearchesAndScrubsFetchEveryPageThatTheyRead(t *testing.T) {
-	knownbug.Expect(t, "a mapped page cannot be read")
 	m := newModel(t, 1, 0).grow(100, 100)
 	c, disk := m.config(), &guardedDisk{Disk: host.Dir(t.TempDir())}
 	c.Disk, c.Mirror = disk.Disk, nil
@@ -61,6 +67,8 @@ func TestSearchesAndScrubsFetchEveryPageThatTheyRead(t *testing.T) {
 	c.Disk = disk
 	s := must(Open(m.host, c))
 	defer s.Close()
+	host.AvoidFaults(disk.fetch)
+	defer host.AvoidFaults(nil)
 	for range 100 {
 		disk.guard()
 		m.compare(s, m.frontier.Size, 1)

@@ -30,7 +30,7 @@ type asking struct {
 const askingGap = 4<<10 - 1
 
 func (a *asking) add(first, count int) {
-	a.addBytes(int(le.Uint32(a.offsets[4*first:])), int(le.Uint32(a.offsets[4*(first+count):])))
+	a.addBytes(offsetOf(a.offsets, first), offsetOf(a.offsets, first+count))
 }
 
 func (a *asking) addBytes(from, to int) {

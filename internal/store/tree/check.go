@@ -130,7 +130,7 @@ func (c *comparison) Offset() int64 { return int64(c.at) }
 func (c *comparison) Err() error    { return c.err }
 
 func (c *comparison) Add(b []byte) {
-	checked.Require(bytes.HasPrefix(c.file[c.at:], b), "a hot file does not follow from its leaves")
+	checked.Require(startsWith(c.file[c.at:], b), "a hot file does not follow from its leaves")
 	if c.at += len(b); c.at-c.paced >= checked.Stretch && c.err == nil {
 		c.err, c.paced = c.pace(c.at-c.paced), c.at
 	} else if c.err == nil {
@@ -157,7 +157,7 @@ func (s *shard) compareBlock(tile, i int, block []byte) int {
 		s.askBlocks(tile, i)
 	}
 	stored, offset := s.fullBlock(tile, i)
-	checked.Require(bytes.Equal(stored, block), "a cold file does not follow from its leaves")
+	checked.Require(bytes.Equal(host.Resident(stored), block), "a cold file does not follow from its leaves")
 	return offset
 }
 
@@ -185,4 +185,9 @@ func (w *workspace) checkTail(s *shard, pace checked.Pace) error {
 		checked.Require(*read.fresh.at(number) == *made.fresh.at(number), "a tail does not follow from its leaves")
 	}
 	return err
+}
+
+// startsWith is bytes.HasPrefix for a mapped file.
+func startsWith(mapped, prefix []byte) bool {
+	return bytes.Equal(host.Resident(mapped[:min(len(prefix), len(mapped))]), prefix)
 }

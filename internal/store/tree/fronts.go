@@ -324,8 +324,8 @@ func (s *frontShard) readTail(visit func(freshFront)) error {
 
 // check verifies every checksum in the shard's files.
 func (s *frontShard) check(pace checked.Pace) error {
-	checked.Require(bytes.HasPrefix(s.mapped, s.header(frontsFormat)), "a hot file has a wrong header")
-	checked.Require(s.versions.file == nil || bytes.HasPrefix(s.versions.mapped, s.versionsListing().header(versionsFormat)), "a file of versions has a wrong header")
+	checked.Require(startsWith(s.mapped, s.header(frontsFormat)), "a hot file has a wrong header")
+	checked.Require(s.versions.file == nil || startsWith(s.versions.mapped, s.versionsListing().header(versionsFormat)), "a file of versions has a wrong header")
 	host.Prefetch(s.versions.mapped)
 	paced := comparison{file: s.mapped, at: headerSize, pace: pace}
 	for page := 0; page < 1<<s.levels && paced.err == nil; page++ {

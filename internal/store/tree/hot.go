@@ -179,11 +179,22 @@ func (id *identity) offsetsSize() int { return 4 * (3*id.pages() + 2*id.tiles())
 func (h *hot) pieces(first, count int) []byte { return cutPieces(h.mapped, h.offsets, first, count) }
 
 func cutPieces(file, offsets []byte, first, count int) []byte {
-	return checked.Cut(file, int(le.Uint32(offsets[4*first:])), int(le.Uint32(offsets[4*(first+count):])))
+	return host.Resident(locatePieces(file, offsets, first, count))
+}
+
+// locatePieces is cutPieces for a caller that does not read the pieces.
+func locatePieces(file, offsets []byte, first, count int) []byte {
+	return checked.Cut(file, offsetOf(offsets, first), offsetOf(offsets, first+count))
+}
+
+func offsetOf(offsets []byte, piece int) int {
+	return int(le.Uint32(host.Resident(offsets[4*piece:][:4])))
 }
 
 // afterPages returns all the pieces that are not pages, unverified.
-func (h *hot) afterPages() []byte { return h.pieces(h.pages(), 2*h.pages()-1+2*h.tiles()) }
+func (h *hot) afterPages() []byte {
+	return locatePieces(h.mapped, h.offsets, h.pages(), 2*h.pages()-1+2*h.tiles())
+}
 
 // verified returns such a piece without its checksum.
 func (h *hot) verified(piece int) []byte {

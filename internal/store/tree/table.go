@@ -102,7 +102,7 @@ func (t *table) open(disk host.Disk, p epoch.Partition, shard *identity, l table
 	}
 	t.offsets = checked.Cut(t.mapped, len(t.mapped)-4*2*shard.pages(), len(t.mapped))
 	host.Prefetch(t.offsets)
-	host.Prefetch(cutPieces(t.mapped, t.offsets, 0, 1))
+	host.Prefetch(locatePieces(t.mapped, t.offsets, 0, 1))
 	t.root = slices.Clone(t.stored(0))
 	return nil
 }
@@ -207,9 +207,9 @@ const askedLevels = 2
 func (s *shard) askTable(page int) {
 	t, below := &s.table, s.levels-s.groupDepth()
 	group := (s.pages() + page) >> below
-	host.Prefetch(cutPieces(t.mapped, t.offsets, s.ordinal(group), 2<<below-1))
+	host.Prefetch(locatePieces(t.mapped, t.offsets, s.ordinal(group), 2<<below-1))
 	for level := range min(askedLevels, s.groupDepth()) {
-		host.Prefetch(cutPieces(t.mapped, t.offsets, s.ordinal(group>>level^1), 1))
+		host.Prefetch(locatePieces(t.mapped, t.offsets, s.ordinal(group>>level^1), 1))
 	}
 }
 

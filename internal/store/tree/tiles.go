@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sort"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
@@ -118,7 +119,7 @@ func (s *shard) locate(tile int, entry stamp) (block []byte, tag checked.Tag) {
 	count := len(index) / indexSize
 	if i := sort.Search(count, func(i int) bool { return entry < le.Uint32(index[i*indexSize:]) }); i < count {
 		block, _ = s.fullBlock(tile, i)
-		return block, pieceTag(s.coldSeed, tile)
+		return host.Resident(block), pieceTag(s.coldSeed, tile)
 	}
 	return s.pieces(piece+1, 1), pieceTag(s.seed, piece+1)
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"unsafe"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -39,8 +40,10 @@ func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(un
 //go:norace
 func (l *lines) touch() {
 	sum := l.sum
-	for _, b := range l.bytes {
-		sum += *b
+	if !host.AvoidsFaults() {
+		for _, b := range l.bytes {
+			sum += *b
+		}
 	}
 	clear(l.bytes)
 	l.bytes, l.sum = l.bytes[:0], sum

@@ -82,7 +82,7 @@ func (f *versionFile) record(hash *epoch.LabelHash, index versionIndex, v kt.Ver
 		if pointer == 0 {
 			return nil, false
 		}
-		piece := checked.Cut(f.mapped, int(pointer>>lengthBits), int(pointer>>lengthBits+pointer%(1<<lengthBits)))
+		piece := host.Resident(checked.Cut(f.mapped, int(pointer>>lengthBits), int(pointer>>lengthBits+pointer%(1<<lengthBits))))
 		if !cached {
 			askWhole(piece)
 		}

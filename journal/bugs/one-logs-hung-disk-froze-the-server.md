@@ -1,0 +1,13 @@
+# One log's hung disk froze a shared lookup server
+
+**Found** by the lookup servers' tester, a model: serving/05, which is half of K67. Every lookup in the sound log failed, and so did `/healthz`.
+
+**Cause.** The store reads through mappings. A thread that waits in a page fault keeps its processor, and the next garbage collection waits for it.
+
+**Fix.** Once any log's folder is a disk of its own, the process brings each piece in by a system call before it reads it. That needs Linux 5.14. It also makes four small reads of that disk a second, and refuses phones' requests for that log while one has taken two seconds.
+
+**Test.** `TestSearchesAndScrubsFetchEveryPageThatTheyRead` was an expected failure, and passes. `TestADiskCountsAsHungOnlyWhileItHangs` covers the probe. The case passed once, with no failure in 170 lookups.
+
+**Cost.** Three system calls for each piece, in every log of such a server. It is not measured, and may well be large. Other servers pay one atomic load.
+
+**What is left.** A page may be evicted between the call and the read. The test does not cover monitoring or sweeps.
