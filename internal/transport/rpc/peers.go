@@ -56,10 +56,11 @@ func (p *Peers) chooseIn(now time.Duration, t Tier, tried []string, onlyUp bool)
 	if p.Distant != nil && slices.ContainsFunc(t.Nodes, p.Distant) {
 		t.Nodes = p.table.Nearest(now, slices.DeleteFunc(slices.Clone(t.Nodes), func(node string) bool { return !untried(node) }), p.Distant)
 	}
-	room := slices.ContainsFunc(t.Nodes, func(node string) bool { return untried(node) && p.hasRoom(t.Class, node) && !p.table.Failed(node) })
+	// The first node with room stays a candidate even if another call now takes its last place, so there always is one.
+	first := slices.IndexFunc(t.Nodes, func(node string) bool { return untried(node) && p.hasRoom(t.Class, node) && !p.table.Failed(node) })
 	candidates := func(yield func(string) bool) {
-		for _, node := range t.Nodes {
-			if untried(node) && (!room || p.hasRoom(t.Class, node)) && !yield(node) {
+		for i, node := range t.Nodes {
+			if untried(node) && (first < 0 || i == first || p.hasRoom(t.Class, node)) && !yield(node) {
 				return
 			}
 		}
