@@ -72,6 +72,9 @@ func (q *Query) Parse(request *api.Request, grant *Grant, placement *epoch.Place
 	} else if err != nil {
 		return err
 	}
+	if q.Writes() && q.Closing {
+		return api.Errorf(api.Invalid, "an update that has values cannot be part of a closing")
+	}
 	q.Least = max(q.Least, request.MinSize)
 	if q.Labelled {
 		q.Hash = placement.Hash(q.Label)

@@ -66,3 +66,15 @@ func TestTheSearchThatEndsAnUpdateGoesBehindLookups(t *testing.T) {
 		}
 	}
 }
+
+// A live log would save the update, and then refuse to prove it at a final head.
+func TestAnUpdateCannotBePartOfAClosing(t *testing.T) {
+	for want, values := range map[api.Code][][]byte{"": nil, api.Invalid: {chain.Value{Bytes: []byte("keys")}.Encode()}} {
+		update := kt.UpdateRequest{Label: []byte("alice"), Values: values}
+		request := api.Request{Op: api.OpUpdate, Body: update.Encode(), Closing: true}
+		err := new(Query).Parse(&request, &Grant{Label: update.Label, Owner: true}, new(epoch.PlacementKey))
+		if (err == nil) != (want == "") || err != nil && !api.Is(err, want) {
+			t.Errorf("with %d values, got %v and want %q", len(values), err, want)
+		}
+	}
+}
