@@ -25,6 +25,7 @@ type period struct {
 	began  time.Duration
 	most   int // proofs that waited at once
 	ended  int
+	quick  int // of those, the ones that were answered within an eighth of their patience
 	slow   int // of those, the ones that used over half of their patience
 	gaveUp int
 }
@@ -62,6 +63,9 @@ func (in *intake) leave(entered, now time.Duration, failed bool) {
 	defer in.mu.Unlock()
 	in.waiting--
 	in.period.ended++
+	if !failed && now-entered <= in.patience/8 {
+		in.period.quick++
+	}
 	if now-entered > in.patience/2 {
 		in.period.slow++
 	}
@@ -78,7 +82,9 @@ func (in *intake) leave(entered, now time.Duration, failed bool) {
 func (p period) judge(limit, bad int) (int, int) {
 	switch {
 	case p.gaveUp <= p.ended/8, limit == 0 && p.gaveUp < 2*leastIntake:
-		if p.slow <= p.ended/8 {
+		if p.ended-p.quick <= p.ended/8 { // twice as many would still be far from slow
+			limit *= 2
+		} else if p.slow <= p.ended/8 {
 			limit += (limit + 7) / 8
 		}
 		if limit > mostIntake {

@@ -77,3 +77,24 @@ func TestOneStallOfAPeerRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestMonitoringIsTakenAgainSoonAfterAnOverload(t *testing.T) {
+	g := &modelPeer{intake: intake{patience: patience[Background][1], limit: leastIntake}}
+	for g.now < 5*time.Minute {
+		for range 100 {
+			if !g.full() {
+				g.enter(g.now)
+			}
+		}
+		if g.waiting == 100 {
+			break
+		}
+		entered := g.now
+		for g.now += 100 * time.Millisecond; g.waiting > 0; {
+			g.leave(entered, g.now, false)
+		}
+	}
+	if g.now > 20*time.Second {
+		t.Errorf("a quick peer was given 100 proofs at once only after %v", g.now)
+	}
+}
