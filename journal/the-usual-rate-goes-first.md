@@ -34,7 +34,8 @@ The price is that a new edge server which joins a full cluster gets a ninth besi
 | The same with the usual patience, and monitoring not put off | 0.27 | 412 | 35 | 17.6 |
 | Monitoring is put off while short work queues, and bulk work gives way to handshakes | 0.35 | 0 | 2 | 11.2 |
 
-We did not keep the longer patience. We then put handshakes before updates, which was not measured alone.
+We dropped the longer patience at first, and put handshakes before updates, which was not measured alone.
+The patience of 4.5 s came back in 627269f4. So a later drill may count a lookup as answered that an earlier one would have missed.
 
 ## Wrong guesses
 
