@@ -171,13 +171,8 @@ func checkWitnesses(before, after *layout.Log, seatless func(*layout.Log) bool) 
 }
 
 // isSeatless asks the leader of a log in the running cluster.
-func (d *deployment) isSeatless(running *layout.Cluster, log *layout.Log) bool {
-	f, err := d.asOperator(running)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	state, err := f.operator().Leader(context.Background(), log)
+func (d *deployment) isSeatless(log *layout.Log) bool {
+	state, err := d.running.operator().Leader(context.Background(), log)
 	return err == nil && state.Seatless && state.Reserving && state.Warm // a cold one may be on a disk from before they were seated
 }
 

@@ -79,16 +79,11 @@ func (f *Folder) OpenInstance(log string) (LogKeys, *rpc.Client, error) {
 // refuseEarlySharing fails if the revision brings the first shared lookup servers or regions, and a running node could not read it.
 // Silence does not refuse, since such a node comes to no harm: it keeps its revision, and status says why.
 func (d *deployment) refuseEarlySharing(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() || needsSecondFormat(before) || !needsSecondFormat(d.manifest.Layout) {
+	if !d.asksLogs() || needsSecondFormat(before) || !needsSecondFormat(d.manifest.Layout) {
 		return nil
 	}
-	f, err := d.asOperator(before)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	return eachNode(before.Nodes(), func(n *layout.Node) error {
-		if usage, err := Vitals.Call(context.Background(), f.Net(), n.Name, &rpc.None{}, askLimit); err == nil && !usage.KnowsSharing {
+		if usage, err := Vitals.Call(context.Background(), d.running.Net(), n.Name, &rpc.None{}, askLimit); err == nil && !usage.KnowsSharing {
 			return fmt.Errorf("%s runs a release that has no shared lookup servers or regions, so nothing was changed: upgrade every node first", n.Name)
 		}
 		return nil

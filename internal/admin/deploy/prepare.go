@@ -55,7 +55,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		added := d.secrets.addLogs(spec, o)
 		before := d.manifest.Layout
 		d.manifest = r.manifest(d.secrets)
-		r.checkChange(d.secrets, before, d.manifest.Layout, o, func(log *layout.Log) bool { return o.asksLogs() && d.isSeatless(before, log) })
+		r.checkChange(d.secrets, before, d.manifest.Layout, o, func(log *layout.Log) bool { return d.asksLogs() && d.isSeatless(log) })
 		if r.err() != nil {
 			return r.err()
 		}
@@ -88,11 +88,15 @@ type deployment struct {
 	unfinished bool
 	// rotation is the command that this run makes or finishes, if any. It replaces certificates that are still good.
 	rotation string
+	// running calls the nodes of the layout before the change. It is nil in a new folder.
+	running *Folder
 
 	authority   *pki.Authority
 	authorities []byte
 	encoded     []byte // the manifest
 }
+
+func (d *deployment) asksLogs() bool { return d.running != nil && d.options.asksLogs() }
 
 // edit applies change to the deployment in dir, and writes nothing if that fails.
 func edit(dir string, o Options, change func(*deployment) error) error {
@@ -109,6 +113,13 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	d := &deployment{dir: dir, options: o, manifest: new(manifest)}
 	if err := d.read(); err != nil {
 		return err
+	}
+	if d.manifest.Layout != nil {
+		var err error
+		if d.running, err = d.asOperator(d.manifest.Layout); err != nil {
+			return err
+		}
+		defer d.running.Close()
 	}
 	if err := cmp.Or(eachBundle(dir, d.refuseLater), d.refuseLaterNodes(), d.refuseOlderSecrets()); err != nil {
 		return err

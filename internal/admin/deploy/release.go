@@ -48,7 +48,7 @@ func (d *deployment) carryRetirements(before *layout.Cluster) {
 }
 
 func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() {
+	if !d.asksLogs() {
 		return nil
 	}
 	losing := slices.DeleteFunc(slices.Clone(before.Logs), func(l *layout.Log) bool {
@@ -61,12 +61,7 @@ func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 	if err := d.refuseDroppingNoticed(before); err != nil {
 		return err
 	}
-	f, err := d.asOperator(before)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	r := release{f.operator(), d.manifest.Layout, d.options.Lost, func(ctx context.Context, log *layout.Log) error { return d.checkArchive(ctx, f, log) }}
+	r := release{d.running.operator(), d.manifest.Layout, d.options.Lost, func(ctx context.Context, log *layout.Log) error { return d.checkArchive(ctx, d.running, log) }}
 	ctx, policy := context.Background(), retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: retry.Passing}
 	for _, log := range losing {
 		if err := retry.Run(ctx, r.Host, policy, func(int) error { return r.check(ctx, log) }); err != nil {
@@ -94,19 +89,14 @@ func (d *deployment) checkArchive(ctx context.Context, f *Folder, log *layout.Lo
 
 // recordRemoval is the last check of a revision that lets a whole log go. It keeps any move from starting into that log afterwards.
 func (d *deployment) recordRemoval(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() {
+	if !d.asksLogs() {
 		return nil
 	}
 	last := before.Logs[len(before.Logs)-1]
 	if d.manifest.Layout.Log(last.Name) != nil {
 		return nil
 	}
-	f, err := d.asOperator(before)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision)
+	return d.running.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision)
 }
 
 func (d *deployment) refuseDroppingNoticed(before *layout.Cluster) error {

@@ -23,12 +23,7 @@ func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 		}
 		ended := slices.ContainsFunc(shipped.Ends(), func(end chain.End) bool { return end.Log == was.ID() })
 		if !ended && d.options.asksLogs() {
-			f, err := d.asOperator(before)
-			if err != nil {
-				return err
-			}
-			ending, _ := f.operator().Ending(context.Background(), was, before.After(was.Name))
-			f.Close()
+			ending, _ := d.running.operator().Ending(context.Background(), was, before.After(was.Name))
 			ended = ending != move.Unended
 		}
 		if ended {
@@ -41,7 +36,7 @@ func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 // noteMissedErasures is for a log that gets replicas again. An erasure leaves word for a log that has none,
 // but those of release 0.4.0 did not, and only the trail shows that they passed it over.
 func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() {
+	if !d.asksLogs() {
 		return nil
 	}
 	for _, log := range before.Logs {
@@ -57,16 +52,11 @@ func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
 }
 
 func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error {
-	f, err := d.asOperator(before)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	place := func(name string) int {
 		return slices.IndexFunc(before.Logs, func(l *layout.Log) bool { return l.Name == name })
 	}
 	passedOver := false
-	err = f.readTrail(func(e *TrailEntry) error { // it did not ask this log, and did ask a later one
+	err := d.running.readTrail(func(e *TrailEntry) error { // it did not ask this log, and did ask a later one
 		i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return place(l.Log) >= place(log.Name) })
 		passedOver = passedOver || i >= 0 && e.Logs[i].Log != log.Name
 		return nil
@@ -74,5 +64,5 @@ func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error
 	if err != nil || !passedOver {
 		return err
 	}
-	return f.operator().NoteMissed(context.Background(), log)
+	return d.running.operator().NoteMissed(context.Background(), log)
 }

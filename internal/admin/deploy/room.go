@@ -15,21 +15,16 @@ import (
 // That loses nothing. So only a replica's own word refuses a revision, and its silence does not.
 
 func (d *deployment) refuseRecutWithoutRoom(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() {
+	if !d.asksLogs() {
 		return nil
 	}
-	f, err := d.asOperator(before)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	for _, log := range d.manifest.Layout.Logs {
 		earlier := before.Log(log.Name)
 		for _, cell := range log.Cells {
 			if earlier == nil || earlier.Cell(cell.Name) == nil {
 				continue
 			}
-			if err := CheckRoom(context.Background(), host.OS{}, f.Net(), earlier.Cell(cell.Name), cell); err != nil {
+			if err := CheckRoom(context.Background(), host.OS{}, d.running.Net(), earlier.Cell(cell.Name), cell); err != nil {
 				return fmt.Errorf("cell %s of log %q would be out of service until it had more disk, so nothing was changed: %w", cell.Name, log.Name, err)
 			}
 		}

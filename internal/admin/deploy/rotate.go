@@ -88,14 +88,9 @@ func (d *deployment) awaitRevision() error {
 	if !d.options.AskNodes {
 		return nil
 	}
-	f, err := d.asOperator(d.manifest.Layout)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	policy := retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: func(err error) bool { return api.Is(err, api.Unfinished) }}
 	return retry.Run(context.Background(), host.OS{}, policy, func(int) error {
-		call, err := f.eachRevision(context.Background(), askLimit, d.refuseLater)
+		call, err := d.running.eachRevision(context.Background(), askLimit, d.refuseLater)
 		maps.DeleteFunc(call.revisions, func(_ string, revision uint64) bool { return revision == d.manifest.Revision })
 		if err != nil || len(call.revisions) == 0 {
 			return err

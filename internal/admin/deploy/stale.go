@@ -116,22 +116,17 @@ func revisionOf(folder string) uint64 {
 }
 
 func (d *deployment) refuseLaterNodes() error {
-	if !d.options.AskNodes || d.manifest.Layout == nil { // a new folder knows no node
+	if !d.options.AskNodes || d.running == nil {
 		return nil
 	}
-	f, err := d.asOperator(d.manifest.Layout)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	ask := func(ctx context.Context, limit time.Duration) (rollCall, error) {
-		return f.eachRevision(ctx, limit, d.refuseLater)
+		return d.running.eachRevision(ctx, limit, d.refuseLater)
 	}
 	if d.options.NodesDown {
 		_, err := ask(context.Background(), askLimit)
 		return err
 	}
-	return f.hear(context.Background(), ask)
+	return d.running.hear(context.Background(), ask)
 }
 
 // CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.

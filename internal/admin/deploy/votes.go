@@ -13,18 +13,13 @@ import (
 // would stop a log that is saving updates now. One that has already stopped is never refused, since the change may be the cure.
 
 func (d *deployment) refuseLossOfVotes(before *layout.Cluster) error {
-	if before == nil || !d.options.asksLogs() {
+	if !d.asksLogs() {
 		return nil
 	}
-	f, err := d.asOperator(before)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
 	voters := func(log *layout.Log) []string { return layout.Names(layout.ReplicasOf(log.VotingCells())) }
 	for _, log := range d.manifest.Layout.Logs {
 		if earlier := before.Log(log.Name); earlier != nil && len(log.Sequencers) > 0 && !slices.Equal(voters(earlier), voters(log)) {
-			if err := checkVotes(f.operator().SurveyNodes(context.Background(), earlier.Replicas()), earlier, log); err != nil {
+			if err := checkVotes(d.running.operator().SurveyNodes(context.Background(), earlier.Replicas()), earlier, log); err != nil {
 				return err
 			}
 		}
