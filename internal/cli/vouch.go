@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,9 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 		return usagef("%q is not a size", args[1])
 	}
 	if err := cmp.Or(f.CheckNotEnded(ctx, log), checkReopened(ctx, f, log)); err != nil {
+		if state, silence := operator(f).Leader(ctx, log); silence == nil && state.Sealed {
+			return fmt.Errorf("log %q is sealed, and needs no vouch", log.Name)
+		}
 		return err
 	}
 	if size == 0 {
