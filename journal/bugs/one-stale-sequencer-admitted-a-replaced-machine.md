@@ -21,3 +21,6 @@ A test of the roster now picks its IDs itself, with the same assertions.
 - A cold start of three sequencers started nobody if one link was cut one way, or one had old files. Both ends failed the check, and the third got no answer to its survey. We had counted that cost for one sequencer only.
   Its own word now counts after all, once most sequencers have listened for three seconds and heard no other process of the node. So only a replacement that is paused or cut off, beside a stale peer, can still be displaced.
 - The old sequencer of a replaced region vouched for the old voter beside it. One with no ID now vouches for no voter.
+
+The same tester then showed that remainder on real processes, with a pause of eight seconds. We kept it, since 0.6.0 has it too, and closing it brings back the cold start that one stale peer stops.
+The two differ only in which side has the later revision, so the cure is to send revisions with the check.
