@@ -63,11 +63,16 @@ func ProvesSearch(label LabelReader, versions uint64, seen Hash, ticket Ticket) 
 	if versions == 0 || versions > uint64(label.Count()) {
 		return false
 	}
-	commitment, own := label.Commitment(Version(versions-1)), Ticket{}
-	if ticket != own { // whether or not the commitment is right, so that the time taken does not tell
-		own = TicketOf(label.Step(0).Proof)
+	commitment, ticketed := label.Commitment(Version(versions-1)), 1
+	if ticket != (Ticket{}) { // whether or not the commitment is right, so that the time taken does not tell
+		own := TicketOf(label.Step(0).Proof)
+		ticketed = subtle.ConstantTimeCompare(ticket[:], own[:])
+		if opening, _, opens := label.Value(Version(label.Count() - 1)); opens {
+			own = TicketOf(opening[:])
+			ticketed |= subtle.ConstantTimeCompare(ticket[:], own[:])
+		}
 	}
-	return subtle.ConstantTimeCompare(seen[:], commitment[:])&subtle.ConstantTimeCompare(ticket[:], own[:]) == 1
+	return subtle.ConstantTimeCompare(seen[:], commitment[:])&ticketed == 1
 }
 
 func (p *Prover) appendFound(out []byte, fixed Optional[Version]) ([]byte, error) {

@@ -37,6 +37,12 @@ func TestACommitmentProvesASearchOfItsOwnVersionAlone(t *testing.T) {
 			expect("contact-monitor", kt.ContactMonitorRequest{Label: alice, Entries: entries, Seen: seen}.Encode(), unless(asked == shown))
 		}
 	}
+	first, _, _ := record.Value(0)
+	last, _, _ := record.Value(2)
+	for ticket, right := range map[kt.Ticket]bool{kt.TicketOf(record.Step(0).Proof): true, kt.TicketOf(last[:]): true, kt.TicketOf(first[:]): false} {
+		expect("search", kt.SearchRequest{Label: alice, Seen: record.Commitment(2), Ticket: ticket}.Encode(), unless(right))
+		expect("search", kt.SearchRequest{Label: alice, Seen: record.Commitment(1), Ticket: ticket}.Encode(), kt.ErrUnseen)
+	}
 	behind := []kt.MapEntry{{Position: 1, Version: 1}, {Position: 3, Version: 0}}
 	expect("contact-monitor", kt.ContactMonitorRequest{Label: alice, Entries: behind, Seen: record.Commitment(0)}.Encode(), kt.ErrUnseen)
 }

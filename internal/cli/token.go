@@ -19,6 +19,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	rate := cmd.Flags().Float64("rate", 0, "a lookup token's requests a second at each replica (default the cluster file's)")
 	only := cmd.Flags().StringArray("only", nil, "let it look up this `label`, and no other but its own; repeat for more")
 	latest := cmd.Flags().Bool("latest", false, "let it read no earlier value, except those of its own label")
+	tickets := cmd.Flags().Bool("tickets", false, "with --only, also stop it guessing which other labels exist; apps of 0.6.0 cannot then monitor former contacts")
 	bytesOf := base64Flag(cmd)
 	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate >= 0) || math.IsInf(*rate, 0) || *rate > 0 && len(args) > 0 {
@@ -30,6 +31,9 @@ func (a *app) tokenCommand() *cobra.Command {
 		}
 		if *latest {
 			minter = minter.LatestOnly()
+		}
+		if *tickets {
+			minter = minter.Ticketed()
 		}
 		token := minter.Lookup(*life, *rate)
 		if len(args) > 0 {

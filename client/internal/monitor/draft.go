@@ -158,7 +158,8 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 	case d.here().Copy == state.CopySkipped:
 		// The log is back, and tells what the device missed. The account has moved on since.
 		if value.Kind == chain.KindTombstone {
-			d.takeLateTombstone(version, value.Tombstone, commitment)
+			d.takeLateTombstone(version, value.Tombstone)
+			d.noteTombstone(sight, opening)
 		} else if copied := version == 0 && content.Same(d.here().Copied); verdict != update.Familiar && !copied && !content.Same(d.Last) {
 			d.report(news)
 		}
@@ -166,7 +167,8 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 		news.Lie = state.LieAfterTombstone
 		d.report(news)
 	case value.Kind == chain.KindTombstone:
-		d.takeTombstone(version, value.Tombstone, commitment)
+		d.takeTombstone(version, value.Tombstone)
+		d.noteTombstone(sight, opening)
 	default:
 		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
 	}
@@ -178,7 +180,7 @@ func (d *draft) neverErased(what string) error {
 	return Suspicion{lied(d.r.Log, state.LieProof, d.Label, what+" is shown as erased")}
 }
 
-func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
+func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 	d.tombstone = kt.Some(version)
 	lost := d.Last.Kind == update.Value && (tombstone.CopiedBy == 0 || d.here().Copy == state.CopyDue)
 	if lost && d.Settled {
@@ -192,21 +194,16 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone, com
 		d.Leave(tombstone, state.CopyNone)
 	default:
 		d.Leave(tombstone, state.CopyDue)
-		d.noteTombstone(version, tombstone, commitment)
 	}
 }
 
 // noteTombstone is for reportLateCopies, and for the duty that remains if the label is disowned.
-func (d *draft) noteTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
-	shown := state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}
-	if found := d.searched.Found; found != nil {
-		shown.Ticket = found.Ticket
-	}
-	d.r.note(d.Label, shown)
+func (d *draft) noteTombstone(sight update.Sight, opening kt.Opening) {
+	d.r.note(d.Label, state.Contact{Versions: sight.Versions, Tombstone: sight.Tombstone, Seen: sight.Commitment, Ticket: kt.TicketOf(opening[:])})
 }
 
 // takeLateTombstone checks what it still can of a tombstone whose copy the owner has taken already.
-func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
+func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone) {
 	t := d.here()
 	t.Copy = state.CopyNone
 	// In either case, phones that followed it could be told that the label is absent.
@@ -216,7 +213,6 @@ func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone,
 	if next := d.Track(t.Log + 1); next != nil && next.Copy != state.CopyNone && next.Versions() == 0 {
 		next.Arrival = tombstone
 	}
-	d.noteTombstone(version, tombstone, commitment)
 }
 
 func (d *draft) takeValue(news state.Notice, v update.Version, verdict update.Verdict) {

@@ -74,7 +74,10 @@ func (c Contact) Merge(shown Contact) (_ Contact, err error) {
 	if !c.Moved() {
 		c.Tombstone = shown.Tombstone
 	}
-	c.Seen, c.Ticket = cmp.Or(c.Seen, shown.Seen), cmp.Or(shown.Ticket, c.Ticket)
+	c.Seen = cmp.Or(c.Seen, shown.Seen)
+	if shown.Watch != nil || c.Ticket == (kt.Ticket{}) { // so an owner's ticket never displaces a search's, which outlasts any later version
+		c.Ticket = cmp.Or(shown.Ticket, c.Ticket)
+	}
 	c.Watch, err = c.Watch.Merge(shown.Watch)
 	return c, err
 }
