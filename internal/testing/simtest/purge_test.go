@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -104,6 +105,28 @@ func TestAnErasureWaitsForTheCopiesThatAreUnderWay(t *testing.T) {
 				return nil
 			}))
 		})
+	}
+}
+
+// A server that has purged may go on to copy from one that has not.
+func TestEachServerPurgesAgainOnceAllHavePurged(t *testing.T) {
+	c := start(t, 5, usual)
+	servers := len(c.Layout.Log("old").Replicas())
+	done, again := map[string]bool{}, map[string]bool{}
+	c.Net.Intercept = func(m sim.Message) bool {
+		var message purge.State // a request has its ticket likewise
+		if m.Method != purge.Call.Name || json.Unmarshal(m.Body, &message) != nil {
+			return true
+		}
+		if message.Done && m.From.Log == "old" {
+			done[m.From.Name] = true
+		} else if m.To.Log == "old" && len(done) == servers && message.Ticket == (purge.Ticket{}) {
+			again[m.To.Name] = true
+		}
+		return true
+	}
+	if c.must(second(c.eraseAndPurge(c.confide(1)...))); len(again) < servers {
+		t.Errorf("only these were asked afresh: %v", again)
 	}
 }
 
