@@ -29,7 +29,14 @@ advised deleting that replica's files. A folder whose `owner` names another node
 
 **Run.** The cases load/01, 04, 05 and 06 pass, and so do 16 fresh seeds and a roll from 0.6.0 under load. So the same change mends the stall after
 a large `erase` (load/01), where sweeps always chose an erased shard, and the heap that a scrub kept (load/04).
-leads/09 has no script. The new tests were not run against the old code.
+leads/09 has no script.
+
+**Each part was then taken out in turn.** Tests failed without the request to purge, the early purge, a lookup server's unasked purge, its narrowing at opening, the check of folders,
+the reading of erasures before an export, and the check of keepers' revisions. The resharding test passed without the holds, and without the second round.
+`TestARequestWaitsForAHoldAndThenForAnotherPurge` and `TestEachServerPurgesAgainOnceAllHavePurged` now fail without those.
+
+**K2 is only contained,** so its first test is back, as an expected failure. A restarted store cannot tell an unused copy from the last one of its partition, and so may not delete it until the new holder vouches.
+Two tests of the tree call `Purge`, since the store now starts it. `TestAnErasedValueLeavesTheFiles` shows that the store does so unasked, after a power cut too.
 
 **Cost.** `erase` waits for a rewriting on every holder, which was not measured. It exits with 3 until unused folders are deleted. There is
 one new call, and an optional `former_folders` in the configuration. Servers of 0.6.0 still confirm early, and sequencers are not asked.
