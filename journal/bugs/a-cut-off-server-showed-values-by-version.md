@@ -32,7 +32,7 @@ That is safe because a tombstone follows its copy, and an erasure succeeds only 
 We rejected having the voter, or the next log, call the voter's listed address: a connection to the old machine can outlive the change. Giving an only voter no such lease would bring back the bug above.
 
 `TestAReplacedOnlyVoterWithTheLatestFilesShowsNoErasedValue` fails without this, for a moved label and an unmoved one. It replaces the expected failure, which replaced no machine and erased nothing, and so forbade what owners need.
-The cost is one call for each such request while the old log has no leader. Meanwhile unmoved labels show no past value, and none does beside a next log of 0.6.0.
+The cost is one call for each such request while the old log has no leader. The owner of an erased label cannot then read the versions that it missed, and so cannot update. Meanwhile unmoved labels show no past value, and none does beside a next log of 0.6.0.
 `erase --sparing-later` can leave the copy alone, so such a machine can still show the versions that it destroyed.
 
 **Cost.** While neither a log nor its successor has had a leader for `idle_lease`, owners cannot read the versions that they have missed.
