@@ -90,6 +90,8 @@ type deployment struct {
 	rotation string
 	// running calls the nodes of the layout before the change. It is nil in a new folder.
 	running *Folder
+	// unanswered says that the nodes were asked for their revisions, and none answered.
+	unanswered bool
 
 	authority   *pki.Authority
 	authorities []byte
@@ -129,6 +131,9 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 		return err
 	}
 	if err := d.derive(&before); err != nil {
+		return err
+	}
+	if err := d.refuseUnconfirmedRevision(before.Revision); err != nil {
 		return err
 	}
 	if o.preview != nil {

@@ -81,7 +81,7 @@ func TestTheSecretsOfAChangeThatWasDroppedGiveNoLogOtherKeys(t *testing.T) {
 		if wantError(t, asking.RenewCertificates(dir), `other keys for log "new"`); !maps.Equal(files(dir), before) {
 			t.Error("the folder changed")
 		}
-		if err := asking.RenewCertificates(rival); err != nil {
+		if err := onWord.RenewCertificates(rival); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -91,7 +91,7 @@ func TestSecretsThatAreAheadByAnotherChangeAreNoInterruptedRun(t *testing.T) {
 	dir := deployed(t)
 	rival := copied(t, dir)
 	rotated(t, dir, asking.RotateTokenKey, Add)
-	if err := errors.Join(asking.RenewCertificates(rival), asking.RenewCertificates(rival)); err != nil {
+	if err := errors.Join(onWord.RenewCertificates(rival), onWord.RenewCertificates(rival)); err != nil {
 		t.Fatal(err)
 	}
 	deliver(files(rival), dir, secretsFile)

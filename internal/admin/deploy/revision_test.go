@@ -147,7 +147,7 @@ func TestTwoFoldersThatEachAddAnAuthorityAreToldApart(t *testing.T) {
 	node := start(t, Bundle(dir, "a-1"))
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	for _, step := range []Step{Add, Switch} {
-		rotated(t, colleague, asking.RotateAuthority, step)
+		rotated(t, colleague, onWord.RotateAuthority, step)
 		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")
 	}
 }
@@ -280,7 +280,7 @@ func TestTwoFoldersThatMakeOneRevisionAreToldApart(t *testing.T) {
 	node := start(t, bundle)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest()}
 	for range 2 { // at the same number, and then past it
-		if err := asking.RenewCertificates(colleague); err != nil {
+		if err := onWord.RenewCertificates(colleague); err != nil {
 			t.Fatal(err)
 		}
 		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")

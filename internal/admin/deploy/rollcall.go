@@ -75,13 +75,16 @@ func (f *Folder) hear(ctx context.Context, ask func(context.Context, time.Durati
 	speaks := func(l *layout.Log) bool { return call.hasMost(l.Sequencers) || call.hasMost(l.Witnesses) }
 	for _, limit := range []time.Duration{askLimit, askPatience} { // the machines may only be busy
 		call, err = ask(ctx, limit)
-		if err != nil || len(call.unheard) == 0 || slices.ContainsFunc(f.Layout().Logs, speaks) || f.HasVoucher(f.Layout().Logs[0]) {
+		if err != nil || len(call.unheard) == 0 || slices.ContainsFunc(f.Layout().Logs, speaks) || f.neverStarted() {
 			return err
 		}
 	}
 	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since too few nodes answered, and %s may be running. Run this again once `keyferry status` shows them. "+
 		"If they are down or lost, check that no operator has a later config/, and add --nodes-down", f.Dir, some(call.unheard))
 }
+
+// neverStarted reports whether the folder still has its first log's voucher.
+func (f *Folder) neverStarted() bool { return f.HasVoucher(f.Layout().Logs[0]) }
 
 // some names the first few of a list of nodes.
 func some(names []string) string {

@@ -6,12 +6,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // asking is how the commands change a folder.
 var asking = Options{AskNodes: true}
+
+// onWord is the same with --nodes-down, which a copy of a folder needs while no node runs.
+var onWord = Options{AskNodes: true, NodesDown: true}
 
 func TestNoRevisionIsMadeWhileNodesMayBeRunningUnheard(t *testing.T) {
 	t.Parallel()
@@ -26,7 +27,7 @@ func TestNoRevisionIsMadeWhileNodesMayBeRunningUnheard(t *testing.T) {
 	if all.Wait(); !maps.Equal(files(colleague), before) {
 		t.Error("the folder changed")
 	}
-	must(0, initText(colleague, Options{AskNodes: true, NodesDown: true}, small, text+successor))
+	must(0, initText(colleague, onWord, small, text+successor))
 }
 
 func TestAStepOfARotationWaitsForTheOneBefore(t *testing.T) {
@@ -44,11 +45,13 @@ func TestAStepOfARotationWaitsForTheOneBefore(t *testing.T) {
 }
 
 func TestAnOutdatedFolderMakesNoKeysWhileEveryNodeIsStopped(t *testing.T) {
-	knownbug.Expect(t, "made other keys")
 	dir := deployed(t, small, tiny)
 	colleague, both := copied(t, dir), tiny+strings.ReplaceAll(successor, `"n:`, `"127.0.0.1:1`)
 	must(0, initText(dir, Options{}, small, both))
 	if initText(colleague, asking, small, both) == nil {
 		t.Error("the outdated folder made other keys for the new log")
 	}
+	wantError(t, asking.RotateTokenKey(colleague, Add), "--nodes-down")
+	must(0, initText(colleague, asking, small, tiny)) // which makes no revision
+	must(0, initText(colleague, onWord, small, both))
 }

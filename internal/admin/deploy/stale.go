@@ -120,13 +120,25 @@ func (d *deployment) refuseLaterNodes() error {
 		return nil
 	}
 	ask := func(ctx context.Context, limit time.Duration) (rollCall, error) {
-		return d.running.eachRevision(ctx, limit, d.refuseLater)
+		call, err := d.running.eachRevision(ctx, limit, d.refuseLater)
+		d.unanswered = len(call.revisions) == 0
+		return call, err
 	}
 	if d.options.NodesDown {
 		_, err := ask(context.Background(), askLimit)
 		return err
 	}
 	return d.running.hear(context.Background(), ask)
+}
+
+// refuseUnconfirmedRevision wants the operator's word for a new revision while every node is stopped. Any of them may have
+// a later one, with other keys for the same log. A run that only writes the present revision again needs no word.
+func (d *deployment) refuseUnconfirmedRevision(before uint64) error {
+	if !d.unanswered || d.options.NodesDown || d.manifest.Revision == before || d.running.neverStarted() {
+		return nil
+	}
+	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since no node is running, so nothing was changed. "+
+		"Start the nodes, or check that no operator has a later config/, and add --nodes-down", d.dir)
 }
 
 // CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.
