@@ -167,8 +167,9 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 		news.Lie = state.LieAfterTombstone
 		d.report(news)
 	case value.Kind == chain.KindTombstone:
-		d.takeTombstone(version, value.Tombstone)
-		d.noteTombstone(sight, opening)
+		if d.takeTombstone(version, value.Tombstone); d.Settled && value.Tombstone.CopiedBy > 0 {
+			d.noteTombstone(sight, opening)
+		}
 	default:
 		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
 	}
