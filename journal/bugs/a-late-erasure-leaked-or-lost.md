@@ -39,3 +39,7 @@ The case's report asks for the flag to be added to its script, and a copy with o
 **What is left.** The refused values. A sealed log erases only whole labels, and its copy of the key would be the last if its successor were lost.
 
 **Cost.** If the owner saved several values after the recovery, only the last is kept. Other erasures do no more work.
+
+**A fault of that repair.** A third tester, a model, cut off the filled log, so that only the next one took the erasure. The repeat then saw a label with no value, and spared every log's last one, which in the filled log was the erased value. It exited with 0.
+Such a label is now spared only from its home on: `TestTheRepeatOfASparingErasureThatOnlyTheNextLogTookLeavesNoValue`. No tester has tried that change.
+One find stays: a save during the run is destroyed if it has just the bytes of the value that is being erased.

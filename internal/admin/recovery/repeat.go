@@ -109,7 +109,8 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 	for i, label := range labels {
 		sparing, first := move.Sparing{}, sealed
 		switch live, _ := judgeHistory(histories[i]); {
-		case !live:
+		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
+			first = max(first, slices.IndexFunc(histories[i], isHome))
 		case !mayBeLater[string(label)] && len(r.Trail.MissedOf(label, fills)) > 0:
 			if home := slices.IndexFunc(histories[i], isHome); home >= 0 {
 				sparing.Unless = histories[i][home].Value

@@ -157,6 +157,27 @@ func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
 	}
 }
 
+func TestTheRepeatOfASparingErasureThatOnlyTheNextLogTookLeavesNoValue(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.addLog()
+	l.moveAll("third")
+	cut := func() {
+		l.Net.Partition([]*sim.Machine{l.Machine(l.Operator.Self.Name)}, l.machines(l.Layout.Log("third").Replicas()))
+	}
+	if l.eraseSparing(cut) == nil {
+		t.Fatal("the filled log took the erasure")
+	}
+	l.Net.Heal()
+	l.expect("alice", "erased")
+	l.need(l.eraseSparing(func() {}))
+	for _, node := range l.disksWith(secretOf("alice")) {
+		if strings.HasPrefix(node, "third-") && !strings.Contains(node, "-seq-") {
+			t.Errorf("the erased value is on %s", node)
+		}
+	}
+}
+
 func TestAValueThatMayBeACopyOrIsSealedInIsNotSpared(t *testing.T) {
 	for name, step := range map[string]func(*lateTrail){
 		"a further fill": func(l *lateTrail) { l.fill(l.job(l.addLog(), l.kill("third"))) },
