@@ -8,6 +8,7 @@
 
 **Test.** `TestSearchesAndScrubsFetchEveryPageThatTheyRead` was an expected failure, and passes. `TestADiskCountsAsHungOnlyWhileItHangs` covers the probe. The case passed once, with no failure in 170 lookups.
 
-**Cost.** Three system calls for each piece, in every log of such a server. It is not measured, and may well be large. Other servers pay one atomic load.
+**Cost.** Three system calls for each piece, in every log of such a server. Other servers pay one atomic load, which was not timed.
+In `BenchmarkFullSize/old/phone` with 32 shards, run alternately on a busy machine, a search took 91, 93 and 71 µs of processor time with this off, and **522, 528 and 507 µs with it on**. The small store of `-short` gave 138, 105 and 126 against 312, 361 and 346.
 
 **What is left.** A page may be evicted between the call and the read. The test does not cover monitoring or sweeps.
