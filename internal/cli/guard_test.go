@@ -222,7 +222,7 @@ func TestABackupFromBeforeNewRecoveryKeysNeverPublishesTheEarlierOnes(t *testing
 	replace(d, latest, "config")
 	d.run(0, "init", d.path("local.toml"))
 	replace(backup, d, "recovery")
-	backup.run(0, "init", d.path("local.toml"))
+	backup.run(0, "init", "--nodes-down", d.path("local.toml"))
 	for _, folder := range []*recoveryDrill{d, backup} {
 		if public := folder.read(deploy.PublicFile); !bytes.Contains(public, []byte(key)) {
 			t.Errorf("the new key is not in %s", public)

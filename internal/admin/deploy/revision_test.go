@@ -324,7 +324,7 @@ func TestSecretsFromBeforeARotationDoNotUndoIt(t *testing.T) {
 }
 
 func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
-	for name, rotate := range map[string]func(string, Step) error{"authority": asking.RotateAuthority, "token-key": asking.RotateTokenKey} {
+	for name, rotate := range map[string]func(string, Step) error{"authority": onWord.RotateAuthority, "token-key": onWord.RotateTokenKey} {
 		start := deployed(t, small, tiny)
 		for step, next := Add, map[Step]Step{Add: Switch, Switch: Drop}; step != ""; step = next[step] {
 			run, other, trusted := func(dir string) error { return rotate(dir, step) }, cmp.Or(next[step], Add), map[Step]int{Add: 3, Switch: 3, Drop: 2}[step]
