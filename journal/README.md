@@ -326,6 +326,7 @@ All the reviewers and testers were models.
 | [A review of publishing](review-of-publishing-and-expectations.md) | What did a second reader find in publishing, and in a phone's expectations? |
 | [A review of the edge](edge-review.md) | Could one bad reply or one request harm other phones? |
 | [A second reading of the new store](a-second-reading-of-the-new-store.md) | Which replaced tests are weaker than before? |
+| [A second reading of the eased tests](a-second-reading-of-the-eased-tests.md) | Which tests were wrongly eased before 0.6.0, and which are back? |
 | [Second readings](second-readings-of-pages-descents-and-lanes.md) | Which forgery does the draft's monitoring miss, and what do the reviews rest on? |
 | [More second readings](second-readings-of-climbs-and-second-folders.md) | Is the forgery that the draft misses now caught, and is a replica's second folder safe? |
 

@@ -1,97 +1,114 @@
 # The round of correctness
 
-This round began at 0.6.0 (3c32d5c0), and has four parts. **Two have been worked.** The first was cut off before it handed anything in, which by the round's rules does not count, and its commits land with the second.
+This round began at 0.6.0 (3c32d5c0), and has four parts. **Two count so far.** An attempt before them was cut off before it handed anything in, and by the round's rules does not count.
+CI refused the first part for [one flaky test](bugs/tests-asked-the-real-name-server.md), so its commits land with the second.
 [bugs/](bugs/) has each bug's entry, and [the known issues](../README.md#known-issues) describe those that are open.
 
 ## The 181 cases
 
-One run of 166 scripts on the code of addf7037 passed 151. It left out those under `load`, and a few cases have no script.
-Seven failed: six of the table below, and upgrade/01, which mixes in servers of 0.5.0 and is now a step in the changelog.
-Eight failed in their set-up. Four of those pass as [adapted](#tests). upgrade/02, 06 and 07 roll from 0.5.0 and need adapting, and apps/14 lacked webpack.
-Of the earlier releases' scripts that ended in time, 100 passed, 0 failed, and 11 failed in their set-up. Eight under forks/, and probably rescue/09, need `up --vouch`, and rescue/01 and 08 need `recover --head`. None is adapted yet, and collapse/ was not run.
+One run of 165 scripts on 77cd2266 passed 151. It left out those under `load`, and a few cases have no script.
 
-All the cases have a fix but these.
+| Case | State |
+| --- | --- |
+| edge/02, quorum/02 and 07, upgrade/03 and 06, vault/01 and 16 | A fix has outdated the script, and an [adapted](#tests) one passes. |
+| admitted/05 and 10, leads/15 | They add a log while no node runs, which now needs `--nodes-down`. |
+| upgrade/02, 07 | They roll straight from 0.5.0. Two tries at adapting the first failed in their set-up. |
+| upgrade/01 | Fails. It mixes in servers of 0.5.0, and is now a step in the changelog. |
+| quorum/11 | Fails. The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
+| edge/15 | Passes. It is closed only for tokens with the new scope `tickets`, which phones of 0.6.0 cannot use. |
+| pages/03 | Passes. Updates still stop for about a minute. |
+| serving/05 | Passes, at [six times a search's cost](bugs/one-logs-hung-disk-froze-the-server.md) on a server that gives a log its own disk. |
 
-| Class | Case | State |
-| --- | --- | --- |
-| 1 | edge/15 | Partly. Wrong guesses are charged to the token. No proof is bound to its label yet. |
-| 1 | ledger/06 (K15) | The case passes. An outdated folder still passes while every node is *stopped*. |
-| 2 | quorum/11 | The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
-| 2 | phone/10 | The case passes. Monitoring still stops if the altered version is then erased. |
-| 2 | pages/03 | The case passes. Updates still stop for about a minute. |
-| 2, 3 | serving/05, admitted/16 | Open. `unlanded/edges.patch` passes both cases, and has had no whole run of the tests. Its reads may cost much. |
-| 3 | phone/08 | The fix stranded a program that makes one lookup, and was undone. |
-| 3 | admitted/05 (K44) | The fix could destroy the key that it spared, and was undone. |
-| 3 | admitted/17 | Open, with no attempt. |
+The earlier releases' scripts last ran on addf7037, where 100 passed, none failed, and 11 failed in their set-up. All 11 have since passed as adapted, though not on the latest code. `collapse` has not run.
 
 ## The K numbers
 
 | State | Numbers |
 | --- | --- |
-| Fixed | K3, K5 to K7, K12 to K14, K16 to K18, K20 to K22, K39, K45, K49, K56, K58, K74 |
-| Partly fixed | K1, K2, K4, K9, K15, K19, K36, K38, K40, K43, K67, K69, K71, K76 |
-| Fixed, and undone | K44 |
-| Did not reproduce | K24, in 30 simulated timings |
-| Argued to have no fix in the client | K55 |
-| Open, with no attempt of their own | The rest, among them K41, K42 and K52 |
+| Fixed | K3, K5 to K7, K12 to K14, K16 to K18, K20 to K22, K25, K39, K45, K49, K52, K56, K66, K74 |
+| Partly fixed | K1, K2, K4, K9, K15, K19, K36, K38, K40, K43, K44, K58, K59, K61, K67, K69 to K71, K76 |
+| Did not reproduce | K24, in 30 simulated timings, and K62, in one roll on two cores |
+| Argued to have no fix | K42 and K55, which have expected failures, and [K26 and K60](leads-about-consensus.md) |
+| Open, with no attempt of their own | K8, K10, K11, K27 to K35, K37, K41, K63 to K65, K68, K72, K73 |
 
-Most leads that were only read or seen once are unsettled.
+K58's fix leaves out an app that dies before `Update` has stored its call. The manual says so, which narrows a promise, and sends such apps to `Replace`.
+
+These entries settle most leads of their areas: [phones](bugs/the-phones-leads.md), [recovery and backups](bugs/leads-of-recovery-and-backups.md), [erasure and publishing](bugs/the-leads-of-erasure-and-publishing.md) and [consensus](leads-about-consensus.md).
+[Those on edges](leads-on-edges.md) were mostly only read. **Nobody has taken up those on commands and disks.**
 
 ## What testers found in the fixes
 
 Every tester was a model that had not written the code. **Most of their finds were faults of our own fixes,** so no fix should count before its second tester.
 
-| Part | Finds | Still open |
+In the first part ten testers made 37 finds. One is open: an unused log cannot go while the old one cannot save. `unlanded/claims.patch` passes a test for that, and has had no other check. In the second, eight made 35.
+
+| Subject | Finds | Still open |
 | --- | --- | --- |
-| The core, with a recorded history | 1 | None |
-| Publishing and tokens | 1 | The rest of edge/15 |
-| Backups | 6 | None |
-| Erasure and closed logs | 5 | No backup while the running log has no leader, if the place lacks a sealed log |
-| Phones, twice | 8 | **A device's first update stores no base,** so its repeat can revive a key. There has been no attempt. |
-| Consensus | 4 | None |
-| Recovery | 3 | A moved value that is deleted from a backup is served as erased |
-| Guards, edges and leases | 5 | An only voter that was replaced in a move shows values; an unused log cannot go while the old one cannot save |
-| Deleting and disks | 4 | A backup drops a retired log although it has only part of the archive |
+| The core, with a recorded history | 3 | Names that do not resolve pass for stopped nodes, except in `init` and `rotate` |
+| Clients and connectors | 5 | None |
+| The operator's tools and upgrades | 7 | None |
+| The fixes to erasure | 4 | None |
+| The fixes to phones | 5 | A first update after a proven absence has no base |
+| The fixes to recovery | 2 | A failed erasure may miss a copy that a move made meanwhile. `backup check` fails after `recover --lost` of a sealed log. |
+| The fixes to consensus | 5 | A paused replacement, beside a sequencer with old files |
+| The repairs of those fixes | 4 | A save of the very same bytes during a sparing erasure; two needless conflicts |
 
-The recorded history had 360,000 calls in four runs, with clones, auditors' faults, seals and retirements, and no violation. It ran before most of these fixes, and had no edges, recoveries, resharding or wrong clocks.
+The recorded history of the second part had 530,000 calls in nine runs, with edges, reshardings, moves, erasures, four kinds of recovery and clones at one address. It showed no fork, lost update, stale value or erased value.
+It ran on a8283124, before that part's fixes, and had no upgrades or wrong clocks.
 
-Their leads, which were only read or seen once:
+These leads of the testers are unsettled:
 
-- **Publishing:** the outbox's advice for a restore can revive an erased value. So can an import beside an unfinished upgrade from 0.5.0.
-- **Backups:** a folder that 0.6.0 has filled stays full. A flipped bit in an archive's index passes `backup check`. A kept log's objects are not read back. Revisions in a backup are not signed.
-- **Recovery:** `decide` counts a refused write as won. `put.mark` skips a flagged label with no publication. Without witnesses, a truncated journal may pass for an earlier copy. A second `recover --lost` asked for an abandoned log's copies.
-- **Guards:** `up` forks after a restore that copies only the files that differ. A `migrate start` that dies after its claim leaves a log that cannot be removed. An unsigned notice blocks `vouch`. A restarted sequencer forgets that a closure was outvoted.
-- **Erasure:** 0.6.0's `init` drops `former_folders`. An unreadable former folder blocks erasures. A token's wrong guesses are forgotten with the token.
-- **Disks:** an unreadable last page of a journal looks like a torn tail, and one of `erasures-1` may spoil later lines. Nobody has tried a crash within `dropOutside`. Most of these fixes were reviewed only by reading.
-- **Tokens:** one refusal from a replica of 0.6.0 ends a registrar's check of token keys until it restarts.
-- **Consensus:** the backstop's probes allow only 300 ms. Two movers share a hold if there are more movers than partitions. An auditor's update may pass the limit on frames.
-- **Phones and edges:** clients that share a pipeline end each other's requests when the authorities change. A ready edge never takes new authorities from `edge.json`.
+- **Guards:** a `migrate start` that dies after its claim leaves a log that cannot be removed. An unsigned notice blocks `vouch`. A restarted sequencer forgets that a closure was outvoted. An unreadable `seen/` counts as empty. A witness that is cloned at one address may never be seated.
+- **Disks:** an unreadable last page of a journal looks like a torn tail, and one of `erasures-1` may spoil later lines. Nobody has tried a crash within `dropOutside`.
+- **Recovery:** after a cancellation, the only `--head` that is printed ready to paste is the stale fill's, and it loses later updates. A trial `recover` of a restored cluster dropped a later update unasked. The phone was told in both.
+- **Phones:** after a lossless recovery on starved cores, two got `CaveatUnproven`, perhaps from the archive's limit of 2 s.
+- **Erasure:** a scenario with 100 commands at once timed out on overloaded cores.
+- **Consensus:** the log's time still leaps if only fast clocks answer. At a distance, a restarting sequencer may never try its longest survey.
 
 ## Tests
 
-Put back: T1, T2, T3, T10 (but for the backup tests' repeats), the `/healthz` part of T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets.
-Second readers found them as strict or stricter, with these exceptions. The upgrade test lost three checks about 0.5.0. The saga accepts any demand for `--erasures-gathered`. K2's new test does not show that the bytes go by themselves, and two of the tree's tests now ask for the purge.
-A second reader found our first change to the crossing test, a sleep, to be weaker. It now looks up throughout, and tells a crossing by the next label's lookup.
-`TestARecoveryClosesItsLog…` now matches one error for three refusals. Many new tests of recovery, purging and the wrappers were not run without their fixes.
-T4 to T9, T12 to T15, T17 and the rest of T11 and T18 are untouched.
+Put back: T1 to T3, T10, T14, T15, T17, part of T8 and T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets. The first part's weaker tests of recovery and purging are restored too.
+[A second reader](a-second-reading-of-the-eased-tests.md) judged the rest. T4, T9, T13 and the fleet's eight partitions stay weaker.
+The fixes of recovery were [taken out 65 times](bugs/recoverys-tests-without-their-fixes.md). Five went unnoticed, and are now caught.
+The simulation now has backups, the account service and lasting faults of links. One suite of the client's contract runs in Go, Node, a browser and a JVM.
+
+Three tests became weaker in the second part, by their second readers' account. The update model's reference has two looser rules and one stricter. The slow archive's test lets a first call with no deadline be refused.
+The backup's test of a sealed log no longer has replicas that refuse every call.
 
 | Adapted script | Change | A second reader |
 | --- | --- | --- |
-| quorum/07, upgrade/03 | They roll from 0.5.0 by way of 0.6.0. | As strict |
+| quorum/07, upgrade/03 and 06 | They roll from 0.5.0 by way of 0.6.0. | As strict. Nobody has checked upgrade/06. |
 | quorum/02 | It deletes the folder's record of heads before its false vouch. | As strict |
 | edge/02 | Each probe has its own token. | As strict |
+| admitted/05, vault/01 and 16 | `erase` gets `--sparing-later`, or `--including-unknown`. | As strict. Nobody has checked vault/16. |
+| Eight under `forks` | The copied cluster gets `up --vouch`. | As strict |
+| rescue/01, 08 and 09, leads/15, vault/13 and 18 | They get past a new refusal, to their real check. | As strict. One pass of vault/18 may miss its race. |
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
 | edge/11, serving/01 | The originals passed too early. | Stricter |
 
-leads/15 and vault/18 now pass at an earlier refusal, and need adapting.
+## What the fixes cost together
+
+`keyferry-fleet drill wave --scale 0.004 --seed 71593 --check-share 0.2` ran alternately on an idle machine of 32 cores. No run had a miss or a wrong answer.
+
+| | 0.6.0 | 77cd2266 |
+| --- | --- | --- |
+| The servers' processor time, in s | 309, 271, 273 | 272, 282, 276 |
+| Lookups' p99, in ms | 11.4, 9.7, 9.7 | 9.9, 10.0, 9.7 |
+| Updates' p99, in s | 1.82, 1.77, 1.85 | 1.82, 1.74, 1.82 |
+| The move, in s | 47.3, 47.7, 47.5 | 47.6, 48.0, 48.1 |
+| Closing the wave, in s | 6.3, 2.9, 2.9 | 4.0, 3.0, 3.5 |
+
+The first run had no warm-up. Three runs cannot rule out a cost of 2%, and 800 lookups a second say nothing of a server near its capacity. Each bug's entry has its own cost, which is mostly argued and not timed.
 
 ## Still to do
 
-No tester has tried the last small fixes: those for the testers' own finds in recovery, leases and guards, and those for K4, K12 and quorum/10.
-None of the final checks has run on this code: the recorded history, the large runs of fresh seeds, the overload drill, and the timing of `drill wave`. So **no fix's cost in speed has been measured.**
-Backups are in no simulation, the account service has no model, and the client's contract has no single suite.
+Guards, disks, edges and load had little work in the second part, and should come first in the next.
+No tester has tried the last fixes: those for edges, K15, a witness that leaves, an owner's ticket, and the last repair of the sparing erasure. The hung disk's fix had no review.
+The large runs of fresh seeds, the overload drill, `make test` on two cores and a comparison of the manual with the promises have not run. The JavaScript package is within 6 kB of its test's limit.
 
 ## What we would do differently
 
-Land each small fix at once. In the first part four large changes were all unlanded when time ran out, and in the second each went to a tester within the hour.
+Land each small fix at once. In the attempt that was cut off, four large changes were all unlanded. Since then each has gone to a tester within the hour.
 A failure that goes away is not fixed: one test passed on 30 seeds and failed again after an unrelated change, and its logs then showed the cause at once.
+
+Run a fault test on more seeds than it has. One passed its four for a whole release, and failed on a fifth of 120.
