@@ -11,7 +11,7 @@ One run of 165 scripts on 77cd2266 passed 151. It left out those under `load`, a
 | Case | State |
 | --- | --- |
 | edge/02, quorum/02 and 07, upgrade/03 and 06, vault/01 and 16 | A fix has outdated the script, and an [adapted](#tests) one passes. |
-| admitted/05 and 10, leads/15 | They add a log while no node runs, which now needs `--nodes-down`. |
+| admitted/05 and 10, leads/15 | They add a log while no node runs, which now needs `--nodes-down`. With it, and the changes below, they pass. Nobody has checked that change. |
 | upgrade/02, 07 | They roll straight from 0.5.0. Two tries at adapting the first failed in their set-up. |
 | upgrade/01 | Fails. It mixes in servers of 0.5.0, and is now a step in the changelog. |
 | quorum/11 | Fails. The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
@@ -55,6 +55,13 @@ In the first part ten testers made 37 finds. One is open: an unused log cannot g
 
 The recorded history of the second part had 530,000 calls in nine runs, with edges, reshardings, moves, erasures, four kinds of recovery and clones at one address. It showed no fork, lost update, stale value or erased value.
 It ran on a8283124, before that part's fixes, and had no upgrades or wrong clocks.
+
+Its four short runs were repeated on 167824b1. All four first failed on one rule, since the recorder erases absent labels, which now needs `--including-unknown`.
+With that flag and fresh seeds, 171,510 calls under 69 faults gave no violation. Nobody else has checked that change.
+
+**One of 120 fresh seeds of the whole simulation fails on 167824b1, and is not diagnosed.** In `TestSourceSeeds/41000092`, a label has a later value than a restored source, with no visible error.
+Our guess is a row that was read before the restore and delivered after it. It failed 44 of 44 times with `GOMAXPROCS=1`, and passed once without, so that test's schedule seems to depend on the setting.
+`TestBackupSeeds` also fails if several processes run one seed at once, since seeded randomness gives their temporary files the same names. Both should be mended first.
 
 These leads of the testers are unsettled:
 
