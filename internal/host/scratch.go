@@ -1,11 +1,11 @@
 package host
 
 import (
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 )
@@ -55,10 +55,15 @@ func (s *Scratch) name(name string, file File) {
 }
 
 func (s *Scratch) createUnnamed() (File, error) {
-	passing := "keyferry-" + rand.Text()
-	file, err := s.folder.Create(passing)
+	claimed, err := os.CreateTemp(string(s.folder), "keyferry-") // which takes no name that another process has
 	if err != nil {
 		return nil, err
+	}
+	_ = claimed.Close() // nothing was written
+	passing := filepath.Base(claimed.Name())
+	file, err := s.folder.Open(passing)
+	if err != nil {
+		return nil, errors.Join(err, s.folder.Remove(passing))
 	}
 	if err := s.folder.Remove(passing); err != nil {
 		return nil, errors.Join(err, file.Close())
