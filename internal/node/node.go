@@ -152,7 +152,7 @@ func (n *node) assemble(held *closers) (err error) {
 	incarnation.RefuseWhileStarting(n.mux) // before the role, whose own answers replace these
 	n.service, err = n.newService(&role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
-		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
+		Layout: n.folder.Layout, Revision: n.folder.Revision, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
 	})
 	if err != nil {
 		return err

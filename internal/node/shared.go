@@ -66,8 +66,8 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	i := &instance{started: time.Now(), mux: s.newMux(self.Log), metrics: prometheus.NewRegistry()}
 	env := &role.Env{
 		Self: self.Identity, Host: host.OS{}, Net: timedNetwork{net}, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler.ForLog(self.Log),
-		CheckFolders: n.checkFolders,
-		Metrics:      prometheus.WrapRegistererWith(prometheus.Labels{"node": self.Name, "log": self.Log}, i.metrics), TokenKeys: n.folder.NewTokenKeys(),
+		CheckFolders: n.checkFolders, Revision: n.folder.Revision,
+		Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"node": self.Name, "log": self.Log}, i.metrics), TokenKeys: n.folder.NewTokenKeys(),
 	}
 	if env.Disk, err = takeFolder(deploy.InstanceData(n.Data, self.Log), source(), self, held); err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ type Env struct {
 	Mux       *rpc.Mux
 	Scheduler *admission.Scheduler
 	Layout    layout.Source
+	Revision  func() uint64 // of the deployment that Layout is from
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer // may be nil
 	TokenKeys *tokenkey.Latest      // may be nil

@@ -83,10 +83,18 @@ func (m *Machine) boot() *process {
 	p.env = &role.Env{
 		Self: m.Identity, Host: p, Disk: p.mount, Net: p, Mux: &rpc.Mux{Log: m.Log},
 		Layout: func() *layout.Cluster { return cmp.Or(m.Layout, w.Layout) }, Logger: w.Logger(m.Name),
-		Scheduler: admission.New(p, cores, admission.Unlimited),
+		Scheduler: admission.New(p, cores, admission.Unlimited), Revision: m.revision,
 	}
 	m.process, m.dark = p, false
 	return p
+}
+
+// revision ranks the world's layout above a machine's own.
+func (m *Machine) revision() uint64 {
+	if m.Layout != nil {
+		return 1
+	}
+	return 2
 }
 
 // Kill ends the process at once. What it wrote stays in the disk's cache, synced or not.

@@ -22,5 +22,9 @@ A test of the roster now picks its IDs itself, with the same assertions.
   Its own word now counts after all, once most sequencers have listened for three seconds and heard no other process of the node. So only a replacement that is paused or cut off, beside a stale peer, can still be displaced.
 - The old sequencer of a replaced region vouched for the old voter beside it. One with no ID now vouches for no voter.
 
-The same tester then showed that remainder on real processes, with a pause of eight seconds. We kept it, since 0.6.0 has it too, and closing it brings back the cold start that one stale peer stops.
-The two differ only in which side has the later revision, so the cure is to send revisions with the check.
+The same tester then showed that remainder on real processes, with a pause of eight seconds. Refusing the own word at any objection would bring back the cold start that one stale peer stops.
+The two differ only in which side has the later revision. So the sequencer now also asks each peer for its listing and revision, and its word does not count if later files have it elsewhere.
+That only refuses more. It cannot stop a cold start that should go on, since the latest files then name another machine. It is a call of its own, because the check of addresses dials the paused replacement and times out.
+
+We had hoped to drop the listening. But that alone keeps the old machine out while the peer with the new files is down. With old files at one peer, the other silent and the replacement silent too, no node that answers knows of the replacement, and nothing can help.
+`TestAPauseOfTheReplacementLetsNoReplacedMachineBackIn` failed with the tester's symptom. Both tests of a cold start fail if the own word never counts. A cold start beside a cut link takes up to 3 s longer.

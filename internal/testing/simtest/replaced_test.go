@@ -20,7 +20,8 @@ func (c *cluster) replaceElsewhere(lost *sim.Machine) *sim.Machine {
 	return replacement
 }
 
-func TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn(t *testing.T) {
+// returnBesideOldFiles replaces a sequencer and a voter, and boots the lost machines while another sequencer has their files.
+func returnBesideOldFiles(t *testing.T, meanwhile func(c *cluster, replacement *sim.Machine)) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := start(t, 1, shape{logs: 1, sequencers: size, cells: []int{1, 1, 1}, bits: 1})
@@ -42,12 +43,37 @@ func TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn(t *testing.T) {
 			stale.Layout = lost.Layout
 			restartAll([]*sim.Machine{lost, voter, stale})
 			c.Sleep(30 * time.Second)
+			meanwhile(c, replacement)
 			stale.Layout = nil
 			stale.Restart()
 			c.saveAndWait(label, 10*time.Second)
 			c.finish()
 		})
 	}
+}
+
+func TestOneSequencerWithOldFilesLetsNoReplacedMachineBackIn(t *testing.T) {
+	returnBesideOldFiles(t, func(*cluster, *sim.Machine) {})
+}
+
+func TestAPauseOfTheReplacementLetsNoReplacedMachineBackIn(t *testing.T) {
+	returnBesideOldFiles(t, func(c *cluster, replacement *sim.Machine) {
+		replacement.Pause()
+		c.Sleep(20 * time.Second)
+		replacement.Resume()
+		c.Sleep(10 * time.Second)
+	})
+}
+
+func TestAColdStartOutlastsOneSequencersOldFiles(t *testing.T) {
+	c := startWithThreeOfEach(t)
+	lost, stale := c.Machine("old-seq-1"), c.Machine("old-seq-2")
+	replacement := c.replaceElsewhere(lost)
+	lost.PowerCut()
+	stale.Layout = lost.Layout
+	restartAll([]*sim.Machine{replacement, stale, c.Machine("old-seq-3")})
+	c.Sleep(15 * time.Second)
+	c.awaitFurtherHeads(15 * time.Second)
 }
 
 func TestAColdStartOutlastsACutBetweenTwoSequencers(t *testing.T) {

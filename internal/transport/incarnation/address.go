@@ -96,7 +96,6 @@ func (r *Roster) addressOf(name string) (string, error) {
 }
 
 // checkAddress succeeds if most sequencers list the node at the address that its own layout has, and reach this process there.
-// A sequencer's own word counts only if it would displace nobody.
 func (r *Roster) checkAddress(outer context.Context) error {
 	own, err := r.addressOf(r.env.Self.Name)
 	if err != nil {
@@ -120,24 +119,10 @@ func (r *Roster) checkAddress(outer context.Context) error {
 		return nil
 	})
 	withOwnWord := r.env.Self.Role == layout.Sequencer && 2*(int(agreeing.Load())+1) > len(names)+1
-	if int(agreeing.Load()) >= needed || withOwnWord && r.isUnrivalled(outer) {
+	if int(agreeing.Load()) >= needed || withOwnWord && r.hasOwnWord(outer) {
 		return nil
 	}
 	return fmt.Errorf("too few sequencers have answered that they expect this node at %s: %w", own, errors.Join(objections...))
-}
-
-// isUnrivalled reports whether most sequencers have lately listened for another process of this node, and heard none.
-// They listen in the background, so that no attempt to join waits for it.
-func (r *Roster) isUnrivalled(ctx context.Context) bool {
-	if r.listening.CompareAndSwap(false, true) {
-		r.env.Host.Go(func() {
-			defer r.listening.Store(false)
-			if r.successorIsGone(ctx) {
-				r.unrivalledUntil.Store(int64(r.env.Host.Uptime() + sightingMemory))
-			}
-		})
-	}
-	return r.env.Host.Uptime() < time.Duration(r.unrivalledUntil.Load())
 }
 
 func (r *Roster) compareAddress(ctx context.Context, sequencer, own string) error {

@@ -31,8 +31,8 @@ type Roster struct {
 	contacted host.Signal // fired at each change to contacts
 	process   process
 
-	listening       atomic.Bool  // see isUnrivalled
-	unrivalledUntil atomic.Int64 // an uptime
+	inquiring    atomic.Bool  // see hasOwnWord
+	ownWordUntil atomic.Int64 // an uptime
 
 	mu     sync.Mutex
 	own    ID
@@ -82,6 +82,7 @@ func Open(env *role.Env, name string) (*Roster, error) {
 	}
 	announce.HandleFrom(env.Mux, r.answer)
 	askAddress.HandleFrom(env.Mux, r.answerAddress)
+	askListing.HandleFrom(env.Mux, r.answerListing)
 	hearSuccessor.HandleFrom(env.Mux, r.answerHearing)
 	return r, nil
 }
