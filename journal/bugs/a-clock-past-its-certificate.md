@@ -10,6 +10,9 @@ Whoever has that bundle has the signing key too. An expired operator's or replic
 
 **Not chosen.** Answering only a survey that changes nothing. A survey now records an incarnation, so it always changes something, and the node would have added no vote.
 
-**Limit.** A peer whose certificate was issued over a year apart from its own is still refused.
+**What that left (K29).** One time for every peer refused a certificate that was issued over a year from its own, as in a rotation. A clock that had been reset refused any issued two days later.
+Package `tls` takes only one time, so such a sequencer now verifies the chain itself, as of the later of the two dates of issue. That time has surely come, and so it accepts nothing that had expired by then.
+The risk above now covers a sequencer's certificate that expired up to two years before its own, not one. A sequencer whose clock is within its certificate's life, and every other node, keep the library's check.
+`TestASequencerWithAWrongClockMeetsPeersOfAnyAge` failed before. It also requires a refusal of a foreign authority, another name, a long expired certificate and none.
 
 **Test.** `TestASequencerWhoseClockIsYearsAheadStillStarts`, which covers the handshakes. No whole cluster was run with such a clock.

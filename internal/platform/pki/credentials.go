@@ -32,37 +32,14 @@ func ParseCredentials(pair, authorities []byte) (*Credentials, error) {
 	}
 	identity, err := Identify(certificate.Leaf)
 	c := &Credentials{identity, certificate, roots}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: c.now()}); err != nil {
+	options := x509.VerifyOptions{Roots: roots}
+	if c.doubtsClock() {
+		options.CurrentTime = issued(certificate.Leaf)
+	}
+	if _, err := certificate.Leaf.Verify(options); err != nil {
 		return nil, fmt.Errorf("the certificate of %s: %w", certificate.Leaf.Subject.CommonName, err)
 	}
 	return c, err
-}
-
-// now is the time by which certificates are checked. A sequencer's peers cannot start without it, and its clock
-// may have been set wrong by the same power cut. So it takes the time to be within its own certificate's life.
-// A server may not, since it also checks phones' tokens by its clock.
-func (c *Credentials) now() time.Time {
-	now, issued := time.Now(), c.Certificate.Leaf.NotBefore.Add(backdating)
-	switch {
-	case c.Identity.Role != layout.Sequencer:
-	case now.Before(issued):
-		return issued
-	case c.expired(): // the middle of that life is also in those of peers that were added somewhat earlier or later
-		return issued.Add(c.Certificate.Leaf.NotAfter.Sub(issued) / 2)
-	}
-	return now
-}
-
-// checkPeer lets a holder whose certificate seems to have expired meet only the sequencers of its log.
-// Its clock may be right, and then no other expired certificate must regain its rights.
-func (c *Credentials) checkPeer(state tls.ConnectionState) error {
-	if !c.expired() {
-		return nil
-	}
-	if peer, err := Identify(state.PeerCertificates[0]); err != nil || peer.Role != layout.Sequencer || peer.Log != c.Identity.Log {
-		return fmt.Errorf("the certificate of %s has expired, by this machine's clock", c.Identity.Name)
-	}
-	return nil
 }
 
 func (c *Credentials) expired() bool { return time.Now().After(c.Certificate.Leaf.NotAfter) }
@@ -76,6 +53,9 @@ func (c *Credentials) Untimely() bool {
 func (c *Credentials) Dialling(node string) *tls.Config {
 	config := c.mutual()
 	config.RootCAs, config.ServerName = c.roots, serverName(node)
+	if c.doubtsClock() {
+		config.InsecureSkipVerify, config.VerifyConnection = true, c.verifyWithoutClock(config.ServerName, x509.ExtKeyUsageServerAuth)
+	}
 	return config
 }
 
@@ -83,6 +63,9 @@ func (c *Credentials) Dialling(node string) *tls.Config {
 func (c *Credentials) Accepting() *tls.Config {
 	config := c.mutual()
 	config.ClientCAs, config.ClientAuth = c.roots, tls.RequireAndVerifyClientCert
+	if c.doubtsClock() {
+		config.ClientAuth, config.VerifyConnection = tls.RequireAnyClientCert, c.verifyWithoutClock("", x509.ExtKeyUsageClientAuth)
+	}
 	return config
 }
 
@@ -92,8 +75,6 @@ func Dialled(tlsName string) string { return strings.TrimSuffix(tlsName, serverN
 func (c *Credentials) mutual() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Time:                        c.now,
-		VerifyConnection:            c.checkPeer,
 		Certificates:                []tls.Certificate{c.Certificate},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -97,3 +97,52 @@ func TestASequencerWhoseClockIsYearsAheadStillStarts(t *testing.T) {
 		}
 	})
 }
+
+// Half way through a rotation, some sequencers have a new certificate and others one that is nearly spent.
+func TestASequencerWithAWrongClockMeetsPeersOfAnyAge(t *testing.T) {
+	at := func(months int, do func(t *testing.T)) {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.Date(2020, time.Month(1+months), 1, 0, 0, 0, 0, time.UTC)))
+			do(t)
+		})
+	}
+	self, fellow := layout.Identity{Name: "seq-1", Role: layout.Sequencer, Log: "old"}, layout.Identity{Name: "seq-2", Role: layout.Sequencer, Log: "old"}
+	var authority, foreign *pki.Authority
+	at(-60, func(*testing.T) {
+		authority, foreign = must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1})))), must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{2}))))
+	})
+	issue := func(months int, by *pki.Authority, id layout.Identity) (pair []byte) {
+		at(months, func(*testing.T) { pair = must(by.Issue(id)) })
+		return pair
+	}
+	own := issue(0, authority, self)
+	for name, peer := range map[string]struct {
+		pair    []byte
+		welcome bool
+	}{
+		"earlier": {issue(-20, authority, fellow), true}, "later": {issue(20, authority, fellow), true},
+		"long expired": {issue(-25, authority, fellow), false}, "foreign": {issue(0, foreign, fellow), false},
+	} {
+		for _, clock := range []int{-120, 120} {
+			at(clock, func(t *testing.T) {
+				c := must(pki.ParseCredentials(own, authority.Certificate()))
+				shown := must(tls.X509KeyPair(peer.pair, peer.pair))
+				trusting := &tls.Config{
+					Certificates: []tls.Certificate{shown}, InsecureSkipVerify: true, SessionTicketsDisabled: true,
+					GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &shown, nil },
+				}
+				dialling, _ := shake(c.Dialling(fellow.Name), trusting)
+				_, accepting := shake(trusting, c.Accepting())
+				if (dialling == nil) != peer.welcome || (accepting == nil) != peer.welcome {
+					t.Errorf("%d months off, the %s peer's handshakes gave %v and %v", clock, name, dialling, accepting)
+				}
+				if dialling, _ := shake(c.Dialling("seq-3"), trusting); dialling == nil {
+					t.Errorf("%d months off, it took the %s peer for another node", clock, name)
+				}
+				if _, accepting := shake(&tls.Config{InsecureSkipVerify: true}, c.Accepting()); accepting == nil {
+					t.Errorf("%d months off, it took a caller with no certificate", clock)
+				}
+			})
+		}
+	}
+}
