@@ -30,7 +30,8 @@ func (l *leader) limitLeap(ctx context.Context, agreed, expected time.Time) (tim
 	return slices.MaxFunc([]time.Time{seconded, expected}, time.Time.Compare), nil
 }
 
-// seconded returns the sequencers' time if half the other nodes' clocks have reached it, and otherwise the latest that half have reached.
+// seconded returns the sequencers' time if no voter or witness that answers is behind it, or half of them all have reached it.
+// Otherwise it returns the time of one that is behind, as near the median of the answers as it can.
 func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, error) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()

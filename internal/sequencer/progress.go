@@ -81,53 +81,63 @@ func (l *leader) passOn(ctx context.Context, heirs []string, attempt int) {
 	if attempt <= len(heirs) || l.leading.Load() != l {
 		return
 	}
-	if _, hearsay := l.fitFollowers(ctx); hearsay {
+	if l.hearsOfFitFollower(ctx) {
 		l.reign.StandDown()
 	}
 }
 
 // askFitness plays one more round, which each follower wins unless it says that it is unfit.
 func (s *sequencer) askFitness(ctx context.Context, before contest) contest {
-	peers, after := s.peers(), contest{wins: map[string]int{}}
-	answers, question := make([]*reach, len(peers)), &discounted{Doubled: s.status().Doubled}
-	_ = host.Each(s.env.Host, len(peers), len(peers), func(i int) error { // a silent one stays nil
-		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i].Name, question, fitnessLimit)
-		if err == nil {
-			answers[i] = answer
-		} else if fitnessCall.Unknown(err) { // it is starting, or runs 0.6.0 and would never pass the lead on
-			answers[i] = &reach{}
-		}
-		return err
-	})
-	for i, answer := range answers {
-		if name := peers[i].Name; answer == nil || answer.InTouch {
-			after.wins[name] = before.wins[name] + 1
+	peers, after := layout.Names(s.peers()), contest{wins: map[string]int{}}
+	for i, said := range s.fitnessOf(ctx, peers, peers) {
+		// One that does not know the call is starting, or runs 0.6.0 and would never pass the lead on.
+		if said.fit || said.err != nil && !fitnessCall.Unknown(said.err) {
+			after.wins[peers[i]] = before.wins[peers[i]] + 1
 		}
 	}
 	return after
 }
 
-// fitFollowers returns what each follower tells this sequencer of its fitness, and reports whether any has told another follower that it is fit.
-func (s *sequencer) fitFollowers(ctx context.Context) (direct map[string]bool, hearsay bool) {
-	peers, doubled := layout.Names(s.peers()), s.status().Doubled
-	n := len(peers)
-	answers := make([]*reach, n*n)
-	_ = host.Each(s.env.Host, n*n, n*n, func(i int) error { // a silent one stays nil
-		answer, err := fitnessCall.Call(ctx, s.env.Net, peers[i%n], &discounted{doubled, peers[i/n]}, fitnessLimit)
-		if err == nil {
-			answers[i] = answer
-		}
-		return err
-	})
-	direct = map[string]bool{}
-	for i, answer := range answers {
-		if answer != nil && i/n == i%n {
-			direct[peers[i/n]] = answer.InTouch
-		} else if answer != nil && answer.InTouch {
-			hearsay = true
+// fitFollowers returns what each follower that answers says of its fitness.
+func (s *sequencer) fitFollowers(ctx context.Context) map[string]bool {
+	peers, fit := layout.Names(s.peers()), map[string]bool{}
+	for i, said := range s.fitnessOf(ctx, peers, peers) {
+		if said.err == nil {
+			fit[peers[i]] = said.fit
 		}
 	}
-	return direct, hearsay
+	return fit
+}
+
+// hearsOfFitFollower reports whether any follower tells another that it is fit.
+func (s *sequencer) hearsOfFitFollower(ctx context.Context) bool {
+	var subjects, relays []string
+	peers := layout.Names(s.peers())
+	for _, subject := range peers {
+		for _, relay := range peers {
+			if relay != subject {
+				subjects, relays = append(subjects, subject), append(relays, relay)
+			}
+		}
+	}
+	return slices.ContainsFunc(s.fitnessOf(ctx, subjects, relays), func(said fitness) bool { return said.fit })
+}
+
+// fitness is a follower's answer to fitnessCall.
+type fitness struct {
+	fit bool
+	err error
+}
+
+// fitnessOf asks each of some followers at once, by way of the relay at the same index, which may be that follower itself.
+func (s *sequencer) fitnessOf(ctx context.Context, subjects, relays []string) []fitness {
+	answers, doubled := make([]fitness, len(subjects)), s.status().Doubled
+	_ = host.Each(s.env.Host, len(subjects), len(subjects), func(i int) error { // answers has the errors
+		answer, err := fitnessCall.Call(ctx, s.env.Net, relays[i], &discounted{doubled, subjects[i]}, fitnessLimit)
+		answers[i] = fitness{err == nil && answer.InTouch, err}
+		return nil
+	})
+	return answers
 }
 
 func (s *sequencer) peers() []*layout.Node {

@@ -138,7 +138,7 @@ func (s *sequencer) rivals(ctx context.Context, rounds contest) []string {
 	if len(winners) == 0 {
 		return nil
 	}
-	said, _ := s.fitFollowers(ctx)
+	said := s.fitFollowers(ctx)
 	both := slices.DeleteFunc(slices.Clone(winners), func(name string) bool { fit, told := said[name]; return told && !fit })
 	fit := slices.DeleteFunc(layout.Names(s.peers()), func(name string) bool { return !said[name] })
 	switch {
