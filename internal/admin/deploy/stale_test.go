@@ -198,7 +198,7 @@ func TestInitAsksTheRunningNodes(t *testing.T) {
 	}
 	before := files(backup)
 	gates["new-a"].opened.Store(true)
-	wantError(t, initText(backup, asking, small, text), `log "new" is already running, with new-a`)
+	wantError(t, initText(backup, onWord, small, text), `log "new" is already running, with new-a`)
 	wantError(t, initText(t.TempDir(), asking, small, text), `log "new" is already running`)
 	gates["b-1"].opened.Store(true)
 	wantError(t, initText(backup, asking, small, first), "the running node b-1 has revision 2")
