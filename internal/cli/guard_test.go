@@ -229,3 +229,13 @@ func TestABackupFromBeforeNewRecoveryKeysNeverPublishesTheEarlierOnes(t *testing
 		}
 	}
 }
+
+func TestNoRecoveryKeysChangeWhileNoNodeAnswers(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "down")
+	other, trust := d.colleague(), []string{"notice", "trust", "--threshold=1", strings.TrimSpace(d.exec(0, "notice", "keygen", d.path("ada.key")))}
+	d.must(os.WriteFile(other.path(deploy.PublicFile), d.bundle, 0o600))
+	other.says(3, "--nodes-down", trust...)
+	other.run(0, append(trust, "--nodes-down")...)
+	d.run(0, trust...) // a trial's nodes run from the bundles in its folder
+}

@@ -16,6 +16,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -143,6 +144,18 @@ func (a *app) heardFolder(ctx context.Context, f *deploy.Folder) error {
 		return err
 	}
 	return a.checkHeard(ctx, f)
+}
+
+// answeredFolder is heardFolder for a step that makes a revision with no node's help. A trial's nodes need
+// not answer, since they run from the bundles in its folder.
+func (a *app) answeredFolder(ctx context.Context, f *deploy.Folder) error {
+	if a.nodesDown || local.Is(f.Dir) {
+		return a.heardFolder(ctx, f)
+	}
+	if err := operatorsFolder(ctx, f); err != nil {
+		return err
+	}
+	return f.CheckAnswered(ctx)
 }
 
 func (a *app) checkHeard(ctx context.Context, f *deploy.Folder) error {

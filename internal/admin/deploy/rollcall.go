@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -58,28 +56,24 @@ func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check fu
 	return call, err
 }
 
-// mayBeRunning reports whether a node's machine cannot be reached, or says nothing.
+// mayBeRunning is false only if a node's machine says that nothing listens at its address.
+// Any other failure, such as a name that does not resolve, may lie with this machine or its network.
 func mayBeRunning(n *layout.Node) bool {
 	_, err := handshake(n.Address, &tls.Config{InsecureSkipVerify: true})
-	if name, failed := errors.AsType[*net.DNSError](err); failed {
-		return !name.IsNotFound
-	}
-	return slices.ContainsFunc([]error{context.DeadlineExceeded, os.ErrDeadlineExceeded, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EPERM},
-		func(silence error) bool { return errors.Is(err, silence) })
+	return !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // hear makes a roll call, and fails if unheard nodes may have a later revision. The word of most sequencers or most witnesses
 // of some log rules that out. So does the first log's voucher, since no log has then started.
-func (f *Folder) hear(ctx context.Context, ask func(context.Context, time.Duration) (rollCall, error)) (err error) {
-	var call rollCall
+func (f *Folder) hear(ctx context.Context, ask func(context.Context, time.Duration) (rollCall, error)) (call rollCall, err error) {
 	speaks := func(l *layout.Log) bool { return call.hasMost(l.Sequencers) || call.hasMost(l.Witnesses) }
 	for _, limit := range []time.Duration{askLimit, askPatience} { // the machines may only be busy
 		call, err = ask(ctx, limit)
 		if err != nil || len(call.unheard) == 0 || slices.ContainsFunc(f.Layout().Logs, speaks) || f.neverStarted() {
-			return err
+			return call, err
 		}
 	}
-	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since too few nodes answered, and %s may be running. Run this again once `keyferry status` shows them. "+
+	return call, api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since too few nodes answered, and %s may be running. Run this again once `keyferry status` shows them. "+
 		"If they are down or lost, check that no operator has a later config/, and add --nodes-down", f.Dir, some(call.unheard))
 }
 

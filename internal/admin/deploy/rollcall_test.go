@@ -3,6 +3,7 @@ package deploy
 import (
 	"maps"
 	"net"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -54,4 +55,41 @@ func TestAnOutdatedFolderMakesNoKeysWhileEveryNodeIsStopped(t *testing.T) {
 	wantError(t, asking.RotateTokenKey(colleague, Add), "--nodes-down")
 	must(0, initText(colleague, asking, small, tiny)) // which makes no revision
 	must(0, initText(colleague, onWord, small, both))
+}
+
+// hangUp listens as a tunnel does whose far end is out of reach.
+func hangUp(t *testing.T) string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			conn.Close()
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestOnlyItsMachineCanSayThatANodeIsStopped(t *testing.T) {
+	stranger := httptest.NewServer(nil) // as when a name server answers for every name
+	t.Cleanup(stranger.Close)
+	for name, address := range map[string]string{"unknown name": "seq.test:1", "tunnel": hangUp(t), "stranger": stranger.Listener.Addr().String()} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := strings.ReplaceAll(strings.Replace(tiny, "127.0.0.1:1", "SEQ", 1), "127.0.0.1", "a-1.test")
+			colleague := copied(t, deployed(t, small, strings.Replace(text, "SEQ", address, 1)))
+			wantError(t, open(t, colleague).CheckHeard(t.Context()), "seq may be running")
+		})
+	}
+}
+
+func TestAStepOfARotationWaitsForANodeThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	dir := copied(t, deployed(t, small, strings.Replace(strings.ReplaceAll(tiny, "127.0.0.1", "a-1.test"), "a-1.test:1", l.Addr().String(), 1)))
+	node := open(t, Bundle(dir, "seq"))
+	serveVitals(t, node, l)
+	must(0, asking.RotateAuthority(dir, Add))
+	must(node.Reload())
+	wantError(t, asking.RotateAuthority(dir, Switch), "--nodes-down")
+	must(0, onWord.RotateAuthority(dir, Switch))
 }

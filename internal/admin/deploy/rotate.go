@@ -82,7 +82,7 @@ func (o Options) RotateAuthority(dir string, step Step) error {
 	})
 }
 
-// awaitRevision fails while a running node lacks the folder's revision. Nodes that are two steps apart do not accept each other.
+// awaitRevision fails while a running node may lack the folder's revision. Nodes that are two steps apart do not accept each other.
 // One that is down can be given its files before it starts.
 func (d *deployment) awaitRevision() error {
 	if !d.options.AskNodes {
@@ -92,11 +92,16 @@ func (d *deployment) awaitRevision() error {
 	return retry.Run(context.Background(), host.OS{}, policy, func(int) error {
 		call, err := d.running.eachRevision(context.Background(), askLimit, d.refuseLater)
 		maps.DeleteFunc(call.revisions, func(_ string, revision uint64) bool { return revision == d.manifest.Revision })
-		if err != nil || len(call.revisions) == 0 {
+		const rule = "each step must reach every running node before the next, so nothing was changed"
+		switch {
+		case err != nil:
 			return err
+		case len(call.revisions) > 0:
+			return api.Errorf(api.Unfinished, rule+": first give %s the config/ of revision %d, or stop them", some(slices.Sorted(maps.Keys(call.revisions))), d.manifest.Revision)
+		case len(call.unheard) > 0 && !d.options.NodesDown && !d.running.neverStarted():
+			return api.Errorf(api.Unfinished, rule+": %s did not answer, and may be running. If they are down, or have revision %d, add --nodes-down", some(call.unheard), d.manifest.Revision)
 		}
-		return api.Errorf(api.Unfinished, "each step must reach every running node before the next, so nothing was changed: first give %s the config/ of revision %d, or stop them",
-			some(slices.Sorted(maps.Keys(call.revisions))), d.manifest.Revision)
+		return nil
 	})
 }
 

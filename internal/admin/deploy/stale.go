@@ -128,7 +128,8 @@ func (d *deployment) refuseLaterNodes() error {
 		_, err := ask(context.Background(), askLimit)
 		return err
 	}
-	return d.running.hear(context.Background(), ask)
+	_, err := d.running.hear(context.Background(), ask)
+	return err
 }
 
 // refuseUnconfirmedRevision wants the operator's word for a new revision while every node is stopped. Any of them may have
@@ -137,8 +138,12 @@ func (d *deployment) refuseUnconfirmedRevision(before uint64) error {
 	if !d.unanswered || d.options.NodesDown || d.manifest.Revision == before || d.running.neverStarted() {
 		return nil
 	}
+	return errNoneRunning(d.dir)
+}
+
+func errNoneRunning(dir string) error {
 	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since no node is running, so nothing was changed. "+
-		"Start the nodes, or check that no operator has a later config/, and add --nodes-down", d.dir)
+		"Start the nodes, or check that no operator has a later config/, and add --nodes-down", dir)
 }
 
 // CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.
@@ -154,7 +159,17 @@ func (f *Folder) CheckCurrent(ctx context.Context) error {
 
 // CheckHeard is CheckCurrent for a step that must work in a disaster. It refuses only if too few nodes answer while some may be running unheard.
 func (f *Folder) CheckHeard(ctx context.Context) error {
-	return f.hear(ctx, f.checkCurrent)
+	_, err := f.hear(ctx, f.checkCurrent)
+	return err
+}
+
+// CheckAnswered is CheckHeard for a step that makes a revision with no node's help. It also refuses while every node is stopped.
+func (f *Folder) CheckAnswered(ctx context.Context) error {
+	call, err := f.hear(ctx, f.checkCurrent)
+	if err == nil && len(call.revisions) == 0 && !f.neverStarted() {
+		return errNoneRunning(f.Dir)
+	}
+	return err
 }
 
 // ConfirmCurrent is CheckCurrent, but refuses for now unless most sequencers of some log have told their revision.
