@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -33,39 +34,46 @@ const leapWait = time.Minute
 // clockSlack is by how much two times may differ and still agree.
 func (s *sequencer) clockSlack() time.Duration { return max(s.config.MaxAhead/4, time.Second) }
 
-// A gap of noticedPause between two looks at the clocks means that the process was paused. The peers' readings that
-// waited for it are then as old as the pause was long, and would agree with its own clock if that is slow by as much.
-// They have been replaced or forgotten after staleReadings.
-const noticedPause, staleReadings = 2 * time.Second, 3 * time.Second
-
-// wakefulness tells from the uptimes of its calls whether the process has lately been paused.
-type wakefulness struct{ last, settledFrom time.Duration }
-
-func (w *wakefulness) settled(uptime time.Duration) bool {
-	if w.last > 0 && uptime-w.last > noticedPause {
-		w.settledFrom = uptime + staleReadings
+// confirmTime takes note of the time whenever this node's clock and another agree with the log.
+//
+// A reading that has waited, for a paused process or on a stalled link, agrees with a clock that is slow by as much.
+// So the confirmed time goes back by over a second only on readings that were made after this node's own.
+func (s *sequencer) confirmTime(ctx context.Context, now *view) {
+	clocks, uptime := s.node.Clocks(), s.env.Host.Uptime()
+	confirmed, agree := s.commonTime(now, clocks[0], clocks[1:])
+	if booted := s.booted.Load(); agree && booted != nil && booted.Add(uptime).Sub(confirmed) > time.Second {
+		confirmed, agree = s.commonTime(now, clocks[0], s.askTimes(ctx, protocol.Clock, s.peers()))
 	}
-	w.last = uptime
-	return uptime >= w.settledFrom
+	if agree {
+		s.booted.Store(new(confirmed.Round(0).Add(-uptime)))
+	}
 }
 
-// confirmTime takes note of the time whenever this node's clock and another agree with the log. They are not both wrong,
-// so the earlier is not ahead. Two peers' would not do, since a node that has been paused receives their readings as late as the log's time.
-func (s *sequencer) confirmTime(now *view) {
-	logTime, clocks, uptime := time.UnixMilli(int64(now.Last().Timestamp)), s.node.Clocks(), s.env.Host.Uptime()
+// commonTime reports whether this node's clock and a peer's agree with the log. They are not both wrong, so the earlier is not ahead.
+// Two peers' would not do, since a node that has been paused receives their readings as late as the log's time.
+func (s *sequencer) commonTime(now *view, own time.Time, peers []time.Time) (time.Time, bool) {
+	logTime := time.UnixMilli(int64(now.Last().Timestamp))
 	disagrees := func(clock time.Time) bool { return clock.Sub(logTime).Abs() > s.clockSlack() }
-	own := clocks[0]
 	// The earlier may be the wrong one, so it must be too near the other for phones to refuse it.
-	peers := slices.DeleteFunc(clocks[1:], func(peer time.Time) bool {
+	peers = slices.DeleteFunc(peers, func(peer time.Time) bool {
 		return disagrees(peer) || peer.Sub(own).Abs() > max(s.config.MaxBehind/4, time.Second)
 	})
-	if disagrees(own) || len(peers) == 0 && len(s.env.Log().Sequencers) > 1 {
-		return
+	if len(peers) == 0 {
+		return own, !disagrees(own) && len(s.env.Log().Sequencers) <= 1
 	}
-	if len(peers) > 0 {
-		own = slices.MinFunc([]time.Time{own, slices.MaxFunc(peers, time.Time.Compare)}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{own, slices.MaxFunc(peers, time.Time.Compare)}, time.Time.Compare), !disagrees(own)
+}
+
+// askTimes returns, in order, the times that some sequencers give. One that is silent, or has none, is left out.
+func (s *sequencer) askTimes(ctx context.Context, call rpc.Method[rpc.None, kt.Timestamp], sequencers []*layout.Node) (times []time.Time) {
+	answers, _ := askAll(ctx, s.env.Host, s.env.Net, call, sequencers, askLimit) // a silent one stays nil
+	for _, answer := range answers {
+		if answer != nil && *answer > 0 {
+			times = append(times, time.UnixMilli(int64(*answer)))
+		}
 	}
-	s.booted.Store(new(own.Round(0).Add(-uptime)))
+	slices.SortFunc(times, time.Time.Compare)
+	return times
 }
 
 // timeCall asks a sequencer for the time that it has confirmed, as its uptime has carried that on. It is zero if there is none.
@@ -85,14 +93,7 @@ func (s *sequencer) inheritTime(ctx context.Context) {
 		return
 	}
 	sequencers, began := s.env.Log().Sequencers, s.env.Host.Uptime()
-	answers, _ := askAll(ctx, s.env.Host, s.env.Net, timeCall, sequencers, askLimit) // a silent one has no say
-	var times []time.Time
-	for _, answer := range answers {
-		if answer != nil && *answer > 0 {
-			times = append(times, time.UnixMilli(int64(*answer)))
-		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
+	times := s.askTimes(ctx, timeCall, sequencers)
 	uptime, others := s.env.Host.Uptime(), len(sequencers)/2
 	for i := others; i < len(times) && uptime-began <= 2*askLimit; i++ { // unless this node was paused meanwhile
 		if times[i].Sub(times[i-others]) <= s.clockSlack() {

@@ -1,10 +1,13 @@
 package sequencer_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -28,20 +31,38 @@ func TestALeaderThatTheCellsCannotReachHandsOver(t *testing.T) {
 	})
 }
 
+func (c *cluster) holdManyElections() {
+	for range 8 {
+		c.Net.Isolate(c.leader())
+		c.awaitHeads(3)
+		c.Net.Heal()
+		c.awaitHeads(2)
+	}
+}
+
 func TestALeaderThatTheCellsCannotReachHandsOverAfterManyElections(t *testing.T) {
 	seeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, groupSize(seed))
-		for range 8 {
-			c.Net.Isolate(c.leader())
-			c.awaitHeads(3)
-			c.Net.Heal()
-			c.awaitHeads(2)
-		}
+		c.holdManyElections()
 		for _, v := range c.voters {
 			c.Net.Cut(v.Machine, c.leader())
 		}
 		size := c.size()
 		c.await("new heads", 16*time.Second, func() bool { return c.size() >= size+3 })
+	})
+}
+
+func TestAFollowerThatCannotSayThatItIsFitIsNotPassedOver(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, 3)
+		c.holdManyElections()
+		earlier, fitness := c.followers()[seed%2], rpc.Method[rpc.None, rpc.None]{Name: "sequencer-fitness", Callers: []layout.Role{layout.Sequencer}}
+		fitness.Handle(earlier.Env().Mux, func(context.Context, *rpc.None) (*rpc.None, error) { // as release 0.6.0 answers
+			return nil, api.UnknownCall.Refusal(fitness.Name)
+		})
+		c.Net.Intercept = func(m sim.Message) bool { return m.Answer || m.From.Role != layout.Replica || m.To == earlier }
+		size := c.size()
+		c.await("new heads", 30*time.Second, func() bool { return c.size() >= size+3 })
 	})
 }
 
@@ -327,5 +348,33 @@ func TestASlowClockWithinTheSlackLeavesNoHeadTooOld(t *testing.T) {
 		slow.Resume()
 		c.awaitHeads(5)
 		c.expectHeadAge(0, 3*time.Second)
+	})
+}
+
+// The link holds the leader's messages for as long as the clock is slow, so their readings agree with it when they come.
+func TestAStalledLinkConfirmsNoSlowClock(t *testing.T) {
+	usual := config.MaxBehind
+	config.MaxBehind = 45 * time.Second
+	defer func() { config.MaxBehind = usual }()
+	seeds(t, 8, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, 3)
+		c.Sleep(2 * time.Second)
+		leader, slow := c.leader(), c.followers()[0]
+		slow.Skew = -70 * time.Second
+		c.followers()[1].Kill()
+		c.Sleep(5 * time.Second)
+		c.Net.Delay = func(m sim.Message) time.Duration {
+			if m.From == leader && m.To == slow {
+				return 70 * time.Second
+			}
+			return 0
+		}
+		c.Sleep(72 * time.Second)
+		c.Net.Delay = nil
+		c.awaitHeads(5)
+		for range 80 {
+			c.expectHeadAge(0, 3*time.Second)
+			c.Sleep(time.Second)
+		}
 	})
 }

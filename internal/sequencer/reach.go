@@ -101,13 +101,10 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 		since  time.Duration
 		rounds contest
 	)
-	var awake wakefulness
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
 		s.inheritTime(ctx)
+		s.confirmTime(ctx, s.machine.view())
 		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
-		if awake.settled(uptime) {
-			s.confirmTime(now)
-		}
 		if l != nil {
 			s.yieldIfClockIsWrong(ctx, now)
 		}

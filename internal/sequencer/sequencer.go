@@ -102,6 +102,7 @@ func (s *sequencer) handle() {
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
 	fitnessCall.Handle(s.env.Mux, s.serveFitness)
 	timeCall.Handle(s.env.Mux, s.serveTime)
+	protocol.ServeClock(s.env.Mux, s.env.Host.Now)
 	reachCall.Handle(s.env.Mux, func(ctx context.Context, q *rivalry) (*reach, error) {
 		_, inTouch := s.inTouch(ctx, q.Heard)
 		return &reach{inTouch}, nil

@@ -190,8 +190,7 @@ func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *e
 			return
 		}
 		for _, m := range all.GetResponses() {
-			from := n.peer(m.GetFrom())
-			from.clock, from.heard = time.UnixMilli(e.unixMilli), n.env.Host.Uptime()
+			n.peer(m.GetFrom()).noteClock(time.UnixMilli(e.unixMilli), n.env.Host.Uptime())
 			n.step(m)
 		}
 	})
@@ -222,6 +221,13 @@ func (n *Node[Result]) PeersNear(t time.Time, slack time.Duration) (names []stri
 		}
 	}
 	return names
+}
+
+// noteClock passes over a reading that a much later one has just overtaken. A clock that was set back is believed a moment later.
+func (p *peer) noteClock(reading time.Time, uptime time.Duration) {
+	if overtaken := uptime-p.heard < clockMemory/2 && p.clock.Sub(reading) > time.Second; !overtaken {
+		p.clock, p.heard = reading, uptime
+	}
 }
 
 func (n *Node[Result]) clockOf(p *peer) (_ time.Time, known bool) {

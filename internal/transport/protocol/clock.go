@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Clock asks a replica or a witness what its wall clock reads. Release 0.6.0 lacks it.
+// Clock asks a sequencer, a replica or a witness what its wall clock reads. Release 0.6.0 lacks it.
 var Clock = rpc.Method[rpc.None, kt.Timestamp]{Name: "clock", Callers: []layout.Role{layout.Sequencer}}
 
 // ServeClock implements Clock.
