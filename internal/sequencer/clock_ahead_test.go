@@ -65,3 +65,18 @@ func TestAVotersAbsenceLetsNoFastClockPrevail(t *testing.T) {
 	c.awaitHeads(100)
 	c.expectHeadAge(0, 2*time.Second)
 }
+
+func TestTheOnlyVoterThatAnswersSecondsNoLeap(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitHeads(3)
+	for _, m := range append(c.except(), c.voters[0].Machine) {
+		m.Skew = 5 * time.Hour
+	}
+	c.awaitHeads(70) // by when the sequencers believe their own clocks
+	for _, v := range c.voters[1:] {
+		v.Pause()
+		c.After(10*time.Second, v.Resume)
+	}
+	c.awaitHeads(5)
+	c.expectHeadAge(0, 2*time.Second)
+}

@@ -15,7 +15,7 @@ import (
 // The sequencers alone cannot tell clocks that are ahead from a long outage, and a timestamp cannot be taken back.
 // So before the log's time leaps, the leader asks the voters and the witnesses for theirs.
 
-var errNoOtherClock = errors.New("no voter or witness has told the time")
+var errFewOtherClocks = errors.New("too few voters and witnesses have told the time")
 
 // limitLeap returns how far the log's time may go from the expected one, towards that of the sequencers' clocks.
 func (l *leader) limitLeap(ctx context.Context, agreed, expected time.Time) (time.Time, error) {
@@ -30,7 +30,7 @@ func (l *leader) limitLeap(ctx context.Context, agreed, expected time.Time) (tim
 	return slices.MaxFunc([]time.Time{seconded, expected}, time.Time.Compare), nil
 }
 
-// seconded returns the sequencers' time if no voter or witness that answers is behind it, or half of them all have reached it.
+// seconded returns the sequencers' time if half the voters and witnesses have reached it, or most cells answer and no node is behind it.
 // Otherwise it returns the time of one that is behind, as near the median of the answers as it can.
 func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, error) {
 	ctx, enough := context.WithCancel(ctx)
@@ -40,7 +40,9 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, err
 		behind          []time.Time
 		reached, unable int
 	)
-	nodes := slices.Concat(votingReplicas(l.env.Log()), l.env.Log().Witnesses)
+	log, began := l.env.Log(), l.env.Host.Uptime()
+	nodes := slices.Concat(votingReplicas(log), log.Witnesses)
+	silent := make([]bool, len(nodes))
 	_ = host.Each(l.env.Host, len(nodes), len(nodes), func(i int) error { // the counts have the result
 		reading, err := protocol.Clock.Call(ctx, l.env.Net, nodes[i].Name, &rpc.None{}, witnessLimit)
 		mu.Lock()
@@ -49,8 +51,9 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, err
 		case protocol.Clock.Unknown(err):
 			unable++
 		case err != nil:
+			silent[i] = true
 		case agreed.Sub(time.UnixMilli(int64(*reading))) > l.clockSlack():
-			behind = append(behind, time.UnixMilli(int64(*reading)))
+			behind = append(behind, time.UnixMilli(int64(*reading)).Add(began-l.env.Host.Uptime())) // as of the sequencers' time
 		default:
 			reached++
 		}
@@ -59,11 +62,11 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, err
 		}
 		return err
 	})
-	if reached+len(behind)+unable == 0 {
-		return time.Time{}, errNoOtherClock
-	}
-	if len(behind) == 0 || 2*reached >= len(nodes)-unable { // once they differ, silence does not consent
+	switch half := reached > 0 && 2*reached >= len(nodes)-unable; {
+	case half, len(behind) == 0 && inMostCells(log, votingReplicas(log), func(i int) bool { return !silent[i] }):
 		return agreed, nil
+	case len(behind) == 0: // those that answer could not vote for a head either
+		return time.Time{}, errFewOtherClocks
 	}
 	slices.SortFunc(behind, time.Time.Compare)
 	return behind[min((len(behind)+reached)/2, len(behind)-1)], nil

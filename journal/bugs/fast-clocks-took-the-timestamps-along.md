@@ -22,3 +22,6 @@ We prefer that to an error that nothing can undo.
 **What remains.** With most of all the log's clocks ahead, every node sees just what it would after an outage.
 
 **A fault of the first try.** It went by half of those that answered. The quorum's tester, a model, showed that one fast voter then prevailed while a right one restarted. Once any clock is behind, half of all must now agree: `TestAVotersAbsenceLetsNoFastClockPrevail`.
+
+That tester also guessed that the time still leapt if only fast clocks answered. It did, by five hours, when two voters of three paused together: `TestTheOnlyVoterThatAnswersSecondsNoLeap`.
+Agreement by under half of all now counts only if most cells have answered, without which no head could be signed anyway. The same test showed a head dated 0.8 s ahead, by a reading that came late. A reading now has its delay taken off.
