@@ -14,4 +14,21 @@ Found by seed 200 of the first `TestBackupSeeds`, the only failure in 400 seeds.
 
 **Cost.** An operator who applies such an erasure also destroys a value that the owner saved while it ran, as its success would have.
 
-**What is left.** A command that is killed records no log's time, so it still covers only what came before its start. By reading, the recovery then refuses, unless its copy of the old log is from before the erasure. Nothing was confirmed in either case.
+## That fix was partial
+
+The recovery's tester, a model, killed both logs before either had taken the erasure (recov-01). `recover --erasure all` then served about 200 of 8,000 values, with no refusal. A killed command had the same effect.
+
+**Cause.** The fix needed the old log's time, which only a log that takes the whole erasure gives.
+
+**Second fix.** If the recovery reads both logs, it judges a mover's copy by its original. Version 0 in the new log is covered if its opening and value open the commitment of the old log's last value, and an erasure covers that value.
+This needs no time from the erasure but its start, so it holds for a killed command, and for a copy that was made long afterwards.
+Also, an erasure that failed in any log but the first now covers what that log took until the command ended, whether or not the log before had taken it. That serves when the old log is lost.
+
+**Argument.** A commitment binds the opening, and each save has its own, so the rule destroys only the very write that the erasure covers in the old log. It never counts as having reached the copy, so the recovery asks first.
+A fill's copies are left out, since an erasure that a fill lacked has its own rule.
+
+**Tests.** `TestAnErasureThatNoLogTookCoversTheCopiesOfItsValues` and `TestAnErasureThatFailedInBothLogsCoversACopyWhoseSourceIsLost`. All five of their parts fail without the fix. The first also checks that a later save of the same bytes is kept.
+
+**Cost.** Two more reads for each label that the trail names and that both logs have. Not measured. If no log answered and the operator's clock ran ahead, a failed erasure that is applied can cover a value saved just after the command ended.
+
+**What no evidence can settle.** If the command was killed, and no copy of the old log has the original, a first version from after its start may as well be a new key. The recovery keeps it, as the log did, and `erasures` goes on listing that erasure as unfinished.

@@ -263,7 +263,7 @@ func (e *TrailEntry) takenBy(log string, size kt.Size) bool {
 // the earliest time on any clock, so that one which ran ahead destroys no later value.
 func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool {
 	own, began := e.endIn(log), kt.Timestamp(e.Started.UnixMilli())
-	if e.failedAfterAnother(log) {
+	if e.failedInSuccessor(log) {
 		began = kt.Timestamp(e.Finished.UnixMilli())
 	}
 	for _, l := range e.Logs {
@@ -272,11 +272,10 @@ func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool 
 	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
 }
 
-// failedAfterAnother reports whether a log failed an erasure that an earlier log had taken. Until the earlier log's time, a mover could
-// still copy the value to it. So the operator's clock counts by when the command ended, and not by when it began.
-func (e *TrailEntry) failedAfterAnother(log string) bool {
-	i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Failure != "" })
-	return i > 0 && e.Logs[i-1].Time > 0
+// failedInSuccessor reports whether an erasure failed in a log to which a mover could copy the value while the command ran.
+// The operator's clock then counts by when the command ended, and not by when it began.
+func (e *TrailEntry) failedInSuccessor(log string) bool {
+	return slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Failure != "" }) > 0
 }
 
 // endIn returns the head at which a log had erased the label, or zero if it did not take the erasure.

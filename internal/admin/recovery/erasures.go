@@ -85,10 +85,14 @@ func (r *Recovery) gatherTrail(ctx context.Context) (whole bool, _ error) {
 // leaver is a label that the trail names.
 type leaver struct {
 	label   []byte
+	hash    epoch.LabelHash
 	arrived time.Time // in the source, and so later than all its versions in the logs before
 }
 
 func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Record, version kt.Version) bool {
+	if version == 0 && s.coveredCopies[string(label)] {
+		return true
+	}
 	entry := record.Position(version)
 	for _, later := range s.later {
 		if at, erased := later.erasedAt[string(label)]; erased && !r.Trail.Names(label) && v.timeOf(entry).Before(at) {
@@ -126,11 +130,11 @@ func (r *Recovery) atStake(f *findings, s *source, v survivor, label []byte, rec
 }
 
 // noteLeaver adds a label that the trail names to some findings, with what only the operator can decide about it.
-func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, record *store.Record) {
+func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
 	if last, found := r.atStake(f, s, v, label, record); found {
 		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
 	}
-	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0))})
+	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0))})
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.

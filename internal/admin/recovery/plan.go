@@ -48,7 +48,7 @@ func (p *plan) source(log string) *source {
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
 func (r *Recovery) plan(ctx context.Context, filling *chain.Notice) (*plan, error) {
 	p := &plan{filling: filling, notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
-	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkTrail, r.findSuperseded} {
+	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.traceCopies, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkTrail, r.findSuperseded} {
 		if err := step(ctx, p); err != nil {
 			return p, err
 		}

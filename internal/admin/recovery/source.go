@@ -70,6 +70,8 @@ type source struct {
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it
 
+	coveredCopies map[string]bool // the labels whose first version is a mover's copy of a value that an erasure covers
+
 	loss       protocol.Loss   // whether the recovery may lose entries, of this log or another
 	stolen     bool            // its key may have been, so nothing after its end is trusted
 	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value

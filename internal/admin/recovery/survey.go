@@ -139,7 +139,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 			if r.spare(found, s, v, hash, label, record); !r.Trail.Names(label) {
 				return
 			}
-			r.noteLeaver(found, s, v, label, record)
+			r.noteLeaver(found, s, v, hash, label, record)
 			if sealed && last > 0 && r.erased(s, v, label, record, last-1) {
 				found.withheld = append(found.withheld, hash)
 			}
