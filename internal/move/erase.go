@@ -66,8 +66,9 @@ type Spared map[string]Sparing
 // Sparing keeps the last value that a label has in each of some logs when the erasure arrives there.
 type Sparing struct {
 	Logs []string
-	// Unless is a value, in its envelope, that is destroyed even if it is the last.
-	Unless []byte
+	// Unless has the commitments of first versions that are destroyed even if they are the last. A mover keeps a value's
+	// opening, so its copy of a first version has the same commitment. A new save of the same bytes has another.
+	Unless []kt.Hash
 }
 
 // EraseSparing is Erase, but for the spared values.
@@ -242,7 +243,9 @@ func (o Operator) eraseOrPrune(ctx context.Context, log *layout.Log, items []pro
 			sparing := spared[string(item.Label)]
 			prunes := slices.Contains(sparing.Logs, log.Name)
 			if prunes {
-				item.Value = sparing.Unless
+				for _, commitment := range sparing.Unless {
+					item.Value = append(item.Value, commitment[:]...)
+				}
 			}
 			if prunes == (intent == protocol.Prune) {
 				places, chosen = append(places, i), append(chosen, item)

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -324,7 +325,17 @@ func (p put) spares(s *standing) (kept kt.Version, _ bool) {
 		return 0, false
 	}
 	_, value, opens := s.Value(kt.Version(last))
-	return kt.Version(last), opens && !bytes.Equal(value, erasedMark) && !bytes.Equal(value, p.value)
+	return kt.Version(last), opens && !bytes.Equal(value, erasedMark) && (last > 0 || !p.givesUp(s.Commitment(0)))
+}
+
+// givesUp reports whether a Prune names the commitment of a first version.
+func (p put) givesUp(commitment kt.Hash) bool {
+	for named := range slices.Chunk(p.value, len(commitment)) {
+		if bytes.Equal(named, commitment[:]) {
+			return true
+		}
+	}
+	return false
 }
 
 // prune destroys the values below a version.

@@ -42,4 +42,4 @@ The case's report asks for the flag to be added to its script, and a copy with o
 
 **A fault of that repair.** A third tester, a model, cut off the filled log, so that only the next one took the erasure. The repeat then saw a label with no value, and spared every log's last one, which in the filled log was the erased value. It exited with 0.
 Such a label is now spared only from its home on: `TestTheRepeatOfASparingErasureThatOnlyTheNextLogTookLeavesNoValue`. No tester has tried that change.
-One find stays: a save during the run is destroyed if it has just the bytes of the value that is being erased.
+That tester's other find has [its own entry](a-sparing-erasure-went-by-bytes.md).

@@ -112,9 +112,12 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
 			first = max(first, slices.IndexFunc(histories[i], isHome))
 		case !mayBeLater[string(label)] && len(r.Trail.MissedOf(label, fills)) > 0:
-			if home := slices.IndexFunc(histories[i], isHome); home >= 0 {
-				sparing.Unless = histories[i][home].Value
-			} else {
+			for _, found := range histories[i] {
+				if !found.Absent {
+					sparing.Unless = append(sparing.Unless, found.FirstCommitment)
+				}
+			}
+			if !slices.ContainsFunc(histories[i], isHome) {
 				unsparable = append(unsparable, label)
 			}
 		default:

@@ -212,3 +212,28 @@ func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
 		t.Errorf("the repeat gave %v", err)
 	}
 }
+
+func TestASparingErasureKeepsTheSameBytesIfTheyAreSavedWhileItRuns(t *testing.T) {
+	for _, story := range []string{"save", "save move", "move save"} {
+		t.Run(story, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			l.addLog()
+			steps := map[string]func(){"save": func() { l.set("alice", secretOf("alice")) }, "move": func() { l.moveAll("third") }}
+			l.need(l.eraseSparing(func() {
+				for step := range strings.FieldsSeq(story) {
+					steps[step]()
+				}
+			}))
+			l.expect("alice", secretOf("alice"))
+		})
+	}
+}
+
+func TestASparingErasureDestroysACopyThatMovesWhileItRuns(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.addLog()
+	l.need(l.eraseSparing(func() { l.moveAll("third") }))
+	l.expect("alice", "erased")
+}

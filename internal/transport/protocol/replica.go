@@ -126,8 +126,8 @@ const (
 	Distrust
 	// Doubt compares likewise. If that is the label's only version and has the item's value, its publication becomes epoch.Doubted.
 	Doubt
-	// Prune destroys all of a label's values but the last, and adds no version. If the label has no value, or its last is the
-	// item's, it is Erase. A sealed log refuses it, and so does release 0.6.0.
+	// Prune destroys all of a label's values but the last, and adds no version. If the label has no value, or its last is
+	// version 0 and has one of the commitments that Value lists, it is Erase. A sealed log refuses it, and so does release 0.6.0.
 	Prune
 )
 
