@@ -12,7 +12,7 @@ func (p *Prover) ContactMonitor(out []byte, source *Source, q ContactMonitorRequ
 	for _, e := range q.Entries {
 		versions = max(versions, uint64(e.Version)+1)
 	}
-	if !p.hasSeen(q.Seen, q.Ticket, versions) {
+	if !p.hasSeen(source, q.Seen, q.Ticket, versions) {
 		return out, ErrUnseen
 	}
 	if p.checkMap(q.Entries) {

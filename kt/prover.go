@@ -21,6 +21,8 @@ type Source struct {
 	Auditor *AuditorHead
 	// Replay, if there is one, is the signature of SignReplay for this head.
 	Replay []byte
+	// Ends, if set, reports whether no version can follow one with some value. Only such a version's opening gives a Ticket.
+	Ends func(value []byte) bool
 }
 
 // Prover answers requests. Each method appends a response to out, or returns out as it was and an
@@ -40,7 +42,7 @@ func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label Label
 	if err != nil {
 		return out, false, err
 	}
-	if !p.hasSeen(q.Seen, q.Ticket, uint64(p.recorder.count)) {
+	if !p.hasSeen(source, q.Seen, q.Ticket, uint64(p.recorder.count)) {
 		return out, false, ErrUnseen
 	}
 	absent = p.recorder.count == 0
@@ -54,12 +56,13 @@ func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label Label
 	return response, absent, err
 }
 
-func (p *Prover) hasSeen(seen Hash, ticket Ticket, versions uint64) bool {
-	return seen == Hash{} || ProvesSearch(p.recorder.label, versions, seen, ticket)
+func (p *Prover) hasSeen(source *Source, seen Hash, ticket Ticket, versions uint64) bool {
+	return seen == Hash{} || ProvesSearch(p.recorder.label, versions, seen, ticket, source.Ends)
 }
 
 // ProvesSearch reports whether seen is the commitment to the last of a label's first so many versions, and ticket is zero or that label's.
-func ProvesSearch(label LabelReader, versions uint64, seen Hash, ticket Ticket) bool {
+// The last argument is Source.Ends. A ticket that lapsed at the label's next version would let its bearer poll for that.
+func ProvesSearch(label LabelReader, versions uint64, seen Hash, ticket Ticket, ends func([]byte) bool) bool {
 	if versions == 0 || versions > uint64(label.Count()) {
 		return false
 	}
@@ -67,7 +70,7 @@ func ProvesSearch(label LabelReader, versions uint64, seen Hash, ticket Ticket) 
 	if ticket != (Ticket{}) { // whether or not the commitment is right, so that the time taken does not tell
 		own := TicketOf(label.Step(0).Proof)
 		ticketed = subtle.ConstantTimeCompare(ticket[:], own[:])
-		if opening, _, opens := label.Value(Version(label.Count() - 1)); opens {
+		if opening, value, opens := label.Value(Version(label.Count() - 1)); opens && ends != nil && ends(value) {
 			own = TicketOf(opening[:])
 			ticketed |= subtle.ConstantTimeCompare(ticket[:], own[:])
 		}

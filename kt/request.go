@@ -9,7 +9,7 @@ import "crypto/sha256"
 
 // Ticket shows that its bearer has been answered about one label. A commitment alone does not, since proofs of absence show
 // those of other labels. It is a digest of the VRF proof of version 0, which is in no answer about another label.
-// An owner may not have that proof, so the opening of the label's greatest version serves too.
+// An owner may not have that proof, so the opening of a version that ends the label serves too: see Source.Ends.
 type Ticket [16]byte
 
 // TicketOf returns the ticket for such a proof or opening.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 func TestACommitmentProvesASearchOfItsOwnVersionAlone(t *testing.T) {
@@ -39,10 +40,36 @@ func TestACommitmentProvesASearchOfItsOwnVersionAlone(t *testing.T) {
 	}
 	first, _, _ := record.Value(0)
 	last, _, _ := record.Value(2)
-	for ticket, right := range map[kt.Ticket]bool{kt.TicketOf(record.Step(0).Proof): true, kt.TicketOf(last[:]): true, kt.TicketOf(first[:]): false} {
+	for ticket, right := range map[kt.Ticket]bool{kt.TicketOf(record.Step(0).Proof): true, kt.TicketOf(last[:]): false, kt.TicketOf(first[:]): false} {
 		expect("search", kt.SearchRequest{Label: alice, Seen: record.Commitment(2), Ticket: ticket}.Encode(), unless(right))
 		expect("search", kt.SearchRequest{Label: alice, Seen: record.Commitment(1), Ticket: ticket}.Encode(), kt.ErrUnseen)
 	}
 	behind := []kt.MapEntry{{Position: 1, Version: 1}, {Position: 3, Version: 0}}
 	expect("contact-monitor", kt.ContactMonitorRequest{Label: alice, Entries: behind, Seen: record.Commitment(0)}.Encode(), kt.ErrUnseen)
+}
+
+// Whatever a former contact makes of its search, a label's later versions do not change whether it is answered.
+func TestNoTicketLapsesAtALaterVersion(t *testing.T) {
+	log := newLog()
+	type probe struct {
+		request  kt.ContactMonitorRequest
+		answered bool
+	}
+	var probes []probe
+	for i, value := range []chain.Value{{Kind: chain.KindUser}, {Kind: chain.KindErased}, {Kind: chain.KindUser}, {Kind: chain.KindTombstone}} {
+		log.Put(alice, value.Encode())
+		log.Commit(0)
+		_, record := log.Readers(alice)
+		version := kt.Version(i)
+		opening, _, _ := record.Value(version)
+		for ticket, answered := range map[kt.Ticket]bool{kt.TicketOf(record.Step(0).Proof): true, kt.TicketOf(opening[:]): value.Kind == chain.KindTombstone} {
+			entries := []kt.MapEntry{{Position: record.Position(version), Version: version}}
+			probes = append(probes, probe{kt.ContactMonitorRequest{Label: alice, Entries: entries, Seen: record.Commitment(version), Ticket: ticket}, answered})
+		}
+		for _, p := range probes {
+			if _, _, err := log.Answer("contact-monitor", p.request.Encode(), false); (err == nil) != p.answered {
+				t.Errorf("with %d versions, the ticket %x for %v gave %v", i+1, p.request.Ticket, p.request.Entries, err)
+			}
+		}
+	}
 }

@@ -29,7 +29,7 @@ Refusing both would let a log hide a forgery from that phone by taking the label
 
 **Tests.** `TestABareCommitmentDoesNotConfirmAnUnlistedLabel` was an expected failure. Its token now has the scope, and it tries no ticket, a wrong one and the right one.
 `TestAPhoneShowsItsTicketExceptToServersThatCannotReadIt` failed at first for a label that was disowned after its move, since an owner kept no ticket.
-We took one from the owner's search, and a tester, a model, showed that closing a log makes no search. So the greatest version's opening now gives a ticket too, and an owner always has its tombstone's.
+We took one from the owner's search, and a tester, a model, showed that closing a log makes no search. So a tombstone's opening now gives a ticket too, and an owner always has that. At first [any greatest version's did](a-ticket-lapsed-at-a-key-change.md).
 
 **What is left.** A former contact has the ticket, and so can still guess at later versions, within the count.
 

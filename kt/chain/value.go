@@ -67,3 +67,9 @@ func ParseValue(stored []byte) (Value, error) {
 	}
 	return Value{}, ErrEnvelope
 }
+
+// IsTombstone reports whether a stored value is a tombstone.
+func IsTombstone(stored []byte) bool {
+	value, err := ParseValue(stored)
+	return err == nil && value.Kind == KindTombstone
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // Answer answers a request at the latest head. The operations have the names of api.Op. An update
@@ -102,7 +103,7 @@ func (a *answer) update(q kt.UpdateRequest) ([]byte, error) {
 
 func (a *answer) source() *kt.Source {
 	l := a.log
-	return &kt.Source{Head: l.head().TreeHead, Window: l.Config.Window, Log: l.entries, Prefix: a, Closing: a.closing, Auditor: l.audited, Replay: l.replay}
+	return &kt.Source{Head: l.head().TreeHead, Window: l.Config.Window, Log: l.entries, Prefix: a, Closing: a.closing, Auditor: l.audited, Replay: l.replay, Ends: chain.IsTombstone}
 }
 
 func (a *answer) label(label []byte) kt.LabelReader {

@@ -76,7 +76,7 @@ func TestABareCommitmentDoesNotConfirmAnUnlistedLabel(t *testing.T) {
 	before, _, _ := bytes.Cut(found.Body, append([]byte{0, 0, 0, byte(len(value))}, value...))
 	guess := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Commit(kt.Opening(before[len(before)-len(kt.Opening{}):]), label, 0, value)}
 	shown := must(must(kt.NewVerifier(r.Layout().Logs[0].Config(), nil)).Search(kt.Basis{AnyAge: true}, kt.SearchRequest{Label: label}, found.Body, false))
-	for _, guess.Ticket = range []kt.Ticket{{}, {1}, shown.Ticket} {
+	for _, guess.Ticket = range []kt.Ticket{{}, {1}, kt.TicketOf(shown.Opening[:]), shown.Ticket} { // the third would work only until the key changes
 		request := &api.Request{Op: api.OpContactMonitor, Body: guess.Encode(), Token: r.Minter().Limited(token.Only()).Ticketed().Lookup(time.Hour, 0)}
 		if _, err := r.ClientOptions().Transport.RoundTrip(r.Context(), server, request); api.Is(err, api.Forbidden) == (guess.Ticket == shown.Ticket) {
 			t.Errorf("the ticket %x gave %v", guess.Ticket, err)

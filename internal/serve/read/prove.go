@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // proving is the memory that one proof needs, kept from one request to the next.
@@ -49,7 +50,7 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 		}
 	}
 	p := r.provings.Get().(*proving)
-	p.source = kt.Source{Head: at, Window: r.config.Window, Closing: q.Closing, Auditor: audited}
+	p.source = kt.Source{Head: at, Window: r.config.Window, Closing: q.Closing, Auditor: audited, Ends: chain.IsTombstone}
 	p.copyIntact = copyIntact
 	reply, err := r.proveIn(ctx, p, q, v, own, out)
 	r.provings.Put(p) // but not after a panic

@@ -19,7 +19,7 @@ func (r *Path) withhold(q *query.Query, v *follow.View, label kt.LabelReader, co
 	case !q.NeedsHolder():
 	case q.AsksTombstone():
 		// All other labels get one refusal at one cost, whether they exist, have changed or have not.
-		if !kt.ProvesSearch(label, uint64(label.Count()), q.Search.Seen, q.Search.Ticket) || !isTombstoned(label) {
+		if !kt.ProvesSearch(label, uint64(label.Count()), q.Search.Seen, q.Search.Ticket, chain.IsTombstone) || !isTombstoned(label) {
 			return kt.ErrUnseen
 		}
 	// A sealed log's holdings check the lease that they have from the running log.
@@ -43,8 +43,7 @@ func (r *Path) askAboutCopy(ctx context.Context, q *query.Query, v *follow.View)
 // isTombstoned takes a label that has some version.
 func isTombstoned(label kt.LabelReader) bool {
 	_, stored, opens := label.Value(kt.Version(label.Count() - 1))
-	value, err := chain.ParseValue(stored)
-	return opens && err == nil && value.Kind == chain.KindTombstone
+	return opens && chain.IsTombstone(stored)
 }
 
 // showsValue reports whether a query names a version from which on the label has more than a tombstone.
