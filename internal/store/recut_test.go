@@ -524,3 +524,34 @@ func TestAReplicaWithNoRoomToChangePlacesKeepsAllThatItHas(t *testing.T) {
 		})
 	}
 }
+
+// With no room for a manifest the files go first, so a cut leaves a manifest that names partitions which are gone.
+func TestAHandOverWithNoRoomForItsManifestSurvivesAPowerCutAnywhere(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	w, files, gutted := sim.New(t, 1), m.filesAt(t, whole, 30), 0
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false)})
+	for seed := range uint64(3) {
+		atEachOperation(seed, files, func(disk *sim.Disk) func() {
+			disk.Fill(0)
+			_ = settle(t, w, disk, lower, from)
+			return func() {
+				takenBack := diskOf(disk.Snapshot())
+				if held, _ := readManifest(disk); held.held == whole.Range && partitionBytes(disk.Snapshot(), upper) < partitionBytes(files, upper) {
+					gutted++
+					want(t, second(OpenToReshard(new(clock), diskOf(disk.Snapshot()), lower)), ErrDamaged)
+					salvage, err := OpenSalvage(new(clock), diskOf(disk.Snapshot()), whole)
+					must(t, err)
+					want(t, second(vouch(salvage, &vouchRequest{part: upper.Range, least: 30})), ErrDamaged)
+				}
+				must(t, errors.Join(settle(t, w, disk, lower, from), settle(t, w, takenBack, whole, from)))
+				m.isWholeAt(t, disk, lower, 30)
+				m.holdsNoValueOf(t, disk, upper)
+				m.isWholeAt(t, takenBack, whole, 30)
+			}
+		})
+	}
+	if gutted == 0 {
+		t.Fatal("no cut came between the removal and the manifest")
+	}
+}
