@@ -64,14 +64,20 @@ func (r *Remains) Start() kt.Size {
 // Close closes the files. Reads then fail.
 func (r *Remains) Close() error { return r.journal.Close() }
 
-func (r *Remains) add(s *segment) error {
-	r.reach(s.first())
+// readRemains returns a segment's bytes, with zeros for each page that cannot be read.
+func (s *segment) readRemains() ([]byte, error) {
 	length, err := s.file.Size()
-	if err != nil || length < int64(headerSize) {
-		return err
+	if err != nil {
+		return nil, err
 	}
 	data := make([]byte, length)
-	if err := checked.Read(durable.Remains{File: s.file}, s.name(), data, 0); err != nil {
+	return data, checked.Read(durable.Remains{File: s.file}, s.name(), data, 0)
+}
+
+func (r *Remains) add(s *segment) error {
+	r.reach(s.first())
+	data, err := s.readRemains()
+	if err != nil || len(data) < headerSize {
 		return err
 	}
 	if header, ok := checked.Verify(data[:headerSize], 0); ok {
@@ -79,7 +85,7 @@ func (r *Remains) add(s *segment) error {
 			return err
 		}
 	}
-	mark := appendBody(nil, data[len(format):][:saltSize])
+	mark := markOf(data)
 	for at := headerSize; at < len(data); {
 		body, size, ok := parseRecord(data[at:])
 		switch {
@@ -97,6 +103,20 @@ func (r *Remains) add(s *segment) error {
 		at += size
 	}
 	return nil
+}
+
+// markOf returns the mark of a segment that has at least a header. If the header is damaged, it is the mark that the
+// segment ends with. A user's value could be in that place only if a power cut had torn its record at just that byte.
+func markOf(data []byte) []byte {
+	mark := appendBody(nil, data[len(format):][:saltSize])
+	if _, ok := checked.Verify(data[:headerSize], 0); ok {
+		return mark
+	}
+	last := data[len(data)-len(mark):]
+	if _, size, ok := parseRecord(last); ok && size == len(mark) {
+		return last
+	}
+	return mark
 }
 
 // badRecordSize says where to go on after a bad record. Its length may be the damaged part. It does not

@@ -23,11 +23,15 @@ func (r *Remains) EndsSoundly() bool {
 	if !ok || last.segment != r.journal.tail {
 		return false
 	}
-	data, err := checked.ReadAll(last.file, last.name())
-	if err != nil {
+	data, err := last.readRemains()
+	end := last.offset + int64(last.size)
+	if err != nil || end > int64(len(data)) {
 		return false
 	}
-	rest, mark := data[last.offset+int64(last.size):], appendBody(nil, data[len(format):][:saltSize])
+	rest, mark := data[end:], markOf(data)
+	if checked.Read(last.file, last.name(), rest, end) != nil { // the zeros of an unreadable page would pass for a torn tail
+		return false
+	}
 	for bytes.HasPrefix(rest, mark) {
 		rest = rest[len(mark):]
 	}
