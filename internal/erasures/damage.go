@@ -41,3 +41,23 @@ func (s *Set) blankSpoilt() error {
 	}
 	return nil
 }
+
+// leaveUnreadablePage moves the end of the file past its last page, if that cannot be read. A line that was added to the page would be
+// refused, or be unreadable too. The page is written whole, which needs no read, with the zeros that scan already takes it for.
+func (s *Set) leaveUnreadablePage() error {
+	used := s.end % durable.PageSize
+	if used == 0 {
+		return nil
+	}
+	page, start := make([]byte, durable.PageSize), s.end-used
+	if err := durable.ReadAt(s.file, FileName, page[:used], start); !errors.Is(err, durable.ErrDamaged) {
+		return err
+	}
+	clear(page)
+	page[len(page)-1] = '\n' // so that Check does not take it for a line that a crash cut short
+	if err := durable.WriteAt(s.file, page, start); err != nil {
+		return err
+	}
+	s.end, s.spoilt = start+durable.PageSize, append(s.spoilt, place{offset: start, length: durable.PageSize})
+	return nil
+}

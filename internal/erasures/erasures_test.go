@@ -180,3 +180,24 @@ func TestADamagedLineFailsTheCheckUntilItsKeeperIsRefilled(t *testing.T) {
 		t.Error("the refilled set fails")
 	}
 }
+
+func TestAnUnreadablePageCostsNoRecordThatIsAddedLater(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		disk := sim.NewDisk(1)
+		set, err := open(disk)
+		if err != nil || set.Add([]byte("earlier")) != nil {
+			t.Fatal("the set is of no use", err)
+		}
+		if disk.Rot(FileName, 5); restarts {
+			if set, err = open(disk); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := set.Add([]byte("later")); err != nil {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprintf("%s", recordsIn(t, disk)); got != "[later]" || Check(disk) == nil {
+			t.Errorf("after a restart (%v) the file has %s, and its check gives %v", restarts, got, Check(disk))
+		}
+	}
+}

@@ -131,6 +131,9 @@ func (s *summary) toggle(d digest) { subtle.XORBytes(s[d.bucket()][:], s[d.bucke
 func (s *Set) Add(records ...[]byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.leaveUnreadablePage(); err != nil {
+		return err
+	}
 	var digests []digest
 	var places []place
 	lines := []byte{'\n'} // which ends a line that a crash has cut short

@@ -33,8 +33,8 @@ func tellsItsSize(r io.ReaderAt) bool {
 	return err == nil
 }
 
-// pageSize is the least that a read error takes with it.
-const pageSize = 4 << 10
+// PageSize is the least that a read error takes with it.
+const PageSize = 4 << 10
 
 // Remains reads a file whose parts each have a checksum. It gives zeros for a page that cannot be read, so the others can still be used.
 type Remains struct{ File io.ReaderAt }
@@ -46,7 +46,7 @@ func (r Remains) ReadAt(buf []byte, offset int64) (int, error) {
 	}
 	for done := 0; done < len(buf); {
 		at := offset + int64(done)
-		page := buf[done:min(done+int(pageSize-at%pageSize), len(buf))]
+		page := buf[done:min(done+int(PageSize-at%PageSize), len(buf))]
 		if err := ReadAt(r.File, "a page", page, at); errors.Is(err, ErrDamaged) {
 			clear(page)
 		} else if err != nil {
