@@ -114,7 +114,7 @@ func TestACopyOutlastsABusyDonorButNotABrokenOne(t *testing.T) {
 			return s.Run(ctx)
 		})
 		w.Sleep(time.Second)
-		_, err := CallDonor(t.Context(), Donors{w.Operator.Host, w.Operator.Net}, call, "donor", &rpc.None{})
+		_, err := CallDonor(t.Context(), Donors{Host: w.Operator.Host, Net: w.Operator.Net}, call, "donor", &rpc.None{})
 		if calls != want || (err == nil) != (code == api.Overloaded) {
 			t.Errorf("a donor that is %s got %d calls, and the copy %v", code, calls, err)
 		}

@@ -35,7 +35,7 @@ func Convert(ctx context.Context, h host.Host, disk host.Disk, config Config, fr
 	defer stop()
 	for _, peer := range from.Replicas {
 		if peer.Partitions.Overlap(config.Range).Len() > 0 {
-			Donors{h, from.Net}.pin(ctx, peer.Name)
+			Donors{Host: h, Net: from.Net}.pin(ctx, peer.Name)
 		}
 	}
 	if names, err = tidy(disk); err != nil {

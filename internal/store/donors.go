@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 type Donors struct {
 	Host host.Host
 	Net  rpc.Network
+
+	patience time.Duration // for one call; zero means longestClone
 }
 
 // A call to a donor is tried a few times, since giving up throws away the work in hand.
@@ -28,20 +31,27 @@ const (
 	clonePause    = 200 * time.Millisecond
 	// longestClone bounds a call to a donor that is heard from meanwhile. Asking again would have it do the work twice.
 	longestClone = time.Minute
+	// firstPatience takes its place in a copy that no donor has failed yet.
+	firstPatience = 5 * time.Second
 )
 
 // CallDonor makes a call that Donate answers. It waits for a busy donor for as long as that takes.
 func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
-	ctx = rpc.WhileHeard(ctx, longestClone)
+	patience := cmp.Or(d.patience, longestClone)
+	ctx = rpc.WhileHeard(ctx, patience)
 	whileBusy := retry.Policy{Pause: clonePause, If: isBusy}
-	var asked time.Duration // the uptime at the start of the last call
+	var waited time.Duration // for calls that the donor did not refuse as busy
 	aFewTimes := retry.Policy{Pause: clonePause, Attempts: cloneAttempts, If: func(err error) bool {
-		return !m.Unknown(err) && d.Host.Uptime()-asked < longestClone // or its disk hangs, and another donor may do better
+		return !m.Unknown(err) && waited < patience // or its disk hangs, and another donor may do better
 	}}
 	answer, err := retry.Do(ctx, d.Host, aFewTimes, func(attempt int) (*A, error) {
 		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) {
-			asked = d.Host.Uptime()
-			return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt)
+			asked := d.Host.Uptime()
+			answer, err := m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt)
+			if !isBusy(err) {
+				waited += d.Host.Uptime() - asked
+			}
+			return answer, err
 		})
 	})
 	if err != nil {
@@ -60,20 +70,30 @@ func (e *donorError) Unwrap() error { return e.cause }
 
 // failedDonors are those that the next attempt at a copy leaves out. A donor whose disk hangs still says what it holds,
 // and would otherwise be chosen every time.
-type failedDonors []string
+//
+// Nothing tells such a donor from a slow one. So a copy leaves its first donor soon, and has more patience after each failure.
+type failedDonors struct {
+	names    []string
+	patience time.Duration
+}
 
 // note takes the outcome of an attempt. One that failed for another reason may have needed them, so they get another chance.
 func (f *failedDonors) note(err error) {
 	if failed, ok := errors.AsType[*donorError](err); ok {
-		*f = append(*f, failed.donor)
+		f.names, f.patience = append(f.names, failed.donor), min(4*cmp.Or(f.patience, firstPatience), longestClone)
 	} else if err != nil {
-		*f = nil
+		f.names = nil
 	}
 }
 
 // others names the replicas that have not failed.
 func (f *failedDonors) others(replicas []*layout.Node) []string {
-	return slices.DeleteFunc(layout.Names(replicas), func(name string) bool { return slices.Contains(*f, name) })
+	return slices.DeleteFunc(layout.Names(replicas), func(name string) bool { return slices.Contains(f.names, name) })
+}
+
+// next returns the Donors of the next attempt.
+func (f *failedDonors) next(h host.Host, net rpc.Network) Donors {
+	return Donors{h, net, cmp.Or(f.patience, firstPatience)}
 }
 
 func isBusy(err error) bool { return api.Is(err, api.Overloaded) }

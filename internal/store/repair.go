@@ -71,7 +71,7 @@ func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	s.loans.recall(s.host.Uptime() - loanIdle)
-	r := &repair{Salvage: s, copier: copier{Sources: from, donors: Donors{s.host, from.Net}, folder: s}, config: s.config}
+	r := &repair{Salvage: s, copier: copier{Sources: from, donors: s.failing.next(s.host, from.Net), folder: s}, config: s.config}
 	err := errors.Join(r.step(ctx), r.dropLog())
 	s.failing.note(err)
 	if isDiskError(err) {

@@ -247,7 +247,7 @@ func TestCopyingTheLogHoldsBackNoJournal(t *testing.T) {
 		return env.Host.Wait(ctx, nil, host.Forever)
 	})
 	w.Sleep(time.Second)
-	must(t, Donors{w.Operator.Host, w.Operator.Net}.CopyLog(t.Context(), "donor", 0, 30, func(kt.LogEntry) error { return nil }))
+	must(t, Donors{Host: w.Operator.Host, Net: w.Operator.Net}.CopyLog(t.Context(), "donor", 0, 30, func(kt.LogEntry) error { return nil }))
 	if s.keepUntil.Load() != 0 {
 		t.Fatal("the donor keeps its journal")
 	}

@@ -60,7 +60,7 @@ func (s *Store) Reshard(given epoch.Range) (*Resharding, error) {
 func (r *Resharding) Step(ctx context.Context, from Sources) (done bool, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	done, err = r.step(ctx, &copier{Sources: from, donors: Donors{r.host, from.Net}})
+	done, err = r.step(ctx, &copier{Sources: from, donors: r.failing.next(r.host, from.Net)})
 	switch {
 	case r.Err() != nil:
 		return false, r.Err()

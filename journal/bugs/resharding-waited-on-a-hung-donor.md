@@ -8,6 +8,7 @@
 
 **Test.** `TestAReshardingWaitsOnlyOnceForADonorWhoseDiskHangs` fails without the fix. In the case, updates resume after 63 s.
 
-**What is left.** That one minute, since a hung donor cannot be told sooner from a busy one.
+**The second fix.** A hung donor cannot be told from a slow one, so we had left that minute. But a copy need not tell them apart. It now gives a call 5 s, then 20 s once a donor has failed, and then a minute.
+Having the donor report its own hung disk would need a new detector, and donors of 0.6.0 would not have it. `TestAReshardingLeavesAHungDonorWithinSeconds` fails without this.
 
-**Cost.** A copy from a donor that stalls for a minute starts that partition again.
+**Cost.** A copy from a donor that stalls for that long starts its partition again, from another donor. If all donors are slow, that happens twice more than before in a repair or a resharding.

@@ -62,6 +62,25 @@ func TestAReshardingWaitsOnlyOnceForADonorWhoseDiskHangs(t *testing.T) {
 	})
 }
 
+func TestAReshardingLeavesAHungDonorWithinSeconds(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 2})
+	hung := ""
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.From.Name != "old-a-1" || m.Answer || m.Method != "clone-partition" {
+			return true
+		}
+		if hung == "" {
+			hung = m.To.Name
+		}
+		return m.To.Name != hung
+	}
+	c.cutAs(1)
+	c.eventually(20*time.Second, "it has every partition", func() bool {
+		serves := status(c, protocol.ReplicaStatus, "old-a-1").Serves
+		return serves != nil && serves.Len() == 4
+	})
+}
+
 func TestALogStartsThoughItsCellsWereReshardedBeforeItsFirstHead(t *testing.T) {
 	for epochs, lost := range []string{protocol.Pull.Name, protocol.Vote.Name} {
 		t.Run(fmt.Sprint(epochs, " epochs"), func(t *testing.T) {
