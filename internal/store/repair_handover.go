@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -48,7 +49,7 @@ func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string,
 		return false, waits
 	}
 	claims = slices.DeleteFunc(claims, func(c claim) bool { return needed.Covers(c.part) })
-	if err := r.askToVouch(ctx, historyOf(r.Head(), r.Cursor(), r.Chain()), claims); err != nil {
+	if err := r.askToVouch(ctx, historyOf(r.Head(), r.Cursor(), r.Chain()), claims, longestVouch); err != nil {
 		return false, err
 	}
 	if err = r.dropOutside(needed, names); errors.Is(err, syscall.ENOSPC) {
@@ -99,10 +100,10 @@ func errAwaitsHeir(p epoch.Partition, heir source, least kt.Size) error {
 }
 
 // askToVouch fails unless the keeper of each claim bears it out, for a replica with some history.
-func (r *copier) askToVouch(ctx context.Context, own history, claims []claim) error {
+func (r *copier) askToVouch(ctx context.Context, own history, claims []claim, limit time.Duration) error {
 	for _, c := range joinClaims(claims) {
 		q := &vouchRequest{part: c.part, least: c.least, history: own}
-		if _, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper.name, q, cloneLimit); err != nil {
+		if _, err := vouchCall.Call(rpc.WhileHeard(ctx, limit), r.Net, c.keeper.name, q, cloneLimit); err != nil {
 			return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper.name, err)
 		}
 	}

@@ -41,6 +41,7 @@ type Resharding struct {
 	left history
 
 	failing      failedDonors
+	straysWait   bool          // an attempt to drop them has failed, so the gains no longer wait for that
 	stalledAt    epoch.Cursor  // at which a copy last could not be attached
 	stalledSince time.Duration // an uptime
 }
@@ -90,6 +91,17 @@ func (r *Resharding) step(ctx context.Context, from *copier) (done bool, err err
 		return false, r.drop([]epoch.Partition{abandoned})
 	} else if len(lacking) > 0 && !slices.Contains(present, lacking[0]) {
 		r.copying = lacking[0].Range()
+	}
+	strays := slices.DeleteFunc(slices.Clone(surplus), func(p epoch.Partition) bool { return h.has(p) || slices.Contains(lacking, p) })
+	if len(strays) > 0 && (!r.straysWait || len(lacking) == 0) {
+		limit := longestVouch
+		if len(lacking) > 0 {
+			limit = longestClone
+		}
+		if err := r.dropStray(ctx, from, strays[0], limit); !isWait(err) {
+			return false, err
+		}
+		r.straysWait = true
 	}
 	var gainWaits, dropWaits error
 	if len(lacking) > 0 && r.given.Contains(lacking[0]) {
@@ -169,7 +181,7 @@ func (r *Resharding) handOver(ctx context.Context, from *copier, surplus []epoch
 	if len(leaving) == 0 {
 		return cmp.Or(waits, errKeepsLast)
 	}
-	if err := from.askToVouch(ctx, r.left, claims); err != nil {
+	if err := from.askToVouch(ctx, r.left, claims, longestVouch); err != nil {
 		return err
 	}
 	if err := r.commit(next); err != nil {
@@ -179,6 +191,33 @@ func (r *Resharding) handOver(ctx context.Context, from *copier, surplus []epoch
 		return err
 	}
 	return r.drop(leaving)
+}
+
+// dropStray removes files that are outside the store's range, and so get no erasure. No vote or vouch rests on them: the
+// partition either never entered the range, or left it on its new holder's vouch. But the other copies may have been lost
+// since. So some replica that keeps the partition, in any cell, must vouch for all that the files have.
+func (r *Resharding) dropStray(ctx context.Context, from *copier, p epoch.Partition, limit time.Duration) error {
+	names, err := ownFiles(r.disk)
+	if err != nil {
+		return err
+	}
+	least := max(r.left.epochs, 1) // unless the files say how far they go
+	if c, err := r.openContent(p, names); err == nil {
+		least = cmp.Or(c.size, least)
+		c.close()
+	} else if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	waits := fmt.Errorf("no replica that answers keeps partition %d up to size %d", p, least)
+	for _, keeper := range from.donors.survey(ctx, layout.Names(from.Replicas)) {
+		if !keeper.offers(p.Range(), least) {
+			continue
+		}
+		if waits = from.askToVouch(ctx, r.left, []claim{{keeper, p.Range(), least}}, limit); waits == nil {
+			return r.drop([]epoch.Partition{p})
+		}
+	}
+	return waits
 }
 
 // drop removes partitions that are outside the range. The next purge takes them out of the journal.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/purge"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -105,8 +106,8 @@ func TestASealedStoreConfirmsNoErasureWhileOnlyItsJournalHasAPartition(t *testin
 }
 
 // leaveUnattached has a store copy a partition that it cannot attach, since the epoch that awaits its head came without the
-// partition. That epoch erases a value in it. The store may then restart, and last loses the partition to a peer that cannot vouch.
-func leaveUnattached(t *testing.T, restarts bool) (keepsValue, hasStrays bool, waits error) {
+// partition. That epoch erases a value in it. The store may then restart, and last loses the partition to a peer that lacks the epoch.
+func leaveUnattached(t *testing.T, restarts, peerAnswers bool) (keepsValue, hasStrays bool, waits error) {
 	m, whole := repairModel()
 	lower, upper := halves(whole)
 	erased := m.newLabelIn(upper.Range.First.Range())
@@ -125,7 +126,10 @@ func leaveUnattached(t *testing.T, restarts bool) (keepsValue, hasStrays bool, w
 		must(t, err)
 		_ = resharded(t, s, whole.Range, from)
 	}
-	waits = resharded(t, s, lower.Range, from) // the peer lacks the last epoch, so it cannot vouch
+	if !peerAnswers {
+		w.Machine(from.Replicas[0].Name).Kill()
+	}
+	waits = resharded(t, s, lower.Range, from)
 	keepsValue, hasStrays = m.holdsErased(disk), s.HasStrays()
 	must(t, s.Close())
 	return keepsValue, hasStrays, waits
@@ -133,21 +137,49 @@ func leaveUnattached(t *testing.T, restarts bool) (keepsValue, hasStrays bool, w
 
 func TestACopyThatIsNoLongerWantedGoesWithoutAHandOver(t *testing.T) {
 	for _, inherited := range []bool{false, true} {
-		if kept, strays, err := leaveUnattached(t, inherited); kept != inherited || (err != nil) != inherited || strays != inherited {
+		if kept, strays, err := leaveUnattached(t, inherited, false); kept != inherited || (err != nil) != inherited || strays != inherited {
 			t.Errorf("with files from before its start (%v), the store kept the value: %v, %v", inherited, kept, err)
 		}
 	}
 }
 
 func TestAnUnattachedCopyKeepsNoErasedValueAfterARestart(t *testing.T) {
-	const symptom = "the erased value is still on the disk"
-	knownbug.Expect(t, symptom)
-	if kept, _, _ := leaveUnattached(t, true); kept {
-		t.Error(symptom)
+	if kept, strays, err := leaveUnattached(t, true, true); kept || strays || err != nil {
+		t.Errorf("the store kept the value: %v, %v", kept, err)
 	}
 }
 
-// Files that a store finds outside its range may be the last of their partition, so they stay until the new holder vouches.
+func TestStrayFilesGoOnlyOnceSomeKeeperVouchesForThem(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	files, kept := m.filesAt(t, lower, 30), m.filesAt(t, upper, 30)
+	for _, name := range PartitionFiles(3, slices.Sorted(maps.Keys(kept))) {
+		files[name] = kept[name]
+	}
+	for name, keeper := range map[string]func(*sim.World) *layout.Node{
+		"behind":       func(w *sim.World) *layout.Node { return lend(t, w, "other", m.filesAt(t, upper, 20), upper, false) },
+		"giving it up": func(w *sim.World) *layout.Node { return lend(t, w, "other", kept, lower, true) },
+		"damaged":      func(w *sim.World) *layout.Node { return lend(t, w, "other", withFlippedFront(kept, 3), upper, true) },
+		"sound":        func(w *sim.World) *layout.Node { return lend(t, w, "other", kept, upper, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, disk := sim.New(t, 1), diskOf(files)
+			from := sourcesOf(w.Operator.Net, []*layout.Node{keeper(w)})
+			from.Cell = cellOf(map[string]epoch.Range{"self": lower.Range, lend(t, w, "heir", nil, upper, true).Name: upper.Range})
+			s, err := OpenToReshard(w.Operator.Host, disk, lower)
+			must(t, err)
+			defer s.Close()
+			if err := resharded(t, s, lower.Range, from); name != "sound" {
+				wantWait(t, err, "until heir")
+			}
+			if s.HasStrays() != (name != "sound") {
+				t.Errorf("it has the files: %v", s.HasStrays())
+			}
+		})
+	}
+}
+
+// Files that a store finds outside its range may be the last of their partition, so they stay until another replica vouches.
 func TestAnUnattachedCopyHoldsBackTheErasureUntilItHasGone(t *testing.T) {
 	m, whole := repairModel()
 	lower, upper := halves(whole)
