@@ -60,6 +60,9 @@ func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace)
 		}
 		return nil
 	})
+	if err == nil && !p.Declared {
+		err = operator(f).PreviewClaim(ctx, to, f.Revision())
+	}
 	if err != nil {
 		return run, err
 	}

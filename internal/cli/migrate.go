@@ -116,11 +116,11 @@ func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace 
 	if err == nil && !p.Declared && pace.Percent == 0 {
 		err = a.confirm(ctx, "With no --percent, all %d labels move to the next log for good, with no trial.", p.Total)
 	}
-	if err == nil && !p.Declared {
-		err = operator(f).ClaimForMove(ctx, f.Layout().Successor(log), f.Revision())
-	}
 	if err != nil {
 		return err
+	}
+	if !p.Declared {
+		return operator(f).ClaimAndStart(ctx, log, pace, f.Revision())
 	}
 	return operator(f).Start(ctx, log, pace)
 }

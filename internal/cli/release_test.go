@@ -13,6 +13,9 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 )
 
 // plan writes the cluster file with an edit, and returns its path.
@@ -42,6 +45,35 @@ func TestNoMoveStartsIntoALogThatIsBeingRemoved(t *testing.T) {
 
 	d.run(0, "rotate", "certificates") // the removal is given up
 	d.run(0, "migrate", "start", "--percent=50")
+}
+
+func TestAnUnusedLogCanGoWhileTheOneBeforeItCannotSave(t *testing.T) {
+	d := startRecoveryDrill(t)
+	other := d.colleague()
+	d.kill("old-witness-")
+	other.run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+	d.run(0, "up")
+	d.says(1, `takes log "new" out`, "migrate", "start", "--dry-run")
+	d.says(1, `takes log "new" out`, "migrate", "start", "--percent=50")
+
+	d.run(0, "rotate", "certificates") // the removal is given up
+	d.run(0, "migrate", "start", "--percent=50")
+	d.kill("old-witness-")
+	d.says(1, "so it must stay", "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+}
+
+func TestAStartThatDiedAfterItsClaimIsFinishedByRepeatingIt(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.each("new-seq-1", func(c *local.Cluster, _ string) error {
+		return move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForMove(t.Context(), c.Layout().Log("new"), c.Revision())
+	})
+	other, without := d.colleague(), d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] })
+	other.says(1, "cut short, repeat it", "init", without)
+	d.kill("old-witness-") // the start may only be paused, so the other keeper must refuse too
+	other.says(1, "cut short, repeat it", "init", without)
+	d.run(0, "up")
+	d.run(0, "migrate", "start", "--percent=50")
+	d.run(0, "migrate", "wait")
 }
 
 func TestALogsLastCellGoesOnlyOnceItsArchiveIsPublished(t *testing.T) {

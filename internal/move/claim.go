@@ -6,15 +6,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// A move into a log and the removal of that log are rivals, and two operators may begin them at once. Each first writes the next of
-// a series of records in the log before it. A record has only one version, so at most one of them goes on.
+// A move into a log and the removal of that log are rivals, and two operators may begin them at once. Both that log and the one before it
+// have a series of records for this. A move must first write the next record of both series, and a removal that of either.
+// A record has only one version, so at most one of the rivals goes on.
 
 // topicClaim concerns no phone, and neither a seal nor a recovery carries it on.
 const topicClaim chain.Topic = "successor-claim"
@@ -22,41 +26,93 @@ const topicClaim chain.Topic = "successor-claim"
 // A claim is eight bytes: zero for a move, or else the revision that removes the log. A later format takes another length.
 const claimOfMove = 0
 
-// ClaimForMove must succeed before a move names a log. The revision is that of the folder which lists the log.
-func (o Operator) ClaimForMove(ctx context.Context, log *layout.Log, revision uint64) error {
-	rival, err := o.claim(ctx, log, claimOfMove, revision)
-	if err == nil && rival != claimOfMove {
-		return api.Errorf(api.Invalid, "an `init` has prepared revision %d, which takes log %q out of the cluster. If that run failed, or its change was given up, "+
-			"bring this folder to that revision, as with `keyferry rotate certificates`, and run this again", rival, log.Name)
-	}
-	return err
+// ClaimAndStart is Start for a move that has yet to name its log. The revision is that of the folder which lists that log.
+func (o Operator) ClaimAndStart(ctx context.Context, log string, pace Pace, revision uint64) error {
+	return o.start(ctx, log, pace, func(to *layout.Log) error { return o.ClaimForMove(ctx, to, revision) })
 }
 
-// ClaimForRemoval must succeed before a revision that lacks a log is written.
-func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64) error {
-	rival, err := o.claim(ctx, log, revision, revision-1)
-	if err == nil && rival == claimOfMove {
-		return api.Errorf(api.Invalid, "`keyferry migrate start` has begun a move to log %q, so it must stay. A new log goes after it", log.Name)
-	} else if err != nil {
-		return fmt.Errorf("log %q can go only once %q has saved a record of that. If that log cannot save, keep both, and add a new one after them: %w", log.Name, log.Predecessor, err)
+// ClaimForMove must succeed before a move names a log. It is the step from which that log must stay, so it follows every check.
+// The keeper that a removal asks first gets its record last, so a claim that is cut short does not bar a removal.
+func (o Operator) ClaimForMove(ctx context.Context, log *layout.Log, revision uint64) error {
+	for _, keeper := range slices.Backward(o.keepersOfClaims(log)) {
+		if rival, err := o.claim(ctx, keeper, log, claimOfMove, revision); err != nil {
+			return err
+		} else if rival != claimOfMove {
+			return errRemoved(log, rival)
+		}
 	}
 	return nil
 }
 
-// claim returns the claim that stands, which is the wanted one unless a rival came first.
-// It passes over removals up to a revision that has the log again.
-func (o Operator) claim(ctx context.Context, log *layout.Log, wanted, listedAt uint64) (uint64, error) {
-	for about := log.ID(); ; about = sha256.Sum256(about[:]) {
-		item, standing := protocol.RecordItem(topicClaim, about, binary.BigEndian.AppendUint64(nil, wanted)), wanted
-		err := o.record(ctx, o.Layout().Log(log.Predecessor), protocol.Record, item)
-		if errors.Is(err, errRecorded) {
-			var held []byte
-			if held, err = o.Read(ctx, log.Predecessor, item.Label); err == nil {
-				_, err = binary.Decode(held, binary.BigEndian, &standing)
-			}
-		}
-		if err != nil || standing == claimOfMove || standing > listedAt {
-			return standing, err
+// PreviewClaim refuses what ClaimForMove would, and writes nothing.
+func (o Operator) PreviewClaim(ctx context.Context, log *layout.Log, revision uint64) error {
+	for _, keeper := range o.keepersOfClaims(log) {
+		rival, err := standingClaim(log, revision, func(about kt.Hash) (uint64, error) { return o.readClaim(ctx, keeper, about) })
+		if err != nil && !api.Is(err, api.NotFound) {
+			return err
+		} else if err == nil && rival != claimOfMove {
+			return errRemoved(log, rival)
 		}
 	}
+	return nil
+}
+
+func errRemoved(log *layout.Log, revision uint64) error {
+	return api.Errorf(api.Invalid, "an `init` has prepared revision %d, which takes log %q out of the cluster. If that run failed, or its change was given up, "+
+		"bring this folder to that revision, as with `keyferry rotate certificates`, and run this again", revision, log.Name)
+}
+
+// ClaimForRemoval must succeed before a revision that lacks a log is written. It sends nothing to a log that
+// is not seen to save, where the record would wait, and so outlast the refusal.
+func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64) error {
+	var outages []string
+	for _, keeper := range o.keepersOfClaims(log) {
+		voters := *keeper
+		voters.Lookups = nil // which take no part in saving
+		if outage, _ := o.Judge(ctx, &voters, o.Survey(ctx, &voters), patience); outage != "" {
+			outages = append(outages, inLog(keeper, outage))
+			continue
+		}
+		rival, err := o.claim(ctx, keeper, log, revision, revision-1)
+		if err != nil {
+			return fmt.Errorf("log %q can go only once %q has saved a record of that, so run this again: %w", log.Name, keeper.Name, err)
+		} else if rival == claimOfMove {
+			return api.Errorf(api.Invalid, "`keyferry migrate start` has begun a move to log %q, so it must stay. If that run was cut short, repeat it. A new log goes after this one", log.Name)
+		}
+		return nil
+	}
+	return api.Errorf(api.Unavailable, "log %q can go only once it or %q has saved a record of that (%s). Mend either, or keep both and add a new log after them",
+		log.Name, log.Predecessor, strings.Join(outages, "; "))
+}
+
+func (o Operator) keepersOfClaims(log *layout.Log) []*layout.Log {
+	return []*layout.Log{o.Layout().Log(log.Predecessor), log}
+}
+
+// claim returns the claim about a log that stands in a keeper, which is the wanted one unless a rival came first.
+func (o Operator) claim(ctx context.Context, keeper, log *layout.Log, wanted, listedAt uint64) (uint64, error) {
+	return standingClaim(log, listedAt, func(about kt.Hash) (uint64, error) {
+		err := o.record(ctx, keeper, protocol.Record, protocol.RecordItem(topicClaim, about, binary.BigEndian.AppendUint64(nil, wanted)))
+		if errors.Is(err, errRecorded) {
+			return o.readClaim(ctx, keeper, about)
+		}
+		return wanted, err
+	})
+}
+
+// standingClaim follows a log's series of claims. It passes over removals up to a revision that has the log again.
+func standingClaim(log *layout.Log, listedAt uint64, get func(about kt.Hash) (uint64, error)) (uint64, error) {
+	for about := log.ID(); ; about = sha256.Sum256(about[:]) {
+		if claim, err := get(about); err != nil || claim == claimOfMove || claim > listedAt {
+			return claim, err
+		}
+	}
+}
+
+func (o Operator) readClaim(ctx context.Context, keeper *layout.Log, about kt.Hash) (claim uint64, _ error) {
+	held, err := o.Read(ctx, keeper.Name, topicClaim.Label(about))
+	if err == nil {
+		_, err = binary.Decode(held, binary.BigEndian, &claim)
+	}
+	return claim, err
 }

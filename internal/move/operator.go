@@ -58,6 +58,11 @@ func insist[T any](ctx context.Context, o Operator, step func() (T, error)) (T, 
 // Start introduces the named log's successor to its clients, and starts the move there.
 // On a move that is under way it changes only what pace sets, and does not end a pause.
 func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
+	return o.start(ctx, log, pace, func(*layout.Log) error { return nil })
+}
+
+// start calls claim after its checks, and before its first write.
+func (o Operator) start(ctx context.Context, log string, pace Pace, claim func(to *layout.Log) error) error {
 	logs, a, err := o.plan(log, pace)
 	if err != nil {
 		return err
@@ -69,6 +74,9 @@ func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 	// A change that sends no further label needs nothing of the new log, which may be why it is made.
 	if pace == (Pace{}) || state.Plan.Successor != a.Successor || a.Apply(state.Plan).Until > state.Plan.Until {
 		if err := o.checkReady(ctx, logs); err != nil {
+			return err
+		}
+		if err := claim(logs.to); err != nil {
 			return err
 		}
 		if err := o.introduce(ctx, logs); err != nil {

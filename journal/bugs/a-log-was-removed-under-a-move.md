@@ -8,6 +8,6 @@ The tester of upgrades, a model, had one operator remove an unused log while ano
 its keys, so a folder that has reached that revision and lists the log passes on to the next record of a series. `status` reports a named successor that the folder lacks, which covers a colleague on 0.6.0.
 
 **Cost.** One more record at a move's start. If `migrate start` dies just after it, the log can no longer be removed.
-A removal needs the earlier log to save. A reviewer, a model, showed that a refused one's record can still land later. `migrate start` then needs one more revision, and says so.
+A removal needs the earlier log to save. A reviewer, a model, showed that a refused one's record can still land later. `migrate start` then needs one more revision, and says so. [A later fix](an-unused-log-could-not-go.md) mends both.
 
 **Test.** `TestNoMoveStartsIntoALogThatIsBeingRemoved`. The case passes.
