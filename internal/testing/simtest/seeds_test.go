@@ -3,6 +3,7 @@ package simtest
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,7 +18,11 @@ import (
 
 var seeds = flag.String("seeds", "0-3", "the seed, or the first and last seeds, to run")
 
+// seedRange returns the seeds to run. A recovery starts a task for each processor, so it also fixes their number
+// until the test ends. Otherwise one seed would have another schedule on each machine.
 func seedRange(t *testing.T) (first, last uint64) {
+	processors := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(processors) })
 	from, to, isRange := strings.Cut(*seeds, "-")
 	if !isRange {
 		to = from
