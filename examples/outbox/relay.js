@@ -43,6 +43,13 @@ const RESOLVE = `
   FROM (SELECT EXISTS (SELECT FROM fresh WHERE label = $4 AND started = pg_postmaster_start_time()) AS sure) AS keys
   WHERE id = ANY($1)`;
 
+// A row that was read before a restore can be saved after another relay has found its label to match the restored account.
+const LOST = `
+  INSERT INTO outbox (label, error)
+  SELECT label, 'this database has lost a change that was sent to the directory'
+  FROM json_to_recordset($1) AS sent (label text, revision bigint) JOIN accounts USING (label)
+  WHERE accounts.revision < sent.revision`;
+
 const REQUEUE = "UPDATE outbox SET attempts = attempts + 1, due = clock_timestamp() WHERE id = ANY($1)";
 
 const [url, tokenFile] = process.argv.slice(2);
@@ -83,8 +90,13 @@ async function forget(changes) {
   await database.query("DELETE FROM outbox WHERE id = ANY($1) AND error IS NULL", [idsOf(changes)]);
 }
 
+/** @type {Change[]} the last batch, until the database has been checked to have its changes still */
+let sent = [];
+
 /** @returns {Promise<boolean>} whether the directory took any row */
 async function relayBatch() {
+  await database.query(LOST, [JSON.stringify(sent, ["label", "revision"])]);
+  sent = [];
   /** @type {pg.QueryResult<Change>} */
   const { rows } = await database.query(CHANGES, [BATCH_ROWS, BATCH_BYTES]);
   await forget(rows.filter((change) => change.value_hex === null));
@@ -92,6 +104,7 @@ async function relayBatch() {
   if (changes.length === 0) {
     return false;
   }
+  sent = changes;
   const results = (await publish(changes)).map((result, i) => {
     const { outcome, replaces = null, overrule, reason, error } = result;
     return { ...changes[i], outcome, replaces, overrule, reason, error };

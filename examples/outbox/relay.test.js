@@ -102,11 +102,8 @@ function undoer(t) {
   return (step) => steps.unshift(step);
 }
 
-test("rows that wait, are large or are behind hold up no other, and none is lost", { timeout: 60_000 }, async (t) => {
-  const undo = undoer(t);
-  const sql = await startPostgres(undo);
-  // This publisher gives each row the outcome with which its label begins.
-  let onBatch = async () => {};
+// Starts a relay, and a publisher that calls onBatch and then gives each row the outcome with which its label begins.
+async function startMockedRelay(undo, onBatch) {
   const publisher = createServer(async (request, response) => {
     const body = await text(request);
     await onBatch(body);
@@ -118,18 +115,24 @@ test("rows that wait, are large or are behind hold up no other, and none is lost
   });
   await once(publisher.listen(0, "127.0.0.1"), "listening");
   undo(() => publisher.close());
+  const url = `http://127.0.0.1:${publisher.address().port}`;
+  const tokenFile = join(process.env.PGHOST, "token");
+  await writeFile(tokenFile, "token");
+  const relay = spawn(process.execPath, [here("relay.js"), url, tokenFile], { stdio: "ignore" });
+  undo(() => relay.kill("SIGKILL"));
+}
 
+test("rows that wait, are large or are behind hold up no other, and none is lost", { timeout: 60_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
   const add = "INSERT INTO accounts SELECT $1::text || i, repeat('k', $3)::bytea FROM generate_series(1, $2) i";
   await sql(add, "retry-", 2500, 1);
   await sql(add, "saved-large-", 130, 65536);
   await sql(add, "saved-huge-", 1, 9 << 20);
   await sql(add, "stale-", 1, 1);
   await sql(add, "saved-", 1, 1);
-  const url = `http://127.0.0.1:${publisher.address().port}`;
-  const tokenFile = join(process.env.PGHOST, "token");
-  await writeFile(tokenFile, "token");
-  const relay = spawn(process.execPath, [here("relay.js"), url, tokenFile], { stdio: "ignore" });
-  undo(() => relay.kill("SIGKILL"));
+  let onBatch = async () => {};
+  await startMockedRelay(undo, (body) => onBatch(body));
   while ((await sql("SELECT FROM outbox WHERE error IS NULL AND label !~ '^retry'")).length > 0) {
     await sleep(100, null, { signal: t.signal });
   }
@@ -148,6 +151,26 @@ test("rows that wait, are large or are behind hold up no other, and none is lost
     };
   });
   assert.ok(retried.includes(true));
+});
+
+test("a row that is saved after a restore has lost it gives its account an error", { timeout: 120_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  await sql("INSERT INTO accounts VALUES ('saved-late', 'first')");
+  await sql("DELETE FROM outbox"); // as another relay would, before the restore or after it
+  await sql.backUp();
+  await sql("UPDATE accounts SET keys = 'second'");
+  let restoring;
+  await new Promise((resolve) =>
+    startMockedRelay(undo, () => {
+      restoring ??= sql.restore();
+      resolve(restoring);
+      return restoring;
+    }),
+  );
+  await sql("INSERT INTO accounts VALUES ('saved-next', 'first')");
+  await drain(sql, t.signal);
+  assert.deepEqual(await sql("SELECT label FROM outbox"), [{ label: "saved-late" }]);
 });
 
 test("a relay gives up on a database that has gone silent", { timeout: 60_000 }, async (t) => {
