@@ -145,12 +145,25 @@ func (m *sourceModel) drawRead() (rows []publish.Row) {
 }
 
 func (m *sourceModel) deliverLate() {
-	m.need(second(newPublisher(m.operator).Publish(ctx, m.drawRead())))
+	rows := m.drawRead()
+	m.need(second(newPublisher(m.operator).Publish(ctx, rows)))
+	m.queueLost(rows...)
+}
+
+// queueLost queues each account that a restore has left behind a row which has just been sent. Its error must still come from the logs.
+func (m *sourceModel) queueLost(sent ...publish.Row) {
+	for _, row := range sent {
+		if a := m.accounts[string(row.Label)]; a.value > 0 && uint64(a.revision) < row.Revision {
+			a.queued = true
+			m.accounts[string(row.Label)] = a
+		}
+	}
 }
 
 func (m *sourceModel) importOld() {
 	for _, row := range m.drawRead() {
 		m.importRecord(string(row.Label), string(row.Value), row.Revision)
+		m.queueLost(row)
 	}
 }
 
