@@ -30,8 +30,8 @@ func TestAClosedHandshakeIsToldFromADeadAddress(t *testing.T) {
 			t.Fatalf("a closed handshake gave %v", err)
 		}
 	}
-	listener.Close()
-	if err := ask(listener.Addr().String()); !api.Is(err, api.Unavailable) || api.ReasonOf(err) != "" {
+	const dead = "127.0.0.1:0" // no process can listen there
+	if err := ask(dead); !api.Is(err, api.Unavailable) || api.ReasonOf(err) != "" {
 		t.Errorf("a dead address gave %v", err)
 	}
 }
