@@ -20,6 +20,7 @@ wanted under 2 MB, and no second verifier: each rule that the search for dishone
 | Go's older garbage collector | 0.01 MB less | no: the switch is temporary |
 | No ECDSA signing, which the table of suites had pulled in | 1.93 MB | yes |
 | One data segment in place of 100,000 | 1.78 MB | yes |
+| One copy of P-256's table, later, when the client had grown to 1.99 MB | 0.09 MB less | yes |
 
 The client has grown since these were measured, and [the manual](../sdk/README.md#size-and-speed) has today's size.
 
@@ -33,6 +34,9 @@ These are single runs in Node 20 on a busy machine.
 The last step was the surprise. Go's linker leaves runs of zeros out of the data, at the price of a header for each piece, and
 those headers are close to random. The zeros cost gzip nothing. Undoing it makes the file 1 MB longer and the download 150 KB shorter.
 It is 50 lines that rewrite one section, and they stop the build if a segment has a form that they do not know.
+
+The standard library and `filippo.io/nistec` each hold the same 88 KB of multiples of the generator, too far apart for gzip. The module now ships one, and copies it as it starts.
+We compared the two modules' whole memories after instantiation, and they are equal.
 
 The tarball later grew back to 1,992,602 bytes. `crypto/ecdsa` chooses its curve at run time, so the linker keeps P-224, P-384 and
 P-521, which no key of ours can select. The build now replaces those functions' bodies with a trap, which gave 1,926,973 bytes. A call

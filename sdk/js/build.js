@@ -19,7 +19,9 @@ const bare = ["-trimpath", "-buildvcs=false", "-ldflags=-w -buildid="]; // so th
 go("build", "-tags=nohttp", ...bare, ...flags, "-o", "dist/keyferry.wasm", "../wasm");
 // crypto/ecdsa links every NIST curve, but the protocol's only one is P-256.
 const otherCurves = /^crypto_internal_fips140_.*p(224|384|521)/i;
-writeFileSync("dist/keyferry.wasm", shrink(readFileSync("dist/keyferry.wasm"), otherCurves));
+// Both crypto/ecdsa and the VRF have P-256's table of multiples of the generator, which does not compress.
+const multiples = { prefix: Buffer.from("3c14a918d430e779", "hex"), length: 43 * 32 * 64 };
+writeFileSync("dist/keyferry.wasm", shrink(readFileSync("dist/keyferry.wasm"), otherCurves, multiples));
 
 // Go's script sets Go, fs and process on globalThis. Inside this function, that is an object of our own.
 // Go's timers outlast the calls that set them, so they must not keep Node running. Bridge.call does that.

@@ -1,9 +1,12 @@
 // Makes the WebAssembly module that Go's linker wrote smaller to download.
 import assert from "node:assert/strict";
 
-const [CUSTOM_SECTION, IMPORT_SECTION, CODE_SECTION, DATA_SECTION] = [0, 2, 10, 11];
+const [CUSTOM_SECTION, TYPE_SECTION, IMPORT_SECTION, FUNCTION_SECTION] = [0, 1, 2, 3];
+const [START_SECTION, CODE_SECTION, DATA_SECTION] = [8, 10, 11];
 const FUNCTION_NAMES = 1;
 const [UNREACHABLE, I32_CONST, END] = [0x00, 0x41, 0x0b];
+const MEMORY_COPY = [0xfc, 10, 0, 0];
+const TAKES_AND_RETURNS_NOTHING = [0x60, 0, 0];
 
 class Reader {
   at = 0;
@@ -83,11 +86,43 @@ function withTraps(section, names, unused) {
   return Buffer.concat([Buffer.from(number(bodies.length)), ...bodies]);
 }
 
+/** Adds an item to a section that is a list, and returns the item's index. */
+function append(section, item) {
+  const reader = new Reader(section.content);
+  const count = reader.number();
+  section.content = Buffer.concat([
+    Buffer.from(number(count + 1)),
+    reader.bytes.subarray(reader.at),
+    Buffer.from(item),
+  ]);
+  return count;
+}
+
+// Gzip cannot see that two distant parts of the data are equal. So the second is left out, and the module copies the first as it starts.
+function shipOnce(sections, { prefix, length }) {
+  const section = (wanted) => sections.find(({ id }) => id === wanted);
+  const reader = new Reader(section(DATA_SECTION).content);
+  const [{ offset, data }] = reader.list(() => readSegment(reader));
+  const from = data.indexOf(prefix);
+  const to = data.indexOf(data.subarray(from, from + length), from + length);
+  assert.ok(from >= 0 && to >= 0, "the module no longer has that table twice");
+  data.fill(0, to, to + length);
+
+  const operands = [offset + to, offset + from, length].flatMap((n) => [I32_CONST, ...number(n)]);
+  const type = append(section(TYPE_SECTION), TAKES_AND_RETURNS_NOTHING);
+  const index = append(section(FUNCTION_SECTION), number(type));
+  append(section(CODE_SECTION), sized(Buffer.from([0, ...operands, ...MEMORY_COPY, END])));
+  const imported = new Reader(section(IMPORT_SECTION).content).number();
+  const place = sections.findIndex(({ id }) => id > START_SECTION);
+  sections.splice(place, 0, { id: START_SECTION, content: Buffer.from(number(imported + index)) });
+}
+
 /**
  * Returns a module that starts with the same memory as the one given, and has no table of names.
  * Each function whose name matches `unused` stops the program if it is called.
+ * `repeated` has the first bytes and the length of a table that the data holds twice.
  */
-export function shrink(module, unused) {
+export function shrink(module, unused, repeated) {
   const reader = new Reader(module);
   const header = reader.take(8);
   const sections = [];
@@ -96,8 +131,9 @@ export function shrink(module, unused) {
     [DATA_SECTION]: oneSegment,
     [CODE_SECTION]: (code) => withTraps(code, functionNames(sections), unused),
   };
-  const parts = sections
+  const kept = sections
     .filter((section) => !holdsNames(section))
-    .flatMap(({ id, content }) => [Buffer.from([id]), sized(rewrite[id]?.(content) ?? content)]);
-  return Buffer.concat([header, ...parts]);
+    .map(({ id, content }) => ({ id, content: rewrite[id]?.(content) ?? content }));
+  shipOnce(kept, repeated);
+  return Buffer.concat([header, ...kept.flatMap(({ id, content }) => [Buffer.from([id]), sized(content)])]);
 }
