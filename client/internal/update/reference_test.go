@@ -55,23 +55,35 @@ type callMemory struct {
 func (d *device) first() firstCall { return d.running.first[d.value-'x'] }
 
 // calling notes an Update. A repeat has the base of the first call, even if that sent nothing.
-func (d *device) calling() {
+func (w *world) calling(i int) {
+	d := &w.devices[i]
 	if d.previous.Set || d.first().open {
 		return
 	}
 	if first := d.running.begun[d.value-'x']; first.Set {
 		d.base, d.resumed = first.Value, true
-	} else if d.state.Own.Log >= 0 { // a save that the device has seen by now cannot be a revocation of this call
-		d.base = later(d.base, d.worldly(d.state.Own))
+	} else { // a save that the device has seen by now cannot be a revocation of this call
+		d.base = trial{d, w, i, d.worldly(d.state.Latest.Place)}.lastOwn(later(d.base, d.joined.Value))
 	}
 	d.running.begun[d.value-'x'], d.lasting.begun[d.value-'x'] = kt.Some(d.base), kt.Some(d.base)
 }
 
-// observe notes a new device's first sight.
-func (d *device) observe() {
-	if !d.joined.Set && d.state.Joined.Set {
+// observe notes a new device's first sight, and reports whether that has just been made.
+func (d *device) observe() bool {
+	first := !d.joined.Set && d.state.Joined.Set
+	if first {
 		d.joined = kt.Some(d.worldly(d.state.Joined.Value))
 	}
+	return first
+}
+
+// deciding gives an Update the device's first sight for its base, unless it is a repeat and another call has made that sight.
+func (d *device) deciding(madeSight bool) {
+	if d.previous.Set || !d.running.begun[d.value-'x'].Set || !d.joined.Value.After(d.base) || d.resumed && !madeSight {
+		return
+	}
+	d.base = d.joined.Value
+	d.running.begun[d.value-'x'], d.lasting.begun[d.value-'x'] = kt.Some(d.base), kt.Some(d.base)
 }
 
 // offering notes an offer. A repeat, even after a restart, has the base of the first call.
@@ -151,6 +163,18 @@ func (t trial) obscured(since Place) bool {
 	return erased || t.w.redraws && t.w.anyLog(since, t.latest, retired, abandoned)
 }
 
+// lastOwn returns the device's last version after a place, or else that place.
+func (t trial) lastOwn(since Place) Place {
+	last := since
+	t.w.anyWritten(since, t.latest, func(at Place, e entry) bool {
+		if int(e.writer) == t.self && t.binding(at, e) {
+			last = at
+		}
+		return false
+	})
+	return last
+}
+
 // byBase reports whether the call's base obliges it to conflict, and whether it allows that.
 func (t trial) byBase() (must, may bool) {
 	w := t.w
@@ -158,17 +182,11 @@ func (t trial) byBase() (must, may bool) {
 		must = t.lost(base) || w.anyWritten(base, t.latest, anyone)
 		return must, must || t.obscured(base) || w.anyLog(base, t.latest, retired, abandoned)
 	}
-	base := later(t.base, t.joined.Value)
-	w.anyWritten(base, t.latest, func(at Place, e entry) bool {
-		if int(e.writer) == t.self && t.binding(at, e) {
-			base = at
-		}
-		return false
-	})
-	revoked := t.resumed && base != later(t.base, t.joined.Value) // its own later value may be a revocation
-	must = revoked || t.lost(base) || w.anyWritten(base, t.latest, t.binding)
-	unwatched := t.resumed && t.joined.Value.After(t.base) && t.joined.Value.Versions > 0 // its first sight may have come since
-	return must, must || t.obscured(base) || unwatched
+	base := t.lastOwn(later(t.base, t.joined.Value))
+	revoked := t.resumed && base != later(t.base, t.joined.Value)                         // its own later value may be a revocation
+	unwatched := t.resumed && t.joined.Value.After(t.base) && t.joined.Value.Versions > 0 // another call has found a version since
+	must = revoked || unwatched || t.lost(base) || w.anyWritten(base, t.latest, t.binding)
+	return must, must || t.obscured(base)
 }
 
 // firstSaved reports whether the call, or the one that it repeats, has saved the value.

@@ -291,7 +291,7 @@ func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 		d.call.Value.Replace(Version{Place: at, Content: contentFor(previous.value)}, false)
 	}
 	d.call.Value.Begin(&d.state, kt.Optional[Version]{})
-	d.calling()
+	w.calling(i)
 }
 
 // mishap is what goes wrong with a step.
@@ -331,7 +331,9 @@ func (w *world) step(i int, m mishap) {
 	d := &w.devices[i]
 	call := &d.call.Value
 	step := call.Next(&d.state)
-	d.observe()
+	if madeSight := d.observe(); step.Action != Search && step.Action != Read {
+		d.deciding(madeSight)
+	}
 	at := d.worldly(step.At)
 	require(len(call.sights) < 16, "the call does not end")
 	switch step.Action {
