@@ -194,11 +194,52 @@ func TestALookupInAClosedLogIsTheBaseOfAFirstUpdatesRepeat(t *testing.T) {
 	})
 }
 
+func TestAnAbsenceIsTheBaseOfAFirstUpdatesRepeat(t *testing.T) {
+	for name, see := range map[string]func(*phone){
+		"Lookup": func(p *phone) { p.expect("alice", "", 0) },
+		"Sync":   func(p *phone) { check(p.t, second(p.Sync(ctx, [][]byte{[]byte("alice"), []byte("bob")}))) },
+		"Own":    (*phone).ownAndDisown,
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachFailedFirstUpdate(t, "stolen", func(t *testing.T, p *phone, fail func()) {
+				see(p)
+				p.restart()
+				fail()
+				p.d.set("alice", "revoked")
+				expectConflict(t, p.try("stolen"), "revoked")
+			})
+		})
+	}
+}
+
+func TestASignUpThatARecoveryInterruptedMeetsNoConflict(t *testing.T) {
+	eachFailedFirstUpdate(t, "mine", func(_ *testing.T, p *phone, fail func()) {
+		p.expect("alice", "", 0)
+		fail()
+		p.d.recover()
+		time.Sleep(2 * time.Hour)
+		p.update("alice", "mine")
+	})
+}
+
+func (p *phone) ownAndDisown() {
+	p.own("alice")
+	check(p.t, p.Disown(ctx, []byte("alice")))
+}
+
 func TestARepeatOfADevicesFirstUpdateIsSavedIfNothingCameBetween(t *testing.T) {
 	for name, before := range map[string]func(*phone){
 		"a new label":   func(*phone) {},
 		"an unseen one": func(p *phone) { p.d.set("alice", "first") },
 		"after a lookup in a log that it has closed": func(p *phone) { p.d.set("alice", "first"); p.expect("alice", "first", 0); p.d.migrate(); p.monitor() },
+		"after an absence":                           func(p *phone) { p.expect("alice", "", 0) },
+		"after another label's absence":              func(p *phone) { p.d.set("alice", "first"); p.expect("bob", "", 0) },
+		"after Disown":                               func(p *phone) { p.d.set("alice", "first"); p.d.set("alice", "second"); p.ownAndDisown() },
+		"after an erasure": func(p *phone) {
+			p.d.set("alice", "first")
+			p.d.erase("alice")
+			check(p.t, second(p.Lookup(ctx, []byte("alice"))))
+		},
 		"after a lookup": func(p *phone) { p.d.set("alice", "first"); p.expect("alice", "first", 0) },
 	} {
 		t.Run(name, func(t *testing.T) {

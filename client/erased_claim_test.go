@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -159,6 +160,19 @@ func TestCallsOfOneRoundTripCloseALogWithErasedVersions(t *testing.T) {
 			p.restart()
 		}
 		check(t, err)
+	})
+}
+
+func TestAReplacedVersionThatIsShownAsErasedIsReportedWithItsValue(t *testing.T) {
+	knownbug.Expect(t, "(erased)")
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.monitor()
+		d.set("alice", "forged")
+		d.set("alice", "next")
+		p.showAsErased([]byte("alice"), 1)
+		p.monitor("forged", "next")
 	})
 }
 

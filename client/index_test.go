@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -61,6 +62,44 @@ func TestASlowArchiveStrandsNoProgram(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoLookupIsRefusedForLongerThanASlowArchiveTakes(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		const delay = 10 * time.Second
+		d.set("alice", "key")
+		d.migrate()
+		d.retire(0)
+		p, began := d.phone(withArchiveDelay(delay)), time.Now()
+		for {
+			answer, err := p.Lookup(ctx, []byte("alice"))
+			refusal, refused := errors.AsType[*client.RefusedError](err)
+			if !refused {
+				check(t, err)
+				expectAnswer(t, answer, "key", 1)
+				return
+			}
+			if time.Since(began) > delay+time.Second { // the fetch begins within the first lookup's patience
+				t.Fatalf("a lookup was refused after %v, when the archive had answered", time.Since(began))
+			}
+			time.Sleep(refusal.RetryAfter)
+		}
+	})
+}
+
+func TestASlowArchiveLeavesNoCaveatOnceMonitorHasProvenTheHead(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		d.set("alice", "key")
+		slow := true
+		p := d.phone(withRecoveryKey, silencing(d, "/tile/", &slow))
+		p.expect("alice", "key", 0)
+		d.logs[0].Advance(3, time.Second)
+		p.recoverTo(d)
+		p.expect("alice", "key", 0)
+		slow = false
+		p.restart()
+		p.cautioned(client.CaveatRecovered)
+	})
 }
 
 func TestASilentArchiveHoldsUpOnlyTheFirstCallWithADeadline(t *testing.T) {

@@ -25,3 +25,7 @@ A state of 0.6.0 could also hold the false erasure as a change that was still to
 `TestAStateThatTookATombstoneForErasedReportsNoErasure` has a state that 0.6.0 really wrote, and failed before. That release also dropped the digest of the value before the tombstone, so the honest copy is still shown to the user once.
 
 **What the protocol leaves.** Nothing signed says that an earlier version's bytes are gone. So a proxy can still blank a foreign version that has since been replaced. The owner is told of that version all the same, as a change with `Erased` set, and of the current value.
+
+We looked for a rule that rejects the claim. A plain `erase` adds a signed mark after the versions that it wipes, so a phone could demand one. But `erase --sparing-later` wipes earlier versions and adds none, and a moved label's mark is in another log.
+After a sparing erasure, the honest answer is just what the proxy makes, under the same signed head, so no rule can accept one and reject the other. Asking again only meets the same proxy.
+A fix needs a signed record of every erasure, which the protocol lacks, and which no log has for its past ones. `TestAReplacedVersionThatIsShownAsErasedIsReportedWithItsValue` is the expected failure.

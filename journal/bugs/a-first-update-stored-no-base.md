@@ -20,4 +20,7 @@ We considered a conflict there too. It would make every retry of a new device's 
 The note now has the value that was seen, wherever that was. Version 0 of a later log follows the base only if it has that value and no recovery came in between. An app with no recovery keys keeps no digest of a lookup, and so meets one conflict after a move.
 `TestALookupInAClosedLogIsTheBaseOfAFirstUpdatesRepeat` and the control's stories with a move failed before.
 
-The tester also counted a lookup that proved the label *absent*. We left that: a device stores no absences, since most of an address book is absent, and the value can then hold no key that it took from the directory.
+The tester also counted a lookup that proved the label *absent*, which has [its own entry](an-absence-was-no-base.md).
+
+**Two needless conflicts** were found by a further tester, a model. `Disown` kept the value's digest without its version, so the value passed for one from an earlier log. And a lookup of an erasure was noted as a value, so its copy did not match.
+`Disown` now keeps the version, and a copy is matched by its digest alone. The control's stories "after Disown" and "after an erasure" failed before.

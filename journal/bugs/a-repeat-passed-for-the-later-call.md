@@ -15,5 +15,7 @@ At first that missed a state in which the revocation had already landed, as a se
 **Test:** `TestARepeatDoesNotMakeItsCallTheLaterOne`, whose two stories failed before. The reference has the new rule.
 
 **The reference had two more faults,** which the walk `-walk 3,2,0,0,0` showed and the quick bounds do not reach. It took a save that the device had seen *before* a call for a revocation of that call. And it did not allow [the conflict of a first update's repeat](a-first-update-stored-no-base.md).
+Our first repairs of those were loose: one trusted the state under test to name its last save, and the other allowed either outcome. The reference now reads that save from the logs.
+It requires the conflict if another call made the device's first sight, and forbids it otherwise.
 
 **Cost.** One byte for each attempt. If two values are repeated in turn, whichever does not land meets a conflict.

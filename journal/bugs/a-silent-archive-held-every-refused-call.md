@@ -20,5 +20,7 @@ Once a fetch has timed out, no call of that process waits in full until the arch
 **Test:** `TestASilentArchiveHoldsUpOneLookupBriefly`, which was an expected failure and is unchanged, and `TestASilentArchiveHoldsUpOnlyTheFirstCallWithADeadline`.
 
 **A test was wrong.** `TestASlowArchiveGetsThroughToTheFirstLookup` had the same kind of phone wait 10 s where that test allows 3 s, with nothing to tell the two by. `TestASlowArchiveStrandsNoProgram` replaces it, and has four kinds of program.
+No client can pass both of the first two, since their worlds are alike for ten seconds. The one that stays is 0.6.0's promise that a silent archive holds a call for a few seconds.
+The replaced test also bounded how long the app goes without an answer, so `TestNoLookupIsRefusedForLongerThanASlowArchiveTakes` now does that, for the same phone and archive.
 
 **Cost.** If the archive takes over two seconds, a stored device's first call after a retirement is refused, unless it has a deadline. While both stay silent, the first call of each later process still takes 20 s.

@@ -16,6 +16,7 @@ Each was read from the code or seen once, by a tester or a reviewer. All were mo
 | Lead | Entry |
 | --- | --- |
 | A label that is erased after a recovery is `Reverted`. | [For contacts, and then for owners](an-unreadable-copy-flagged-an-honest-key.md) |
+| Two phones got `CaveatUnproven` after a recovery that lost nothing. | [Its entry](a-slow-archive-left-a-false-caveat.md) |
 | Another directory's notice hides `Reverted`. | [Its entry](another-directorys-notice-was-believed.md) |
 | In JavaScript a failed load looks like damage. | [Its entry](the-wrappers-misdescribed-failures.md) |
 | The Kotlin example acknowledges before it syncs, and then syncs no folder. | [Its entry](the-examples-trusted-their-files.md) |

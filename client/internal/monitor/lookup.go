@@ -120,8 +120,11 @@ func (q *lookup) judge(r *Round) error {
 	return nil
 }
 
-func (q *lookup) apply(_ *state.State, l *state.Log) {
+func (q *lookup) apply(device *state.State, l *state.Log) {
 	s, moved := q.found, q.found.Opened.Tombstone != chain.Tombstone{}
+	if s.Absent && !chain.IsReserved(q.label) {
+		state.NoteSighted(device, q.label)
+	}
 	if guesses := &l.Cache.Guesses; guesses.Set && !s.Absent {
 		guesses.Value = guessesAfter(guesses.Value, moved)
 	}

@@ -134,6 +134,7 @@ func JudgeHeads(s *state.State, verdicts map[kt.Hash]error) {
 			s.Compared(label)
 		}
 	}
+	state.RetractUnproven(s)
 }
 
 // JudgeNotice holds the directory to the notice that this device followed, given a log's record of it. Were

@@ -288,8 +288,14 @@ func (s *State) Disown(label []byte) {
 		if known := l.Contacts[string(label)]; !s.VerifiedAfter(l, string(label)) {
 			last := s.LastVerified(a, len(s.Logs))
 			known.Value, known.Copy = last, printOf(last, known, a)
+			if latest := a.Writes.Latest; latest.Log == l.Index && last == DigestOf(latest.Content) {
+				known.Versions = max(known.Versions, latest.Versions)
+			}
 			s.SetContact(l, string(label), known)
 		}
+	}
+	if a := s.Accounts[string(label)]; a != nil && a.Settled && !a.Reserved() {
+		NoteSighted(s, label)
 	}
 	dropUnowned(s, label)
 	delete(s.Accounts, string(label))

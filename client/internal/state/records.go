@@ -26,6 +26,7 @@ const (
 	kindNotice    = "4" // then the serial
 	kindMark      = "5" // then the label
 	kindUnowned   = "6" // then the label
+	kindSighted   = "7" // then the block's number
 	kindAddresses = "a"
 
 	serialLabel   = "n" // the last notice's serial, so that an old report never acknowledges a new notice
@@ -37,7 +38,7 @@ const (
 // has the next save rewrite the whole state.
 var formats = []string{
 	"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n", "keyferry client 6\n",
-	"keyferry client 7\n", "keyferry client 8\n", "keyferry client 9\n",
+	"keyferry client 7\n", "keyferry client 8\n", "keyferry client 9\n", "keyferry client 10\n",
 }
 
 // legacyFormats is how many of them have other records for accounts.
@@ -115,6 +116,9 @@ func (s *State) Keys() []string {
 	for label := range s.Unowned {
 		keys = append(keys, kindUnowned+label)
 	}
+	for block := range s.sighted {
+		keys = append(keys, kindSighted+block)
+	}
 	for _, n := range s.Notices {
 		keys = append(keys, keyOf(kindNotice, n.Serial, ""))
 	}
@@ -150,6 +154,9 @@ func (s *State) Encode(key string) []byte {
 		return wire.Append(nil, s.Accounts[label])
 	case kind == kindUnowned && s.Unowned[label] != nil:
 		return wire.Append(nil, s.Unowned[label])
+	case kind == kindSighted:
+		block := s.sighted[label]
+		return block[:]
 	case kind == kindNotice:
 		if i, ok := slices.BinarySearchFunc(s.Notices, n, func(x Notice, n uint64) int { return cmp.Compare(x.Serial, n) }); ok {
 			return wire.Append(nil, &s.Notices[i])
@@ -237,6 +244,9 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 		a := &Account{Label: []byte(label)}
 		put(&s.Unowned, label, a)
 		return wire.Parse(value, a) == nil && s.Accounts[label] == nil
+	case kind == kindSighted && len(label) == 1 && len(value) == len(sightedBlock{}):
+		put(&s.sighted, label, sightedBlock(value))
+		return true
 	case kind == kindNotice && label == "":
 		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), max(s.lastNotice, n)
 		return wire.Parse(value, &s.Notices[len(s.Notices)-1]) == nil

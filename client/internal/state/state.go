@@ -25,6 +25,7 @@ type State struct {
 	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
 	Addresses []byte
 
+	sighted    map[string]sightedBlock
 	lastNotice uint64
 	unsaved    map[string]struct{} // keys of the records that storage lacks; nil if there is no storage
 }
@@ -43,7 +44,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
-	clone.Reverted, clone.Unowned = revertedIn(s.Notices), maps.Clone(s.Unowned)
+	clone.Reverted, clone.Unowned, clone.sighted = revertedIn(s.Notices), maps.Clone(s.Unowned), maps.Clone(s.sighted)
 	clone.Recovery.Heads, clone.Recovery.Marks = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Marks)
 	for _, log := range s.Logs {
 		copied := *log
@@ -156,8 +157,21 @@ func (s *State) Acknowledge(through uint64) {
 
 // RetractErasure drops the report that a version is erased, which release 0.6.0 could store for a tombstone.
 func RetractErasure(s *State, log kt.Hash, label []byte, version kt.Version) {
+	retract(s, func(n Notice) bool {
+		return n.Erased && n.Lie == "" && n.Caveat == "" && n.Log.ID == log && n.Version == version && bytes.Equal(n.Label, label)
+	})
+}
+
+// RetractUnproven drops each CaveatUnproven about a log whose heads have all been proven since.
+func RetractUnproven(s *State) {
+	retract(s, func(n Notice) bool {
+		return n.Caveat == CaveatUnproven && !slices.ContainsFunc(s.Recovery.Heads, func(left LeftHead) bool { return left.End.Log == n.Log.ID })
+	})
+}
+
+func retract(s *State, isWrong func(Notice) bool) {
 	s.Notices = slices.DeleteFunc(s.Notices, func(n Notice) bool {
-		wrong := n.Erased && n.Lie == "" && n.Caveat == "" && n.Log.ID == log && n.Version == version && bytes.Equal(n.Label, label)
+		wrong := isWrong(n)
 		if wrong {
 			s.touch(kindNotice, n.Serial, "")
 		}

@@ -22,6 +22,9 @@ func Writes(s *State, label []byte) update.State {
 // Begin notes a call to Update.
 func Begin(s *State, label []byte, call *update.Call) {
 	var lookedUp kt.Optional[update.Version]
+	if maybeSighted(s, label) {
+		lookedUp = kt.Some(update.Absence(0))
+	}
 	for _, l := range s.Logs {
 		if known := l.Contacts[string(label)]; known.verified() != (kt.Hash{}) { // with no versions, that was in an earlier log
 			at, value := update.Place{Log: l.Index, Versions: known.Versions}, update.Content{Kind: update.Value, Digest: known.verified()}

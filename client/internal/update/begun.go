@@ -23,7 +23,7 @@ type Begun struct {
 }
 
 // Begin notes the call, unless it repeats one that has offered its value. Replace needs no note, since it is given its base.
-// If the device has yet to join, a repeat follows the last version that a lookup showed, since the value may be an edit of that.
+// If the device has yet to join, a repeat follows the last version or the absence that a lookup showed, since the value may rest on that.
 func (c *Call) Begin(s *State, lookedUp kt.Optional[Version]) {
 	if c.replaces || c.began.Set {
 		return
@@ -31,7 +31,7 @@ func (c *Call) Begin(s *State, lookedUp kt.Optional[Version]) {
 	note := Begun{Digest: c.value.Digest, Base: c.base.Place, Seen: c.seen, Warned: c.warned, Own: c.own}
 	switch {
 	case note.Base != nowhere || !lookedUp.Set:
-	case c.resumed: // that lookup came after the first call, and so may its version have
+	case c.resumed && lookedUp.Value.Kind != Absent: // that lookup came after the first call, and so may its version have
 		c.Overrule()
 	default:
 		note.Base, note.Seen = lookedUp.Value.Place, lookedUp.Value.Content
@@ -56,9 +56,14 @@ func (c *Call) join(s *State) {
 	if s.Latest.Place == first.Place {
 		first = s.Latest
 	}
-	unchanged := first.Versions <= 1 && first.Same(c.seen) && c.base.Log >= 0 // it has only moved
-	if c.base.Place == nowhere {
+	var unchanged bool
+	switch {
+	case c.base.Place == nowhere:
 		unchanged = !joined || first.Versions == 0
+	case c.seen.Kind == Absent:
+		unchanged = first.Versions == 0
+	default: // it has only moved; a contact keeps a digest, and not whether that is of a value or an erasure
+		unchanged = first.Versions == 1 && first.Kind != Unknown && first.Digest == c.seen.Digest && c.base.Log >= 0
 	}
 	if c.resumed && !unchanged {
 		c.Overrule()
