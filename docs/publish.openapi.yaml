@@ -114,7 +114,7 @@ components:
           description: Grows with each change to the label in the source. Write it as a string if your JSON would round it.
         replaces:
           type: [string, "null"]
-          description: The `replaces` of a `conflict`, or the `overrule` of a `stale` result. Set it only on a row that you read from the source after that result.
+          description: The `replaces` of a `conflict`, or a result's `overrule`. Set it only on a row that you read from the source after that result.
     Report:
       type: object
       required: [saved, unchanged, stale, conflict, invalid, retry, results]
@@ -143,7 +143,7 @@ components:
             - `conflict`: the label was changed by other means. Read the source again, and send that row with `replaces`.
             - `invalid`: the row can never be saved. `error` says why.
             - `retry`: the log is busy or down, and the row may or may not be saved. Send it again.
-        log: {type: string, description: "The log in which the label lives. Absent for `invalid` and `retry`."}
+        log: {type: string, description: "The log in which the label lives. Absent for `retry`, and for `invalid` with no `overrule`."}
         version: {type: integer, description: The label's greatest version in that log. Absent if it has none.}
         revision: {type: integer, format: int64, description: The label's greatest revision. Absent if it has had none.}
         tree_size: {type: integer, format: int64, description: "The size of the verified head, for `saved` and `unchanged`."}
@@ -152,7 +152,7 @@ components:
           enum: [erased, written, recovered]
           description: Why there is a `conflict`. The label was erased, a phone wrote it, or a recovery may have lost its latest value.
         replaces: {type: string, description: "With `conflict`, the name of the label's version, such as `new:3` or `new:none`."}
-        overrule: {type: string, description: "With `stale`, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
+        overrule: {type: string, description: "With `stale`, or with `invalid` after a recovery, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
         error: {type: string, description: "With `conflict`, `invalid` and `retry`. It holds neither the label nor the value."}
     Refusal:
       type: object

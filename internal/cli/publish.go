@@ -28,7 +28,7 @@ row again, and publish it with that text as its "replaces". Labels and values ma
 
 A row is in conflict if its label was erased, written by a phone, or recovered with a loss. To replace those
 values, list the conflicts with --refused, read the rows from your database again, and publish
-them with --replacing and that list.
+them with --replacing and that list. An erased label stays in conflict until its row has a "replaces" of its own.
 
 It exits with 1 if any row is invalid or in conflict. The other rows are saved all the same.`,
 	}
@@ -69,7 +69,7 @@ func newPublisher(ctx context.Context, f *deploy.Folder) *publish.Publisher {
 	return p
 }
 
-// checkReplacing refuses the uses of --replacing by which a row that was read before an erasure would replace that erasure.
+// checkReplacing refuses the uses of --replacing by which a row would replace a version that was written after the row was read.
 // A path that is empty or missing is left to whatever opens it.
 func checkReplacing(replacing, refused, rows string) error {
 	list, _ := os.Stat(replacing)
@@ -80,9 +80,9 @@ func checkReplacing(replacing, refused, rows string) error {
 	}
 	switch {
 	case os.SameFile(list, next):
-		return usagef("--refused would overwrite the list of --replacing, and a repeat could then bring an erased value back: name another file")
+		return usagef("--refused would overwrite the list of --replacing, and a repeat could then bring a revoked value back: name another file")
 	case list != nil && dump != nil && list.Mode().IsRegular() && dump.Mode().IsRegular() && list.Size() > 0 && dump.ModTime().Before(list.ModTime()):
-		return usagef("the rows are older than the list of --replacing, and could bring an erased value back: read them from your database again")
+		return usagef("the rows are older than the list of --replacing, and could bring a revoked value back: read them from your database again")
 	}
 	return nil
 }

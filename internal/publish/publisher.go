@@ -161,6 +161,8 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 		switch *a.result = resultOf(log, answer, i); {
 		case a.result.Outcome != "" && rows.Each[i].Overrules(answer.Each[i].Versions, answer.Each[i].Next):
 			postpone(attempts[i:i+1], inLog(log, "a replica runs release 0.6.0, which cannot overrule a revision: upgrade it"))
+		case a.result.Outcome == Conflict && rows.Each[i].Replaces && rows.Each[i].Versions == answer.Each[i].Versions:
+			a.result.outrank(answer.Each[i].Next)
 		case !answer.Each[i].Outcome.Current():
 		case unverified != nil:
 			postpone(attempts[i:i+1], inLog(log, api.AsError(unverified).Message))

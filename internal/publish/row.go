@@ -120,12 +120,20 @@ type Result struct {
 	TreeSize kt.Size     `json:"tree_size,omitempty"` // of the head that was verified
 	Reason   Reason      `json:"reason,omitempty"`
 	Replaces Place       `json:"replaces,omitzero"`
-	Overrule Place       `json:"overrule,omitzero"` // the Replaces with which a Stale row would be saved
+	Overrule Place       `json:"overrule,omitzero"` // the Replaces that would save a row whose label has a greater revision
 	Error    string      `json:"error,omitempty"`
 }
 
 // Rejected returns the result for a row that could not be read.
 func Rejected(err error) Result { return Result{Outcome: Invalid, Error: err.Error()} }
+
+// outrank ends a conflict that a row has named and not resolved. The row was read after that conflict, so it is not late,
+// and yet its label has a greater revision. next is as in Place.
+func (r *Result) outrank(next uint64) {
+	r.Overrule = Place{r.Replaces.Log, r.Replaces.Versions, next}
+	r.Outcome, r.Reason, r.Replaces = Invalid, "", Place{}
+	r.Error = fmt.Sprint("a recovery has left the label with a revision that the source has not reached: ", r.Overrule)
+}
 
 // Counts has the number of rows with each outcome.
 type Counts map[Outcome]int

@@ -14,6 +14,7 @@ type labelState struct {
 	versions  kt.Version
 	value     []byte // of the last version, in its envelope
 	published epoch.Publication
+	erased    bool // since its last row, whatever has been written after that
 	left      bool // it has a tombstone, or the log is sealed
 	frozen    bool
 	loss      protocol.Loss // of the log
@@ -42,6 +43,8 @@ func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome
 		return awaitTombstone, protocol.RowUnsettled
 	case overrules: // even for the same value, so that no repeat of the row can match again
 		return addVersion, protocol.RowUnsettled
+	case next < label.published.Next && label.recovered(): // that revision may be a backup's, which no head signs
+		return answerRow, label.conflict()
 	case next < label.published.Next:
 		return answerRow, protocol.RowStale
 	case inStep && next == label.published.Next && same:
@@ -75,10 +78,15 @@ func judgeImport(value []byte, next uint64, label labelState) (rowStep, protocol
 	}
 }
 
+// recovered reports whether the label's revision came from a recovery that may have lost rows, and no row has confirmed it.
+func (l labelState) recovered() bool {
+	return l.published.Marked() || l.loss == protocol.UnmarkedLoss && l.published.Versions == 0
+}
+
 // conflict says why a label is out of step. A recovery's copy is always version 0.
 func (l labelState) conflict() protocol.RowOutcome {
 	switch value, _ := chain.ParseValue(l.value); {
-	case value.Kind == chain.KindErased:
+	case value.Kind == chain.KindErased, l.erased:
 		return protocol.RowErased
 	case l.versions == 0, l.versions == 1 && (l.published.Marked() || l.loss == protocol.UnmarkedLoss):
 		return protocol.RowRecovered

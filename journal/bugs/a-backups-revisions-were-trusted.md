@@ -14,4 +14,15 @@ A lead of a reviewer, a model, who had only read the code.
 
 **What else we tried.** Signing revisions would change what a head is, and 0.6.0's backups would still lack that.
 
-**What is left.** A revision that was raised makes honest rows `stale`. Their caller sees that, and can overrule it.
+## A revision that was raised
+
+The first fix left this half. Honest rows were `stale`, so publishing every account after the recovery exited with 0, and left the backup's key current.
+
+**Fix.** A replica calls no row stale on the word of a revision that such a recovery brought. The row is in conflict, so the service reads it again. If it then names the version and is still lower, it is not late,
+and the publisher calls it `invalid`, with the text that overrules the revision. Nothing is written in either step.
+
+**Rejected.** Saving that row unasked would also publish the revoked keys of a source that was restored from an older backup than the directory. The two cases look alike, so somebody must choose.
+
+**Test.** `TestNoRowIsStaleOnTheWordOfABackupsRevision` failed before, and runs the way on.
+
+**Cost.** A late row costs its service one more read, until the label's conflict is resolved.

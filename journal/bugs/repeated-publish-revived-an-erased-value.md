@@ -4,8 +4,15 @@
 
 **Cause.** The first run wrote the erasure's name into the list that the second read.
 
-**Fix.** The command refuses that, and a dump whose file is older than the list. A copied or piped old dump still passes.
+**The first fix** refused that, and a dump whose file is older than the list. A copied or piped old dump still passed, and our own script used such a copy as its fresh dump.
 
-**Test:** internal/cli/testdata/publish.txtar. No new test was run against the code without the fix.
+**Fix.** An old dump has the same bytes as a fresh one of an account that still exists, so no check of the file can do. The list now resolves no `erased` conflict, and such a row needs a `replaces` of its own.
+A phone's write after the erasure used to turn the reason into `written`. A replica now says `erased` if the label's published version is wiped, which only a later erasure does.
 
-**Cost,** not measured. A list that is copied after the dump is refused too.
+**Rejected.** Requiring a greater revision than the refused row's still lets through a dump from between that row and the erasure. Refusing pipes misses copies.
+
+**Tests.** internal/cli/testdata/publish.txtar and `TestAPhonesWriteHidesNoErasureFromARow` failed before. The script also runs the way on.
+
+**What rests on the caller.** For the other reasons, `--replacing` is still the caller's word that the dump is fresh, as a row's `replaces` is. If a phone writes an erased label and the label then moves, the new log knows only of the write.
+
+**Cost.** Erased accounts that return cannot be published in bulk by the list. A list that is copied after the dump is refused too. A replica reads one more version of a label that is in conflict.

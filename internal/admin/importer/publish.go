@@ -51,18 +51,20 @@ type Refusal struct {
 	publish.Result
 }
 
-// Conflicts reads a list of refusals, and returns the version that each label's conflict named.
+// Conflicts reads a list of refusals, and returns the version that each label's conflict named. It leaves out the erasures,
+// since nothing in a file shows that its rows were read after the list was written.
 func Conflicts(in io.Reader) (map[string]publish.Place, error) {
 	places := map[string]publish.Place{}
 	return places, scanLines(in, func(line int, text []byte) error {
 		var f struct {
 			labelFields
 			Outcome  field    `json:"outcome"`
+			Reason   field    `json:"reason"`
 			Replaces optional `json:"replaces"`
 		}
 		if parseObject(text, &f, "") != nil || !f.Outcome.seen {
 			return &LineError{line, errors.New("it is not from a list that --refused wrote")}
-		} else if !f.Replaces.seen {
+		} else if !f.Replaces.seen || publish.Reason(f.Reason.text) == publish.Erased {
 			return nil
 		}
 		label, errLabel := f.decode()

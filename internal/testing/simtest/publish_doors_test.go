@@ -76,6 +76,30 @@ func TestARowThatNamesAWrongRevisionOverrulesItOnce(t *testing.T) {
 	r.expectRows("alice C 11 = saved new:1")
 }
 
+func TestNoRowIsStaleOnTheWordOfABackupsRevision(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("alice revoked 90 = saved old:0") // no head signs that revision, so it might as well be raised in the backup
+	earlier := r.backUp("old")
+	r.stop("old")
+	r.recover(r.job("new", earlier))
+	r.expectRows("alice next 2 = conflict recovered new:0")
+	r.expectRows("alice next 2 new:0 = invalid")
+	r.expectRows("alice next 2 new:0@90 = saved new:1")
+	r.expectRows("alice revoked 1 = stale")
+}
+
+func TestAPhonesWriteHidesNoErasureFromARow(t *testing.T) {
+	r := startRescue(t, 1)
+	write := func(label string) { r.need(second(r.device().Update(ctx, []byte(label), []byte("a phone's")))) }
+	r.expectRows("alice A 1 = saved old:0", "bob A 1 = saved old:0")
+	r.mustErase("alice")
+	r.mustErase("bob")
+	r.expectRows("bob B 2 old:1 = saved old:2")
+	write("alice")
+	write("bob")
+	r.expectRows("alice A 1 = conflict erased old:2", "bob B 2 = conflict written old:3")
+}
+
 // dismissive is a network on which the replicas of one cell call every row stale.
 type dismissive struct {
 	rpc.Network
