@@ -40,7 +40,7 @@ func TestPublishingAFlaggedValueAgainEndsItsFlag(t *testing.T) {
 			r.moveAll("old")
 			r.expectRows("alice B 3 = unchanged new:0")
 			r.recover(stolen(r.job("new", r.kill("old")), trusted))
-			r.expectRows("alice A 2 new:0 = stale") // the new log's own revision stands
+			r.expectRows("alice A 2 new:0 = invalid") // the new log's own revision stands
 			return "new"
 		},
 		"that has moved on since": func(r *rescue, _ backup) string {
