@@ -6,6 +6,6 @@
 
 **Fix.** Bytes are charged as they arrive.
 
-**Test:** TestABodyOfUnknownLengthIsChargedForItsOwnBytes. No new test was run against the code without the fix.
+**Test:** TestABodyOfUnknownLengthIsChargedForItsOwnBytes. It fails with the fix taken out.
 
 **Cost,** not measured. None.

@@ -6,6 +6,6 @@
 
 **Fix.** They go on only if the folder has the successor that the old log names.
 
-**Test:** TestAMovedRowGoesOnlyToTheLogThatTheOldOneNamed. No new test was run against the code without the fix.
+**Test:** TestAMovedRowGoesOnlyToTheLogThatTheOldOneNamed. It fails with the fix taken out.
 
 **Cost,** not measured. Moved rows may get `retry` in a move's first second.

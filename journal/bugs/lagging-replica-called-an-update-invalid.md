@@ -6,6 +6,6 @@
 
 **Fix.** It judges again at the latest head first. An update with no values is not mended.
 
-**Test:** TestAReplicaThatLagsDoesNotCallACorrectUpdateInvalid. No new test was run against the code without the fix.
+**Test:** TestAReplicaThatLagsDoesNotCallACorrectUpdateInvalid. It fails with the fix taken out.
 
 **Cost,** not measured. A read index for each such update.

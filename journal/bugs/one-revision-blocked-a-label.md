@@ -6,6 +6,6 @@
 
 **Fix.** Stale rows are listed with `overrule`, which names version and revision. A row with that as `replaces` always adds a version, so it matches once. The exit code for stale rows stays 0, since only the source can tell them from late ones.
 
-**Test:** TestARowThatNamesAWrongRevisionOverrulesItOnce. No new test was run against the code without the fix.
+**Test:** TestARowThatNamesAWrongRevisionOverrulesItOnce. It fails with the fix taken out.
 
-**Cost,** not measured. An optional trailer in `RowBatch`. A replica of 0.6.0 ignores it, which the publisher reports as `retry`; that was not run.
+**Cost,** not measured. An optional trailer in `RowBatch`. A replica of 0.6.0 ignores it, which the publisher reports as `retry`. We saw that with a replica that was patched to ignore it.

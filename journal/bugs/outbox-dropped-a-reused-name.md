@@ -6,6 +6,6 @@
 
 **Fix.** The schema refuses renames and deletions. A stale row whose account has not changed gets an error.
 
-**Test:** examples/outbox/relay.test.js. No new test was run against the code without the fix.
+**Test:** examples/outbox/relay.test.js. It fails with the fix taken out.
 
 **Cost,** not measured. The example's schema changes.

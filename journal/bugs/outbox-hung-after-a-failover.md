@@ -6,6 +6,6 @@
 
 **Fix.** Queries and connections get 20 s.
 
-**Test:** examples/outbox/relay.test.js. No new test was run against the code without the fix.
+**Test:** examples/outbox/relay.test.js. It fails with the fix taken out.
 
 **Cost,** not measured. A slower query is repeated.

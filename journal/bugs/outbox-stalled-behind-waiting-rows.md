@@ -6,7 +6,7 @@
 
 **Fix.** Rows are ordered by their attempts first.
 
-**Test:** examples/outbox/relay.test.js. No new test was run against the code without the fix.
+**Test:** examples/outbox/relay.test.js. It fails with the fix taken out.
 
 **Cost,** not measured. An update of each waiting row.
 

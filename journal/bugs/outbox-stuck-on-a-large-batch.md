@@ -6,6 +6,6 @@
 
 **Fix.** They are bounded by bytes too, and an oversized value is refused alone.
 
-**Test:** examples/outbox/relay.test.js. No new test was run against the code without the fix.
+**Test:** examples/outbox/relay.test.js. It fails with the fix taken out.
 
 **Cost,** not measured. None.

@@ -6,7 +6,7 @@
 
 **Fix.** `publish`, `diff` and `import` compare a sum of each block before they use it.
 
-**Test:** TestAFileThatChangesAfterItsCheckIsRefused. No new test was run against the code without the fix.
+**Test:** TestAFileThatChangesAfterItsCheckIsRefused. It fails with the fix taken out.
 
 **Cost,** not measured. One hash for each MiB.
 

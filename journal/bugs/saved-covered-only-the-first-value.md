@@ -6,6 +6,6 @@
 
 **Fix.** All are compared, and anything else is a conflict.
 
-**Test:** TestAnUpdateIsCalledSavedOnlyIfAllItsValuesAre. No new test was run against the code without the fix.
+**Test:** TestAnUpdateIsCalledSavedOnlyIfAllItsValuesAre. It fails with the fix taken out.
 
 **Cost,** not measured. None.
