@@ -55,12 +55,13 @@ test-computing:
 test-portable:
 	$(PORTABLE) $(TEST) $(PORTABLEFLAGS) ./kt/...
 
-# Admission and the command have the only tests that -short leaves out of `make test`.
+# Admission and the two commands have the only tests that -short leaves out of `make test`.
 test-long:
 	@$(MAKE) --no-print-directory --keep-going -j 1 test-long-timed test-long-computing
 
 test-long-timed:
 	$(TEST) ./internal/cli -run InterruptedAtEachFile
+	$(TEST) ./cmd/keyferry-fleet -run DefaultShape
 
 test-long-computing:
 	@$(call compile,-race $(HEAVY))

@@ -9,3 +9,13 @@ func TestAWaveEndsWithEverySleeperClosed(t *testing.T) {
 		t.Errorf("report:\n%v", r)
 	}
 }
+
+func TestAWaveClosesOnAClusterOfTheDefaultShape(t *testing.T) {
+	if testing.Short() {
+		t.Skip("256 partitions are too slow under the race detector")
+	}
+	r := fleetInParallel(t, "drill wave --scale 0.00005 --heads 5000 --sleepers 20 --calm 1s")
+	if w := r.Wave; w == nil || w.Sleepers != 20 || w.Closed != 20 || r.LabelsChecked < 2000 || r.Move == 0 {
+		t.Errorf("report:\n%v", r)
+	}
+}
