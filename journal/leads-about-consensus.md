@@ -8,6 +8,6 @@
 | Movers share a hold if they outnumber the partitions | They do, and the sound one's reports let the fence on. Thirty seeds, each with one of three movers cut off, all finished in time. One for each mover is now a test. |
 | K26: if a cell fails while another lags, heads wait for the slow one | Stays, by reading. A head needs two cells that have applied it. The only cure is to slow the move to the slowest cell, [which cost five sixths of its pace](a-move-beside-a-slow-machine.md). |
 | K60: a cold start waited for cells that were copying | Stays, by reading. Those cells are the evidence that the sequencers were not restored. It was not rerun at that size. |
-| K63: `not-leader` at a seal, at a load of 600 | By reading, each of the seal's calls repeats that refusal for ten seconds, and the command can be run again. Not reproduced, and nor was the failure beside a silent name server. |
+| K63: `not-leader` at a seal, at a load of 600 | By reading, each of the seal's calls repeats that refusal for ten seconds, and the command can be run again. Not reproduced. The failure beside a silent name server [was a bug](bugs/commands-gave-up-before-a-name-resolved.md). |
 | K29 | Both halves were bugs: [the certificates](bugs/a-clock-past-its-certificate.md) and [the delayed message](bugs/a-paused-sequencer-confirmed-its-slow-clock.md). |
 | A distant sequencer may never try its longest survey, if those attempts fail at the check of its address | Not reproduced in 39 simulated timings, with calls back of 1 to 2.8 s, round trips of up to 250 ms, and a peer that took 3 s to answer. It started within the minute in each. |

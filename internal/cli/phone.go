@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 )
@@ -49,7 +50,7 @@ func (a *app) asPhone(cmd *cobra.Command, run func(ctx context.Context, h handse
 			return err
 		}
 		defer state.Close()
-		if err := h.start(state, *direct); err != nil {
+		if err := h.start(ctx, state, *direct); err != nil {
 			return err
 		}
 		return h.keepEvidence(run(ctx, h, args))
@@ -57,7 +58,7 @@ func (a *app) asPhone(cmd *cobra.Command, run func(ctx context.Context, h handse
 	return a.dirFlag(cmd)
 }
 
-func (h *handset) start(state client.Storage, direct bool) error {
+func (h *handset) start(ctx context.Context, state client.Storage, direct bool) error {
 	recovery, err := deploy.ReadRecovery(h.folder.Dir)
 	if err != nil {
 		return err
@@ -70,8 +71,23 @@ func (h *handset) start(state client.Storage, direct bool) error {
 	}
 	o.Storage, o.Archive = state, archive.FS(os.DirFS(filepath.Join(h.folder.Dir, deploy.ArchiveDir)))
 	o.RecoveryKeys, o.Notice = recovery.RecoveryKeys, recovery.Notice
+	dial.Prepare(ctx, h.hosts(o)...) // an app's next call would find them known, but a command makes only one
 	h.Client, err = client.New(o)
 	return err
+}
+
+// hosts returns those of the servers that a phone may call.
+func (h *handset) hosts(o client.Options) (hosts []string) {
+	servers := []string{o.Registrar}
+	for _, log := range h.folder.Layout().Logs {
+		servers = append(servers, o.Locate(client.Log{ID: log.ID()})...)
+	}
+	for _, server := range servers {
+		if u, err := url.Parse(server); err == nil && u.Host != "" {
+			hosts = append(hosts, u.Host)
+		}
+	}
+	return hosts
 }
 
 // openState makes the device's folder on first use, and keeps other commands from it until the state is closed.

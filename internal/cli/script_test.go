@@ -20,7 +20,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"keyferry": func() { os.Exit(cli.Main(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"keyferry": func() { os.Exit(cli.Main(os.Args[1:])) }, "keyferry-with-slow-names": mainWithSlowNames})
 }
 
 // TestScripts runs the stories in testdata. A script's cluster goes in a folder whose name starts

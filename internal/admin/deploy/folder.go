@@ -54,6 +54,7 @@ func newFolder(dir string, c *config) (*Folder, error) {
 	f := &Folder{Dir: absolute}
 	f.config.Store(c)
 	f.net = rpc.NewClient(f.Credentials, f.addressOf)
+	f.net.AwaitNames = f.Credentials().Identity.Role.IsPerson()
 	return f, nil
 }
 

@@ -16,7 +16,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -24,8 +23,6 @@ import (
 
 const (
 	callLimit = 2 * time.Second
-	// nameLimit lets a resolver go past two silent name servers.
-	nameLimit = 12 * time.Second
 	callers   = 256
 )
 
@@ -234,9 +231,6 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	if from.Public != "" {
 		n.URL = from.URL()
 	}
-	resolving, cancel := context.WithTimeout(ctx, nameLimit)
-	defer cancel()
-	dial.Prepare(resolving, from.Address)
 	usage, err := deploy.Vitals.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	if err != nil {
 		n.Error, n.silent = err.Error(), errors.Is(err, host.ErrTimeout)

@@ -45,8 +45,12 @@ type Client struct {
 	Lifetime time.Duration
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
+	// AwaitNames, if it is set likewise, starts the limit of the first calls to a node only once its name has been looked up.
+	// A node's next call would find the name known, but a command may make only one.
+	AwaitNames bool
 
 	reach  Reach
+	named  sync.Map // has each node whose name has been awaited
 	links  sync.Map // of *link, by destination
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -137,6 +141,9 @@ func (c *Client) CallAs(ctx context.Context, node, method string, request []byte
 	if len(request) > MaxFrame {
 		return nil, api.Errorf(api.TooLarge, "a request to %s exceeds %d bytes", method, MaxFrame)
 	}
+	if c.AwaitNames {
+		c.awaitName(ctx, node)
+	}
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	defer w.timer.Stop()
@@ -149,6 +156,16 @@ func (c *Client) CallAs(ctx context.Context, node, method string, request []byte
 		err = &UnansweredError{node, method, err}
 	}
 	return answer, err
+}
+
+func (c *Client) awaitName(ctx context.Context, node string) {
+	if _, awaited := c.named.Load(node); awaited {
+		return
+	}
+	address, _ := c.reach(node)
+	if dial.Prepare(ctx, address); ctx.Err() == nil {
+		c.named.Store(node, true)
+	}
 }
 
 // send makes a call on a link, or on a new one if its manner says so. A busy server refuses new

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"sync"
 	"time"
 )
@@ -43,12 +44,19 @@ func Context(ctx context.Context, network, address string) (net.Conn, error) {
 	return system.dial(ctx, network, address)
 }
 
-// Prepare waits until an address's host has been looked up. A command that makes one short call
-// to each node does this first, so that a slow name server does not make them all seem down.
-func Prepare(ctx context.Context, address string) {
-	if host, _, err := net.SplitHostPort(address); err == nil {
-		_, _ = system.resolve(ctx, host) // the call itself reports a failure
+// prepareLimit lets a resolver go past two silent name servers.
+const prepareLimit = 12 * time.Second
+
+// Prepare waits until some hosts, each with or without a port, have been looked up. A command that makes
+// short calls does this first, so that a slow name server does not make every node seem down.
+func Prepare(ctx context.Context, addresses ...string) {
+	ctx, cancel := context.WithTimeout(ctx, prepareLimit)
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, address := range addresses {
+		lookups.Go(func() { _, _ = system.resolve(ctx, (&url.URL{Host: address}).Hostname()) }) // the call itself reports a failure
 	}
+	lookups.Wait()
 }
 
 func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
