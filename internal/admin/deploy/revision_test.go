@@ -324,12 +324,15 @@ func TestSecretsFromBeforeARotationDoNotUndoIt(t *testing.T) {
 }
 
 func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
-	for name, rotate := range map[string]func(string, Step) error{"authority": onWord.RotateAuthority, "token-key": onWord.RotateTokenKey} {
+	for name, rotateWith := range map[string]func(Options, string, Step) error{"authority": Options.RotateAuthority, "token-key": Options.RotateTokenKey} {
+		rotate := func(dir string, step Step) error { return rotateWith(onWord, dir, step) }
 		start := deployed(t, small, tiny)
 		for step, next := Add, map[Step]Step{Add: Switch, Switch: Drop}; step != ""; step = next[step] {
 			run, other, trusted := func(dir string) error { return rotate(dir, step) }, cmp.Or(next[step], Add), map[Step]int{Add: 3, Switch: 3, Drop: 2}[step]
 			interrupt(t, name+" "+string(step), start, run, func(t *testing.T, dir, path string) {
+				rotate := rotate
 				if path != secretsFile {
+					rotate = func(dir string, step Step) error { return rotateWith(asking, dir, step) }
 					wantError(t, rotate(dir, other), "was cut short")
 					wantError(t, open(t, dir).CheckCurrent(t.Context()), "was cut short")
 				}
