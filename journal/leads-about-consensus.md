@@ -11,3 +11,4 @@
 | K63: `not-leader` at a seal, at a load of 600 | By reading, each of the seal's calls repeats that refusal for ten seconds, and the command can be run again. Not reproduced. The failure beside a silent name server [was a bug](bugs/commands-gave-up-before-a-name-resolved.md). |
 | K29 | Both halves were bugs: [the certificates](bugs/a-clock-past-its-certificate.md) and [the delayed message](bugs/a-paused-sequencer-confirmed-its-slow-clock.md). |
 | A distant sequencer may never try its longest survey, if those attempts fail at the check of its address | Not reproduced in 39 simulated timings, with calls back of 1 to 2.8 s, round trips of up to 250 ms, and a peer that took 3 s to answer. It started within the minute in each. |
+| The sequencers' fault tests have few seeds each | We ran each on 100. One failed: in `TestSlowVotersCauseNoChangeOfLeader/23` the voters were so slow that no head came for over ten seconds, and the backstop passed the lead on once. It needs no cause, by design, so that election is its cost. The test is unchanged. |
