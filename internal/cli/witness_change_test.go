@@ -1,9 +1,13 @@
 package cli_test
 
 import (
+	"os/exec"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 func TestNoWitnessLeavesWhileAnotherIsDown(t *testing.T) {
@@ -16,4 +20,29 @@ func TestNoWitnessLeavesWhileAnotherIsDown(t *testing.T) {
 	d.kill("old-witness-1")
 	d.says(3, "while old-witness-1 is down", "init", without(2))
 	d.run(0, "init", without(0))
+}
+
+func TestNoWitnessLeavesWhileTheLeaderDoesNotCountAnother(t *testing.T) {
+	d := startRecoveryDrill(t, "--witnesses=3")
+	d.each("old-witness-1", func(c *local.Cluster, name string) error {
+		_, err := protocol.SetClosure.Call(t.Context(), c.Net(), name, new(protocol.Closed), time.Minute)
+		return err
+	})
+	d.run(0, "update", "--device=phone", "alice", "key")
+	d.eventually("old-witness-1 does not count", d.status)
+	d.says(3, "old-witness-1", "init", d.plan(func(s *deploy.Spec) { s.Logs[0].Witnesses = s.Logs[0].Witnesses[:2] }))
+}
+
+// status returns what that command says, whatever its exit code.
+func (d *recoveryDrill) status() string {
+	said, _ := exec.CommandContext(d.Context(), "keyferry", "status", "--dir", d.dir).CombinedOutput()
+	return string(said)
+}
+
+func TestNoWitnessLeavesWhileAnotherChangesItsAddress(t *testing.T) {
+	d := startRecoveryDrill(t, "--witnesses=3")
+	d.says(1, "two changes", "init", d.plan(func(s *deploy.Spec) {
+		listed := s.Logs[0].Witnesses
+		listed[1].Address, s.Logs[0].Witnesses = listed[2].Address, listed[:2]
+	}))
 }

@@ -8,4 +8,12 @@ Class 2, plain use, found by the tools' tester, a model. With one witness of thr
 
 **Test.** `TestNoWitnessLeavesWhileAnotherIsDown`, which also removes the witness that is down.
 
-**Cost.** One round of calls when a witness leaves. A witness that answers but has lost its seat still passes. In the outage, `vouch` said that the log would go on, and still would.
+**Cost.** One round of calls when a witness leaves. In the outage, `vouch` said that the log would go on, and still would.
+
+## The second fix
+
+The next tester of the tools, a model, got past that check in three ways. The leader was cut off from a witness that the operator could reach. One change renamed a witness and gave another a new address.
+A listed witness had yet to start, so `init` took a working log for stopped. All three came from taking the operator's own reach for the leader's.
+
+`init` now also asks the leader whether it signs, and whom it counts. A pure function then decides. It refuses only a change that loses a witness which counts, so a change can still be undone.
+`TestNoWitnessLeavesWhileTheLeaderDoesNotCountAnother` and `TestNoWitnessLeavesWhileAnotherChangesItsAddress` fail without it, and `TestWitnessesLeaveOnlyIfMostCanHandOver` has the rule as a table. It costs one more call.

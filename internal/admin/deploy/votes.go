@@ -56,30 +56,61 @@ func checkVotes(survey move.Survey, before, after *layout.Log) error {
 	return errWouldStop(after, awaited[0])
 }
 
-// checkHandOver is checkVotes for witnesses that leave. Most of the former ones must stay and answer, to hand over to the new list.
+// checkHandOver is checkVotes for witnesses that leave.
 func (d *deployment) checkHandOver(before, after *layout.Log) error {
-	leaves := func(w *layout.Node) bool { return !slices.Contains(layout.Names(after.Witnesses), w.Name) }
 	former := before.Witnesses
-	if !slices.ContainsFunc(former, leaves) {
+	if !slices.ContainsFunc(former, func(w *layout.Node) bool { return !slices.Contains(layout.Names(after.Witnesses), w.Name) }) {
 		return nil
 	}
-	silence := make([]error, len(former))
-	_ = host.Each(host.OS{}, len(former), len(former), func(i int) error { // silence has the errors
-		_, silence[i] = protocol.WitnessStatus.Call(context.Background(), d.running.Net(), former[i].Name, &rpc.None{}, askPatience)
+	answering := layout.Names(former)
+	_ = host.Each(host.OS{}, len(former), len(former), func(i int) error { // never fails
+		if _, err := protocol.WitnessStatus.Call(context.Background(), d.running.Net(), former[i].Name, &rpc.None{}, askPatience); err != nil {
+			answering[i] = ""
+		}
 		return nil
 	})
-	isSilent := func(w *layout.Node) bool { return silence[slices.Index(former, w)] != nil }
-	areMost := func(some []*layout.Node) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(some), isSilent)) > len(former)
+	leader, _ := d.running.operator().Leader(context.Background(), before) // without one, the witnesses' own answers decide
+	return judgeHandOver(before, after, slices.DeleteFunc(answering, func(name string) bool { return name == "" }), leader)
+}
+
+// judgeHandOver wants most of the former witnesses to hand over to the new list. One can do so only if
+// it answers, the leader counts it, and it stays at its address. The leader is nil if none answered.
+func judgeHandOver(before, after *layout.Log, answering []string, leader *protocol.SequencerState) error {
+	needsThem := 2*len(answering) > len(before.Witnesses)
+	if leader != nil {
+		needsThem = leader.Reserving && !leader.Seatless && !leader.Sealed && leader.Waiting == "" && leader.Halted == ""
 	}
-	staying := slices.DeleteFunc(slices.Clone(former), leaves)
-	if i := slices.IndexFunc(staying, isSilent); i >= 0 && areMost(former) && !areMost(staying) {
-		return errWouldStop(after, staying[i])
+	counts := func(name string) bool {
+		passedOver := func(w protocol.WitnessStanding) bool { return w.Name == name && w.Standing != protocol.Seated }
+		return slices.Contains(answering, name) && (leader == nil || !slices.ContainsFunc(leader.Witnesses, passedOver))
 	}
-	return nil
+	var awaited, moved *layout.Node
+	counting, staying := 0, 0
+	for _, w := range slices.Backward(before.Witnesses) {
+		if counts(w.Name) {
+			counting++
+		}
+		switch i := slices.Index(layout.Names(after.Witnesses), w.Name); {
+		case i < 0:
+		case !counts(w.Name):
+			awaited = w
+		case after.Witnesses[i].Address != w.Address:
+			moved = w
+		default:
+			staying++
+		}
+	}
+	switch {
+	case !needsThem || staying == counting || 2*staying > len(before.Witnesses):
+	case awaited != nil:
+		return errWouldStop(after, awaited)
+	case moved != nil:
+		return api.Errorf(api.Invalid, "this would stop the updates of log %q, since %s gets a new address while another witness leaves, so nothing was changed: make two changes", after.Name, moved.Name)
+	}
+	return nil // checkWitnesses refuses a change that keeps too few names
 }
 
 func errWouldStop(log *layout.Log, awaited *layout.Node) error {
-	return api.Errorf(api.Unavailable, "this would stop the updates of log %q while %s is down or copying, so nothing was changed: "+
+	return api.Errorf(api.Unavailable, "this would stop the updates of log %q while %s is down or copying, or does not count, so nothing was changed: "+
 		"wait until status shows it ready; if its machine is gone, first start it on another", log.Name, awaited.Name)
 }

@@ -43,3 +43,37 @@ func TestAChangeOfVotersIsRefusedOnlyIfItWouldStopUpdates(t *testing.T) {
 		}
 	}
 }
+
+func TestWitnessesLeaveOnlyIfMostCanHandOver(t *testing.T) {
+	listing := func(names string) *layout.Log {
+		log := new(layout.Log)
+		for _, name := range names {
+			log.Witnesses = append(log.Witnesses, &layout.Node{Identity: layout.Identity{Name: string(name)}})
+		}
+		return log
+	}
+	for _, test := range []struct {
+		before, after, answering, seated, waiting string
+		refused                                   bool
+	}{
+		{"abc", "abd", "abc", "abc", "", false},
+		{"abc", "abd", "abc", "bc", "", true}, // the leader is cut off from a
+		{"abc", "abd", "bc", "abc", "", true}, // a has only just died
+		{"abc", "bcd", "abc", "bc", "", false},
+		{"abcd", "abd", "bc", "bc", "", true}, // d has yet to start, and the log runs on the first three
+		{"abcd", "abc", "bc", "bc", "", false},
+		{"abc", "abd", "c", "c", "too few witnesses", false},
+	} {
+		leader := &protocol.SequencerState{Reserving: true, Waiting: test.waiting}
+		for _, name := range test.before {
+			standing := protocol.Silent
+			if strings.ContainsRune(test.seated, name) {
+				standing = protocol.Seated
+			}
+			leader.Witnesses = append(leader.Witnesses, protocol.WitnessStanding{Name: string(name), Standing: standing})
+		}
+		if err := judgeHandOver(listing(test.before), listing(test.after), strings.Split(test.answering, ""), leader); (err != nil) != test.refused {
+			t.Errorf("%+v gave %v", test, err)
+		}
+	}
+}
