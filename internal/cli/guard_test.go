@@ -239,3 +239,12 @@ func TestNoRecoveryKeysChangeWhileNoNodeAnswers(t *testing.T) {
 	other.run(0, append(trust, "--nodes-down")...)
 	d.run(0, trust...) // a trial's nodes run from the bundles in its folder
 }
+
+func TestAStrayNodeDoesNotSpeakForAStoppedCluster(t *testing.T) {
+	d := startRecoveryDrill(t)
+	other := d.colleague()
+	d.kill("old-")
+	d.kill("new-") // which leaves the registrar
+	other.says(3, "--nodes-down", "rotate", "certificates")
+	other.run(0, "rotate", "certificates", "--nodes-down")
+}

@@ -11,6 +11,8 @@
 - `rotate authority switch` and `drop` passed over a node that was out of reach, which was then two steps behind. They now wait, or take `--nodes-down`.
 - `notice trust` made a revision while no node answered. A closed tunnel refuses connections too, so it now follows the rule of `init`. A trial's folder is exempt, since its nodes run from the bundles that the command reads.
 
+The tools' tester, a model, then showed that one answer from a mover which a later revision had removed was enough for a new revision. That now takes most sequencers, witnesses or replicas of some log, as `TestAStrayNodeDoesNotSpeakForAStoppedCluster` requires.
+
 `--nodes-down` is the way on in each case, so no disaster is blocked.
 
 **What we did not do.** `edge init` and `kubernetes` still pass over silent nodes. They change nothing in the cluster, and the chart's manual runs them where no name resolves.

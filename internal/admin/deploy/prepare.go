@@ -90,7 +90,7 @@ type deployment struct {
 	rotation string
 	// running calls the nodes of the layout before the change. It is nil in a new folder.
 	running *Folder
-	// unanswered says that the nodes were asked for their revisions, and none answered.
+	// unanswered says that the nodes were asked for their revisions, and too few answered.
 	unanswered bool
 
 	authority   *pki.Authority

@@ -28,6 +28,13 @@ func (c rollCall) hasMost(nodes []*layout.Node) bool {
 	return 2*len(silent) < len(nodes)
 }
 
+// hasCore reports whether most sequencers, witnesses or replicas of some log have answered. Fewer nodes may be ones that a later revision removed.
+func (c rollCall) hasCore(cluster *layout.Cluster) bool {
+	return slices.ContainsFunc(cluster.Logs, func(l *layout.Log) bool {
+		return c.hasMost(l.Sequencers) || c.hasMost(l.Witnesses) || c.hasMost(l.Replicas())
+	})
+}
+
 // eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.
 func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check func(holder string, r Revision) error) (rollCall, error) {
 	var mu sync.Mutex

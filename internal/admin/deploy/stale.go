@@ -121,7 +121,7 @@ func (d *deployment) refuseLaterNodes() error {
 	}
 	ask := func(ctx context.Context, limit time.Duration) (rollCall, error) {
 		call, err := d.running.eachRevision(ctx, limit, d.refuseLater)
-		d.unanswered = len(call.revisions) == 0
+		d.unanswered = !call.hasCore(d.running.Layout())
 		return call, err
 	}
 	if d.options.NodesDown {
@@ -132,7 +132,7 @@ func (d *deployment) refuseLaterNodes() error {
 	return err
 }
 
-// refuseUnconfirmedRevision wants the operator's word for a new revision while every node is stopped. Any of them may have
+// refuseUnconfirmedRevision wants the operator's word for a new revision while most nodes are stopped. Any of them may have
 // a later one, with other keys for the same log. A run that only writes the present revision again needs no word.
 func (d *deployment) refuseUnconfirmedRevision(before uint64) error {
 	if !d.unanswered || d.options.NodesDown || d.manifest.Revision == before || d.running.neverStarted() {
@@ -142,7 +142,7 @@ func (d *deployment) refuseUnconfirmedRevision(before uint64) error {
 }
 
 func errNoneRunning(dir string) error {
-	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since no node is running, so nothing was changed. "+
+	return api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since too few nodes are running, so nothing was changed. "+
 		"Start the nodes, or check that no operator has a later config/, and add --nodes-down", dir)
 }
 
@@ -163,10 +163,10 @@ func (f *Folder) CheckHeard(ctx context.Context) error {
 	return err
 }
 
-// CheckAnswered is CheckHeard for a step that makes a revision with no node's help. It also refuses while every node is stopped.
+// CheckAnswered is CheckHeard for a step that makes a revision with no node's help. It also refuses while most nodes are stopped.
 func (f *Folder) CheckAnswered(ctx context.Context) error {
 	call, err := f.hear(ctx, f.checkCurrent)
-	if err == nil && len(call.revisions) == 0 && !f.neverStarted() {
+	if err == nil && !call.hasCore(f.Layout()) && !f.neverStarted() {
 		return errNoneRunning(f.Dir)
 	}
 	return err
