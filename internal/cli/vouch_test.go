@@ -1,11 +1,14 @@
 package cli_test
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
@@ -16,6 +19,9 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 var oldKeepers = []string{"old-seq-1", "old-a-1", "old-a-2", "old-witness-1"}
@@ -108,4 +114,105 @@ func TestAFolderThatCanSaveNoNoteStillVouches(t *testing.T) {
 	d.must(os.MkdirAll(d.path("erasures"), 0o700))
 	d.must(os.WriteFile(d.path("erasures/.notes"), nil, 0o600))
 	d.run(0, "vouch", "old", d.startCold("old"))
+}
+
+func TestNoWordIsTakenWhileTheFoldersHeadsCannotBeRead(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "down")
+	d.must(os.RemoveAll(d.path("seen")))
+	d.must(os.Symlink(d.path("unmounted"), d.path("seen")))
+	size := d.startCold("old")
+	d.says(1, "cannot be read", "vouch", "old", size)
+	d.must(os.Remove(d.path("seen")))
+	d.run(0, "vouch", "old", size)
+}
+
+// No sequencer runs, so the server that has the later head cannot halt the log.
+func TestNoLogGoesOnBehindAServerThatDoesNotVote(t *testing.T) {
+	for _, flag := range []string{"--followers=1", "--lookup-servers=1"} {
+		t.Run(flag, func(t *testing.T) {
+			d := startRecoveryDrill(t, flag)
+			d.backUp()
+			for _, value := range []string{"one", "two", "three", "four"} {
+				d.run(0, "update", "--device=phone", "alice", value)
+			}
+			d.awaitOldServers()
+			d.restore(oldKeepers...)
+			d.must(os.RemoveAll(d.path("seen"))) // as in a colleague's folder
+			d.destroy("old-seq-1")
+			d.each("", func(c *local.Cluster, node string) error {
+				if c.Program, c.Detach = "keyferry", true; node == "old-seq-1" || c.Node(node).Server != "" {
+					return nil
+				}
+				return c.Start(d.Context(), node)
+			})
+			d.awaitOldServers()
+			d.says(1, "holds head", "reseed", "old-seq-1")
+		})
+	}
+}
+
+// awaitOldServers returns once each server of the old log shows a head, and one as late as its first replica's.
+func (d *recoveryDrill) awaitOldServers() {
+	d.each("old-seq-1", func(c *local.Cluster, _ string) error {
+		var least kt.Size
+		for _, n := range append(c.Layout().Log("old").Replicas(), c.Layout().Log("old").Lookups...) {
+			d.eventually("has it: true", func() string {
+				state, err := protocol.ReplicaStatus.Call(d.Context(), c.Net(), n.Name, &rpc.None{}, time.Second)
+				if err != nil {
+					return err.Error()
+				}
+				least = cmp.Or(least, state.Head.Size)
+				return fmt.Sprint(n.Name, " has it: ", state.Head.Size >= max(least, 1))
+			})
+		}
+		return nil
+	})
+}
+
+func TestNoWordStartsALogThatHasForgottenPartOfItsMove(t *testing.T) {
+	for name, begun := range map[string]bool{"before the move": false, "after a trial": true} {
+		t.Run(name, func(t *testing.T) {
+			d := startRecoveryDrill(t)
+			moveTo := func(percent string) {
+				d.run(0, "migrate", "start", "--percent="+percent)
+				d.run(0, "migrate", "wait")
+			}
+			if begun {
+				moveTo("5")
+			}
+			d.backUp() // with an honest word
+			moveTo("100")
+			d.restore(oldKeepers...)
+			d.must(os.RemoveAll(d.path("seen"))) // as in a colleague's folder
+			size := d.startCold("old")
+			next := d.startCold("new")
+			if begun {
+				d.says(1, `start "new" first`, "vouch", "old", size)
+			}
+			d.run(0, "vouch", "new", next)
+			d.each("new-a-", func(c *local.Cluster, node string) error { return awaitServing(d.Context(), c, node) })
+			d.says(1, "so it has gone back", "vouch", "old", size)
+		})
+	}
+}
+
+func TestAnUnsignedNoticeEndsNoLog(t *testing.T) {
+	d, web := startRecoveryDrill(t), t.TempDir()
+	d.publishAt(web)
+	var notice chain.Notice
+	d.each("old-seq-1", func(c *local.Cluster, _ string) error {
+		from, to := c.Layout().Log("old"), c.Layout().Log("new")
+		notice = chain.Notice{Number: 1, Ends: []chain.End{{Log: from.ID()}}, Successor: chain.Successor{Configuration: to.Configuration, URLs: to.PhoneURLs()}, FilledBy: 1}
+		return nil
+	})
+	publish := func() { d.must(deploy.WriteNotice(filepath.Join(web, archive.NoticeName), &notice)) }
+	d.run(0, "down")
+	size := d.startCold("old")
+	d.must(notice.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))) // the folder may have missed this key
+	publish()
+	d.says(1, "remove that file", "vouch", "old", size)
+	notice.Signatures = nil
+	publish()
+	d.run(0, "vouch", "old", size)
 }

@@ -129,7 +129,7 @@ func (o Operator) checkMarked(ctx context.Context, log *layout.Log, marked bool)
 	if marked {
 		return nil
 	}
-	filled, err := o.filled(ctx, log)
+	filled, err := o.Filled(ctx, log)
 	if filled {
 		return api.Errorf(api.Unfinished, "it cannot refuse the labels' published rows until it has taken over: finish the recovery, and erase again")
 	}
@@ -287,7 +287,7 @@ func (o Operator) recordLater(ctx context.Context, sealed *layout.Log, record []
 	for _, later := range o.Layout().After(sealed.Name) {
 		// A log that a recovery has filled is about to take over from the one that took the record.
 		if taken {
-			if filled, err := o.filled(ctx, later); err != nil {
+			if filled, err := o.Filled(ctx, later); err != nil {
 				return err
 			} else if !filled {
 				continue

@@ -9,8 +9,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// filled reports whether a recovery has begun to fill a log.
-func (o Operator) filled(ctx context.Context, log *layout.Log) (bool, error) {
+// Filled reports whether a recovery has begun to fill a log.
+func (o Operator) Filled(ctx context.Context, log *layout.Log) (bool, error) {
 	_, err := o.Read(ctx, log.Name, protocol.TopicFilling.Label(log.ID()))
 	if api.Is(err, api.NotFound) {
 		return false, nil
@@ -20,7 +20,7 @@ func (o Operator) filled(ctx context.Context, log *layout.Log) (bool, error) {
 
 // CheckUnfilled refuses a move into a log that has a recovery's copies. A label that has changed since would stay frozen for good.
 func (o Operator) CheckUnfilled(ctx context.Context, to *layout.Log) error {
-	filled, err := o.filled(ctx, to)
+	filled, err := o.Filled(ctx, to)
 	if filled {
 		return api.Errorf(api.Invalid, "a recovery has filled log %q, so no label can move there. If no move to it has begun, take it out of the cluster file, "+
 			"and add a log with a new name in its place. Otherwise stop both logs, and recover to a log after it from their latest heads", to.Name)

@@ -2,10 +2,12 @@ package deploy
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -44,14 +46,22 @@ func (f *Folder) verifyArchive(ctx context.Context, place string, log *layout.Lo
 	return retire.VerifyTiles(ctx, host.OS{}, fetch, chain.End{Log: log.ID(), Size: index.Final.Size, Root: index.Final.Root})
 }
 
-// PublishedEnds returns the ends in the notice at the archive's URL, or none if that cannot be read. It checks no signature,
-// since a folder that has missed the recovery may have missed its keys too. The result serves only to refuse a step.
+// PublishedEnds returns the ends in the notice at the archive's URL, or none if that cannot be read or nobody has signed it.
+// Any key counts, since a folder that has missed the recovery may have missed its keys too. The result serves only to refuse a step.
 func (f *Folder) PublishedEnds(ctx context.Context) []chain.End {
-	var latest Recovery
-	if place := f.config.Load().Archive; place != "" {
-		latest.Notice, _ = f.published(place)(ctx, archive.NoticeName)
+	place := f.config.Load().Archive
+	if place == "" {
+		return nil
 	}
-	return latest.Ends()
+	file, _ := f.published(place)(ctx, archive.NoticeName) // no bytes are no notice
+	notice, err := chain.ParseNotice(file)
+	signed := func(s chain.Signature) bool {
+		return chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{s.Key}}.Verify(notice) == nil
+	}
+	if err != nil || !slices.ContainsFunc(notice.Signatures, signed) {
+		return nil
+	}
+	return notice.Ends
 }
 
 // ProbeArchive fails if the cluster file has an archive URL, and a log's index does not verify there.

@@ -2,7 +2,9 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,21 +28,28 @@ const seenLimit = time.Second
 
 func seenPrefix(log *layout.Log) string { return fmt.Sprintf("%x-", log.ID()) }
 
-// seenSizes takes a folder that cannot be read for one that has seen nothing, as noteHead could not have written there.
-func (f *Folder) seenSizes(log *layout.Log) (sizes []kt.Size) {
-	entries, _ := os.ReadDir(filepath.Join(f.Dir, seenDir))
+// seenSizes fails if the record is there but cannot be read, as when it is a link to a volume that is not mounted.
+func (f *Folder) seenSizes(log *layout.Log) (sizes []kt.Size, _ error) {
+	dir := filepath.Join(f.Dir, seenDir)
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("this folder may have seen a later head of log %q, but its record cannot be read: %w. Mend that, or move it aside if it is lost", log.Name, err)
+	}
 	for _, entry := range entries {
 		digits, ours := strings.CutPrefix(entry.Name(), seenPrefix(log))
 		if size, err := strconv.ParseUint(digits, 10, 64); ours && err == nil {
 			sizes = append(sizes, kt.Size(size))
 		}
 	}
-	return sizes
+	return sizes, nil
 }
 
 // noteHead remembers a head, if the log signed it. A folder that is full or read-only fails no command.
 func (f *Folder) noteHead(log *layout.Log, head kt.SignedRoot) {
-	earlier := f.seenSizes(log)
+	earlier, _ := f.seenSizes(log) // the earlier files then stay
 	if head.Size <= slices.Max(append(earlier, 0)) || log.Config().VerifyHead(head) != nil {
 		return
 	}

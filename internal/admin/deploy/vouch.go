@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -29,44 +30,85 @@ func (f *Folder) CheckNotEnded(ctx context.Context, log *layout.Log) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	ending, silence := f.operator().Ending(asking, log, f.Layout().After(log.Name))
+	ending, _ := f.operator().Ending(asking, log, f.Layout().After(log.Name)) // checkNotOvertaken deals with a silent log
 	ends := func(e chain.End) bool { return e.Log == log.ID() }
 	switch {
 	case ending == move.Ended:
 		return fmt.Errorf("log %q cannot go on: %s", log.Name, move.Unsealed)
-	case ending == move.Abandoned, slices.ContainsFunc(shipped.Ends(), ends), slices.ContainsFunc(f.PublishedEnds(ctx), ends):
+	case ending == move.Abandoned, slices.ContainsFunc(shipped.Ends(), ends):
 		return fmt.Errorf("a recovery has sent phones to a later log, so %q has ended for good: stop its nodes", log.Name)
-	case silence != nil:
-		return f.checkNotOvertaken(ctx, log)
+	case slices.ContainsFunc(f.PublishedEnds(ctx), ends):
+		return fmt.Errorf("a recovery has sent phones to a later log, so %q has ended for good: stop its nodes, and get the latest config/. "+
+			"Only the notice at the archive's URL says so. If no operator made it, remove that file, and run this again", log.Name)
 	}
-	return ctx.Err()
+	return f.checkNotOvertaken(ctx, log)
 }
 
-// OvertakenError says that a later log must start first.
+// OvertakenError says that a log seems to be behind its successor, and that one of them must finish starting before that can be known.
 type OvertakenError struct{ error }
 
-// checkNotOvertaken is for a log whose successor cannot show its records, as it cannot until it has been vouched for itself.
-// Its sequencers can still tell that it has accounts, and only a move or a recovery puts any there.
+// checkNotOvertaken refuses a log whose successor has more accounts than it remembers moving. Only a move or a recovery puts any there.
+// The successor's sequencers always tell their number, but it shows a recovery's record only once it has been vouched for itself.
 func (f *Folder) checkNotOvertaken(ctx context.Context, log *layout.Log) error {
 	next := f.Layout().Successor(log.Name)
-	own, errOwn := f.operator().Leader(ctx, log)
-	later, errLater := f.operator().Leader(ctx, next)
-	if errOwn != nil || errLater != nil || own.Move.Plan.Successor != (kt.Hash{}) || later.Move.Census.Labels == 0 || later.Warm || later.Halted != "" {
+	if next == nil {
 		return ctx.Err()
 	}
-	return OvertakenError{fmt.Errorf("log %q has accounts that %q does not remember moving, and may record its end: start %[1]q first, or stop its sequencers if it is lost", next.Name, log.Name)}
+	later, err := f.operator().Leader(ctx, next) // first, since both logs may be running
+	if err != nil || later.Move.Census.Labels == 0 || later.Halted != "" {
+		return ctx.Err()
+	}
+	own, err := f.operator().Leader(ctx, log)
+	if err != nil || later.Move.Census.Labels <= mostMoved(&own.Move) {
+		return ctx.Err()
+	}
+	asking, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	switch filled, silence := f.operator().Filled(asking, next); {
+	case filled:
+		return nil
+	case !own.Warm && own.Waiting == "" && own.Halted == "": // a new leader has yet to apply all that is committed
+		return OvertakenError{api.Errorf(api.Unavailable, "the leader of log %q is still starting: run this again", log.Name)}
+	case silence != nil:
+		return OvertakenError{fmt.Errorf("log %q has accounts that %q does not remember moving, and may record its end: start %[1]q first, or stop its sequencers if it is lost", next.Name, log.Name)}
+	}
+	return fmt.Errorf("log %q has %d accounts, and %q remembers moving only %d, so it has gone back. Going on would fork it, and serve replaced keys. "+
+		"Start its nodes on their latest disks. If those are lost, run `keyferry recover`", next.Name, later.Move.Census.Labels, log.Name, own.Move.Census.Labels-own.Move.Census.Live)
 }
 
-// CheckNoLaterHead refuses to let a log go on from a size, if the folder or the record of erasures knows of a later head.
+// mostMoved bounds the accounts that a log can have put in its successor: those with a tombstone, and the frozen ones.
+// No log counts the latter. Ranks are hashes, so they exceed this bound with a chance below 1e-30.
+func mostMoved(m *protocol.Move) uint64 {
+	moved := m.Census.Labels - m.Census.Live
+	if m.Marks.Fenced == 0 {
+		return moved
+	}
+	const slack = 100
+	expected := float64(m.Census.Labels) * float64(m.Marks.Fenced-m.Marks.Swept) / float64(epoch.EndRank)
+	return moved + 2*uint64(expected) + slack
+}
+
+// CheckNoLaterHead refuses to let a log go on from a size, if the folder, a server with no vote or the record of erasures knows of a later head.
 func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.Size) error {
-	known, source := slices.Max(append(f.seenSizes(log), 0)), "this folder has seen"
+	seen, err := f.seenSizes(log)
+	if err != nil {
+		return err
+	}
+	known, source := slices.Max(append(seen, 0)), "this folder has seen"
 	for _, pin := range readPins(f.Dir) {
 		if kt.Hash(pin.Log) == log.ID() && pin.Size > known {
 			known, source = pin.Size, PublicFile+" pins"
 		}
 	}
+	voters := layout.ReplicasOf(log.VotingCells())
+	others := slices.DeleteFunc(slices.Concat(log.Replicas(), log.Lookups), func(n *layout.Node) bool { return slices.Contains(voters, n) })
+	for name, server := range f.operator().SurveyNodes(ctx, others) { // before the voters, which are then at least as far in a running log
+		if s := server.State; s != nil && s.Head.Size > known && log.Config().VerifyHead(s.Head) == nil {
+			known, source = s.Head.Size, name+" holds"
+		}
+	}
 	var latest protocol.ReplicaState
-	for _, server := range f.operator().Survey(ctx, log) {
+	for _, server := range f.operator().SurveyNodes(ctx, voters) {
 		if server.State != nil && server.State.Cursor.Epochs > latest.Cursor.Epochs {
 			latest = *server.State
 		}
