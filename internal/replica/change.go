@@ -81,6 +81,11 @@ func (s *standing) add(values []epoch.OpenedValue) *write.Draft {
 // drive takes changes round the loop, from a view of at least the given size, until all are
 // settled. It returns the last view. After an error, any of them may yet take effect.
 func (w *writer) drive(ctx context.Context, changes []*change, size kt.Size) (*follow.View, error) {
+	return w.driveWhile(ctx, changes, size, nil)
+}
+
+// driveWhile is drive, with a guard that may be nil. No write is submitted unless the guard has passed since its view was taken.
+func (w *writer) driveWhile(ctx context.Context, changes []*change, size kt.Size, guard func(context.Context) error) (*follow.View, error) {
 	deadline, pending := w.env.Host.Uptime()+protocol.WriteLimit, slices.Clone(changes)
 	for {
 		v, err := w.awaitOrFinal(ctx, size, deadline)
@@ -96,6 +101,11 @@ func (w *writer) drive(ctx context.Context, changes []*change, size kt.Size) (*f
 		pending = slices.DeleteFunc(pending, func(c *change) bool { return c.settled })
 		if len(pending) == 0 {
 			return v, nil
+		}
+		if guard != nil {
+			if err := guard(ctx); err != nil {
+				return nil, err
+			}
 		}
 		size, err = w.submit(ctx, v, pending)
 		if err != nil {

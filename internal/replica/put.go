@@ -62,7 +62,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 	switch intent {
 	case protocol.Create:
 		return query.CheckValue(item.Value, chain.KindUser)
-	case protocol.Copy:
+	case protocol.Copy, protocol.Fill:
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
@@ -76,6 +76,10 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
 	if puts.Intent == protocol.Precompute {
 		return w.precompute(ctx, puts.Items)
+	}
+	var guard func(context.Context) error
+	if puts.Intent == protocol.Fill {
+		puts, guard = &protocol.Puts{Intent: protocol.Copy, Items: puts.Items}, w.checkNotCancelled
 	}
 	var least kt.Size
 	if puts.Intent.Destroys() || puts.Intent == protocol.Seal { // an old head could settle these wrongly
@@ -105,7 +109,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy}
 	}
-	v, err := w.drive(ctx, changes, least)
+	v, err := w.driveWhile(ctx, changes, least, guard)
 	if err == nil && puts.Intent.Destroys() {
 		v, err = w.awaitApplied(ctx, v)
 	}
@@ -124,6 +128,18 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 	}
 	return &protocol.PutResults{Size: v.Size(), Each: results}, nil
+}
+
+// checkNotCancelled fails if the log's latest head has the verdict that cancels its fill.
+func (w *writer) checkNotCancelled(ctx context.Context) error {
+	record, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{protocol.TopicVerdict.Label(w.cell.Place().Log.ID())}})
+	switch {
+	case api.Is(err, api.NotFound):
+		return nil
+	case err == nil && protocol.SaysCancelled(record.Value):
+		return api.Errorf(api.Forbidden, "the recovery that was filling this log has been cancelled")
+	}
+	return err
 }
 
 // filled reports whether a recovery has begun to fill a log whose gate is shut. Its copies are of labels that never left.

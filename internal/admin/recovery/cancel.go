@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -18,21 +18,10 @@ import (
 // A fill ends once, in a notice or in a cancellation. Publish and Cancel each first write the filled log's record of
 // the verdict, which has only one version, so at most one of them goes on.
 
-// topicVerdict concerns no phone, and neither a seal nor a recovery carries it on.
-const topicVerdict chain.Topic = "fill-verdict"
-
-// verdict is that record's only byte. A later format takes other numbers.
-type verdict byte
-
-const (
-	published verdict = iota + 1
-	cancelled
-)
-
 // decide records a verdict in a log unless that has one. It reports whether the log now has this one, and from which size.
 // A sealed log refuses the record. That is no defeat, since it also refuses any notice that it lacks, so the two can no longer race.
-func (r *Recovery) decide(ctx context.Context, log *layout.Log, v verdict) (size kt.Size, won bool, _ error) {
-	results, err := r.putTo(ctx, log, protocol.Record, []protocol.Item{protocol.RecordItem(topicVerdict, log.ID(), []byte{byte(v)})})
+func (r *Recovery) decide(ctx context.Context, log *layout.Log, v protocol.FillVerdict) (size kt.Size, won bool, _ error) {
+	results, err := r.putTo(ctx, log, protocol.Record, []protocol.Item{protocol.RecordItem(protocol.TopicVerdict, log.ID(), []byte{byte(v)})})
 	if err != nil {
 		return 0, false, err
 	}
@@ -44,10 +33,10 @@ var errCancelled = api.Errorf(api.Invalid, "this recovery was cancelled, and the
 
 // checkVerdict fails if the target records a cancellation.
 func (r *Recovery) checkVerdict(ctx context.Context) error {
-	record, err := r.Read(ctx, r.Target.Name, topicVerdict.Label(r.Target.ID()))
+	record, err := r.Read(ctx, r.Target.Name, protocol.TopicVerdict.Label(r.Target.ID()))
 	if api.Is(err, api.NotFound) {
 		return nil
-	} else if err == nil && !bytes.Equal(record, []byte{byte(published)}) {
+	} else if err == nil && protocol.SaysCancelled(record) {
 		return errCancelled
 	}
 	return err
@@ -198,7 +187,7 @@ func (r *Recovery) cancelFill(ctx context.Context, log, later *layout.Log, bases
 	} else if err != nil && !noted(func(b Basis) bool { return b.Began > 0 }) {
 		return nil
 	}
-	size, won, err := r.decide(ctx, later, cancelled)
+	size, won, err := r.decide(ctx, later, protocol.FillCancelled)
 	if err != nil {
 		return err
 	} else if !won {
@@ -207,12 +196,31 @@ func (r *Recovery) cancelFill(ctx context.Context, log, later *layout.Log, bases
 	if noted(func(b Basis) bool { return b.Reopened == log.Name && b.Ended > 0 }) {
 		return nil
 	}
+	if size, err = r.outwaitBatches(ctx, later, size); err != nil {
+		return err
+	}
 	// The note also ends a fill that was killed, so that later erasures count as having reached its copies.
 	note := Basis{Log: later.Name, ID: later.ID(), Reopened: log.Name, Ended: r.now(), FilledBy: size}
 	if i := slices.IndexFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }); i >= 0 {
 		note.Ended, note.FilledBy = bases[i].Ended, bases[i].FilledBy
 	}
 	return r.Trail.Note(ctx, note)
+}
+
+// outwaitBatches takes a size at which a log has the verdict that cancels its fill, and returns one after which it takes no copy.
+// A batch that a replica checked before the verdict may still be on its way to the sequencers, unless the fill has finished.
+func (r *Recovery) outwaitBatches(ctx context.Context, log *layout.Log, decided kt.Size) (kt.Size, error) {
+	if p, err := r.loadProgress(log); err == nil && p.Notice != nil {
+		return decided, nil
+	}
+	size, policy := decided+protocol.CheckWindow, retry.Policy{Pause: log.Period, Patience: patience, If: retry.Passing}
+	return size, retry.Run(ctx, r.Host, policy, func(int) error {
+		if sealed, err := r.IsSealed(ctx, log); sealed || err != nil {
+			return err
+		}
+		_, err := r.HeadAt(ctx, log, size)
+		return err
+	})
 }
 
 // endCancelledFills repeats each cancellation that release 0.6.0 made of an unfinished fill. It noted no end, so every later erasure counted as missed.

@@ -108,7 +108,7 @@ func (f *filler) run(ctx context.Context) error {
 	ctx, f.fail = context.WithCancelCause(ctx)
 	defer f.fail(nil)
 	f.senders = host.NewSlots(f.Host, inFlight, 1)
-	f.copies.intent, f.records.intent = protocol.Copy, protocol.Record
+	f.copies.intent, f.records.intent = protocol.Fill, protocol.Record
 	next, err := f.at.next, error(nil)
 	for ; int(next) < len(f.source.holders) && f.scanned < cmp.Or(f.SaveEvery, defaultSaveEvery) && err == nil && !f.cancelled.Load(); next++ {
 		v := f.source.holders[next]
@@ -258,19 +258,28 @@ func (f *filler) send(ctx context.Context, b *batch) {
 	f.awaitSender()
 	f.Host.Go(func() {
 		defer f.senders.Release()
-		// A busy target may not answer this, and the fill asks again when it ends.
-		if f.cancelled.Load() || errors.Is(f.checkVerdict(ctx), errCancelled) {
-			f.cancelled.Store(true)
+		if f.isCancelled(ctx) {
 			return
 		}
 		results, err := f.put(ctx, full.intent, full.items)
+		if full.intent == protocol.Fill && api.Is(err, api.Invalid) { // from a replica of release 0.6.0
+			results, err = f.put(ctx, protocol.Copy, full.items)
+		}
 		if err == nil {
 			err = f.count(&full, results)
 		}
-		if err != nil {
+		if err != nil && (!api.Is(err, api.Forbidden) || !f.isCancelled(ctx)) {
 			f.fail(err)
 		}
 	})
+}
+
+// isCancelled reports false if a busy target does not answer. The fill asks again when it ends.
+func (f *filler) isCancelled(ctx context.Context) bool {
+	if !f.cancelled.Load() && errors.Is(f.checkVerdict(ctx), errCancelled) {
+		f.cancelled.Store(true)
+	}
+	return f.cancelled.Load()
 }
 
 func (f *filler) count(b *batch, results *protocol.PutResults) error {

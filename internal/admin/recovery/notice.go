@@ -27,7 +27,7 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if err := r.checkSinceFill(ctx); err != nil {
 		return nil, err
 	}
-	if _, won, err := r.decide(ctx, r.Target, published); err != nil {
+	if _, won, err := r.decide(ctx, r.Target, protocol.FillPublished); err != nil {
 		return nil, err
 	} else if !won {
 		return nil, errCancelled

@@ -1,8 +1,10 @@
 package simtest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -134,7 +136,10 @@ func TestAFillThatIsCancelledFromAnotherFolderFailsAndOwnsUpToItsLastBatch(t *te
 			labels := r.accounts(8)
 			job := r.job("new", r.kill("old"))
 			job.SaveEvery, job.Net = saveEvery, watched{job.Net, func(_ string, puts *protocol.Puts) error {
-				if puts.Intent == protocol.Copy {
+				switch puts.Intent {
+				case protocol.Fill: // only a replica of release 0.6.0 still takes such a batch
+					return api.Errorf(api.Invalid, "the request is malformed")
+				case protocol.Copy:
 					r.cancel("new")
 					r.need(r.eraseFrom(r.folder, labels...))
 				}
@@ -263,4 +268,34 @@ func TestACancellationThatNoWitnessHearsLeavesTheFillAlone(t *testing.T) {
 	r.revive(witness)
 	r.Sleep(refillTime)
 	r.publish("new")
+}
+
+// The batch is held up after the fill's last look at the verdict: on its way to the replica, or from there to the sequencer.
+func TestNoBatchOfACancelledFillFollowsAnErasure(t *testing.T) {
+	for _, held := range []string{protocol.Put.Name, protocol.SubmitUpdates.Name} {
+		for _, delay := range []time.Duration{15 * time.Second, 40 * time.Second} {
+			t.Run(fmt.Sprint(held, "/", delay), func(t *testing.T) {
+				r, secret, sent := startWitnessedRescue(t, 1, 3), secretOf("alice"), 0
+				r.set("alice", secret)
+				job := r.job("new", r.kill("old"))
+				isBatch := func(m sim.Message) bool { return m.Method == held && bytes.Contains(m.Body, []byte(secret)) }
+				r.Net.Intercept = func(m sim.Message) bool { return !isBatch(m) || sent == 0 }
+				r.Net.Delay = func(m sim.Message) time.Duration {
+					if !isBatch(m) {
+						return 0
+					}
+					sent++
+					return delay
+				}
+				r.Operator.Host.Go(func() { _, _ = job.Fill(ctx) }) // it is cancelled
+				r.eventually(time.Minute, "the batch is on its way", func() bool { return sent > 0 })
+				r.cancel("new")
+				r.erase("alice")
+				if r.Sleep(time.Minute); slices.Contains(r.disksWith(secret), "new-a-1") {
+					t.Error("the filled log has the erased value")
+				}
+				r.checkUnapplied()
+			})
+		}
+	}
 }

@@ -141,7 +141,7 @@ func TestAnErasureThatSpansTheEndOfAFillIsMissed(t *testing.T) {
 		}
 	}
 	job.Net = watched{job.Net, func(_ string, puts *protocol.Puts) error {
-		if puts.Intent == protocol.Copy && !erasing {
+		if puts.Intent == protocol.Fill && !erasing {
 			erasing = true
 			r.Operator.Host.Go(func() {
 				labels := append([]string{"alice"}, slices.Repeat([]string{"nobody"}, protocol.MaxErasures)...)

@@ -58,6 +58,23 @@ func MissedErasuresRecord() []byte {
 // chain.Topics: it concerns no phone, and a seal does not carry it on.
 const TopicFilling chain.Topic = "filling"
 
+// TopicVerdict is a filled log's record of how its fill ended. It concerns no phone, and neither a seal nor a recovery carries it on.
+const TopicVerdict chain.Topic = "fill-verdict"
+
+// FillVerdict is that record's only byte. A later format takes other numbers.
+type FillVerdict byte
+
+// A fill ends in a notice or in a cancellation.
+const (
+	FillPublished FillVerdict = iota + 1
+	FillCancelled
+)
+
+// SaysCancelled reports whether a record of TopicVerdict forbids its fill to go on.
+func SaysCancelled(record []byte) bool {
+	return len(record) != 1 || FillVerdict(record[0]) != FillPublished
+}
+
 // topicErasures is not among chain.Topics: no phone reads it, and a seal does not carry it on.
 const topicErasures chain.Topic = "erasures"
 

@@ -129,6 +129,9 @@ const (
 	// Prune destroys all of a label's values but the last, and adds no version. If the label has no value, or its last is
 	// version 0 and has one of the commitments that Value lists, it is Erase. A sealed log refuses it, and so does release 0.6.0.
 	Prune
+	// Fill is a Copy by a recovery. It fails with api.Forbidden once the log has the verdict FillCancelled, so none is saved
+	// more than CheckWindow entries after that. Release 0.6.0 calls it api.Invalid.
+	Fill
 )
 
 // Destroys reports whether an intent destroys values.
@@ -210,7 +213,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	if intent&publishedIntent != 0 {
 		codePublications(c, p.Items)
 	}
-	c.Require(p.Intent <= Prune && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= Fill && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.
