@@ -180,8 +180,7 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 			}
 			_, decided := p.past.end(tried.Log)
 			if _, chosen := r.Heads[log.Name]; !chosen && !decided {
-				return api.Errorf(api.Invalid, "log %q was filled with %s, but these copies end at head %d:%x: say which is right, with --head or --lost",
-					a.target, r.describe(tried), now.Size, now.Root)
+				return r.errOtherEnd(a.target, p.source(log.Name), tried)
 			}
 			overruled = true
 		}
@@ -195,6 +194,17 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 		}
 	}
 	return nil
+}
+
+// errOtherEnd asks the operator to choose between a source's end and the one that an earlier fill had. It says what each choice loses.
+func (r *Recovery) errOtherEnd(filled string, s *source, tried chain.End) error {
+	const ask = "log %q was filled from head %d of %q, but these copies end at head %d:%x. "
+	if s.within(protocol.Checkpoint{Size: tried.Size, Root: tried.Root}) {
+		return api.Errorf(api.Invalid, ask+"To keep all that they have, say %s. To give up whatever was saved after the fill's head, say %s",
+			filled, tried.Size, s.log.Name, s.end.Size, s.end.Root, r.describe(s.end), r.describe(tried))
+	}
+	return api.Errorf(api.Invalid, ask+"To keep what the fill had, give copies that reach its head, and say %s. To give that up, say %s",
+		filled, tried.Size, s.log.Name, s.end.Size, s.end.Root, r.describe(tried), r.describe(s.end))
 }
 
 func (r *Recovery) describe(end chain.End) string {

@@ -299,3 +299,19 @@ func TestNoBatchOfACancelledFillFollowsAnErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstHeadThatIsOfferedAfterACancellationLosesNothing(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.set("alice", "revoked")
+	r.fill(r.job("new", r.kill("old")))
+	r.cancel("new")
+	r.set("alice", "later")
+	job := r.job(r.addLog(), r.kill("old"), r.kill("new"))
+	r.refuses(job, "To give up whatever")
+	var head recovery.Head
+	_, offered, _ := strings.Cut(second(job.Fill(ctx)).Error(), "--head old=")
+	r.need(second(fmt.Sscanf(offered, "%d:", &head.Size)))
+	job.Heads["old"] = head
+	r.recover(job)
+	r.expect("alice", "later")
+}
