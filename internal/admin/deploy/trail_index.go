@@ -210,7 +210,15 @@ func (e *TrailEntry) precedes(fill recovery.Basis) bool {
 	if e.Finished.IsZero() {
 		return fill.Ended == 0 || kt.Timestamp(e.Started.UnixMilli()) < fill.Ended
 	}
-	return !e.follows(fill) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
+	return !e.follows(fill) && !e.failedAfter(fill) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
+}
+
+// failedAfter reports whether an erasure began once a filled log had taken over, and failed there as in any running log.
+// One that an abandoned log took is earlier, whatever its operator's clock says.
+func (e *TrailEntry) failedAfter(fill recovery.Basis) bool {
+	failed := slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == fill.Log && l.Failure != "" })
+	taken := slices.ContainsFunc(fill.Abandoned, func(log string) bool { return e.takenBy(log, 0) })
+	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded
 }
 
 // follows reports whether the log that a fill wrote to took all of an erasure after the last copy.

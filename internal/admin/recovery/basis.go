@@ -45,6 +45,8 @@ type Basis struct {
 
 	Ended    kt.Timestamp `json:"ended,omitempty"`
 	FilledBy kt.Size      `json:"filled_by,omitempty"`
+	// Recorded is a time by which the log had its notice. It has a note of its own.
+	Recorded kt.Timestamp `json:"recorded,omitempty"`
 
 	Reopened string `json:"reopened,omitempty"` // a log that a cancellation has let run again
 }
@@ -105,6 +107,7 @@ func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _
 		if b.ID != all.ID {
 			continue
 		}
+		all.Recorded = max(all.Recorded, b.Recorded)
 		if all.Ended, all.FilledBy = max(all.Ended, b.Ended), max(all.FilledBy, b.FilledBy); b.Began == 0 {
 			continue
 		}

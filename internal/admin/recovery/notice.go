@@ -24,7 +24,11 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkSinceFill(ctx); err != nil {
+	before, err := r.readNotice(ctx, chain.TopicRecovery)
+	if err == nil && before == nil {
+		err = r.checkSinceFill(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if _, won, err := r.decide(ctx, r.Target, protocol.FillPublished); err != nil {
@@ -46,6 +50,11 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if err := r.closeForGood(ctx); err != nil {
 		return nil, err
 	}
+	if before == nil {
+		if err := r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Recorded: r.now()}); err != nil {
+			return nil, err
+		}
+	}
 	if err := gatherSignatures(recorded, append(earlier, notice)); err != nil {
 		return nil, err
 	}
@@ -57,10 +66,6 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 
 // checkSinceFill refuses to record a notice if an erasure has been tried, or has turned up, since the fill read the trail.
 func (r *Recovery) checkSinceFill(ctx context.Context) error {
-	recorded, err := r.readNotice(ctx, chain.TopicRecovery)
-	if err != nil || recorded != nil {
-		return err
-	}
 	if _, err := r.gatherTrail(ctx); err != nil {
 		return err
 	}

@@ -1,13 +1,8 @@
 package simtest
 
-import (
-	"testing"
-
-	"keyferry.example/keyferry/internal/testing/knownbug"
-)
+import "testing"
 
 func TestAnErasureThatFailedAfterARecoveryIsNotBlamedOnIt(t *testing.T) {
-	knownbug.Expect(t, "the recovery is blamed")
 	r := startRescue(t, 1)
 	r.set("alice", "hers")
 	r.afterStep8 = func([]string) { r.failToErase("alice", "new-a-1") }
