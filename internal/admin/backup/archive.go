@@ -57,10 +57,12 @@ func verifyArchive(ctx context.Context, fetch archive.Fetch, log *layout.Log) er
 }
 
 // checkArchives verifies each archive that claims to be whole. The operator's copy may have been damaged before any run took it.
-func (r *Reader) checkArchives(ctx context.Context, cluster *layout.Cluster) error {
+// A log whose tree a recovery has given up may have no tiles.
+func (r *Reader) checkArchives(ctx context.Context, cluster *layout.Cluster, givenUp func(*layout.Log) bool) error {
 	fetch := r.manifest.archive(r.place)
 	for _, log := range cluster.Logs {
-		if err := verifyArchive(ctx, fetch, log); err != nil && !errors.Is(err, errNoIndex) {
+		err := verifyArchive(ctx, fetch, log)
+		if excused := errors.Is(err, errNoIndex) || errors.Is(err, fs.ErrNotExist) && givenUp(log); err != nil && !excused {
 			return r.explain(ctx, fmt.Errorf("the backup's archive of log %q is not whole: %w. Copy the published archive to %s/ in the operator's folder, and back up again", log.Name, err, deploy.ArchiveDir))
 		}
 	}

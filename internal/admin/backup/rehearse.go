@@ -83,8 +83,12 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 		return nil, fmt.Errorf("starting a throwaway log: %w", err)
 	}
 	defer func() { err = errors.Join(err, cluster.Discard()) }()
-	outcome, err := r.recoverInto(ctx, cluster.Folder, live, copies)
-	return outcome, cmp.Or(err, r.checkAudits(live.Layout()), r.checkArchives(ctx, live.Layout()))
+	job, err := r.planRecovery(cluster.Folder, live, copies)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := recoverInto(ctx, cluster.Folder, job)
+	return outcome, cmp.Or(err, r.checkAudits(live.Layout()), r.checkArchives(ctx, live.Layout(), job.GaveUpTree))
 }
 
 // addedSince returns the logs after the last that has a copy. It returns none if that has lost its cells, since the backup is then out of date.
@@ -114,19 +118,22 @@ func (r *Reader) openHeads(cluster *layout.Cluster, told []chain.End) map[string
 	return heads
 }
 
-func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*Rehearsal, error) {
+func (r *Reader) planRecovery(throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*recovery.Recovery, error) {
 	shipped, err := deploy.ReadRecovery(live.Dir)
 	if err != nil {
 		return nil, err
 	}
 	logs, operator := throwaway.Layout().Logs, move.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
-	job := &recovery.Recovery{
+	return &recovery.Recovery{
 		Operator: operator, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
 		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, Trail: throwaway.TrailOf(live, operator), Erasures: []string{recovery.AllErasures},
 		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
 		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },
 		State:     host.Dir(filepath.Join(throwaway.Dir, deploy.RecoveryDir)), Archive: filepath.Join(throwaway.Dir, deploy.ArchiveDir), Progress: r.progress,
-	}
+	}, nil
+}
+
+func recoverInto(ctx context.Context, throwaway *deploy.Folder, job *recovery.Recovery) (*Rehearsal, error) {
 	outcome, err := job.Fill(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("a recovery from this backup alone would fail: %w", err)
@@ -135,7 +142,7 @@ func (r *Reader) recoverInto(ctx context.Context, throwaway, live *deploy.Folder
 	if err != nil {
 		return nil, err
 	}
-	labels, err := sample(copies)
+	labels, err := sample(job.Copies)
 	if err == nil {
 		err = lookUp(ctx, throwaway, keys, labels)
 	}

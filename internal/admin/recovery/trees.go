@@ -56,6 +56,9 @@ func (r *Recovery) findTrees(ctx context.Context, t *trees, notice *chain.Notice
 		if at := slices.IndexFunc(s.survivors, s.reaches); at >= 0 {
 			found.leaves = s.survivors[at].leaves
 		} else if _, err := found.leaves(protocol.Span{First: end.Size.Last(), End: end.Size}); err != nil {
+			if r.GaveUpTree(log) {
+				continue
+			}
 			return fmt.Errorf("phones need the tree of log %q to prove their heads, and it is not in %s, in a copy, or on a running replica (%v). "+
 				"Copy the published archive there, start one of its replicas, or give a --copy. To give up the tree and the log's nodes, say --lost %s",
 				log.Name, r.Archive, err, log.Name)
@@ -63,6 +66,17 @@ func (r *Recovery) findTrees(ctx context.Context, t *trees, notice *chain.Notice
 		t.missing = append(t.missing, found)
 	}
 	return nil
+}
+
+// GaveUpTree reports whether a published recovery has left a log that it did not read, as the operator said with --lost.
+// The trail must have been gathered.
+func (r *Recovery) GaveUpTree(log *layout.Log) bool {
+	return slices.ContainsFunc(append(slices.Clip(r.Earlier), r.Shipped), func(encoded []byte) bool {
+		n, err := chain.ParseNotice(encoded)
+		return err == nil && slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool {
+			return b.ID == successorOf(n) && slices.Contains(b.Abandoned, log.Name) && !slices.Contains(b.Read, log.Name)
+		})
+	})
 }
 
 // archived reports whether the archive has a log's whole tree. The operator may have copied only part of the published one.
