@@ -140,3 +140,27 @@ func TestOneTokensManyPipelinesOfForgeriesShutOutNoOtherTokensPipeline(t *testin
 		t.Errorf("a valid new token was refused: %v", err)
 	}
 }
+
+func TestPipelinesOfForgeriesShutOutNoOtherThatTheSameTokenOpened(t *testing.T) {
+	for _, op := range []api.Op{api.OpSearch, api.OpUpdate, api.OpOwnerMonitor} {
+		r := newRig(t, 64<<20, mirror)
+		vouched := func() func(token string) error {
+			read := must(r.openPipe(new(connection), "", string(api.OpSearch), func() {}))
+			must(read(r.searchPayload("q")))
+			return func(token string) error {
+				_, err := read((&api.PipedRequest{Op: op, Token: []byte(token), Body: make([]byte, 4<<10)}).Append(nil))
+				return err
+			}
+		}
+		honest := vouched()
+		for range 2 {
+			forger := vouched()
+			for range 1000 {
+				_ = forger("forged") // those that are not refused wait for the gate
+			}
+		}
+		if err := honest(r.minter.Owner([]byte("alice"), time.Hour)); err != nil {
+			t.Errorf("a valid new token's %s was refused: %v", op, err)
+		}
+	}
+}

@@ -130,6 +130,8 @@ type payers struct {
 	latest *admission.Account
 	// guests pays for requests until their tokens are verified. It is nil until the pipeline has shown a valid token.
 	guests *admission.Account
+	// suspect says that the last of the pipeline's new tokens to be verified was not valid.
+	suspect atomic.Bool
 	// unverified counts those requests. Pipelines may share a token, so one may hold only a part of its guests' memory.
 	unverified atomic.Int64
 	// unknown counts all the requests that have come with a token that the verifier did not recall.
@@ -151,10 +153,25 @@ func (p *payers) identify(verifier *token.Verifier, credential []byte, now time.
 	pass := verifier.Recall(credential, now)
 	if pass == nil {
 		if p.unknown++; p.unknown%guestSample == 0 {
-			return verifier.Verify(credential, now)
+			return p.verify(verifier, credential, now)
 		}
 	}
 	return pass, nil
+}
+
+func (p *payers) verify(verifier *token.Verifier, credential []byte, now time.Time) (*token.Pass, error) {
+	pass, err := verifier.Verify(credential, now)
+	p.suspect.Store(err != nil)
+	return pass, err
+}
+
+// forGuest returns the account for a request whose token is yet to be verified. Pipelines that pass on forgeries
+// share a second one, so they cannot fill that of the others which the same token opened.
+func (p *payers) forGuest() *admission.Account {
+	if p.suspect.Load() {
+		return p.guests.Guests()
+	}
+	return p.guests
 }
 
 var errGuests = &api.Error{Code: api.Overloaded, Message: "too many of this pipeline's new tokens wait to be verified", RetryAfter: 100 * time.Millisecond}
@@ -214,7 +231,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 	if payer.unverified.Load() > p.scheduler.Memory()/guestPart/admission.RequestCost {
 		return errGuests
 	}
-	if err := p.reserve(payer.guests, bytes); err != nil {
+	if err := p.reserve(payer.forGuest(), bytes); err != nil {
 		return err
 	}
 	p.token, p.guestOf = q.Token, payer
@@ -225,7 +242,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 // verify checks a new token once its request has passed the gate, and moves the request to the token's account.
 func (p *piped) verify() (err error) {
 	now, held := time.Now(), p.ticket.Held()
-	if p.pass, err = p.config.Verifier().Verify(p.token, now); err != nil {
+	if p.pass, err = p.guestOf.verify(p.config.Verifier(), p.token, now); err != nil {
 		return err
 	}
 	if err := p.pass.Charge(&p.request, now); err != nil {
