@@ -23,8 +23,8 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 		r.probe(n, bits)
 		return true
 	}
-	first := c.share(&s, r.remote, nil, avoid)
-	if slices.ContainsFunc(first, func(share rpc.Share) bool { return r.intake(share.Node).full() }) {
+	first := r.shareWithRoom(&s, avoid)
+	if first == nil {
 		return s.class.Refuse()
 	}
 	return c.peers.Scatter(r.ctx, rpc.Job{
@@ -50,6 +50,26 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 			}
 		},
 	})
+}
+
+// shareWithRoom divides the remote searches among peers whose intakes are not full. It returns nil if some search has
+// none. A full peer is well, so neither one that has failed nor a lookup server's last resort takes its place.
+func (r *Reader) shareWithRoom(s *Scatter, avoid func(*layout.Node) bool) []rpc.Share {
+	var full []string
+	unfit := func(share rpc.Share) bool {
+		return share.Node == nobody || slices.Contains(full, share.Node) || r.cell.peers.Slower(share.Node, rpc.AnyWait)
+	}
+	for {
+		shares := r.cell.share(s, r.remote, full, avoid)
+		if len(full) > 0 && slices.ContainsFunc(shares, unfit) {
+			return nil
+		}
+		i := slices.IndexFunc(shares, func(share rpc.Share) bool { return r.intake(share.Node).full() })
+		if i < 0 {
+			return shares
+		}
+		full = append(full, shares[i].Node)
+	}
 }
 
 func (r *Reader) intake(peer string) *intake {
