@@ -103,14 +103,15 @@ func areServers(urls []string) bool {
 }
 
 // SetServers gives a running edge later values of Options.Servers and Options.Authorities. It needs them only if every
-// server that it knows has gone. An edge that is ready keeps the authorities that its cluster names.
+// server that it knows has gone, or a server's key was stolen. Other authorities than were last given have the effect of a
+// restart: the edge trusts only those, and learns the cluster afresh from a server that they certify.
 func (e *Edge) SetServers(servers []string, authorities []byte) error {
 	if !areServers(servers) {
 		return errServers
 	}
 	next := &learned{Servers: slices.Clone(servers), Authorities: string(authorities)}
-	if next.Authorities != e.given.Load().Authorities && !e.Ready() {
-		if err := e.upstream.trust(next.Authorities); err != nil {
+	if next.Authorities != e.given.Load().Authorities {
+		if err := e.relay.Relearn(func() error { return e.upstream.trust(next.Authorities) }); err != nil {
 			return err
 		}
 	}

@@ -27,16 +27,36 @@ const (
 	reach = 10 * time.Second
 )
 
-// Run follows the cluster until ctx ends. It asks the seeds whenever no log is under a lease.
+// Run follows the cluster until ctx ends. It asks the seeds whenever no log is under a lease, and after Relearn.
 func (r *Relay) Run(ctx context.Context) {
 	r.poll(ctx, "", func(turn int) (url string, more bool) {
-		for _, l := range r.view.Load().logs {
+		for _, l := range r.trusted().logs {
 			if l.leased() {
 				return "", true
 			}
 		}
 		return inTurn(r.Seeds(), turn), true
 	}, func() {})
+}
+
+// Relearn calls change, which alters whom Send trusts, and then has the relay learn the cluster as if it had just started.
+// What it knows may have come from a thief of the earlier authority, with any revision. That serves only until a server answers.
+func (r *Relay) Relearn(change func() error) error {
+	r.learning.Lock()
+	defer r.learning.Unlock()
+	if err := change(); err != nil {
+		return err
+	}
+	r.trust.Add(1)
+	return nil
+}
+
+// trusted returns the view in force, or an empty one if that is from before the last Relearn.
+func (r *Relay) trusted() *view {
+	if v := r.view.Load(); v.trust == r.trust.Load() {
+		return v
+	}
+	return &view{Cluster: new(Cluster)}
 }
 
 // follow asks a log's servers in turn, so that none with old files can keep the edge behind. It ends when the log leaves the cluster.
@@ -94,6 +114,7 @@ func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url s
 
 var (
 	errNotReady = errors.New("the server is not ready")
+	errDistrust = errors.New("the edge's authorities changed while the server answered")
 	errNoLog    = errors.New("the server serves no log at that URL")
 )
 
@@ -102,7 +123,8 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 	if err != nil {
 		return fmt.Errorf("the edge's token: %w", err)
 	}
-	body, _ := json.Marshal(routesRequest{r.Cluster().Revision}) // a number always encodes
+	trust := r.trust.Load()
+	body, _ := json.Marshal(routesRequest{r.trusted().Revision}) // a number always encodes
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
 	if rpc.Answered(err) {
@@ -115,16 +137,27 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 	if json.Unmarshal(reply.Body, &routes) != nil || routes.Format != RoutesFormat || len(routes.Placement) != len(epoch.PlacementKey{}) {
 		return fmt.Errorf("the answer is not in the format %q", RoutesFormat)
 	}
+	r.learning.Lock()
+	defer r.learning.Unlock()
+	if trust != r.trust.Load() {
+		return errDistrust
+	}
 	r.token.Store(&own)
+	return r.takeUp(ctx, url, &routes, asked)
+}
+
+// takeUp learns what one server has said. The caller holds r.learning.
+func (r *Relay) takeUp(ctx context.Context, url string, routes *Routes, asked instant) error {
 	if routes.Cluster != nil {
 		if err := r.adopt(ctx, routes.Cluster); err != nil {
 			return err
 		}
 	}
-	if r.keys.Learn(routes.TokenKeys); routes.Log == "" {
+	v := r.view.Load()
+	if v.keys.Learn(routes.TokenKeys); routes.Log == "" {
 		return errNoLog
 	}
-	l := r.view.Load().logs[routes.Log]
+	l := v.logs[routes.Log]
 	if l == nil {
 		return fmt.Errorf("log %q has left the cluster", routes.Log)
 	}
@@ -133,7 +166,7 @@ func (r *Relay) askRoutes(ctx context.Context, url string) error {
 	}
 	l.sawHead(routes.Size)
 	// Two operators may each have made a revision of one number. The edge cannot tell which stands, so it leaves tokens to the servers.
-	if held := r.keys.Get(); contradicts(routes.TokenKeys, held) {
+	if held := v.keys.Get(); contradicts(routes.TokenKeys, held) {
 		return fmt.Errorf("the server's revision %d drops a token key that this edge's has: restart the edge", held.Revision)
 	}
 	l.renewed.Store(&asked)
@@ -159,13 +192,13 @@ func contradicts(theirs, held tokenkey.Set) bool {
 
 // adopt puts a revision in force if it is later than the one that is, and starts to follow the logs that it adds.
 func (r *Relay) adopt(ctx context.Context, c *Cluster) error {
-	r.adopting.Lock()
-	defer r.adopting.Unlock()
-	before := r.view.Load()
+	before := r.trusted()
 	if c.Revision <= before.Revision {
 		return nil
 	}
-	next := &view{Cluster: c, keys: c.Tokens.KeysAt(c.Revision), logs: map[string]*log{}}
+	keys := c.Tokens.KeysAt(c.Revision)
+	next := &view{Cluster: c, trust: r.trust.Load(), keys: tokenkey.NewLatest(func() *tokenkey.Set { return keys }), logs: map[string]*log{}}
+	next.keys.Learn(before.keys.Get())
 	for _, shares := range c.Logs {
 		config, err := kt.ParseConfiguration(shares.Configuration)
 		if err := errors.Join(err, shares.check()); err != nil {
@@ -174,6 +207,7 @@ func (r *Relay) adopt(ctx context.Context, c *Cluster) error {
 		l := before.logs[shares.Name]
 		if l == nil || l.id != config.Hash() {
 			l = newLog(r, shares.Name, config)
+			l.asked.Store(r.view.Load().logs[shares.Name] != nil) // or a new file would make all edges unready at once
 		}
 		next.logs[shares.Name] = l
 	}

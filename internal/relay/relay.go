@@ -43,14 +43,16 @@ type Options struct {
 // Relay is safe for concurrent use.
 type Relay struct {
 	Options
-	view     atomic.Pointer[view]
-	keys     *tokenkey.Latest
-	token    atomic.Pointer[string] // with which routes were last given
-	heard    atomic.Int64           // the uptime until which some server counts as reachable
-	classes  *classes
-	ahead    *classes
-	metrics  *metrics
-	adopting sync.Mutex
+	view    atomic.Pointer[view]
+	token   atomic.Pointer[string] // with which routes were last given
+	heard   atomic.Int64           // the uptime until which some server counts as reachable
+	classes *classes
+	ahead   *classes
+	metrics *metrics
+
+	learning sync.Mutex // held while routes are taken up
+	// trust counts the calls of Relearn. An answer is taken up only under the trust in which it was asked for.
+	trust atomic.Uint64
 
 	registrar registrar
 }
@@ -58,15 +60,15 @@ type Relay struct {
 // view is one revision of the cluster. It is never changed.
 type view struct {
 	*Cluster
-	keys *tokenkey.Set
-	logs map[string]*log
+	trust uint64 // of the relay, when it took the revision up
+	keys  *tokenkey.Latest
+	logs  map[string]*log
 }
 
 // New returns a relay that knows no log until it runs.
 func New(o Options) *Relay {
 	r := &Relay{Options: o, classes: newClasses(), ahead: newAheadClasses()}
-	r.view.Store(&view{Cluster: new(Cluster), keys: new(tokenkey.Set)})
-	r.keys = tokenkey.NewLatest(func() *tokenkey.Set { return r.view.Load().keys })
+	r.view.Store(&view{Cluster: new(Cluster)})
 	r.registrar.peers.Host = o.Host
 	r.metrics = newMetrics(r)
 	return r
@@ -103,7 +105,7 @@ func (r *Relay) Answer(ctx context.Context, name string, request *api.Request, p
 	switch l := v.logs[name]; {
 	case len(v.logs) == 0:
 		return nil, ErrNoRoutes
-	case pass != nil && r.keys.Drops(tokenkey.Use{Revision: v.Revision, Key: pass.Signer}):
+	case pass != nil && v.keys.Drops(tokenkey.Use{Revision: v.Revision, Key: pass.Signer}):
 		return nil, tokenkey.ErrDropped
 	case isRegistrars(request.Op) && name == Registrar && v.Registrar != "":
 		return r.askRegistrar(ctx, v.Registrar, request, pass)

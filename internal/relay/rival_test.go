@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,5 +23,29 @@ func TestAnEdgeLeavesALimitedTokensReservedLabelsToTheServers(t *testing.T) {
 	w, limited := start(t), &token.Pass{Token: "limited", Signer: "kept", Lookups: token.Only()}
 	if calls, _, _ := w.ask(searchFor("\xffkeyferry/made-up"), limited); calls[0].Token != limited.Token {
 		t.Error("the edge asked with its own token")
+	}
+}
+
+func TestAnEdgeThatRelearnsDropsALaterRevisionAndItsKeys(t *testing.T) {
+	w := start(t)
+	own, thiefs := w.revision, &token.Pass{Token: "thief's", Signer: "thief"}
+	w.revision, w.keys = 1000, tokenkey.Set{Revision: 2000, Keys: []tokenkey.ID{"thief"}}
+	w.Sleep(2 * time.Second)
+	if _, err := w.search("alice", thiefs); err != nil {
+		t.Fatal(err)
+	}
+	if err := w.Relearn(func() error { w.revision, w.keys = own, tokenkey.Set{}; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for range 2000 {
+		if w.Sleep(time.Millisecond); !w.Ready() {
+			t.Fatal("the edge stopped being ready")
+		}
+	}
+	if _, err := w.search("alice", phone); err != nil || w.Cluster().Revision != own {
+		t.Errorf("at revision %d, a phone got %v", w.Cluster().Revision, err)
+	}
+	if _, err := w.search("alice", thiefs); !errors.Is(err, tokenkey.ErrDropped) {
+		t.Errorf("the thief got %v", err)
 	}
 }

@@ -6,10 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt"
 )
 
 func (r *rig) awaitEdgesRevision() {
@@ -60,4 +63,20 @@ func TestAnEdgeWithADamagedFileTakesUpARenewedCertificate(t *testing.T) {
 		defer conn.Close()
 		return conn.ConnectionState().PeerCertificates[0].Equal(renewed.Leaf)
 	})
+}
+
+// To the edge, a second cluster is what its own is once a thief of the authority has had its ear: it has other
+// authorities and keys, and no later revision.
+func TestAReadyEdgeTakesUpOtherAuthoritiesFromItsFile(t *testing.T) {
+	thief, own := up(t, local.Shape{Cells: 1, Edges: 1}), upAnother(t, local.Shape{Cells: 1})
+	search := func(r *rig) error {
+		_, err := thief.askEdge("/old", api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("bea")}.Encode(), Token: r.Minter().Lookup(time.Hour, 0)})
+		return err
+	}
+	thief.must(search(thief))
+	own.must(own.NewEdge(time.Hour, 1000).Save(filepath.Join(thief.Dir, firstEdge)))
+	own.eventually("the edge serves the cluster that its file names", func() bool { return search(own) == nil })
+	if err := search(thief); !api.Is(err, api.Unauthenticated) {
+		t.Errorf("a token of the earlier cluster got %v", err)
+	}
 }

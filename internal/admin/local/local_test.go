@@ -36,6 +36,11 @@ type rig struct {
 
 func up(t *testing.T, shape local.Shape) *rig {
 	t.Parallel()
+	return upAnother(t, shape)
+}
+
+// upAnother is up for a test that is already parallel.
+func upAnother(t *testing.T, shape local.Shape) *rig {
 	shape.Logs, shape.Sequencers, shape.PartitionBits, shape.Cores = 1, 1, 2, 2
 	shape.Period, shape.IdleLease = 100*time.Millisecond, 500*time.Millisecond
 	c, err := local.Up(t.Context(), t.TempDir(), shape)
