@@ -52,7 +52,7 @@ func (c *call) answerBatch(ctx context.Context) (*api.Reply, error) {
 			continue
 		}
 		if results[i], answers = answers[0], answers[1:]; shared[i] != nil && results[i].Err == nil {
-			c.kept.remember(c.log, shared[i], &results[i].Reply, c.outcome.Load().server)
+			c.kept.remember(c.log, shared[i], &results[i].Reply)
 		}
 	}
 	return &api.Reply{Body: api.AppendBatchResults(nil, results), Sealed: true}, nil

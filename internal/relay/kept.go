@@ -19,7 +19,9 @@ const (
 	// Phones start a closing at a distinguished entry, and a log has one or two for each window of its life.
 	mostClosings   = 256
 	longestClosing = 256 << 10
-	// sourceLimit bounds a fetch of the seal's source. After a failure the next waits from leastRest to mostRest, twice as long each time.
+	// checkGap is the least time between two verifications of a closing.
+	checkGap = 20 * time.Millisecond
+	// sourceLimit bounds a fetch. After a failure the next waits from leastRest to mostRest, twice as long each time.
 	sourceLimit         = 20 * time.Second
 	leastRest, mostRest = time.Second, 5 * time.Minute
 )
@@ -29,47 +31,61 @@ const (
 type kept struct {
 	sealLabel, successorLabel []byte
 
-	final    atomic.Uint64 // the size of the final head, or zero while the log is live
-	source   atomic.Pointer[seal.Source]
-	fetching atomic.Bool
-	rest     time.Duration                       // guarded by fetching
-	closings *lru.TwoQueueCache[string, closing] // by the request's body; one token's made-up requests cannot evict those in demand
-}
-
-// closing is a server's answer for the successor's record. The edge lacks the phone's state, so it cannot verify one.
-type closing struct {
-	body   []byte
-	server string // that gave it
-	// until is the uptime at which replays end. It is zero unless another server gave the same bytes.
-	until time.Duration
+	final     atomic.Uint64 // the size of the final head, or zero while the log is live
+	source    fetched[seal.Source]
+	onlooker  fetched[kt.Onlooker]               // of the successor's record
+	closings  *lru.TwoQueueCache[string, []byte] // by the request's body; one token's made-up requests cannot evict those in demand
+	nextCheck atomic.Int64                       // the uptime before which no further closing is verified
 }
 
 func (k *kept) init(sealLabel, successorLabel []byte) {
 	k.sealLabel, k.successorLabel = sealLabel, successorLabel
-	k.closings, _ = lru.New2Q[string, closing](mostClosings) // which fails only for a size below 1
+	k.closings, _ = lru.New2Q[string, []byte](mostClosings) // which fails only for a size below 1
 }
 
-// fetchSeal notes the final head's size, and starts to fetch the seal's source from a server, unless that is done or under way.
+// fetchSeal notes the final head's size, and starts to fetch from a server what the edge lacks to answer by itself.
 func (k *kept) fetchSeal(ctx context.Context, l *log, url string, final kt.Size) {
-	if k.final.Store(uint64(final)); k.fetching.Swap(true) {
+	k.final.Store(uint64(final))
+	source := api.Request{Op: api.OpSealSource, Body: seal.Request(l.id, final).Encode(), MinSize: final}
+	k.source.fetch(ctx, l, url, "the seal", source, func(body []byte) (*seal.Source, error) { return seal.Parse(l.config, body) })
+	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: k.successorLabel}.Encode(), MinSize: final}
+	k.onlooker.fetch(ctx, l, url, "the successor's closing", search, func(body []byte) (*kt.Onlooker, error) {
+		verifier, err := kt.NewVerifier(l.config, nil)
+		if err != nil {
+			return nil, err
+		}
+		return verifier.NewOnlooker(final, k.successorLabel, body)
+	})
+}
+
+// fetched is something that the edge needs from a sealed log once. It is nil until then.
+type fetched[T any] struct {
+	atomic.Pointer[T]
+	fetching atomic.Bool
+	rest     time.Duration // guarded by fetching
+}
+
+// fetch starts to ask a server, under the edge's own token, unless that is done or under way.
+func (f *fetched[T]) fetch(ctx context.Context, l *log, url, purpose string, request api.Request, parse func([]byte) (*T, error)) {
+	if f.fetching.Swap(true) {
 		return
 	}
 	l.Host.Go(func() {
-		var source *seal.Source
-		request := api.Request{Op: api.OpSealSource, Body: seal.Request(l.id, final).Encode(), MinSize: final, Token: l.OwnToken()}
+		var value *T
+		request.Token = l.OwnToken()
 		reply, err := l.Send(ctx, url, &request, sourceLimit)
 		if err == nil {
-			source, err = seal.Parse(l.config, reply.Body)
+			value, err = parse(reply.Body)
 		}
 		if err == nil {
-			k.source.Store(source)
-			l.Logger.Info("this edge now proves the seal by itself", "log", l.name, "size", final)
+			f.Store(value)
+			l.Logger.Info("this edge now proves "+purpose+" by itself", "log", l.name, "size", request.MinSize)
 			return
 		}
-		k.rest = min(max(2*k.rest, leastRest), mostRest)
-		l.Logger.Info("the servers go on proving the seal", "log", l.name, "retry", k.rest, "error", err)
-		if host.Sleep(ctx, l.Host, k.rest) == nil {
-			k.fetching.Store(false)
+		f.rest = min(max(2*f.rest, leastRest), mostRest)
+		l.Logger.Info("the servers go on proving "+purpose, "log", l.name, "retry", f.rest, "error", err)
+		if host.Sleep(ctx, l.Host, f.rest) == nil {
+			f.fetching.Store(false)
 		}
 	})
 }
@@ -89,9 +105,9 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 		l.metrics.seals.misses.Inc()
 	}
 	if k.isClosing(q) {
-		if held, _ := k.closings.Get(string(q.Body)); l.Host.Uptime() < held.until {
+		if held, ok := k.closings.Get(string(q.Body)); ok {
 			l.metrics.closings.hits.Inc()
-			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
+			return &api.Reply{Body: bytes.Clone(held), Sealed: true}
 		}
 		l.metrics.closings.misses.Inc()
 	}
@@ -113,21 +129,18 @@ func (k *kept) isClosing(q *query.Query) bool {
 	return q.Op == api.OpOwnerClose && !q.OwnerClose.Descent && final > 0 && q.OwnerClose.Last == final && q.Least == final && bytes.Equal(q.Label, k.successorLabel)
 }
 
-// remember keeps a server's reply if it is such a closing. Two servers must agree on it, or one's fault would reach
-// every returning phone. A log's only server must agree with itself. Both servers may have passed the question on to
-// one faulty holder, so an agreement lasts for one Lease, and must then be reached afresh.
-func (k *kept) remember(l *log, q *query.Query, reply *api.Reply, server string) {
-	if !k.isClosing(q) || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
+// remember keeps a server's reply if it is such a closing, and verifies. Any token can make up requests for closings,
+// so the edge verifies only some in a second.
+func (k *kept) remember(l *log, q *query.Query, reply *api.Reply) {
+	onlooker := k.onlooker.Load()
+	if onlooker == nil || !k.isClosing(q) || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
 		return
 	}
-	before, known := k.closings.Peek(string(q.Body))
-	now := l.Host.Uptime()
-	if now < before.until {
+	now, due := int64(l.Host.Uptime()), k.nextCheck.Load()
+	if k.closings.Contains(string(q.Body)) || now < due || !k.nextCheck.CompareAndSwap(due, now+int64(checkGap)) {
 		return
 	}
-	next := closing{body: bytes.Clone(reply.Body), server: server}
-	if known && before.until == 0 && (server != before.server || len(l.table.Load().servers) == 1) && bytes.Equal(before.body, reply.Body) {
-		next.until = now + Lease
+	if onlooker.OwnerClose(q.OwnerClose, reply.Body) == nil {
+		k.closings.Add(string(q.Body), bytes.Clone(reply.Body))
 	}
-	k.closings.Add(string(q.Body), next)
 }

@@ -272,7 +272,7 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 }
 
 // All servers give the same damaged bytes, as they would if they passed the question on to one holder.
-func TestADamagedClosingOutlastsItsSourceByAtMostALease(t *testing.T) {
+func TestADamagedClosingIsNotKeptThoughAllServersGiveIt(t *testing.T) {
 	w := start(t)
 	w.seal()
 	body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor)}.Encode()
@@ -284,10 +284,9 @@ func TestADamagedClosingOutlastsItsSourceByAtMostALease(t *testing.T) {
 			w.crowd(closing, phone)
 		}
 		calls, got, err := w.ask(closing, phone)
-		if err != nil || len(calls) > 0 || bytes.Equal(got.Body, sound.Body) != (damaging == nil) {
-			t.Fatalf("with %d damaging servers, the edge made %d calls, replayed other bytes than theirs, or gave %v", len(damaging), len(calls), err)
+		if err != nil || (len(calls) == 0) != (damaging == nil) || bytes.Equal(got.Body, sound.Body) != (damaging == nil) {
+			t.Fatalf("with %d damaging servers, the edge made %d calls, gave other bytes than theirs, or gave %v", len(damaging), len(calls), err)
 		}
-		w.Sleep(relay.Lease)
 	}
 }
 

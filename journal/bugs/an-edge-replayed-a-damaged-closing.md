@@ -1,0 +1,16 @@
+# An edge replayed a damaged closing for 30 s
+
+K32, class 3. It is what [an earlier fix](an-edge-kept-one-holders-closing-for-good.md) left, as its author, a model, noted.
+
+**How it showed.** Two servers passed on one holder's damaged closing of the `successor` record. The edge took that for agreement, and gave it to every returning phone for up to 30 s past the fault. The phones rejected it.
+
+**Cause.** The edge did not verify a closing, since a page leaves out the keys that its owner has. But one search for the record gives those keys, and the request gives the rest of the owner's state.
+
+**Fix.** `kt.Onlooker` runs the phone's own check for an owner that it makes from the request. The edge keeps only a closing that passes, so the agreement and its expiry are gone.
+The request does not say whether the record was in its starting entry, so the onlooker tries both. Nothing that a phone checks has changed.
+
+**Tests.** `TestADamagedClosingIsNotKeptThoughAllServersGiveIt` fails without the fix. It replaces the test that required the 30 s of replays.
+`TestAnOnlookerAcceptsEveryOwnersClosingAndNoDamagedOne` flips bits in the pages of owners who stopped at each entry.
+
+**Cost, and what is left.** One search for each sealed log, and at most 50 verifications a second. The edge lacks a closing auditor's key, so it may keep a page with a damaged signature of that auditor. A phone then closes that record without the auditor's word.
+A record of over two versions may have closings that the edge cannot verify, and servers then answer those.
