@@ -22,7 +22,7 @@ const (
 	mostStreams = 1000
 	// streamWindow is the least that net/http allows. A connection's window fits several, so one that waits at the gate holds up no other.
 	streamWindow = 64 << 10
-	// Past decodedHeaders net/http ends the whole connection, which a proxy shares among phones. So it is above what proxies pass on.
+	// decodedHeaders is the limit that net/http announces. Nothing that a trimmer passes on makes it end a connection.
 	decodedHeaders = 64 << 10
 )
 
@@ -50,10 +50,12 @@ func (l *lender) Addr() net.Addr { return new(net.TCPAddr) }
 // lent is a connection as net/http sees it. It hides that TLS is in use, since the handshake is over.
 type lent struct {
 	net.Conn
+	trimmed  *trimmer
 	giveBack context.CancelFunc
 }
 
-func (c lent) Close() error { c.giveBack(); return nil }
+func (c lent) Read(p []byte) (int, error) { return c.trimmed.Read(p) }
+func (c lent) Close() error               { c.giveBack(); return nil }
 
 type connectionKey struct{}
 
@@ -66,7 +68,7 @@ func (g *Gateway) acceptHTTP2() (*http.Server, net.Listener) {
 		loan, giveBack := context.WithCancel(g.ctx)
 		defer giveBack()
 		select {
-		case l.conns <- lent{conn, giveBack}:
+		case l.conns <- lent{conn, newTrimmer(conn), giveBack}:
 			<-loan.Done()
 		case <-l.open.Done():
 		}
@@ -76,7 +78,7 @@ func (g *Gateway) acceptHTTP2() (*http.Server, net.Listener) {
 		Handler: http.HandlerFunc(g.serveStream), Protocols: new(http.Protocols), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 		ReadTimeout: transferLimit, WriteTimeout: 2 * transferLimit, IdleTimeout: idleLimit, MaxHeaderBytes: decodedHeaders,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: mostStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: transferLimit,
+			MaxConcurrentStreams: mostStreams, MaxReadFrameSize: longestFrame, WriteByteTimeout: transferLimit,
 			MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: 4 * streamWindow,
 		},
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {

@@ -1,30 +1,31 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
+	"golang.org/x/net/http2/hpack"
 )
 
-// The frame types and flags of RFC 9113.
-const (
-	headersFrame, settingsFrame, continuationFrame = 1, 4, 9
-	endStream, endHeaders                          = 1, 4
-)
+const dataFrame, settingsFrame = 0, 4
 
-// askAfterHeaders sends two requests on one connection, as a proxy does that ignores the server's limit on headers.
-// The first has a header of the given length, and the second must be answered.
-func askAfterHeaders(t *testing.T, length int) {
+// askAfter sends two requests on one connection, as a proxy does that passes on any headers.
+// The first has the given frames, and the second must be answered.
+func askAfter(t *testing.T, frames []byte) {
 	r := newRigOver(t, true, 2, 1<<30, mirror)
 	dialer := tls.Dialer{Config: &tls.Config{RootCAs: r.credentials.Roots(), NextProtos: []string{http2Protocol}}}
 	conn := must(dialer.DialContext(t.Context(), "tcp", r.address))
 	defer conn.Close()
 	sent := appendFrame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), settingsFrame, 0, 0, nil)
-	conn.Write(appendPaddedRequest(appendPaddedRequest(sent, 1, length), 3, 1))
+	conn.Write(appendPaddedRequest(append(sent, frames...), 3, 1))
 	for header := make([]byte, 9); header[3] != headersFrame || header[8] != 3; {
 		if _, err := io.ReadFull(conn, header); err != nil {
 			t.Fatalf("another phone's request lost its connection: %v", err)
@@ -33,11 +34,7 @@ func askAfterHeaders(t *testing.T, length int) {
 	}
 }
 
-func appendFrame(out []byte, kind, flags, stream byte, payload []byte) []byte {
-	return append(append(out, 0, byte(len(payload)>>8), byte(len(payload)), kind, flags, 0, 0, 0, stream), payload...)
-}
-
-func appendPaddedRequest(out []byte, stream byte, padding int) []byte {
+func appendPaddedRequest(out []byte, stream uint32, padding int) []byte {
 	block := []byte{0x82, 0x87, 0x84, 0, 1, 'x', byte(min(padding, 127))} // in HPACK: GET, https, /, and a header named x
 	if padding >= 127 {
 		block = binary.AppendUvarint(block, uint64(padding-127))
@@ -52,10 +49,80 @@ func appendPaddedRequest(out []byte, stream byte, padding int) []byte {
 }
 
 func TestHeadersWithinTheAnnouncedLimitCostNoOtherRequest(t *testing.T) {
-	askAfterHeaders(t, 60<<10)
+	askAfter(t, appendPaddedRequest(nil, 1, 60<<10))
 }
 
 func TestHeadersPastTheAnnouncedLimitCostNoOtherRequest(t *testing.T) {
-	knownbug.Expect(t, "another phone's request lost its connection")
-	askAfterHeaders(t, 2*decodedHeaders)
+	askAfter(t, appendPaddedRequest(nil, 1, 2*decodedHeaders))
+}
+
+func TestAControlCharacterInAHeaderCostsNoOtherRequest(t *testing.T) {
+	headers := appendFrame(nil, headersFrame, endHeaders, 1, appendField([]byte{0x83, 0x87, 0x84}, "x", "\x01"))
+	askAfter(t, appendFrame(headers, dataFrame, endStream, 1, []byte("body")))
+}
+
+// appendInPieces cuts a block into frames at random, with padding and a priority in some.
+func appendInPieces(out []byte, r *rand.Rand, stream uint32, block []byte) []byte {
+	var before, after []byte
+	kind, flags := byte(headersFrame), byte(r.Uint32())&(paddedFlag|priorityFlag)
+	if flags&paddedFlag != 0 {
+		after = make([]byte, r.IntN(256))
+		before = []byte{byte(len(after))}
+	}
+	if flags&priorityFlag != 0 {
+		before = append(before, 0, 0, 0, 0, 16)
+	}
+	for ; flags&endHeaders == 0; kind, before, after = continuationFrame, nil, nil {
+		n := min(len(block), r.IntN(1<<r.IntN(14)))
+		if n == len(block) && r.IntN(4) > 0 {
+			flags |= endHeaders
+		}
+		out, block = appendFrame(out, kind, flags, stream, slices.Concat(before, block[:n], after)), block[n:]
+		flags &= endHeaders
+	}
+	return out
+}
+
+func lengthOf(fields []hpack.HeaderField) (length int) {
+	for _, f := range fields {
+		length += len(f.Name) + len(f.Value)
+	}
+	return length
+}
+
+func TestRequestsKeepTheirHeadersBetweenOnesThatAreTooLong(t *testing.T) {
+	r, block, sent := rand.New(rand.NewPCG(1, 1)), new(bytes.Buffer), make([]byte, prefaceLength)
+	encoder, requests := hpack.NewEncoder(block), make([][]hpack.HeaderField, 1000)
+	for i := range requests {
+		if block.Reset(); i%100 == 99 {
+			encoder.SetMaxDynamicTableSize(r.Uint32N(4097))
+		}
+		longest := []int{4, 8, 18}[r.IntN(3)]
+		for range r.IntN(1 << r.IntN(8)) {
+			field := hpack.HeaderField{Name: fmt.Sprint("name-", r.IntN(8)), Value: strings.Repeat([]string{"a", "~"}[r.IntN(2)], 1<<r.IntN(longest))}
+			requests[i] = append(requests[i], field)
+			encoder.WriteField(field)
+		}
+		sent = appendFrame(appendInPieces(sent, r, uint32(i), block.Bytes()), dataFrame, endStream, uint32(i), []byte("body"))
+	}
+	rest, decoder := must(io.ReadAll(newTrimmer(iotest.HalfReader(bytes.NewReader(sent)))))[prefaceLength:], hpack.NewDecoder(0, nil)
+	for i, want := range requests {
+		header, body := frameHeader(rest), appendFrame(nil, dataFrame, endStream, uint32(i), []byte("body"))
+		got := must(decoder.DecodeFull(rest[frameHeaderLength:][:header.length()]))
+		if header.stream() != uint32(i) || header.length() > longestFrame || !slices.Equal(got, want) && min(lengthOf(got), lengthOf(want)) <= maxHeader {
+			t.Fatalf("request %d had %d bytes of headers, and got %d others", i, lengthOf(want), lengthOf(got))
+		}
+		var whole bool
+		if rest, whole = bytes.CutPrefix(rest[frameHeaderLength+header.length():], body); !whole {
+			t.Fatalf("request %d lost its body", i)
+		}
+	}
+}
+
+func FuzzTrimmer(f *testing.F) {
+	f.Add(appendPaddedRequest(nil, 1, 200))
+	f.Add(appendInPieces(nil, rand.New(rand.NewPCG(1, 1)), 1, appendField([]byte{0x3f, 1, 0x41, 1, 'a', 0xbe}, "name", "value")))
+	f.Fuzz(func(_ *testing.T, frames []byte) {
+		io.Copy(io.Discard, newTrimmer(bytes.NewReader(append(make([]byte, prefaceLength), frames...))))
+	})
 }
