@@ -9,3 +9,7 @@
 **Test.** `TestASealedServerWithNoLeaseIsReadyOnlyIfItsPeersAreNoBetterOff` failed without the fix, and the case passes.
 
 **Cost.** Two calls a second to each cell, until the first lease.
+
+**A gap,** which a later tester, a model, found. A server that was cut off only from the running log was ready, since its own log's cells answered. It now asks them whether their lease from the running log still runs, and is not ready if one's does.
+So when the running log is down, a restarted server is ready only once its peers' leases have lapsed. Release 0.6.0 never says that it has one.
+`TestASealedServerThatAloneCannotReachTheRunningLogIsNotReady` fails without that.

@@ -84,7 +84,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
 		state.ReadsRevisions, state.Unleased = true, !state.Sealed && !f.Leases.Current(state.Cursor.Heads)
-		state.Uncounted = f.Uncounted()
+		state.Uncounted, state.SealedLease = f.Uncounted(), f.Leases.SealedLeaseRuns()
 		if auditing := f.Audits.config.Auditor; auditing != nil {
 			state.AuditLag, state.MaxAuditLag = f.Audits.lag(), auditing.MaxLag
 		}

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -34,11 +35,14 @@ func (f *Follower) Uncounted() string {
 }
 
 // watchOutage finds out, while the lease cannot be renewed, whether the log has lost its leader or this server the log.
-// A sealed log's server needs only its first lease, and until then finds out whether it is cut off.
+// A sealed log's server needs only its first lease, and until then finds out whether its peers can get theirs.
 func (l *life) watchOutage(ctx context.Context) error {
 	for !l.State().Sealed || !l.Leases.KnowsTokenKeys() {
-		sealed := l.State().Sealed
-		l.outage.Store((sealed || l.Leases.Leaderless()) && l.mostCellsLackALeader(ctx, sealed))
+		if l.State().Sealed {
+			l.outage.Store(l.mostCellsLack(ctx, l.hasSealedLease))
+		} else {
+			l.outage.Store(l.Leases.Leaderless() && l.mostCellsLack(ctx, l.givesLease))
+		}
 		if err := host.Sleep(ctx, l.env.Host, 500*time.Millisecond); err != nil {
 			return err
 		}
@@ -46,13 +50,23 @@ func (l *life) watchOutage(ctx context.Context) error {
 	return nil
 }
 
-// mostCellsLackALeader asks the cells that this server may follow for a lease. Silence is no evidence.
-func (f *Follower) mostCellsLackALeader(ctx context.Context, sealed bool) bool {
+func (f *Follower) givesLease(ctx context.Context, peer string) (bool, error) {
+	_, err := protocol.Lease.Call(ctx, f.env.Net, peer, &rpc.None{}, relayLimit)
+	return err == nil, err
+}
+
+func (f *Follower) hasSealedLease(ctx context.Context, peer string) (bool, error) {
+	state, err := protocol.ReplicaStatus.Call(ctx, f.env.Net, peer, &rpc.None{}, relayLimit)
+	return err == nil && state.SealedLease, err
+}
+
+// mostCellsLack asks the cells that this server may follow, and reports whether none has a lease and most say so. Silence is no evidence.
+func (f *Follower) mostCellsLack(ctx context.Context, ask func(ctx context.Context, peer string) (leased bool, _ error)) bool {
 	place := f.Place()
 	_, cells := f.above()
-	errs := make([]error, len(cells))
+	leased, errs := make([]bool, len(cells)), make([]error, len(cells))
 	_ = host.Each(f.env.Host, len(cells), len(cells), func(i int) error { // errs has the results
-		_, errs[i] = protocol.Lease.Call(ctx, f.env.Net, cells[i].Holder(place.Self.Partitions.First).Name, &rpc.None{}, relayLimit)
+		leased[i], errs[i] = ask(ctx, cells[i].Holder(place.Self.Partitions.First).Name)
 		return nil
 	})
 	lacking, asked := 0, len(cells)
@@ -60,11 +74,9 @@ func (f *Follower) mostCellsLackALeader(ctx context.Context, sealed bool) bool {
 		lacking, asked = 1, asked+1
 	}
 	for _, err := range errs {
-		if err == nil && !sealed { // a sealed log's own leader is of no use
-			return false
-		} else if rpc.Answered(err) {
+		if rpc.Answered(err) {
 			lacking++
 		}
 	}
-	return 2*lacking > asked
+	return !slices.Contains(leased, true) && 2*lacking > asked
 }

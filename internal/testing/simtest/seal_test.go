@@ -158,3 +158,22 @@ func TestASealedServerWithNoLeaseIsReadyOnlyIfItsPeersAreNoBetterOff(t *testing.
 	c.Net.Heal()
 	c.eventually(time.Minute, "it is ready although the running log is down", func() bool { return c.ready[name]() })
 }
+
+func TestASealedServerThatAloneCannotReachTheRunningLogIsNotReady(t *testing.T) {
+	const name = "old-a-1"
+	c := start(t, 4, usual)
+	c.moveAfter(8)
+	_, err := c.operator.SealNow(ctx, "old")
+	c.must(err)
+	c.Sleep(10 * time.Second)
+	c.Machine(name).Kill()
+	for _, replica := range c.Layout.Log("new").Replicas() {
+		c.Net.Cut(c.Machine(name), c.Machine(replica.Name))
+	}
+	c.Machine(name).Restart()
+	if c.Sleep(30 * time.Second); c.ready[name]() {
+		t.Error("it is ready, and answers no lookup")
+	}
+	c.Net.Heal()
+	c.eventually(time.Minute, "it is ready", func() bool { return c.ready[name]() })
+}

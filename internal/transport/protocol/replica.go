@@ -303,6 +303,8 @@ type ReplicaState struct {
 	MaxAuditLag time.Duration `json:"max_audit_lag,omitempty"`
 	// Unleased says that it gives no value as current, although it is still ready if the whole log has no leader.
 	Unleased bool `json:"unleased,omitempty"`
+	// SealedLease says that its log is sealed, and that its lease from the running log has not lapsed. Release 0.6.0 never says so.
+	SealedLease bool `json:"sealed_lease,omitempty"`
 	// Unready says that phones should not be sent to it. An earlier release never says so.
 	Unready bool `json:"unready,omitempty"`
 	// Strained says that lookups or updates have lately waited long for its processors.
