@@ -3,11 +3,15 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/token"
 )
 
 // A disk counts as hung while one small read has taken hungLimit. One is made in each probeInterval.
@@ -19,17 +23,56 @@ func onOwnDisk(instance, server string) bool {
 	return cmp.Or(syscall.Stat(instance, &own), syscall.Stat(server, &servers)) == nil && own.Dev != servers.Dev
 }
 
-// watchDisk keeps hung up to date until ctx ends. A request that waits for a disk cannot be given up,
-// so unless the server stopped taking that log's, they would come to hold the memory that all its logs share.
-func watchDisk(ctx context.Context, disk host.Disk, hung *atomic.Bool) {
+// ownDisk watches a disk that only one of a server's logs uses. A request that waits for a disk cannot be given up,
+// so unless the server stopped taking that log's, they would come to hold the memory and threads that all its logs share.
+type ownDisk struct {
+	host.Disk
+	hung atomic.Bool
+	// excused is how many tasks already waited for some disk when the last probe that has ended began.
+	excused atomic.Int64
+}
+
+// Go ends a process at 10,000 threads, which a busy server's lookups would take well within hungLimit.
+const mostUnexcused, mostExcused = 1000, 4000
+
+// suspect reports whether many more tasks have come to wait for some disk since this one was last seen to work.
+func (d *ownDisk) suspect() bool { return host.Fetching() >= d.excused.Load()+mostUnexcused }
+
+// watch returns when ctx ends.
+func (d *ownDisk) watch(ctx context.Context) {
 	for host.Sleep(ctx, host.OS{}, probeInterval) == nil {
-		read := make(chan struct{})
+		read, waiting := make(chan struct{}), host.Fetching()
 		go func() {
 			defer close(read)
-			readUncached(disk)
+			readUncached(d)
+			d.excused.Store(min(waiting, mostExcused))
 		}()
-		hung.Store(host.OS{}.Wait(ctx, read, hungLimit) != nil)
+		d.hung.Store(host.OS{}.Wait(ctx, read, hungLimit) != nil)
 		_ = host.OS{}.Wait(ctx, read, host.Forever) // if ctx has ended, so does the loop
+	}
+}
+
+// ownDisks are those of one log.
+type ownDisks []*ownDisk
+
+func (all ownDisks) hung() bool {
+	return slices.ContainsFunc(all, func(d *ownDisk) bool { return d.hung.Load() })
+}
+
+var errDiskBusy = &api.Error{Code: api.Overloaded, Message: "too many requests wait for this log's disk", RetryAfter: probeInterval}
+
+// guard refuses a log's requests while one of its disks is suspect, unless too few are in progress to be the cause.
+func (all ownDisks) guard(backend gateway.Backend) gateway.Backend {
+	if len(all) == 0 {
+		return backend
+	}
+	var inProgress atomic.Int64
+	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		defer inProgress.Add(-1)
+		if inProgress.Add(1) > mostUnexcused/2 && slices.ContainsFunc(all, (*ownDisk).suspect) {
+			return api.Reply{}, errDiskBusy
+		}
+		return backend(ctx, request, pass, out)
 	}
 }
 

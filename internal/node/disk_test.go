@@ -1,13 +1,15 @@
 package node
 
 import (
+	"context"
 	"io/fs"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/token"
 )
 
 // stuckDisk opens no file until it is released.
@@ -23,9 +25,10 @@ func (d stuckDisk) Open(string) (host.File, error) {
 
 func TestADiskCountsAsHungOnlyWhileItHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var hung atomic.Bool
 		disk := stuckDisk{released: make(chan struct{})}
-		go watchDisk(t.Context(), disk, &hung)
+		watched := &ownDisk{Disk: disk}
+		hung := &watched.hung
+		go watched.watch(t.Context())
 		if time.Sleep(hungLimit); hung.Load() {
 			t.Error("a slow disk counts as hung")
 		}
@@ -35,6 +38,29 @@ func TestADiskCountsAsHungOnlyWhileItHangs(t *testing.T) {
 		close(disk.released)
 		if time.Sleep(time.Second); hung.Load() {
 			t.Error("a disk that has come back counts as hung")
+		}
+	})
+}
+
+func TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		released := make(chan struct{})
+		defer close(released)
+		host.AvoidFaults(func([]byte) { <-released })
+		defer host.AvoidFaults(nil)
+		stuck := ownDisks{new(ownDisk)}.guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+			return api.Reply{Body: host.Resident(nil)}, nil
+		})
+		for range 3 * mostUnexcused {
+			go stuck(t.Context(), nil, nil, nil)
+			synctest.Wait()
+		}
+		if waiting := host.Fetching(); waiting > mostUnexcused {
+			t.Errorf("%d requests hold a thread each", waiting)
+		}
+		sound := ownDisks{new(ownDisk)}.guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) { return api.Reply{}, nil })
+		if _, err := sound(t.Context(), nil, nil, nil); err != nil {
+			t.Errorf("another log's request got %v", err)
 		}
 	})
 }

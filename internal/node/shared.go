@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,7 +35,7 @@ type instance struct {
 	mux     *rpc.Mux
 	mount   *gateway.Mount
 	metrics *prometheus.Registry
-	hung    atomic.Bool // see watchDisk
+	disks   ownDisks
 }
 
 func (n *node) sharedService(env *role.Env) *service {
@@ -78,16 +77,22 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	if i.service, err = lookupService(n.folder, env, keys); err != nil {
 		return nil, err
 	}
-	i.mount = &gateway.Mount{Backend: i.backend, Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
+	if onOwnDisk(deploy.InstanceData(n.Data, self.Log), n.Data) {
+		i.disks = append(i.disks, &ownDisk{Disk: env.Disk})
+	}
+	if onOwnDisk(n.mirrorOf(self), n.mirror) {
+		i.disks = append(i.disks, &ownDisk{Disk: env.Mirror})
+	}
+	i.mount = &gateway.Mount{Backend: i.disks.guard(i.backend), Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
-	ready := func() bool { return !i.hung.Load() && i.ready() }
+	ready := func() bool { return !i.disks.hung() && i.ready() }
 	return &shared.Instance{Ready: ready, Sealed: sealed, Run: func(ctx context.Context) error {
 		defer held.close()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if onOwnDisk(deploy.InstanceData(n.Data, self.Log), n.Data) {
+		for _, disk := range i.disks {
 			host.AvoidFaults(host.Fetch)
-			go watchDisk(ctx, env.Disk, &i.hung)
+			go disk.watch(ctx)
 		}
 		s.running.Store(self.Log, i)
 		defer s.running.Delete(self.Log)
@@ -149,7 +154,7 @@ func notServing(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, 
 func (s *sharedServer) mount(at gateway.Address) *gateway.Mount {
 	log := s.node.folder.LogAt(at.Host, at.Path, at.Piped)
 	switch i := s.instance(log); {
-	case i != nil && !i.hung.Load():
+	case i != nil && !i.disks.hung():
 		return i.mount
 	case log != "", len(at.Path) > 0: // the path may be of a log that a revision is about to bring
 		return s.idle

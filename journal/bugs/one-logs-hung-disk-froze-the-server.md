@@ -12,3 +12,11 @@
 In `BenchmarkFullSize/old/phone` with 32 shards, run alternately on a busy machine, a search took 91, 93 and 71 µs of processor time with this off, and **522, 528 and 507 µs with it on**. The small store of `-short` gave 138, 105 and 126 against 312, 361 and 346.
 
 **What is left.** A page may be evicted between the call and the read. The test does not cover monitoring or sweeps.
+
+## Three gaps that a later tester, a model, found
+
+| Gap | Fix | Test |
+| --- | --- | --- |
+| The file of tops was read with no system call first, so owners' monitoring still froze the server. | It is fetched too. No other mapping is read while a lookup server serves. | `TestARecordOfTheFileOfTopsIsFetchedBeforeItIsRead`, which fails without the fix |
+| Each request that waits holds a thread. 10,000 lookups a second left 8,978 before the probe's 2 s were up, and Go ends a process at 10,000. | A log's requests are refused once 1,000 more tasks wait than when its disk last worked, if it has 500 in progress. Requests that peers pass on are not counted. | `TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused` |
+| A disk that was mounted at one log's folder in `mirror_data` went unnoticed. | It is watched like the other. | None, since that takes a mount. |

@@ -83,7 +83,7 @@ func (f *topFile) descend(entry kt.Position, key *kt.SearchKey, path *kt.Path) (
 		if kind == emptyNode || kind == partitionNode {
 			return kind == emptyNode, true
 		}
-		copy(record[:], f.mapped[int(number%f.capacity())*topRecordSize:]) // before it is verified, since it may be written over
+		copy(record[:], host.Resident(f.mapped[int(number%f.capacity())*topRecordSize:][:topRecordSize])) // before it is verified, since it may be written over
 		if _, ok := checked.Verify(record[:], checked.Tag(number)); !ok {
 			return false, false
 		}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
@@ -52,5 +53,20 @@ func TestAFlippedBitInTheFileOfTopsIsAMiss(t *testing.T) {
 	flip(0)
 	if add(); misses() > 0 {
 		t.Error("a damaged top is still missed once it has been filed again")
+	}
+}
+
+func TestARecordOfTheFileOfTopsIsFetchedBeforeItIsRead(t *testing.T) {
+	file, top, w := &topFile{disk: sim.NewDisk(1)}, epoch.EmptyTop(2), newTopWriter(2)
+	defer file.close()
+	top.Set(2, &epoch.Root{Population: 2, Hash: kt.Hash{1}})
+	top.Root()
+	w.add(top)
+	file.add(file.claim(0, 1, true), w)
+	fetched := 0
+	host.AvoidFaults(func(piece []byte) { fetched += len(piece) })
+	defer host.AvoidFaults(nil)
+	if _, found := file.descend(0, new(kt.SearchKey), new(kt.Path)); !found || fetched != topRecordSize {
+		t.Errorf("found is %v after %d bytes were fetched", found, fetched)
 	}
 }
