@@ -24,6 +24,7 @@ func (c *call) answerBatch(ctx context.Context) (*api.Reply, error) {
 		q      query.Query
 	)
 	leased := c.leased()
+	c.traits.ahead = uint64(c.request.MinSize) > c.latest.Load() // even if no part is well formed
 	for i, part := range parts {
 		part.MinSize = c.request.MinSize
 		if q = (query.Query{}); c.parse(&q, &part) == nil {

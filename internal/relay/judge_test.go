@@ -127,3 +127,11 @@ func TestADescentIsNeverReplayed(t *testing.T) {
 		t.Errorf("a closing descent made %d calls, and got %v", len(calls), err)
 	}
 }
+
+func TestABatchOfMalformedItemsAtAMadeUpHeadHasNoServerPassedOver(t *testing.T) {
+	w, batch := start(t), batchOf(api.Request{Op: api.OpSearch})
+	batch.MinSize = 1000
+	if calls, _, err := w.ask(batch, phone); len(calls) != 1 || !api.Is(err, api.Behind) {
+		t.Errorf("the edge made %d calls, and gave %v", len(calls), err)
+	}
+}
