@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,7 @@ type turns struct {
 	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
 	running, overdrawn int
 	byClass            [classCount]int // the turns that are held; likewise
-	applying           bool            // likewise
+	applyingUntil      time.Duration   // the uptime until which bulk work gives way to an epoch; likewise
 	holders            []*waiter       // likewise
 	sinceMonitor       int             // turns handed out since monitoring had one; likewise
 
@@ -243,11 +244,16 @@ func (t *Turn) charge() time.Duration {
 }
 
 // Apply runs the application of an epoch. The next head waits for that, and so does every update,
-// so bulk work leaves it half of the cores. One task at a time may call it.
+// so bulk work leaves it half of the cores. One task of each log at a time may call it.
+// Where logs share the server, that lasts only for stallLimit, since this log's disk may have hung.
 func (s *Scheduler) Apply(apply func() error) error {
-	s.turns.leisureUntil.Store(int64(s.host.Uptime() + epochLeisure))
-	s.setApplying(true)
-	defer s.setApplying(false)
+	now, until := s.host.Uptime(), time.Duration(math.MaxInt64)
+	if s.log != "" {
+		until = now + stallLimit
+	}
+	s.turns.leisureUntil.Store(int64(now + epochLeisure))
+	s.setApplying(until)
+	defer s.setApplying(0)
 	return apply()
 }
 
@@ -264,18 +270,19 @@ func (s *Scheduler) Applied(used time.Duration) {
 	s.giveWay(used, longSlice, epochPart)
 }
 
-func (s *Scheduler) setApplying(applying bool) {
+func (s *Scheduler) setApplying(until time.Duration) {
 	s.turns.Lock()
 	defer s.turns.Unlock()
-	s.turns.applying = applying
+	s.turns.applyingUntil = until
 	s.dispatch(s.host.Uptime())
 }
 
 // dispatch hands out the free turns. The caller holds the queue's lock.
 func (s *Scheduler) dispatch(now time.Duration) {
 	q := &s.turns
+	applying := now < q.applyingUntil
 	for len(q.waiters) > 0 && q.running < s.turnLimit(now) {
-		if !q.applying {
+		if !applying {
 			q.favourMonitoring(now)
 		}
 		first := q.waiters[0]
@@ -285,7 +292,7 @@ func (s *Scheduler) dispatch(now time.Duration) {
 			heap.Fix(&q.waiters, 0)
 			continue
 		}
-		if q.applying && s.cores == 1 && classes[first.class].lag > 0 { // half of one core would double the epoch's time
+		if applying && s.cores == 1 && classes[first.class].lag > 0 { // half of one core would double the epoch's time
 			return
 		}
 		// Costly work makes garbage and has long steps, which lookups feel even though it yields.
@@ -357,7 +364,7 @@ func (q *turns) count(w *waiter, change int) {
 // page keeps its core and cannot yield, so a quarter of them are kept for lookups while there are any.
 func (s *Scheduler) turnLimit(now time.Duration) int {
 	switch {
-	case s.turns.applying:
+	case now < s.turns.applyingUntil:
 		return max(s.cores/2, 1)
 	case s.turns.lookupsAt(now):
 		return s.cores - s.cores/4
