@@ -211,10 +211,11 @@ func bearerToken(c *fasthttp.RequestCtx) []byte {
 	return credential
 }
 
-// delayRefusal returns err, after refusalDelay if it is for the caller's rate or memory.
+// delayRefusal returns err, after refusalDelay if it is for the caller's rate or memory. It reads the rest
+// of the body first, since over HTTP/2 unread bodies would fill the window that the connection's other requests need.
 func (g *Gateway) delayRefusal(c *fasthttp.RequestCtx, err error) error {
 	if api.Is(err, api.RateLimited) || api.Is(err, api.Overloaded) {
-		c.ResetUserValues()                            // closes the exchange
+		skipBody(c)
 		_ = host.Sleep(g.ctx, host.OS{}, refusalDelay) // a stopping server refuses at once
 	}
 	return err
@@ -340,14 +341,20 @@ func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	return len(body)
 }
 
-func (g *Gateway) refuse(c *fasthttp.RequestCtx, mount *Mount, op api.Op, refusal *api.Error) {
-	refusal = g.metersOf(mount).countRefusal(op, refusal)
-	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
+// skipBody frees a refused request's memory, and then waits for the rest of its body. A second call does nothing.
+func skipBody(c *fasthttp.RequestCtx) {
+	c.ResetUserValues() // closes the exchange
 	if body := c.RequestBodyStream(); body != nil {
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
 			abandonBody(c)
 		}
+		_ = c.Request.CloseBodyStream() // nothing more is read from it
 	}
+}
+
+func (g *Gateway) refuse(c *fasthttp.RequestCtx, mount *Mount, op api.Op, refusal *api.Error) {
+	refusal = g.metersOf(mount).countRefusal(op, refusal)
+	skipBody(c)
 	if g.dismisses(refusal) {
 		c.SetConnectionClose()
 	}

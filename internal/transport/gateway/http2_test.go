@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -163,5 +164,29 @@ func TestALongBodyOfUndeclaredLengthEndsOnlyItsStream(t *testing.T) {
 			t.Fatalf("got %v, %v", response, err)
 		}
 		response.Body.Close()
+	}
+}
+
+// lastRead notes when it was last read.
+type lastRead struct {
+	io.Reader
+	at time.Time
+}
+
+func (r *lastRead) Read(p []byte) (int, error) {
+	r.at = time.Now()
+	return r.Reader.Read(p)
+}
+
+// A body that is left unread holds a part of the window that all of a connection's streams share.
+func TestARefusedUploadIsReadBeforeItsRefusalIsDelayed(t *testing.T) {
+	r, body := newRig(t, api.MaxRequest, mirror), &lastRead{Reader: strings.NewReader(strings.Repeat("x", api.MaxRequest))}
+	ctx, reply := context.WithValue(t.Context(), connectionKey{}, new(connection)), httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, api.PathPrefix+string(api.OpUpdate), body)
+	request.Header.Set("Authorization", "Bearer "+r.greedyToken())
+	must(r.send(api.Request{Op: api.OpHead})) // so the gateway has begun to serve
+	r.serveStream(reply, request)
+	if since := time.Since(body.at); reply.Code != api.Overloaded.Status() || since < refusalDelay {
+		t.Errorf("status %d came %v after the body's end", reply.Code, since)
 	}
 }
