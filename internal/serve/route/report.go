@@ -13,7 +13,7 @@ import (
 // answerReport takes a signed head that a phone could not extend. If every node and witness of the
 // log went back together, phones hold the only proof of it. The leader hears of a head only if the
 // signature is good and this replica lacks it, so nobody can halt or burden a sound log this way.
-func (r *Router) answerReport(ctx context.Context, body, out []byte) (api.Reply, error) {
+func (r *Router) answerReport(ctx context.Context, body []byte, minSize kt.Size, out []byte) (api.Reply, error) {
 	head, err := api.ParseReport(body)
 	if err != nil {
 		return api.Reply{}, err
@@ -37,7 +37,7 @@ func (r *Router) answerReport(ctx context.Context, body, out []byte) (api.Reply,
 		return api.Reply{}, lacking
 	}
 	// Even a halted log gives the proof, which is then the phone's evidence of the fork.
-	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: head.Size}.Encode()}
+	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: head.Size}.Encode(), MinSize: minSize}
 	return r.answer(ctx, &protocol.Question{Request: request}, nil, out)
 }
 

@@ -112,7 +112,7 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 		return api.Reply{}, tokenkey.ErrDropped
 	}
 	if question.Request.Op == api.OpReport {
-		return r.answerReport(ctx, question.Request.Body, out)
+		return r.answerReport(ctx, question.Request.Body, question.Request.MinSize, out)
 	}
 	x := spareRequests.Get().(*request)
 	x.Router, x.question = r, *question

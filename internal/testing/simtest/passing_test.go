@@ -312,3 +312,13 @@ func TestALookupServerLeavesAHeadThatItCannotMatchToAReplica(t *testing.T) {
 		t.Errorf("%v showed the head to the leader, which says %+v", reporters, c.logState("old"))
 	}
 }
+
+func TestAReportIsAnsweredAtNoHeadBelowItsLeastSize(t *testing.T) {
+	c := start(t, 1, usual)
+	saved, err := c.save(c.newPhone(), "label")
+	c.must(err)
+	report := &api.Request{Op: api.OpReport, Body: api.EncodeReport(saved.SignedRoot), MinSize: saved.Size + 1000}
+	if _, err := c.RoundTrip(ctx, "old-a-1", report); !api.Is(err, api.Behind) {
+		t.Errorf("it gave %v", err)
+	}
+}
