@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/pipeline"
 )
 
@@ -140,9 +143,34 @@ type unpiped struct {
 func (u unpiped) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	own := *request
 	own.Body = bytes.Clone(request.Body) // net/http may read a body after its call has been given up
+	if own.Op == api.OpUpdate {
+		return whileAnswering(ctx, url, &own, u.http, u.current.Load().anonymous)
+	}
 	if !pipeline.FetchesTop(ctx) {
 		return u.http.RoundTrip(ctx, url, &own)
 	}
 	own.Token = u.token()
 	return u.call(ctx, url, &own, u.http)
+}
+
+// probePause is about how long an update usually takes.
+const probePause = 2 * time.Second
+
+// whileAnswering makes a call that may rightly be silent for long, and gives it up once the server fails to answer
+// a request for a head on another transport. A pipeline has heartbeats for that, and HTTP has none.
+func whileAnswering(ctx context.Context, url string, request *api.Request, carrier, prober api.Transport) (*api.Reply, error) {
+	watched, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for host.Sleep(watched, host.OS{}, probePause) == nil {
+			if _, err := prober.RoundTrip(watched, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}); !rpc.Answered(err) {
+				cancel(err)
+			}
+		}
+	}()
+	reply, err := carrier.RoundTrip(watched, url, request)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(watched), err)
+	}
+	return reply, nil
 }
