@@ -59,6 +59,14 @@ func (all ownDisks) hung() bool {
 	return slices.ContainsFunc(all, func(d *ownDisk) bool { return d.hung.Load() })
 }
 
+// refusal implements rpc.Mux.Refusal. Peers probe a server that has failed, and each probe would hold a thread for good.
+func (all ownDisks) refusal() error {
+	if all.hung() {
+		return api.Errorf(api.Unavailable, "this log's disk has not answered for %v", hungLimit)
+	}
+	return nil
+}
+
 var errDiskBusy = &api.Error{Code: api.Overloaded, Message: "too many requests wait for this log's disk", RetryAfter: probeInterval}
 
 // guard refuses a log's requests while one of its disks is suspect, unless too few are in progress to be the cause.

@@ -9,6 +9,9 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -34,6 +37,11 @@ func TestADiskCountsAsHungOnlyWhileItHangs(t *testing.T) {
 		}
 		if time.Sleep(time.Second); !hung.Load() {
 			t.Error("a hung disk counts as sound")
+		}
+		mux := &rpc.Mux{Refusal: ownDisks{watched}.refusal}
+		protocol.ServeClock(mux, time.Now)
+		if _, err := mux.Serve(t.Context(), layout.Identity{Role: layout.Operator}, protocol.Clock.Name, nil); !api.Is(err, api.Unavailable) {
+			t.Errorf("a call to a log with a hung disk got %v", err)
 		}
 		close(disk.released)
 		if time.Sleep(time.Second); hung.Load() {

@@ -83,6 +83,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	if onOwnDisk(n.mirrorOf(self), n.mirror) {
 		i.disks = append(i.disks, &ownDisk{Disk: env.Mirror})
 	}
+	i.mux.Refusal = i.disks.refusal
 	i.mount = &gateway.Mount{Backend: i.disks.guard(i.backend), Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
 	ready := func() bool { return !i.disks.hung() && i.ready() }

@@ -18,5 +18,5 @@ In `BenchmarkFullSize/old/phone` with 32 shards, run alternately on a busy machi
 | Gap | Fix | Test |
 | --- | --- | --- |
 | The file of tops was read with no system call first, so owners' monitoring still froze the server. | It is fetched too. No other mapping is read while a lookup server serves. | `TestARecordOfTheFileOfTopsIsFetchedBeforeItIsRead`, which fails without the fix |
-| Each request that waits holds a thread. 10,000 lookups a second left 8,978 before the probe's 2 s were up, and Go ends a process at 10,000. | A log's requests are refused once 1,000 more tasks wait than when its disk last worked, if it has 500 in progress. Requests that peers pass on are not counted. | `TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused` |
+| Each request that waits holds a thread. At 9,000 lookups a second there were 10,000 before the probe's 2 s were up, and Go ended the process. | A log's requests are refused once 1,000 more tasks wait than when its disk last worked, if it has 500 in progress. Peers' calls are refused once the disk counts as hung. | `TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused` |
 | A disk that was mounted at one log's folder in `mirror_data` went unnoticed. | It is watched like the other. | None, since that takes a mount. |

@@ -99,7 +99,9 @@ func decode[T any](in []byte) (*T, error) {
 
 // Mux holds the calls that one node answers.
 type Mux struct {
-	Log     string // the log that the node belongs to
+	Log string // the log that the node belongs to
+	// Refusal, if it is set, is asked before every call, which it may refuse. It must not block.
+	Refusal func() error
 	routes  sync.Map
 	screens sync.Map
 }

@@ -12,6 +12,11 @@ func (m Method[Q, A]) Screen(mux *Mux, screen func(*Q) error) {
 }
 
 func (mux *Mux) screen(method string, request []byte) error {
+	if mux.Refusal != nil {
+		if err := mux.Refusal(); err != nil {
+			return err
+		}
+	}
 	if screen, set := mux.screens.Load(method); set {
 		return screen.(func([]byte) error)(request)
 	}
