@@ -12,6 +12,7 @@ type Reason string
 // The reasons for Unavailable.
 const (
 	// Leaderless says that a lookup needs the log's leader, which the server lost no more than ElectionLimit ago.
+	// A distant server also says so if its questions to the leader would outlast the phone's patience.
 	Leaderless Reason = "leaderless"
 	// NotHeld says that the server is well, but lacks data that another server has.
 	NotHeld Reason = "not-held"

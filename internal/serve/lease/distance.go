@@ -1,6 +1,13 @@
 package lease
 
-import "time"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+)
 
 // A lease takes a round trip to the leader, and one from the leader to most sequencers. So do most other calls
 // to the leader. Their limits therefore follow the time that the last lease took. No promise depends on a limit.
@@ -27,3 +34,14 @@ func (s *state) leaderLimit(uptime time.Duration) time.Duration {
 
 // Notice returns how long a lookup waits for the leader before the phone is told that there is none.
 func (k *Keeper) Notice() time.Duration { return min(max(2*k.RoundTrip(), leastNotice), AskLimit) }
+
+// WithinNotice runs a lookup's waits, and reports false if it had to end their context because Notice had passed.
+func (k *Keeper) WithinNotice(ctx context.Context, waits func(context.Context)) bool {
+	err := host.All(ctx, k.env.Host, func(ctx context.Context) error {
+		waits(ctx)
+		return errAnswered
+	}, func(ctx context.Context) error {
+		return cmp.Or(host.Sleep(ctx, k.env.Host, k.Notice()), host.ErrTimeout)
+	})
+	return !errors.Is(err, host.ErrTimeout)
+}

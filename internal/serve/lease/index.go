@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -47,7 +48,7 @@ func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 		if len(labels) > 1 {
 			until = max(until, k.env.Host.Uptime()+batchStandIn)
 		}
-		if k.askStandIns(ctx, labels, indexes, until); !slices.Contains(indexes, Index{}) {
+		if k.raceStandIns(ctx, renewal, labels, indexes, until); !slices.Contains(indexes, Index{}) {
 			return indexes, nil
 		}
 		promise, err = renewal.await(ctx, k.timeUntil(deadline))
@@ -59,6 +60,20 @@ func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 		return indexes, api.ErrLeaderless
 	}
 	return indexes, errCannotTell(err)
+}
+
+// raceStandIns is askStandIns, but gives up once the leader has answered. A distant leader
+// often answers just after its head start, and the stand-ins would then take a further round trip.
+func (k *Keeper) raceStandIns(ctx context.Context, renewal *question[protocol.Promise], labels []Label, indexes []Index, until time.Duration) {
+	_ = host.All(ctx, k.env.Host, func(ctx context.Context) error { // the error only ends the other task
+		k.askStandIns(ctx, labels, indexes, until)
+		return errAnswered
+	}, func(ctx context.Context) error {
+		if _, err := renewal.await(ctx, host.Forever); err != nil {
+			return nil
+		}
+		return errAnswered
+	})
 }
 
 // indexesFrom returns each label's Index by the leader's word. A label that the latest head's epoch does not touch is

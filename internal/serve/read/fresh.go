@@ -87,8 +87,24 @@ func (r *Path) check(ctx context.Context, v *follow.View, size kt.Size, queries 
 		}
 		q.Freshness.Checked = true
 	}
-	for len(open) > 0 { // no step is taken twice for one query
-		open = r.step(ctx, v, size, open)
+	if len(open) > 0 {
+		r.settle(ctx, v, size, open)
+	}
+}
+
+// settle takes every step for some queries. Far from the leader, two steps outlast a phone's patience with a lookup.
+// So the phone is told to keep asking while it still listens, and by then the server needs only one.
+func (r *Path) settle(ctx context.Context, v *follow.View, size kt.Size, queries []*query.Query) {
+	steps := func(ctx context.Context) {
+		for open := queries; len(open) > 0; { // no step is taken twice for one query
+			open = r.step(ctx, v, size, open)
+		}
+	}
+	leases, q := r.follower.Leases, queries[0]
+	if len(queries) > 1 || q.Lane != cell.Urgent || leases.RoundTrip()+follow.LagLimit <= lease.AskLimit {
+		steps(ctx)
+	} else if !leases.WithinNotice(ctx, steps) && q.Freshness.Refusal != nil {
+		q.Freshness.Refusal = api.ErrLeaderless
 	}
 }
 
