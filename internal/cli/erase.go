@@ -285,9 +285,9 @@ func planSparing(ctx context.Context, past *recovery.Recovery, labels [][]byte) 
 	case err != nil:
 		return nil, fmt.Errorf("nothing was erased: %w", err)
 	case len(unsparable) > 0:
-		return nil, fmt.Errorf("nothing was erased: the current values of these labels may be older than the recovery, or were saved in a log that is now sealed: %q\n"+
-			"In a move, first try again. Otherwise erase only the other labels, and these once they have been saved again. To destroy all their values now, say --including-later.\n"+
-			"If you run 'keyferry erasures --withdraw ID' instead, their erased values stay readable as earlier versions", unsparable)
+		return nil, fmt.Errorf("nothing was erased: the current values of these labels may be the very ones that were erased: %q\n"+
+			"In a move, first try again. Otherwise erase the other labels, and ask the account service about these. If a value is to go, erase its label with --including-later.\n"+
+			"To keep the rest, then run 'keyferry erasures --withdraw ID'", unsparable)
 	}
 	return spared, nil
 }

@@ -69,6 +69,9 @@ type Sparing struct {
 	// Unless has the commitments of first versions that are destroyed even if they are the last. A mover keeps a value's
 	// opening, so its copy of a first version has the same commitment. A new save of the same bytes has another.
 	Unless []kt.Hash
+	// Sealed has the sealed logs that hold the kept value too, each with its last head before that value. Such a log can only
+	// erase the whole label. But the erasure's record ends at that head, so a recovery from a backup of the log keeps the value.
+	Sealed map[string]protocol.Moment
 }
 
 // EraseSparing is Erase, but for the spared values.
@@ -187,7 +190,7 @@ func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte,
 	var tooLate [][]byte // for an entry: the log is sealed
 	for i, result := range results.Each {
 		erasure.Known[i] = erasure.Known[i] || result.Outcome != protocol.Absent
-		erasure.Emptied[log.Name] = append(erasure.Emptied[log.Name], result.Emptied)
+		erasure.Emptied[log.Name] = append(erasure.Emptied[log.Name], cmp.Or(spared[string(labels[i])].Sealed[log.Name], result.Emptied))
 		if result.Outcome == protocol.Refused {
 			tooLate = append(tooLate, labels[i])
 		}

@@ -1,7 +1,6 @@
 package move
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -51,9 +50,17 @@ type Addition struct {
 
 // Additions returns one version of each label, if a running log has it at its leader's latest head.
 func (o Operator) Additions(ctx context.Context, log *layout.Log, version kt.Version, labels ...[]byte) ([]Addition, error) {
-	verifier, errConfig := kt.NewVerifier(log.Config(), nil)
 	state, err := o.moveState(ctx, log)
-	if err := cmp.Or(errConfig, err); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	return o.AdditionsAt(ctx, log, state.Size, version, labels...)
+}
+
+// AdditionsAt is Additions at a head of at least some size. It needs no sequencer.
+func (o Operator) AdditionsAt(ctx context.Context, log *layout.Log, size kt.Size, version kt.Version, labels ...[]byte) ([]Addition, error) {
+	verifier, err := kt.NewVerifier(log.Config(), nil)
+	if err != nil {
 		return nil, err
 	}
 	added := make([]Addition, len(labels))
@@ -62,7 +69,7 @@ func (o Operator) Additions(ctx context.Context, log *layout.Log, version kt.Ver
 		if version > 0 {
 			next.Greatest = kt.Some(version - 1)
 		}
-		question := protocol.Question{Request: api.Request{Op: api.OpUpdate, Body: next.Encode(), MinSize: state.Size}}
+		question := protocol.Question{Request: api.Request{Op: api.OpUpdate, Body: next.Encode(), MinSize: size}}
 		answer, err := insist(ctx, o, func() (*protocol.Answer, error) {
 			return toAny(ctx, o.Net, protocol.Ask, inTurn(log.Cells, draw()), &question, readLimit)
 		})

@@ -36,7 +36,7 @@ We had rejected that, in the belief that phones need a mark after erased version
 `TestASparedValueOutlastsMovesAndRecoveries` runs twenty orders of a save, a move, a seal, a backup and the repeat, searches the disks, and then recovers.
 The case's report asks for the flag to be added to its script, and a copy with only that change passes.
 
-**What is left.** The refused values. A sealed log erases only whole labels, and its copy of the key would be the last if its successor were lost.
+Most of the refused values [are now spared too](a-sparing-erasure-refused-later-keys.md).
 
 **Cost.** If the owner saved several values after the recovery, only the last is kept. Other erasures do no more work.
 

@@ -90,15 +90,23 @@ func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference str
 // even if the command is killed. Each log that takes the erasure then says where it ends, which is before any such value.
 func (e *TrailEntry) noteSpared(labels [][]byte, spared move.Spared) {
 	beforeEverything := protocol.Moment{Time: 1}
-	places := map[string][]int{}
+	ends := map[string]map[int]protocol.Moment{}
+	note := func(log string, place int, at protocol.Moment) {
+		if ends[log] == nil {
+			ends[log] = map[int]protocol.Moment{}
+		}
+		ends[log][place] = at
+	}
 	for i, label := range labels {
 		for _, log := range spared[string(label)].Logs {
-			places[log] = append(places[log], e.places[i])
+			note(log, e.places[i], beforeEverything)
+		}
+		for log, at := range spared[string(label)].Sealed {
+			note(log, e.places[i], at)
 		}
 	}
-	for _, log := range slices.Sorted(maps.Keys(places)) {
-		slices.Sort(places[log])
-		e.Sooner = append(e.Sooner, TrailPart{log, beforeEverything, slices.Compact(places[log])})
+	for _, log := range slices.Sorted(maps.Keys(ends)) {
+		e.addParts(log, ends[log])
 	}
 }
 
@@ -126,14 +134,17 @@ func (e *TrailEntry) notePartsOf(log move.LogErasure, emptied []protocol.Moment)
 			last[e.places[i]] = at
 		}
 	}
+	maps.DeleteFunc(last, func(_ int, at protocol.Moment) bool { return at.Size >= log.Size })
+	e.addParts(log.Log, last)
+}
+
+// addParts records where the erasure ends in a log for some labels, which are given by their places.
+func (e *TrailEntry) addParts(log string, ends map[int]protocol.Moment) {
 	parts := map[protocol.Moment]int{}
-	for _, place := range slices.Sorted(maps.Keys(last)) {
-		at := last[place]
-		if at.Size >= log.Size {
-			continue
-		}
+	for _, place := range slices.Sorted(maps.Keys(ends)) {
+		at := ends[place]
 		if _, begun := parts[at]; !begun {
-			parts[at], e.Sooner = len(e.Sooner), append(e.Sooner, TrailPart{Log: log.Log, Moment: at})
+			parts[at], e.Sooner = len(e.Sooner), append(e.Sooner, TrailPart{Log: log, Moment: at})
 		}
 		e.Sooner[parts[at]].Labels = append(e.Sooner[parts[at]].Labels, place)
 	}

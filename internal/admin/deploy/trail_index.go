@@ -249,6 +249,12 @@ func (x *TrailIndex) Explains(log string, label []byte, entry kt.Position, added
 	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added.UnixMilli())) })
 }
 
+// Withholds implements recovery.Trail. Such an erasure has no time in the log, since that was sealed, and yet ends sooner for the label.
+func (x *TrailIndex) Withholds(log string, label []byte, final kt.Size) bool {
+	took := func(l move.LogErasure) bool { return l.Log == log && l.Time == 0 && l.Size == final }
+	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return !e.suspect && e.endIn(log).Time > 0 && slices.ContainsFunc(e.Logs, took) })
+}
+
 // Attempts returns the IDs of the erasures that cover such a version, and whether one is known to have reached it,
 // because it completed or that log took it. The operator was told to repeat the others, and may have thought better of it.
 func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {

@@ -37,6 +37,8 @@ type Trail interface {
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
+	// Withholds reports whether one had a sealed log destroy all of a label's values, though it does not cover the last. See move.Sparing.
+	Withholds(log string, label []byte, final kt.Size) bool
 	// Explains is Covers, but it counts withdrawn erasures too.
 	Explains(log string, label []byte, entry kt.Position, added time.Time) bool
 	// ReadBases gathers nothing but what has been noted, and returns that.
@@ -232,7 +234,7 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (leavers []leaver) {
 	for _, s := range sources {
 		for _, l := range s.leavers {
-			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
+			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) || r.Trail.Withholds(log, l.label, final) {
 				leavers = append(leavers, l)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -39,31 +40,35 @@ func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]b
 	if err != nil {
 		return nil, err
 	}
-	histories, err := r.histories(ctx, r.since(last.Log), labels)
+	logs := r.since(last.Log)
+	histories, err := r.histories(ctx, logs, labels)
 	if err != nil {
 		return nil, err
 	}
+	traced := slices.Contains(logs, last.log) // or else a log that has gone may have had a later value
 	for i, label := range labels {
 		spares := func(e LateErasure) bool { return !last.copiedOnlyBefore(e) }
-		if live, changed := judgeHistory(histories[i]); live && (changed || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares)) {
+		if live, changed := judgeHistory(histories[i]); live && (changed || !traced || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares)) {
 			saved = append(saved, label)
 		}
 	}
 	return saved, nil
 }
 
-// since returns a log and those after it.
-func (r *Recovery) since(log string) []*layout.Log {
-	return append([]*layout.Log{r.Layout().Log(log)}, r.Layout().After(log)...)
+// since returns a log and those after it, but none up to the last that has lost its cells.
+func (r *Recovery) since(first string) (logs []*layout.Log) {
+	for _, log := range append([]*layout.Log{r.Layout().Log(first)}, r.Layout().After(first)...) {
+		if logs = append(logs, log); len(log.Cells) == 0 {
+			logs = nil
+		}
+	}
+	return logs
 }
 
 // histories returns each label's greatest version in each of some logs.
 func (r *Recovery) histories(ctx context.Context, logs []*layout.Log, labels [][]byte) ([][]*kt.Found, error) {
 	histories := make([][]*kt.Found, len(labels))
 	for _, log := range logs {
-		if len(log.Cells) == 0 {
-			return nil, api.Errorf(api.Invalid, "log %q has left the cluster file", log.Name)
-		}
 		found, err := r.Greatest(ctx, log, labels...)
 		if err != nil {
 			return nil, fmt.Errorf("log %q: %w", log.Name, err)
@@ -107,7 +112,7 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 	}
 	spared = move.Spared{}
 	for i, label := range labels {
-		sparing, first := move.Sparing{}, sealed
+		sparing, first, sparable := move.Sparing{}, sealed, true
 		switch live, _ := judgeHistory(histories[i]); {
 		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
 			first = max(first, slices.IndexFunc(histories[i], isHome))
@@ -117,19 +122,20 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 					sparing.Unless = append(sparing.Unless, found.FirstCommitment)
 				}
 			}
-			if !slices.ContainsFunc(histories[i], isHome) {
-				unsparable = append(unsparable, label)
-			}
+			sparable = slices.ContainsFunc(histories[i], isHome)
 		default:
-			var sparable bool
-			if first, sparable = originOf(histories[i], sealed); sparable && first == 0 {
-				if sparable, err = r.followsFill(ctx, fill, label, histories[i][0]); err != nil {
-					return nil, nil, err
-				}
+			if first, sparable = originOf(histories[i], sealed); sparable {
+				sparable, err = r.isLater(ctx, fill, logs[first], label, histories[i][first])
 			}
-			if !sparable {
-				unsparable = append(unsparable, label)
+			if sparable && first < sealed {
+				sparing.Sealed, err = r.headsBefore(ctx, logs[first:sealed], label, histories[i][first:])
+				first = sealed
 			}
+		}
+		if err != nil {
+			return nil, nil, err
+		} else if !sparable {
+			unsparable = append(unsparable, label)
 		}
 		for _, log := range logs[first:] {
 			sparing.Logs = append(sparing.Logs, log.Name)
@@ -139,14 +145,53 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 	return spared, unsparable, nil
 }
 
-// followsFill reports whether a label's last value in a filled log came after the fill. A log that was receiving a move has earlier ones.
-func (r *Recovery) followsFill(ctx context.Context, fill Basis, label []byte, greatest *kt.Found) (bool, error) {
-	version := greatest.Version
-	if !isHome(greatest) {
-		version--
+// isLater reports whether a label's last value in its log of origin is sure to be later than the erasures that the fills lacked.
+func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
+	version := lastValueOf(greatest)
+	if origin.Name != fill.Log { // a first version is a sign-up, unless it may have come from a log that has gone
+		return version > 0 || len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
 	}
-	added, err := r.Additions(ctx, r.Layout().Log(fill.Log), version, label)
-	return err == nil && fill.FilledBy > 0 && added[0].Entry.Size() > fill.FilledBy, err
+	added, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), version, label)
+	if err != nil {
+		return false, err
+	}
+	entry := added[0].Entry
+	if version == 0 { // the fill and the abandoned log's movers had stopped before the notice was recorded
+		notice, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), 0, chain.TopicRecovery.Label(fill.ID))
+		return err == nil && notice[0].Found && entry > notice[0].Entry, err
+	}
+	if fill.FilledBy > 0 && entry.Size() > fill.FilledBy {
+		return true, nil
+	}
+	// The log was receiving a move, and the owner saved this there. So the trail judges it, as it would in a recovery.
+	head, err := r.HeadAt(ctx, origin, entry.Size())
+	return err == nil && !r.Trail.Covers(origin.Name, label, entry, func() time.Time { return time.UnixMilli(int64(head.Timestamp)) }), err
+}
+
+// headsBefore takes a label's greatest versions in some logs, and returns each log's last head before the label's last value.
+func (r *Recovery) headsBefore(ctx context.Context, logs []*layout.Log, label []byte, greatest []*kt.Found) (map[string]protocol.Moment, error) {
+	heads := map[string]protocol.Moment{}
+	for i, log := range logs {
+		added, err := r.AdditionsAt(ctx, log, greatest[i].View.Size(), lastValueOf(greatest[i]), label)
+		if err != nil {
+			return nil, err
+		}
+		size := added[0].Entry.Size() - 1
+		head, err := r.HeadAt(ctx, log, size)
+		if err != nil {
+			return nil, err
+		}
+		heads[log.Name] = protocol.Moment{Size: size, Time: head.Timestamp}
+	}
+	return heads, nil
+}
+
+// lastValueOf takes a label's greatest version in a log where it has had a value, and returns the last that is no tombstone.
+func lastValueOf(greatest *kt.Found) kt.Version {
+	if isHome(greatest) {
+		return greatest.Version
+	}
+	return greatest.Version - 1
 }
 
 // isHome reports whether a label's greatest version in a log shows that it lives there.
@@ -155,17 +200,19 @@ func isHome(greatest *kt.Found) bool {
 	return !greatest.Absent && value.Kind != chain.KindTombstone
 }
 
-// originOf takes the same as judgeHistory, and how many of those logs are sealed. It returns the place of the log in which the current value was saved.
-// A first version may be a copy of the very value that was erased, so it is not sparable. Nor is a value that was saved
-// in a log which is now sealed, and so can only erase whole labels. Nor is one of which a later log has a rival copy.
+// originOf takes the same as judgeHistory, and how many of those logs are sealed. It returns the place of the first log that has the current value.
+// That value is not sparable unless it lives in a running log, and no later log has a rival copy.
 func originOf(greatest []*kt.Found, sealed int) (origin int, sparable bool) {
 	for i, found := range greatest {
 		if _, changed := judgeHistory(greatest[i : i+1]); changed {
-			origin, sparable = i, i >= sealed
+			origin = i
 		}
 		if isHome(found) {
 			rival := func(later *kt.Found) bool { return !later.Absent && !bytes.Equal(later.Value, found.Value) }
-			return origin, sparable && !slices.ContainsFunc(greatest[i+1:], rival)
+			return origin, i >= sealed && !slices.ContainsFunc(greatest[i+1:], rival)
+		}
+		if found.Absent || found.Version == 0 { // it never had a value there
+			origin = i + 1
 		}
 	}
 	return origin, false
@@ -197,8 +244,8 @@ type recordedFill struct {
 
 func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (*recordedFill, error) {
 	f := &recordedFill{Basis: b, log: r.Layout().Log(b.Log), ends: map[string]kt.Size{}}
-	if len(f.log.Cells) == 0 {
-		return nil, api.Errorf(api.Invalid, "log %q has left the cluster file", b.Log)
+	if len(f.log.Cells) == 0 { // so it says nothing
+		return f, nil
 	}
 	added, err := r.Additions(ctx, f.log, 0, append([][]byte{protocol.TopicFilling.Label(b.ID)}, labels...)...)
 	if err != nil {

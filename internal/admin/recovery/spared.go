@@ -36,7 +36,7 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 	if _, _, opens := record.Value(last); opens {
 		return
 	}
-	explained := r.Trail.Explains(s.log.Name, label, record.Position(last), holder.timeOf(record.Position(last)))
+	explained := r.Trail.Explains(s.log.Name, label, record.Position(last), holder.timeOf(record.Position(last))) || r.Trail.Withholds(s.log.Name, label, holder.Head().Size())
 	for _, v := range f.soundSpares(s, s.log.PartitionBits.OfLabel(hash)) {
 		var other store.Record
 		if v.Label(hash, s.end.Size, &other) == nil && int(last) < other.Count() {

@@ -140,7 +140,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 				return
 			}
 			r.noteLeaver(found, s, v, hash, label, record)
-			if sealed && last > 0 && r.erased(s, v, label, record, last-1) {
+			if sealed && last > 0 && (r.erased(s, v, label, record, last-1) || r.Trail.Withholds(s.log.Name, label, s.end.Size)) {
 				found.withheld = append(found.withheld, hash)
 			}
 		}

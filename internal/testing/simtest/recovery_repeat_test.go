@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 )
@@ -101,6 +103,8 @@ func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
 		"add save backup move spare", "add save move backup spare", "add save move spare backup", "add save spare move backup",
 		"add move save backup spare", "add move save spare backup", "add move seal save backup spare", "add save backup race",
 		"slip backup", "add move slip backup", "erase slip backup", "backup erase", "add move backup erase",
+		"add save backup move seal spare", "add save move backup seal spare", "add save move seal backup spare", "add save move seal spare spare backup",
+		"add backup save move seal spare",
 		"backup save spare", "add backup move save spare", "add move backup save spare", // these backups lack her key
 	} {
 		t.Run(story, func(t *testing.T) {
@@ -147,6 +151,7 @@ func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
 				steps[step]()
 			}
 			l.stop(running...)
+			l.stop(backups[0].log) // which may have been sealed since
 			last := l.addLog()
 			if l.fill(l.job(last, backups...)); strings.HasSuffix(story, "die") {
 				l.withdraw(l.id)
@@ -178,10 +183,10 @@ func TestTheRepeatOfASparingErasureThatOnlyTheNextLogTookLeavesNoValue(t *testin
 	}
 }
 
-func TestAValueThatMayBeACopyOrIsSealedInIsNotSpared(t *testing.T) {
+func TestAValueThatMayBeACopyIsNotSpared(t *testing.T) {
 	for name, step := range map[string]func(*lateTrail){
 		"a further fill": func(l *lateTrail) { l.fill(l.job(l.addLog(), l.kill("third"))) },
-		"a seal":         func(l *lateTrail) { l.addLog(); l.moveAll("third"); l.need(second(l.operator.Seal(ctx, "third"))) },
+		"a retirement":   func(l *lateTrail) { l.addLog(); l.migrate("third", move.Pace{}); l.dismiss("old", "third") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := startLateTrail(t)
@@ -191,8 +196,94 @@ func TestAValueThatMayBeACopyOrIsSealedInIsNotSpared(t *testing.T) {
 			if err := l.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
 				t.Errorf("the repeat gave %v", err)
 			}
+			if l.withdraw(l.id); len(l.unapplied()) > 0 || slices.Contains(l.disksWith(secretOf("alice")), "fourth-a-1") {
+				t.Error("withdrawing the erasure is no way on, or leaves the erased value")
+			}
 		})
 	}
+}
+
+func TestAValueIsSparedOnceTheFilledLogHasGone(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.addLog()
+	l.migrate("third", move.Pace{})
+	l.set("alice", "later")
+	l.dismiss("old", "third")
+	l.expectSavedSince(true)
+	l.need(l.eraseSparing(func() {}))
+	l.checkUnapplied()
+	found, err := l.operator.Greatest(ctx, l.Layout.Log("fourth"), []byte("alice"))
+	if l.need(err); !strings.HasSuffix(string(found[0].Value), "later") || l.reveals("fourth-a-1", "alice") {
+		t.Errorf("alice has %q, or her erased value is still shown", found[0].Value)
+	}
+}
+
+// The next log's backup lacks its record of the erasure, so the recovery must make that again.
+func TestASealedLogThatHeldASparedValueStaysErasedThroughARecovery(t *testing.T) {
+	for _, next := range []string{"is backed up", "is lost", "is lost, and the sealed log's backup too"} {
+		t.Run(next, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			l.set("alice", "later")
+			l.addLog()
+			l.migrate("third", move.Pace{})
+			sealed, stale := l.backUp("third"), l.backUp("fourth")
+			l.need(l.eraseSparing(func() {}))
+			l.stop("fourth")
+			switch last := l.addLog(); next {
+			case "is backed up":
+				l.recover(l.job(last, stale))
+				l.expect("alice", "later")
+			case "is lost":
+				l.recover(losing(l.job(last, sealed, l.backUp("third")), "fourth"))
+				l.expect("alice", "later")
+			default:
+				l.recover(losing(l.job(last, l.backUp("third")), "fourth"))
+				l.expect("alice", "erased")
+			}
+			l.rewind(sealed)
+			l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "bob") })
+			if l.reveals("third-a-1", "alice") {
+				t.Error("the restored log shows the erased value")
+			}
+		})
+	}
+}
+
+func TestASignUpOrAMovedLabelsLaterValueIsSpared(t *testing.T) {
+	for _, how := range []string{"she signed up again", "she had moved, and saved before the fill"} {
+		t.Run(how, func(t *testing.T) {
+			r := startRescue(t, 1)
+			given, colleague := r.backUp("old"), r.colleague()
+			r.set("alice", secretOf("alice"))
+			if how == "she signed up again" {
+				r.eraseUnshared(colleague, "alice")
+				r.stop("old")
+				r.recover(r.job("new", given))
+				r.set("alice", "later")
+			} else {
+				r.moveAll("old")
+				r.eraseUnheard(colleague)
+				r.set("alice", "later")
+				r.recover(r.job("new", r.kill("old")))
+			}
+			r.gatherTrail(colleague)
+			r.need(r.eraseSparing(func() {}))
+			r.checkUnapplied()
+			r.checkWithheld("alice")
+			r.expect("alice", "later")
+		})
+	}
+}
+
+// eraseUnheard tries to erase alice from a folder that reaches no node.
+func (r *rescue) eraseUnheard(folder *deploy.Folder) {
+	r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
+	if r.eraseFrom(folder, "alice") == nil {
+		r.t.Fatal("an erasure that reached no node succeeded")
+	}
+	r.Net.Heal()
 }
 
 func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
@@ -201,11 +292,7 @@ func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
 	r.set("alice", "first")
 	r.moveAll("old")
 	r.set("alice", "personal")
-	r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
-	if r.eraseFrom(colleague, "alice") == nil {
-		t.Fatal("an erasure that reached no node succeeded")
-	}
-	r.Net.Heal()
+	r.eraseUnheard(colleague)
 	r.recover(r.job("new", r.kill("old")))
 	r.gatherTrail(colleague)
 	if err := r.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
