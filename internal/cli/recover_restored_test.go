@@ -14,3 +14,19 @@ func TestABackupPassesItsCheckOnceARecoveryHasGivenUpASealedLog(t *testing.T) {
 	d.run(0, "backup", "--to", place)
 	d.run(0, "backup", "check", place)
 }
+
+// Every node is restored, so only the operator's folder knows that the log went on.
+func TestARecoveryAsksBeforeItDropsAHeadThatTheFolderKnows(t *testing.T) {
+	for _, command := range [][]string{{"status"}, {"erase", "account-1"}} {
+		t.Run(command[0], func(t *testing.T) {
+			d := startRecoveryDrill(t)
+			d.backUp()
+			for _, value := range []string{"one", "two"} {
+				d.run(0, "update", "--device=phone", "alice", value)
+			}
+			d.run(0, command...)
+			d.restore(oldKeepers...)
+			d.run(0, d.givingUpLaterHeads("recover")...)
+		})
+	}
+}

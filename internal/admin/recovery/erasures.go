@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
@@ -49,6 +50,8 @@ type Trail interface {
 	Bases() []Basis
 	// Vouches returns the cold starts that rested on an operator's word.
 	Vouches() []Vouch
+	// LastHead returns the largest size that the operator's folder, or an erasure since some time, shows a log to have reached.
+	LastHead(log *layout.Log, since kt.Timestamp) (kt.Size, error)
 	// Missed returns the IDs of the erasures that one of some fills lacked, unless all their labels have been erased again.
 	Missed(fills []Basis, repeats Repeats) []string
 	// MissedOf returns those that named one label, unless a complete erasure has repeated them for it.

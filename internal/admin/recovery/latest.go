@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// beyond is what the witnesses and the copies know of the heads that a source's end lacks.
+// beyond is what the witnesses, the copies and the trail know of the heads that a source's end lacks.
 type beyond struct {
 	heads   kt.Size // how many follow the end
 	updates bool    // one of them, or a head on another branch, may have saved an update
@@ -47,6 +47,10 @@ func (r *Recovery) lookBeyond(ctx context.Context, s *source) beyond {
 		}
 		updates = updates || len(state.Fork) > 0
 	}
+	// If every node was restored, only the operator's folder knows better. It has sizes alone, and may have any if it cannot be read.
+	if known, err := r.Trail.LastHead(s.log, s.reaching().Log().Entry(s.end.Size.Last()).Timestamp); known > last || err != nil {
+		last, updates = max(last, known), true
+	}
 	return beyond{last - s.end.Size, updates}
 }
 
@@ -76,7 +80,7 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	if s.chosen || !s.beyond.updates || !slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.backup }) {
 		return nil
 	}
-	return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness or a copy holds a head that they lack (%d later heads are known). "+
+	return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness, a copy or this folder knows of a head that they lack (%d later heads are known). "+
 		"Updates that were confirmed there would be lost. Give later copies with --copy. To give those updates up, say %s", s.log.Name, s.end.Size, s.beyond.heads, r.describe(s.end))
 }
 
