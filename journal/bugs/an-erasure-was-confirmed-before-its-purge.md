@@ -29,7 +29,11 @@ advised deleting that replica's files. A folder whose `owner` names another node
 
 **Run.** The cases load/01, 04, 05 and 06 pass, and so do 16 fresh seeds and a roll from 0.6.0 under load. So the same change mends the stall after
 a large `erase` (load/01), where sweeps always chose an erased shard, and the heap that a scrub kept (load/04).
-leads/09 has no script.
+leads/09 has no script, and its test is `TestAReplicaThatKeepsRestartingPurgesUnasked`.
+
+**The four cases under `load` got their own tests only later.** On 0.6.0, `TestAStreamOfErasuresStallsNoEpochAndPassesOverNoPartition` has epochs wait 6.7 s, and finds a value in the last partition after a minute.
+We chose its disk, of 100 ms a file, so that 0.6.0 fails: at 50 ms both pass. A disk can still be too slow. At 200 ms and with values of 2 kB, epochs waited 4.4 s in a minute, against 44 s before.
+`TestASlowScrubKeepsNoShardThatHasBeenReplaced` finds 38 removed files still open on 0.6.0.
 
 **Each part was then taken out in turn.** Tests failed without the request to purge, the early purge, a lookup server's unasked purge, its narrowing at opening, the check of folders,
 the reading of erasures before an export, and the check of keepers' revisions. The resharding test passed without the holds, and without the second round.
