@@ -90,15 +90,9 @@ func mostMoved(m *protocol.Move) uint64 {
 
 // CheckNoLaterHead refuses to let a log go on from a size, if the folder, a server with no vote or the record of erasures knows of a later head.
 func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.Size) error {
-	seen, err := f.seenSizes(log)
+	known, source, err := f.knownHead(log)
 	if err != nil {
 		return err
-	}
-	known, source := slices.Max(append(seen, 0)), "this folder has seen"
-	for _, pin := range readPins(f.Dir) {
-		if kt.Hash(pin.Log) == log.ID() && pin.Size > known {
-			known, source = pin.Size, PublicFile+" pins"
-		}
 	}
 	voters := layout.ReplicasOf(log.VotingCells())
 	others := slices.DeleteFunc(slices.Concat(log.Replicas(), log.Lookups), func(n *layout.Node) bool { return slices.Contains(voters, n) })
@@ -113,13 +107,8 @@ func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.
 			latest = *server.State
 		}
 	}
-	for _, e := range f.Trail(f.operator()).readable(ctx) {
-		for _, in := range e.Logs {
-			// An erasure names logs, and an earlier one may have had this name.
-			if in.Log == log.Name && in.Size > known && latest.Timestamp > 0 && in.Time >= latest.Timestamp {
-				known, source = in.Size, "erasure "+e.ID+" records"
-			}
-		}
+	if erased, id := lastErasedAt(f.Trail(f.operator()).readable(ctx), log, latest.Timestamp); erased > known {
+		known, source = erased, "erasure "+id+" records"
 	}
 	if known <= max(size, latest.Cursor.Epochs) { // an epoch that the cells hold gets the same head again
 		return nil
