@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
@@ -60,6 +61,8 @@ func (r Report) after(earlier Report) Report {
 	r.Range, r.Census = earlier.Range.Span(r.Range), both.Census()
 	r.Withheld, r.Blanks = slices.Concat(earlier.Withheld, r.Withheld), slices.Concat(earlier.Blanks, r.Blanks)
 	r.usage.held, r.usage.files, r.usage.changes = r.Range, earlier.usage.files+r.usage.files, earlier.usage.changes+r.usage.changes
+	r.usage.shard = max(r.usage.shard, earlier.usage.shard)
+	maps.Copy(r.usage.each, earlier.usage.each)
 	return r
 }
 

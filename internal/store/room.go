@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"keyferry.example/keyferry/internal/host"
@@ -20,12 +21,16 @@ type Recut struct {
 	Given epoch.Range `json:"given"`
 	// Reordered says that replicas may wait for each other, so that this one can drop nothing until it has gained.
 	Reordered bool `json:"reordered"`
+	// Files has the Files of the cell's replicas, for as many partitions as they have told of.
+	Files map[epoch.Partition]int64 `json:"files,omitempty"`
 }
 
 // Room is a replica's free disk, and its estimate of how much of that a re-cut takes.
 type Room struct {
 	Free   int64 `json:"free"`
 	Needed int64 `json:"needed"`
+	// Files is the length of each of its partitions' files. Release 0.6.0 does not say.
+	Files map[epoch.Partition]int64 `json:"files,omitempty"`
 }
 
 // sweepBytes estimates, for the writer, the disk that sweeping all changes would take. They take the most while
@@ -49,12 +54,21 @@ func (s *Store) changeBytes() int64 {
 type usage struct {
 	held                         epoch.Range
 	files, changes, journal, log int64
-	longest                      int64 // of the journal's records
+	longest                      int64                     // of the journal's records
+	shard                        int64                     // the longest file that a sweep would write again
+	each                         map[epoch.Partition]int64 // partition's part of files
 }
 
 // usage is for the writer.
 func (s *Store) usage() usage {
-	return usage{s.Range(), s.fileBytes(), s.changeBytes(), s.journal.DiskBytes(), s.log.DiskBytes(), s.journal.Longest()}
+	u := usage{
+		held: s.Range(), files: s.fileBytes(), changes: s.changeBytes(), journal: s.journal.DiskBytes(), log: s.log.DiskBytes(),
+		longest: s.journal.Longest(), each: map[epoch.Partition]int64{},
+	}
+	for _, c := range s.partitions {
+		u.each[c.partition], u.shard = c.tree.Extent().DiskBytes, max(u.shard, c.tree.LargestShard())
+	}
+	return u
 }
 
 func (s *Store) room(q *Recut) (*Room, error) {
@@ -74,14 +88,14 @@ func (s *Salvage) room(q *Recut) (*Room, error) {
 	return u.room(s.disk, q)
 }
 
-// room takes the partitions to be alike.
+// room takes the partitions to be alike, unless it is told that those to be gained are larger.
 func (u *usage) room(disk host.Disk, q *Recut) (*Room, error) {
 	peak := q.Given
 	if q.Reordered {
 		peak = u.held.Span(peak)
 	}
 	free, err := disk.Free()
-	room := &Room{Free: free}
+	room := &Room{Free: free, Files: u.each}
 	if !peak.Covers(u.held) {
 		room.Needed = u.toDrop(u.held.Intersect(peak))
 	}
@@ -90,7 +104,7 @@ func (u *usage) room(disk host.Disk, q *Recut) (*Room, error) {
 	}
 	// Each step copies the log tree, which cannot go to a second folder.
 	if first, _ := firstVolume(disk).Free(); free >= room.Needed && first < min(u.log, room.Needed) { // a failure is in err too
-		room = &Room{Free: first, Needed: min(u.log, room.Needed)}
+		room.Free, room.Needed = first, min(u.log, room.Needed)
 	}
 	return room, err
 }
@@ -114,5 +128,11 @@ func (u *usage) toGain(peak epoch.Range, q *Recut) int64 {
 	swept := u.files + u.changes
 	fullest := u.share(swept, peak) + u.journal // a store that stays open keeps its journal
 	fullest += u.share(swept, q.Given) / headroomShare
-	return fullest - u.files - u.journal + u.log // each step copies the log tree
+	var told int64
+	for p := peak.First; p < peak.End; p++ {
+		told += cmp.Or(q.Files[p], u.share(u.files, p.Range()))
+	}
+	fullest += max(0, told-u.share(u.files, peak))
+	// Each step copies the log tree, and sweeps the shards that have changed since the donor saved them. The changes count a sweep too.
+	return fullest - u.files - u.journal + u.log + max(0, u.shard-u.changes)
 }

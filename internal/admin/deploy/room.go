@@ -3,10 +3,12 @@ package deploy
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -44,12 +46,30 @@ func CheckRoom(ctx context.Context, h host.Host, net rpc.Network, before, after 
 	if reordered {
 		advice = "list the cell's replicas in the order that they had, or enlarge the disk"
 	}
+	leaving := slices.DeleteFunc(slices.Clone(before.Replicas), func(n *layout.Node) bool { return slices.Contains(is, n.Name) })
+	files := partitionFiles(ctx, h, net, slices.Concat(staying, leaving), reordered)
 	return host.Each(h, len(staying), askers, func(i int) error {
 		n := staying[i]
-		room, err := store.RoomCall.Call(ctx, net, n.Name, &store.Recut{Given: n.Partitions, Reordered: reordered}, askLimit)
+		room, err := store.RoomCall.Call(ctx, net, n.Name, &store.Recut{Given: n.Partitions, Reordered: reordered, Files: files}, askLimit)
 		if err == nil && room.Needed > room.Free {
 			return fmt.Errorf("%s has %d MiB free, and would need about %d: %s", n.Name, room.Free>>20, (room.Needed+1<<20-1)>>20, advice)
 		}
 		return nil
 	})
+}
+
+// partitionFiles returns the length of each partition's files, as far as some replicas say.
+func partitionFiles(ctx context.Context, h host.Host, net rpc.Network, replicas []*layout.Node, reordered bool) map[epoch.Partition]int64 {
+	rooms, files := make([]*store.Room, len(replicas)), map[epoch.Partition]int64{}
+	_ = host.Each(h, len(rooms), askers, func(i int) (err error) { // a silent one stays nil
+		n := replicas[i]
+		rooms[i], err = store.RoomCall.Call(ctx, net, n.Name, &store.Recut{Given: n.Partitions, Reordered: reordered}, askLimit)
+		return err
+	})
+	for _, room := range rooms {
+		if room != nil {
+			maps.Copy(files, room.Files)
+		}
+	}
+	return files
 }

@@ -52,6 +52,14 @@ func (s *Single) LongestSweep() (length int64) {
 	return length
 }
 
+// LargestShard returns what LongestSweep would if every shard had changed.
+func (s *Single) LargestShard() (length int64) {
+	for shard := range s.partition.parts {
+		length = max(length, int64(len(shard.hotView())))
+	}
+	return length
+}
+
 // Crowding exceeds 1 if SweepDue would rewrite a shard for its fresh leaves. A read or an insertion goes through all
 // the fresh leaves of its page, so it slows in proportion.
 func (s *Single) Crowding() (most float64) {
