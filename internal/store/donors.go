@@ -42,7 +42,7 @@ func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], dono
 	whileBusy := retry.Policy{Pause: clonePause, If: isBusy}
 	var waited time.Duration // for calls that the donor did not refuse as busy
 	aFewTimes := retry.Policy{Pause: clonePause, Attempts: cloneAttempts, If: func(err error) bool {
-		return !m.Unknown(err) && waited < patience // or its disk hangs, and another donor may do better
+		return !m.Unknown(err) && !api.Is(err, api.TooLarge) && waited < patience // or its disk hangs, and another donor may do better
 	}}
 	answer, err := retry.Do(ctx, d.Host, aFewTimes, func(attempt int) (*A, error) {
 		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -22,7 +23,14 @@ var (
 	headCall   = rpc.Method[rpc.None, epoch.Head]{Name: "present-head", Callers: lookups}
 	edgeCall   = rpc.Method[kt.Size, logEdge]{Name: "present-edge", Callers: lookups}
 	shardsCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-shards", Callers: lookups}
+	// pieceCall is for a shard that is too large for one answer. Its request numbers a piece. Release 0.6.0 does not know it.
+	pieceCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-piece", Callers: lookups}
 )
+
+// pieceBits is how many leading bits choose a piece.
+const pieceBits epoch.Bits = 16
+
+var errShardTooLarge = api.Errorf(api.TooLarge, "a shard is too large for one answer")
 
 // shardBits returns how many leading bits of a key, or of a label's hash, choose its shard in those calls.
 func shardBits(partitions epoch.Bits) epoch.Bits { return min(partitions+4, epoch.MaxBits) }
@@ -37,6 +45,7 @@ type shardsRequest struct {
 	size  kt.Size
 	first epoch.Partition // numbered as shards are
 	share epoch.Share
+	bits  epoch.Bits // that choose a shard; it is not sent
 }
 
 func (q *shardsRequest) Code(c *wire.Codec) {
@@ -66,6 +75,9 @@ type shardCopy struct {
 
 const leafSize = 68
 
+// tooLarge reports that no answer can carry the copy.
+func (c *shardCopy) tooLarge() bool { return len(c.leaves)+len(c.records) > rpc.MaxFrame }
+
 func (c *shardCopy) addLeaf(l *stamped.Leaf) {
 	c.leaves = le.AppendUint32(append(append(c.leaves, l.Key[:]...), l.Commitment[:]...), l.Added)
 }
@@ -91,31 +103,43 @@ func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *s
 		})
 		return copies, cmp.Or(err, s.Err())
 	})
+	store.Donate(mux, current, pieceCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
+		copies, err := q.answerUpTo(q.first, scheduler, func(piece epoch.Partition) (shardCopy, error) { return copyShard(s, pieceBits, piece, q) })
+		return copies, cmp.Or(err, s.Err())
+	})
 }
 
 // answer copies shards until the partition ends, or the answer is long enough.
 func (q *shardsRequest) answer(scheduler *admission.Scheduler, bits epoch.Bits, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
+	return q.answerUpTo(q.first|(1<<(shardBits(bits)-bits)-1), scheduler, copyOne)
+}
+
+func (q *shardsRequest) answerUpTo(last epoch.Partition, scheduler *admission.Scheduler, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
 	turn := scheduler.Turn(context.Background(), admission.Peer)
 	defer turn.End()
 	if err := turn.Begin(); err != nil {
 		return nil, err
 	}
 	var copies shardCopies
-	extra := shardBits(bits) - bits
-	for shard, total := q.first, 0; shard>>extra == q.first>>extra && total < answerBytes; shard++ {
+	for shard, total := int(q.first), 0; shard <= int(last) && total < answerBytes; shard++ {
 		turn.Yield()
-		copied, err := copyOne(shard)
+		copied, err := copyOne(epoch.Partition(shard))
 		if err != nil {
 			return nil, err
+		} else if copied.tooLarge() {
+			return nil, errShardTooLarge
 		}
 		copies, total = append(copies, copied), total+len(copied.leaves)+len(copied.records)
 	}
 	return &copies, nil
 }
 
+// copyShard adds nothing more to a copy that has become too large.
 func copyShard(s *store.Store, bits epoch.Bits, shard epoch.Partition, q *shardsRequest) (copied shardCopy, err error) {
 	err = s.ScanLeaves(bits, shard, q.size, func(l kt.Leaf, added kt.Position) {
-		copied.addLeaf(&stamped.Leaf{Leaf: l, Added: stamped.Stamp(added)})
+		if !copied.tooLarge() {
+			copied.addLeaf(&stamped.Leaf{Leaf: l, Added: stamped.Stamp(added)})
+		}
 	})
 	if err != nil {
 		return copied, err
@@ -124,6 +148,9 @@ func copyShard(s *store.Store, bits epoch.Bits, shard epoch.Partition, q *shards
 	var encoded []byte
 	copied.recordsAt = q.size
 	add := func(hash epoch.LabelHash, stored *store.Record) {
+		if copied.tooLarge() {
+			return
+		}
 		record.copyOf(stored)
 		encoded = wire.Append(encoded[:0], &record)
 		copied.addRecord(hash, encoded)

@@ -95,13 +95,32 @@ func (d *Donors) fromReplicas(ctx context.Context, p epoch.Partition, q *shardsR
 			err = d.enlist(ctx, donor, q.size)
 		}
 		if err == nil {
-			if copies, err = store.CallDonor(ctx, d.Donors, shardsCall, donor, q); err == nil {
+			if copies, err = d.fromReplica(ctx, donor, q); err == nil {
 				return *copies, nil
 			}
 		}
 		d.note(&d.lost, donor)
 	}
 	return nil, err
+}
+
+// fromReplica takes the first shard in pieces, if the answer would be too large.
+func (d *Donors) fromReplica(ctx context.Context, donor string, q *shardsRequest) (*shardCopies, error) {
+	copies, err := store.CallDonor(ctx, d.Donors, shardsCall, donor, q)
+	if !api.Is(err, api.TooLarge) {
+		return copies, err
+	}
+	whole, extra := shardCopy{recordsAt: q.size}, pieceBits-q.bits
+	for i := range epoch.Partition(1) << extra {
+		pieces, err := store.CallDonor(ctx, d.Donors, pieceCall, donor, &shardsRequest{size: q.size, first: q.first<<extra | i, share: q.share})
+		if err != nil {
+			return nil, err
+		} else if len(*pieces) != 1 { // no root would show that records were missing
+			return nil, fmt.Errorf("%s sent %d pieces for one", donor, len(*pieces))
+		}
+		whole.leaves, whole.records = append(whole.leaves, (*pieces)[0].leaves...), append(whole.records, (*pieces)[0].records...)
+	}
+	return &shardCopies{whole}, nil
 }
 
 // enlist checks that a spare has reached the size of the copy. No root would show that a record was missing.

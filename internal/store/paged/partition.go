@@ -24,7 +24,6 @@ type partitionCopy struct {
 	fetch   func(*shardsRequest) (shardCopies, error)
 	request shardsRequest
 	end     epoch.Partition // the shard after the partition's last
-	bits    epoch.Bits      // that choose a shard
 	note    note
 	turn    admission.Turn // held while leaves are hashed, and not while the network or the disk is awaited
 
@@ -51,8 +50,8 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build func(epoch.Partition, tree.Content) error) error {
 	extra := shardBits(l.config.Bits) - l.config.Bits
 	c := &partitionCopy{
-		fetch: l.from.shards(ctx, p), request: shardsRequest{l.size, p << extra, l.config.Share}, end: (p + 1) << extra,
-		bits: shardBits(l.config.Bits), note: l.config.noteFor(p), room: l.config.heap() / int64(l.tasks()), skipped: p << extra,
+		fetch: l.from.shards(ctx, p), request: shardsRequest{l.size, p << extra, l.config.Share, shardBits(l.config.Bits)}, end: (p + 1) << extra,
+		note: l.config.noteFor(p), room: l.config.heap() / int64(l.tasks()), skipped: p << extra,
 	}
 	if l.config.Scheduler != nil {
 		c.turn = l.config.Scheduler.Turn(ctx, admission.Peer)
@@ -120,7 +119,7 @@ func (c *partitionCopy) keepRecords(copied *shardCopy) error {
 		if len(encoded) < header || len(encoded)-header < int(le.Uint32(encoded[header-4:])) {
 			return errMisplaced
 		}
-		if c.bits.OfLabel(epoch.LabelHash(encoded)) != c.request.first-1 { // no root would show that it was left out
+		if c.request.bits.OfLabel(epoch.LabelHash(encoded)) != c.request.first-1 { // no root would show that it was left out
 			return errMisplaced
 		}
 		end := header + int(le.Uint32(encoded[header-4:]))
