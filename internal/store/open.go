@@ -61,7 +61,9 @@ func openFolder(h host.Host, disk host.Disk, config Config, anyRange bool) (*Sto
 	case refusal != nil:
 		return nil, errors.Join(refusal, s.Close())
 	}
-	s.reopened = s.Head() != nil
+	if s.reopened = s.Head() != nil; s.reopened {
+		s.dateJournal()
+	}
 	s.publish(m.held, config.Range)
 	if _, err := s.notePresent(); err != nil {
 		return nil, errors.Join(err, s.Close())

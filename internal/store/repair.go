@@ -88,6 +88,9 @@ func (r *repair) run(ctx context.Context, target epoch.Range) error {
 	if r.canNarrow() {
 		return nil
 	}
+	if r.guessedAt > 0 && r.host.Uptime()-r.guessedAt >= fullRest {
+		r.wanted, r.guessedAt = 0, 0
+	}
 	err := r.gather(ctx)
 	if err == nil {
 		unfinished := r.finish(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -43,12 +44,17 @@ func (r *repair) needRoom(bytes int64) error {
 	return r.lackRoom(free, bytes)
 }
 
+// fullRest is how long a repair waits for more free bytes after a write has found the disk full. The disk may have lacked
+// inodes instead, or been full only for a moment. It is long enough for the donors to trim their journals.
+const fullRest = 5 * time.Minute
+
 // needMoreRoom is for a sweep that has filled the disk and been abandoned. It always fails.
 func (r *repair) needMoreRoom(estimate int64) error {
 	free, err := r.disk.Free()
 	if err != nil {
 		return err
 	}
+	r.guessedAt = r.host.Uptime()
 	return r.lackRoom(free, max(estimate, free+1))
 }
 

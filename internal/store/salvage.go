@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -44,6 +45,7 @@ type Salvage struct {
 	whole     *bool // whether it passes its check as a store, once that is known
 	wanted    int64 // the free disk that the last attempt lacked
 	wantedFor epoch.Range
+	guessedAt time.Duration // the uptime at which a write last found the disk full, if wanted rests on that
 	failing   failedDonors
 }
 

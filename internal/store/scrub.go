@@ -85,11 +85,21 @@ func (s *Store) scrub(pace checked.Pace) error {
 	} else if err != nil {
 		return err
 	}
-	for _, c := range s.holding.Load().attached {
-		if err := c.tree.Check(pace); err != nil && !c.dropped.Load() {
+	// A pass can take days, so it starts at another place each time. Otherwise a replica that restarts more often would never reach the end.
+	attached, first := s.holding.Load().attached, int(s.Cursor().Heads)
+	for turn := range len(attached) + 1 {
+		if i := (first + turn) % (len(attached) + 1); i == len(attached) {
+			if err := s.scrubLog(pace); err != nil {
+				return err
+			}
+		} else if err := attached[i].tree.Check(pace); err != nil && !attached[i].dropped.Load() {
 			return classify(err)
 		}
 	}
+	return nil
+}
+
+func (s *Store) scrubLog(pace checked.Pace) error {
 	if err := s.journal.Scrub(pace); err != nil {
 		return err
 	}

@@ -99,10 +99,13 @@ type Store struct {
 	failed  host.Signal
 	// keepUntil is the uptime until which the journal is kept whole for a peer that is cloning.
 	keepUntil atomic.Int64
-	readers   readers
-	loans     loans
-	reopened  bool // the folder had a head when the store was opened
-	purges    purge.Tracker
+	// keepAfterStart is the same, for any peer that was cloning before the store was opened.
+	keepAfterStart time.Duration
+
+	readers  readers
+	loans    loans
+	reopened bool // the folder had a head when the store was opened
+	purges   purge.Tracker
 
 	saving  *host.Slots // taken before writing, never after
 	naming  *host.Slots // held to replace or remove a file, and to open the folder again; between those two

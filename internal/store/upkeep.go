@@ -92,6 +92,16 @@ func (s *Store) tabulate(ctx context.Context) error {
 	return err
 }
 
+// dateJournal takes the segments' ages from the log's timestamps, or a replica that keeps restarting would never trim.
+// A peer may have been copying when the store was last open, so they are kept as if for one.
+func (s *Store) dateJournal() {
+	now := s.Head().Timestamp
+	s.journal.Backdate(func(end kt.Size) time.Duration {
+		return time.Duration(min(now-s.Log().Entry(end.Last()).Timestamp, kt.Timestamp(feedKept.Milliseconds()))) * time.Millisecond
+	})
+	s.keepAfterStart = s.host.Uptime() + feedKept
+}
+
 // trim drops the segments that neither a restart nor a peer needs. To bound the disk and the time
 // that a restart takes, it saves the partitions that keep more than the budget's worth.
 func (s *Store) trim(ctx context.Context) error {
@@ -130,7 +140,7 @@ func (s *Store) trim(ctx context.Context) error {
 // keepsForPeers reports whether a peer that is copying, or is reading before some size, may hold back so many bytes of
 // journal. Beyond the size of the store, copying is cheaper. And a peer that never finishes must not fill this disk.
 func (s *Store) keepsForPeers(end kt.Size, stale int64) (bool, error) {
-	if now := s.host.Uptime(); now >= time.Duration(s.keepUntil.Load()) && !s.readers.need(end, now) {
+	if now := s.host.Uptime(); now >= max(time.Duration(s.keepUntil.Load()), s.keepAfterStart) && !s.readers.need(end, now) {
 		return false, nil
 	}
 	free, err := firstVolume(s.disk).Free()

@@ -19,6 +19,13 @@ func (j *Journal) Stale(age time.Duration) (firstEnd kt.Size, bytes int64) {
 	return firstEnd, bytes
 }
 
+// Backdate gives the segments that Open found their ages, which age returns for the size at which one ends. It comes before any other use but Replay.
+func (j *Journal) Backdate(age func(end kt.Size) time.Duration) {
+	for i := 0; i+1 < len(j.segments); i++ {
+		j.segments[i].closed -= age(j.segments[i+1].start)
+	}
+}
+
 // DropFirst removes the first segment, which must not be the only one.
 func (j *Journal) DropFirst() error {
 	j.mu.Lock()
