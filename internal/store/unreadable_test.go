@@ -74,3 +74,16 @@ func TestASurvivorReadsRoundAnUnreadablePageUnlessThatHidesItsEnd(t *testing.T) 
 		must(t, v.Close())
 	})
 }
+
+// A mark is written after its sync, so a power cut can take it.
+func TestARepairKeepsTheRecordsAfterAnUnreadableHeaderThoughTheLastMarkIsLost(t *testing.T) {
+	m, config := repairModel()
+	for _, lost := range []int{1, 24, 30} {
+		files := m.inTwoSegments(t, config)
+		files[lastSegment] = files[lastSegment][:len(files[lastSegment])-lost]
+		w, disk := sim.New(t, 1), diskOf(files)
+		if disk.Rot(lastSegment, 0); clone(t, w, w.Operator.Net, disk, config, nil) == nil {
+			t.Errorf("with %d bytes lost, the repair went back to %+v", lost, open(t, disk, config).Cursor())
+		}
+	}
+}

@@ -105,16 +105,18 @@ func (r *Remains) add(s *segment) error {
 	return nil
 }
 
-// markOf returns the mark of a segment that has at least a header. If the header is damaged, it is the mark that the
-// segment ends with. A user's value could be in that place only if a power cut had torn its record at just that byte.
+// markOf returns the mark of a segment that has at least a header. If the header is damaged, it is the last thing in the
+// segment that looks like one. That is a user's value only if a power cut has also taken the mark after it.
 func markOf(data []byte) []byte {
 	mark := appendBody(nil, data[len(format):][:saltSize])
 	if _, ok := checked.Verify(data[:headerSize], 0); ok {
 		return mark
 	}
-	last := data[len(data)-len(mark):]
-	if _, size, ok := parseRecord(last); ok && size == len(mark) {
-		return last
+	for at := len(data) - len(mark); at >= headerSize; at-- {
+		found := data[at:][:len(mark)]
+		if _, size, ok := parseRecord(found); ok && size == len(mark) {
+			return found
+		}
 	}
 	return mark
 }
