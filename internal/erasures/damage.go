@@ -53,6 +53,11 @@ func (s *Set) leaveUnreadablePage() error {
 	if err := durable.ReadAt(s.file, FileName, page[:used], start); !errors.Is(err, durable.ErrDamaged) {
 		return err
 	}
+	for d, at := range s.places {
+		if at.offset+at.length > start {
+			s.forget(d)
+		}
+	}
 	clear(page)
 	page[len(page)-1] = '\n' // so that Check does not take it for a line that a crash cut short
 	if err := durable.WriteAt(s.file, page, start); err != nil {

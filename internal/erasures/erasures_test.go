@@ -196,6 +196,9 @@ func TestAnUnreadablePageCostsNoRecordThatIsAddedLater(t *testing.T) {
 		if err := set.Add([]byte("later")); err != nil {
 			t.Fatal(err)
 		}
+		if len(set.lacking([]digest{digestOf([]byte("earlier"))})) == 0 {
+			t.Error("the set still claims the record that it has lost")
+		}
 		if got := fmt.Sprintf("%s", recordsIn(t, disk)); got != "[later]" || Check(disk) == nil {
 			t.Errorf("after a restart (%v) the file has %s, and its check gives %v", restarts, got, Check(disk))
 		}

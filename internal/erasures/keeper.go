@@ -3,7 +3,6 @@ package erasures
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/role"
 )
 
@@ -37,6 +35,7 @@ func Keep(ctx context.Context, env *role.Env, serving func() bool) error {
 	}
 	defer set.file.Close()
 	k := &keeper{env: env, set: set, serving: serving}
+	set.onLoss = func() { k.refilled.Store(false) }
 	_, _ = rand.Read(k.incarnation[:]) // never fails
 	compareCall.Handle(env.Mux, k.serveCompare)
 	fetchCall.Handle(env.Mux, k.serveFetch)
@@ -95,8 +94,5 @@ func (k *keeper) serveCompare(_ context.Context, theirs *summary) (*comparison, 
 
 func (k *keeper) serveFetch(_ context.Context, wanted *digestList) (*recordList, error) {
 	page, err := k.set.page(*wanted)
-	if errors.Is(err, durable.ErrDamaged) {
-		k.refilled.Store(false)
-	}
 	return (*recordList)(&page), err
 }

@@ -54,6 +54,7 @@ type Set struct {
 	places  map[digest]place
 	buckets [len(summary{})][]digest
 	sums    summary
+	onLoss  func() // if set, is called when a record is forgotten
 }
 
 // open returns the set in a keeper's folder, and creates an empty one if there is none.
@@ -195,6 +196,9 @@ func (s *Set) page(digests []digest) (records [][]byte, _ error) {
 var errNotHeld = errors.New("this node does not hold that record of an erasure")
 
 func (s *Set) forget(d digest) {
+	if s.onLoss != nil {
+		s.onLoss()
+	}
 	delete(s.places, d)
 	s.buckets[d.bucket()] = slices.DeleteFunc(s.buckets[d.bucket()], func(other digest) bool { return other == d })
 	s.sums.toggle(d)
