@@ -41,7 +41,7 @@ type Resharding struct {
 	left history
 
 	failing      failedDonors
-	straysWait   bool          // an attempt to drop them has failed, so the gains no longer wait for that
+	straysWait   bool          // an attempt to drop them has failed, so the other steps no longer wait for that
 	stalledAt    epoch.Cursor  // at which a copy last could not be attached
 	stalledSince time.Duration // an uptime
 }
@@ -93,12 +93,8 @@ func (r *Resharding) step(ctx context.Context, from *copier) (done bool, err err
 		r.copying = lacking[0].Range()
 	}
 	strays := slices.DeleteFunc(slices.Clone(surplus), func(p epoch.Partition) bool { return h.has(p) || slices.Contains(lacking, p) })
-	if len(strays) > 0 && (!r.straysWait || len(lacking) == 0) {
-		limit := longestVouch
-		if len(lacking) > 0 {
-			limit = longestClone
-		}
-		if err := r.dropStray(ctx, from, strays[0], limit); !isWait(err) {
+	if len(strays) > 0 && !r.straysWait {
+		if err := r.dropStray(ctx, from, strays[0], longestClone); !isWait(err) {
 			return false, err
 		}
 		r.straysWait = true
@@ -112,6 +108,11 @@ func (r *Resharding) step(ctx context.Context, from *copier) (done bool, err err
 	if len(surplus) > 0 {
 		if dropWaits = r.handOver(ctx, from, surplus); !isWait(dropWaits) {
 			return false, dropWaits
+		}
+	}
+	if len(strays) > 0 && len(lacking) == 0 { // a slow vouch now holds up nothing
+		if err := r.dropStray(ctx, from, strays[0], longestVouch); !isWait(err) {
+			return false, err
 		}
 	}
 	if errors.Is(gainWaits, errNoRoom) && (len(surplus) == 0 || errors.Is(dropWaits, errKeepsLast)) { // a repair can use the room of that, and of the journal
