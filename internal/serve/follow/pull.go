@@ -63,8 +63,9 @@ type puller struct {
 
 	donorsFound time.Duration // the uptime at which donors were first seen ahead since the last progress, or zero
 
-	patch  *layout.Cell           // what patchwork stands for, until that is given up
-	inStep atomic.Pointer[source] // which has just passed a probe, or nil
+	patch   *layout.Cell           // what patchwork stands for, until that is given up
+	patched epoch.Range            // the partitions that patch has
+	inStep  atomic.Pointer[source] // which has just passed a probe, or nil
 }
 
 func (p *puller) pullOnce(ctx context.Context) error {
@@ -128,7 +129,8 @@ func isSourcesFault(err error) bool {
 
 // findPatch reports whether there is a patchwork that is not simply one of the cells, which have all just been tried.
 func (p *puller) findPatch(ctx context.Context) bool {
-	if p.patch == nil {
+	if p.patch == nil || p.patched != p.pulled { // resharding may have changed the range
+		p.patch, p.patched = nil, p.pulled
 		if patch, err := p.bestHolders(ctx, p.pulled, p.fruitless/len(p.round)); err == nil && p.Place().Log.Cell(patch.Name) == nil {
 			p.patch = patch
 		}
