@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +28,7 @@ func TestEveryForeignVersionThatAnUpdatePassesIsNamed(t *testing.T) {
 				run(t, func(_ *testing.T, start *directory) {
 					for i := range len(events) * len(events) * 2 {
 						n := len(events)
-						playOwed(start.fork(), first, next, events[i%n], events[i/n%n], events[n-1-i/n/n])
+						playOwed(start.fork(), func(*phone) func() { return func() {} }, first, next, events[i%n], events[i/n%n], events[n-1-i/n/n])
 					}
 				})
 			})
@@ -35,7 +36,56 @@ func TestEveryForeignVersionThatAnUpdatePassesIsNamed(t *testing.T) {
 	}
 }
 
-func playOwed(d *directory, story ...string) {
+// Monitor starts at each save of the updates in turn, and is cut short after each of its first round trips.
+func TestNoForeignVersionGoesUnnamedWhenMonitorRunsBesideTheUpdates(t *testing.T) {
+	ends := []string{"retirement", "recovery"}
+	for _, first := range []string{"theft", "move", "retirement"} {
+		for _, merge := range []string{"merge", "lost merge"} {
+			t.Run(first+", "+merge, func(t *testing.T) {
+				run(t, func(_ *testing.T, start *directory) {
+					for i := range 2 * 6 * 3 {
+						end, save, trips := ends[i%2], 1+i/2%6, i/12
+						beside := func(p *phone) func() {
+							return p.monitorAtSave(save, func(now client.Progress) bool { return now.RoundTrips > trips })
+						}
+						playOwed(start.fork(), beside, "theft", first, merge, end, end)
+					}
+				})
+			})
+		}
+	}
+}
+
+// monitorAtSave restarts the phone, and starts Monitor in the middle of one of its next saves, counted from one.
+func (p *phone) monitorAtSave(save int, cutShort func(client.Progress) bool) (wait func()) {
+	var (
+		monitor    *client.Client
+		monitoring sync.WaitGroup
+	)
+	paused := &pausingDisk{disk: p.disk, at: p.disk.saves + save, meanwhile: func() {
+		monitoring.Go(func() {
+			limited, stop := context.WithCancel(ctx)
+			defer stop()
+			_, _ = monitor.MonitorWithin(limited, client.Budget{Progress: func(now client.Progress) {
+				if cutShort(now) {
+					stop()
+				}
+			}})
+		})
+		synctest.Wait()
+	}}
+	usual := p.tune
+	p.tune = append(slices.Clip(usual), func(o *client.Options) { o.Storage = paused })
+	p.restart()
+	monitor, p.tune = p.Client, usual
+	return func() {
+		monitoring.Wait()
+		synctest.Wait() // for the requests that it has abandoned
+	}
+}
+
+// playOwed calls beforeMerge ahead of each merge, and waits afterwards for any call that this has started.
+func playOwed(d *directory, beforeMerge func(*phone) (wait func()), story ...string) {
 	theft := slices.Index(story, "theft")
 	if theft < 0 || !slices.Contains(story[theft:], "merge") && !slices.Contains(story[theft:], "lost merge") {
 		return
@@ -61,6 +111,7 @@ func playOwed(d *directory, story ...string) {
 			d.recover()
 			moving = false
 		case "merge", "lost merge":
+			wait := beforeMerge(p)
 			if event == "lost merge" {
 				p.loseReplies(-1, true)
 			}
@@ -70,6 +121,7 @@ func playOwed(d *directory, story ...string) {
 				}
 				_, _ = p.Replace(ctx, conflict.Winner, []byte(value))
 			}
+			wait()
 			p.network = nil
 			p.restart()
 		}
@@ -137,25 +189,10 @@ func TestAMonitorBesideAFirstUpdateSkipsNoLaterVersion(t *testing.T) {
 		for at := 1; at <= 4; at++ {
 			for delay := range 8 {
 				d := start.fork()
-				slow, monitored := &pausingDisk{at: at}, make(chan struct{})
 				p := d.phone()
-				slow.disk, p.tune = p.disk, []func(*client.Options){func(o *client.Options) { o.Storage = slow }}
-				p.restart()
-				slow.meanwhile = func() {
-					limited, stop := context.WithCancel(ctx)
-					go func() {
-						defer close(monitored)
-						defer stop()
-						_, _ = p.MonitorWithin(limited, client.Budget{Progress: func(now client.Progress) {
-							if now.Log.Index > 0 || now.RoundTrips > delay {
-								stop()
-							}
-						}})
-					}()
-					synctest.Wait()
-				}
+				wait := p.monitorAtSave(at, func(now client.Progress) bool { return now.Log.Index > 0 || now.RoundTrips > delay })
 				p.update("alice", "mine")
-				<-monitored
+				wait()
 				d.set("alice", "forged")
 				d.sleep(20)
 				p.restart()
