@@ -157,6 +157,17 @@ func (b *balanced) survivesEachReplicasTrouble() {
 	}
 }
 
+// expectHTTP2 is for browsers. Over HTTP/1.1, requests to one silent log would hold all six of their connections to the balancer.
+func (b *balanced) expectHTTP2() {
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "localhost", NextProtos: []string{"h2", "http/1.1"}}}
+	dialer.Config.RootCAs.AppendCertsFromPEM(b.web.Certificate())
+	conn := must(dialer.DialContext(b.Context(), "tcp", strings.Replace(b.front, "https://localhost", "127.0.0.1", 1)))
+	defer conn.Close()
+	if spoken := conn.(*tls.Conn).ConnectionState().NegotiatedProtocol; spoken != "h2" {
+		b.Errorf("nginx speaks %q to a browser", spoken)
+	}
+}
+
 func TestBehindNginxWithURLsThatChange(t *testing.T) {
 	nginx, err := exec.LookPath("nginx")
 	if err != nil {
@@ -170,6 +181,7 @@ func TestBehindNginxWithURLsThatChange(t *testing.T) {
 	b := &balanced{rig: &rig{T: t, Cluster: cluster}, nginx: nginx, web: must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1}))))}
 	t.Cleanup(b.close)
 	b.relocate()
+	b.expectHTTP2()
 	shipped := must(os.ReadFile(filepath.Join(b.Dir, deploy.PublicFile)))
 	b.alice = b.app(shipped, client.NoStorage)
 	b.update()
