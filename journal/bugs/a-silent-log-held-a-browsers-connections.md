@@ -6,6 +6,6 @@
 
 **Fix.** The file speaks HTTP/2, and the manual requires that of any balancer. We did not build a bound in the client: aborting old requests would starve a slow link, and refusing new ones would delay a recovery by 20 s.
 
-**Test:** the case. No test of ours drives a browser through nginx.
+**Test:** `TestBehindNginxWithURLsThatChange` requires real nginx to agree on HTTP/2, and fails with the fix taken out. Only the case drives a browser through nginx.
 
 **Cost.** nginx needs its HTTP/2 module.

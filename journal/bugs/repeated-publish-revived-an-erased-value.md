@@ -14,5 +14,6 @@ A phone's write after the erasure used to turn the reason into `written`. A repl
 **Tests.** internal/cli/testdata/publish.txtar and `TestAPhonesWriteHidesNoErasureFromARow` failed before. The script also runs the way on.
 
 **What rests on the caller.** For the other reasons, `--replacing` is still the caller's word that the dump is fresh, as a row's `replaces` is. If a phone writes an erased label and the label then moves, the new log knows only of the write.
+`TestAPhonesWriteAndAMoveHideNoErasureFromARow` is the expected failure. A mark on the copy would mend it. We did not build that, since a log that takes no revisions yet refuses marked copies, which would freeze those accounts in a move.
 
 **Cost.** Erased accounts that return cannot be published in bulk by the list. A list that is copied after the dump is refused too. A replica reads one more version of a label that is in conflict.

@@ -8,7 +8,7 @@ Each was read from the code or seen once, by a tester or a reviewer. All were mo
 | --- | --- |
 | An erasure hid one `LieUnpublished`. | `TestAnErasureHidesNoLateValue` passes on 0.6.0 too. So did 64 further histories, on both releases, in which another value was current at the deadline and was erased before the expected one came. What the tester saw may have been [a quiet log](a-late-value-could-escape-its-alarm.md). |
 | A restart loses the time of a version that is held back, and so one proof that a value was late. | That time is not stored. But we crashed the 64 stories of `TestALateValueIsAnAlarmWhereverItsEntryFalls` at each of their first three saves, and all 192 raised the alarm. 0.6.0 missed 84. |
-| With a silent log, a burst of 1,000 lookups in JavaScript takes over a minute to begin. | By arithmetic it does, at twelve a second. That is the cost of [taking turns](a-burst-of-lookups-was-all-refused.md), and each call can be cancelled while it waits. We did not run it. |
+| With a silent log, a burst of 1,000 lookups in JavaScript takes over a minute to begin. | It does: in Node the last was refused after 86 s. That is the cost of [taking turns](a-burst-of-lookups-was-all-refused.md), which the manual states. With a signal of 2 s all ended in 2.4 s, and one `sync` of those labels took 5.1 s. |
 | The new wait for an archive's index makes `CaveatUnproven` likelier. | By reading, that caveat comes from the proof of a head after a recovery, which has its own limit and reads no index. |
 
 ## Bugs

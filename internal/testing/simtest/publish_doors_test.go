@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/publish"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
@@ -98,6 +99,16 @@ func TestAPhonesWriteHidesNoErasureFromARow(t *testing.T) {
 	write("alice")
 	write("bob")
 	r.expectRows("alice A 1 = conflict erased old:2", "bob B 2 = conflict written old:3")
+}
+
+func TestAPhonesWriteAndAMoveHideNoErasureFromARow(t *testing.T) {
+	knownbug.Expect(t, "but got conflict written")
+	r := startRescue(t, 1)
+	r.expectRows("alice A 1 = saved old:0")
+	r.mustErase("alice")
+	r.need(second(r.device().Update(ctx, []byte("alice"), []byte("a phone's"))))
+	r.moveAll("old")
+	r.expectRows("alice A 1 = conflict erased new:0")
 }
 
 // dismissive is a network on which the replicas of one cell call every row stale.
