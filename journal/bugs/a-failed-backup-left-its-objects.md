@@ -14,3 +14,7 @@ Found by a tester of 0.6.0, a model, as vault/11 and vault/13.
 
 **A folder that 0.6.0 had filled stayed full,** as a tester, a model, had read. It has no spare block, so no run could replace the root. A run that meets a full disk there now removes the garbage first.
 That is safe because a folder's lock lasts as long as its process, so no earlier run can still commit. `TestFaults/an_inherited_full_place` fails without it, and a copy of vault/13 in which 0.6.0 fills the disk passes.
+
+**One pass proved little.** A later run of vault/11 on a busy machine failed, with the erased value in an object of the overtaken run. By reading, our own fix had opened that race.
+The lost lock cancelled an upload that the store had already received, and the run listed its objects before the store had saved that one.
+An upload that has begun now gets 15 s more for its answer. `TestACancelledUploadEndsOnlyOnceTheStoreHasAnswered` fails without that. An interrupted backup to a bucket can take so much longer to exit.

@@ -29,8 +29,9 @@ import (
 const Scheme = "s3://"
 
 const (
-	stallLimit = 2 * time.Minute
-	attempts   = 5
+	stallLimit  = 2 * time.Minute
+	settleLimit = 15 * time.Second
+	attempts    = 5
 	// writerKey names the metadata in which each object has the ID of the Place that wrote it.
 	writerKey      = "writer"
 	removalsAtOnce = 8
@@ -108,9 +109,16 @@ func (p *Place) get(ctx context.Context, name string) (stored, error) {
 	})
 }
 
-// Put implements backup.Place.
+// Put implements backup.Place. An upload that has begun outlasts ctx by up to settleLimit,
+// since a store may save an abandoned one after its run has listed what to remove.
 func (p *Place) Put(ctx context.Context, name string, content []byte) error {
-	return p.put(ctx, name, content, s3.PutObjectInput{})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	upload, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(settleLimit, abandon) })()
+	return p.put(upload, name, content, s3.PutObjectInput{})
 }
 
 // ErrVersioned reports a bucket in which a removed object would remain as an earlier version.

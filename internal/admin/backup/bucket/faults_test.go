@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,7 +59,7 @@ func (s *flakyStore) ServeHTTP(w http.ResponseWriter, q *http.Request) {
 	}
 }
 
-func openTwice(t *testing.T, store *flakyStore) (a, b *Place) {
+func openTwice(t *testing.T, store http.Handler) (a, b *Place) {
 	server := httptest.NewServer(store)
 	t.Cleanup(server.Close)
 	setting := func(name string) string {
@@ -186,5 +187,24 @@ func TestOtherRequestsDoNotKeepAStalledOneAlive(t *testing.T) {
 	}()
 	if err := get("/stalled"); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the stalled request ended with %v", err)
+	}
+}
+
+// A run that stops then lists and removes what it wrote, and would miss an upload that the store was still saving.
+func TestACancelledUploadEndsOnlyOnceTheStoreHasAnswered(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var saved atomic.Int64
+	place, _ := openTwice(t, http.HandlerFunc(func(_ http.ResponseWriter, q *http.Request) {
+		io.Copy(io.Discard, q.Body)
+		cancel()
+		time.Sleep(200 * time.Millisecond)
+		saved.Add(1)
+	}))
+	if place.Put(ctx, "object", []byte("value")); saved.Load() != 1 {
+		t.Error("the call ended while the store was saving")
+	}
+	if err := place.Put(ctx, "next", []byte("value")); !errors.Is(err, context.Canceled) || saved.Load() > 1 {
+		t.Errorf("an upload after the cancellation gave %v", err)
 	}
 }
