@@ -24,7 +24,7 @@ const closurePause = time.Second
 
 var errUnpolled = errors.New("the leader has yet to ask the witnesses whether a recovery has closed the log")
 
-// closure is what a sequencer has heard of its log's end since it started.
+// closure is what a sequencer has heard of its log's end.
 type closure struct {
 	at      []string // the witnesses that hold the log closed
 	forGood []string // those of them at which no cancellation can open it
@@ -34,13 +34,15 @@ type closure struct {
 }
 
 func (s *sequencer) watchClosure(ctx context.Context) error {
-	for known := (closure{}); ; {
+	kept := s.loadClosure()
+	for known := kept; ; {
 		heard := s.pollWitnesses(ctx, witnessLimit)
 		known = heard.closure(known, s.machine.view().Panel)
 		s.closure.Store(new(known))
 		if l, now := s.leading.Load(), s.machine.view(); known.final && l != nil && now.halted == "" && !now.Sealed() {
 			_ = l.halt(ctx, "a recovery has closed the log for good, and sent phones to a later one: stop its nodes") // the next poll tries again
 		}
+		kept = s.keepClosure(kept, known)
 		if err := host.Sleep(ctx, s.env.Host, closurePause); err != nil {
 			return err
 		}

@@ -26,6 +26,9 @@ const segmentPrefix = "entries-"
 // up to date, so it has a name that makes that release remove it as a stray segment. Wipe removes it too.
 const RosterFile = segmentPrefix + "incarnations"
 
+// ClosureFile names the file in which a sequencer records what the witnesses have said of its log's end. Release 0.6.0 removes it likewise.
+const ClosureFile = segmentPrefix + "closure"
+
 func (g generation) prefix() string { return fmt.Sprintf("%s%08x-", segmentPrefix, uint32(g)) }
 
 func (g generation) segmentName(number uint64) string {
@@ -51,7 +54,7 @@ func (m *manifest) needs(name string) bool {
 
 // spurns reports whether a file is a segment that the log does not need.
 func (m *manifest) spurns(name string) bool {
-	return strings.HasPrefix(name, segmentPrefix) && !strings.HasPrefix(name, RosterFile) && !m.needs(name)
+	return strings.HasPrefix(name, segmentPrefix) && !strings.HasPrefix(name, RosterFile) && !strings.HasPrefix(name, ClosureFile) && !m.needs(name)
 }
 
 type storedTerm uint64

@@ -1,0 +1,51 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// leadAfterRestart restarts a follower of the old log, and then pauses each other leader until that one is elected.
+func (c *cluster) leadAfterRestart() {
+	sequencers := c.machines(c.Layout.Log("old").Sequencers)
+	restarted := sequencers[0]
+	if restarted == c.leader("old") {
+		restarted = sequencers[1]
+	}
+	restarted.PowerCut()
+	restarted.Restart()
+	for range 50 {
+		c.Sleep(10 * time.Second)
+		leader := c.leader("old")
+		if leader == restarted {
+			return
+		}
+		leader.Pause()
+		c.Sleep(5 * time.Second)
+		leader.Resume()
+	}
+	c.t.Fatal("the restarted sequencer never led")
+}
+
+func TestARestartedSequencerRemembersAClosure(t *testing.T) {
+	c, _, witnesses := startWitnessed(t, 1, 3)
+	c.setClosure(protocol.Closed, witnesses...)
+	c.Sleep(5 * time.Second)
+	for _, m := range witnesses {
+		c.Net.Isolate(m)
+	}
+	c.leadAfterRestart()
+	c.expectNoLease(5 * time.Second)
+}
+
+func TestARestartedSequencerRemembersThatAClosureWasOutvoted(t *testing.T) {
+	c, _, witnesses := startWitnessed(t, 1, 3)
+	c.setClosure(protocol.Closed, witnesses[0]) // as if it had missed a cancellation
+	c.Sleep(5 * time.Second)
+	c.Net.Isolate(witnesses[1])
+	c.leadAfterRestart()
+	c.must(second(protocol.Lease.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, time.Second)))
+}
