@@ -42,6 +42,7 @@ type witness struct {
 	auditor *audit.Auditor
 	saving  *host.Slots                           // one, so that each change sees the one before
 	seen    atomic.Pointer[protocol.WitnessState] // only ever what is on disk
+	changed host.Signal                           // fires when seen does
 
 	broken  chan struct{} // closed once a save has failed
 	failure error         // that save's, guarded by saving
@@ -113,6 +114,7 @@ func (w *witness) change(ctx context.Context, apply func(protocol.WitnessState) 
 		return held, nil
 	}
 	w.seen.Store(&next)
+	w.changed.Fire()
 	return &next, nil
 }
 
@@ -125,12 +127,20 @@ func (w *witness) watchDisk(ctx context.Context) error {
 }
 
 // join sets Joined once this incarnation awaits no seat. It asks the sequencers in turn, since any one may be cut off.
+// It asks again while heads are signed without it, and clears Joined if its seat has gone to another process.
 func (w *witness) join(ctx context.Context) error {
 	for turn := 0; ; turn++ {
-		if !w.awaitsSeat(ctx, turn) {
-			if _, err := w.change(ctx, joined); err == nil {
-				return nil
+		if err := w.changed.Until(ctx, w.env.Host, host.Forever, w.doubtsSeat); err != nil {
+			return err
+		}
+		if awaits, err := w.awaitsSeat(ctx, turn); err == nil && awaits == w.seen.Load().Joined {
+			if awaits {
+				w.env.Logger.Warn("this process no longer counts, since the sequencers have seated another under its name: turn one of them off")
 			}
+			_, _ = w.change(ctx, func(held protocol.WitnessState) protocol.WitnessState { // the next turn tries again
+				held.Joined = !awaits
+				return held
+			})
 		}
 		if err := host.Sleep(ctx, w.env.Host, w.env.Log().Period/looksPerPeriod); err != nil {
 			return err
@@ -138,24 +148,27 @@ func (w *witness) join(ctx context.Context) error {
 	}
 }
 
+// missedHeads is how many heads in a row a witness may miss only because it is slower than the others.
+const missedHeads = 3
+
+func (w *witness) doubtsSeat() bool {
+	held := w.seen.Load()
+	return !held.Joined || held.Warm && held.Head.Size > held.Reserved.Size+missedHeads
+}
+
 const turnsPerWarning = 20
 
-// awaitsSeat takes silence for a yes. A log reserves no heads if it has no sequencers.
-func (w *witness) awaitsSeat(ctx context.Context, turn int) bool {
+// awaitsSeat asks one sequencer. A log reserves no heads if it has no sequencers.
+func (w *witness) awaitsSeat(ctx context.Context, turn int) (bool, error) {
 	sequencers := w.env.Log().Sequencers
 	if len(sequencers) == 0 {
-		return false
+		return false, nil
 	}
 	awaits, err := protocol.AwaitsSeat.Call(ctx, w.env.Net, sequencers[turn%len(sequencers)].Name, &w.seen.Load().Incarnation, callLimit)
 	if protocol.AwaitsSeat.Unknown(err) && turn%turnsPerWarning == turnsPerWarning-1 {
 		w.env.Logger.Warn("not joining, since a sequencer seems to run release 0.5.0 or earlier: upgrade every node to 0.6.0 first")
 	}
-	return err != nil || *awaits
-}
-
-func joined(held protocol.WitnessState) protocol.WitnessState {
-	held.Joined = true
-	return held
+	return err == nil && *awaits, err
 }
 
 // follow keeps the latest head, until it meets a fork. The evidence is then never overwritten.
