@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -68,4 +70,19 @@ func TestReceiptLongerThanOneValue(t *testing.T) {
 	c.wantStanding("99", 1, reason)
 	c.wantStanding("0", 0, reason)
 	c.must(c.Retire(c.ctx, "old", t.TempDir()))
+}
+
+// The second operator took a draft before the first one's receipt was recorded, and goes on fetching its evidence.
+func TestARivalDraftCostsNoPhoneItsProof(t *testing.T) {
+	c := newCluster(t, 1, "old", "new")
+	c.seal("old")
+	c.must(errors.Join(c.enrol("phones", 300), c.Freeze(c.ctx, "old"), c.Except(c.ctx, "old", "phones", "lost"), c.closeAll("phones", 280)))
+	cohort := protocol.CohortID{Log: c.verified().Log, Name: "phones"}
+	c.world.Sleep(time.Minute)
+	_, err := protocol.Evidence.Call(c.ctx, c.Net, c.machine.Name, &protocol.Rows{CohortID: cohort, Signatures: true, Closed: 270}, time.Minute)
+	c.world.Sleep(time.Minute)
+	c.wantStanding("phones", 279, "")
+	if !api.Is(err, api.Unfinished) {
+		t.Errorf("the second operator got %v", err)
+	}
 }

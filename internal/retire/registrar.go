@@ -149,6 +149,11 @@ func (r *Registrar) tally(ctx context.Context, e *entry, closed uint32) (*table,
 		return nil, err
 	}
 	defer r.tallying.Release()
+	if l, err := r.ledger(e.Log); err == nil { // a cohort has one tally at a time, and phones need that of the recorded receipt
+		if recorded := l.receipt.known.Load(); recorded != nil && recorded.Closed(recorded.index[e.Cohort.Name]) != closed {
+			return nil, api.Errorf(api.Unfinished, "another receipt has been recorded meanwhile: run this again to get that one")
+		}
+	}
 	return e.open.makeTally(r.env.Disk, e.Files, closed)
 }
 
