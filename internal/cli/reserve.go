@@ -3,14 +3,17 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -38,6 +41,28 @@ func (a *app) reserve(ctx context.Context, f *deploy.Folder, args []string) erro
 	} else if err != nil {
 		return err
 	}
+	if err := awaitSeats(ctx, f, log); err != nil {
+		return err
+	}
 	return a.print(map[string]any{"log": log.Name, "witnesses": len(log.Witnesses)},
 		"Log %s now asks its witnesses before it signs. It has %d.", log.Name, len(log.Witnesses))
+}
+
+// seatingPatience outlasts an election and a few of the longest periods.
+const seatingPatience = time.Minute
+
+// awaitSeats returns once most of a log's witnesses count. Until then a cold start would need the operator's word.
+func awaitSeats(ctx context.Context, f *deploy.Folder, log *layout.Log) error {
+	policy := retry.Policy{Pause: 100 * time.Millisecond, Patience: seatingPatience + log.Period, If: retry.Passing}
+	return retry.Run(ctx, host.OS{}, policy, func(int) error {
+		state, err := operator(f).Leader(ctx, log)
+		if err != nil || state.Sealed || len(log.Witnesses) == 0 {
+			return err
+		}
+		seated := slices.DeleteFunc(state.Witnesses, func(w protocol.WitnessStanding) bool { return w.Standing != protocol.Seated })
+		if 2*len(seated) > len(log.Witnesses) {
+			return nil
+		}
+		return api.Errorf(api.Unavailable, "log %s now asks its witnesses, but too few of them count yet: `keyferry status` says why", log.Name)
+	})
 }
