@@ -112,7 +112,9 @@ func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {
 		default:
 			text += fmt.Sprintf("\n  - %s: %s", c.Of, c.From)
 		}
-		if c.Restart {
+		if c.Restart && strings.HasPrefix(c.Of, "log ") {
+			text += " (restart its replicas and lookup servers)"
+		} else if c.Restart {
 			text += " (restart it)"
 		}
 	}

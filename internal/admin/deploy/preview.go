@@ -27,7 +27,7 @@ type Change struct {
 	Setting string `json:"setting,omitempty"` // empty if the whole log or node comes or goes
 	From    string `json:"from,omitempty"`
 	To      string `json:"to,omitempty"`
-	// Restart says that the node takes the change up only when it restarts.
+	// Restart says that the node takes the change up only when it restarts. For a log, its replicas and lookup servers do.
 	Restart bool `json:"restart,omitempty"`
 }
 
@@ -68,7 +68,7 @@ func changes(before, after *manifest) []Change {
 }
 
 // restartSettings are those that take their whole effect only at a node's start.
-var restartSettings = []string{"address", "public", "metrics", "memory", "cores", "reserves", "mirror_data", "overflow"}
+var restartSettings = []string{"address", "public", "metrics", "memory", "cores", "reserves", "mirror_data", "overflow", "closing_auditor_key"}
 
 func (m *manifest) subjects() []subject {
 	cluster := cmp.Or(m.Layout, new(layout.Cluster))

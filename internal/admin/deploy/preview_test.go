@@ -1,12 +1,15 @@
 package deploy
 
 import (
+	"encoding/hex"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"keyferry.example/keyferry/kt"
 )
 
 func TestADryRunListsChangesAndWritesNothing(t *testing.T) {
@@ -44,5 +47,14 @@ func TestADryRunListsChangesAndWritesNothing(t *testing.T) {
 	}
 	if !maps.Equal(before, files(dir)) {
 		t.Error("the folder changed")
+	}
+}
+
+func TestADryRunSaysThatAClosingAuditorNeedsRestarts(t *testing.T) {
+	key := hex.EncodeToString(kt.NewSigningKey(kt.Ed25519, [32]byte{1}).Public())
+	text := strings.Replace(small, `period = "1s"`, "auditor = {name = 'aud', address = 'u:1'}\nclosing_auditor_key = '"+key+"'", 1)
+	p := must(DryRun(deployed(t), must(parseSpec("c.toml", []byte(text))), Options{}))
+	if want := (Change{"log old", "closing_auditor_key", "", key, true}); !slices.Contains(p.Changes, want) {
+		t.Errorf("got %+v", p.Changes)
 	}
 }
