@@ -44,9 +44,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		MachineCPUSeconds: machineCPUSeconds(),
 	}
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
-	var folder unix.Stat_t
-	_ = unix.Stat(data, &folder)  // an instance that has never run has none
-	u.Volume = uint64(folder.Dev) //nolint:unconvert // the field's type differs between systems
+	u.Volume = volumeOf(data)
 	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
 	for _, log := range n.folder.Layout().Logs {
 		u.Logs = append(u.Logs, log.Name)

@@ -27,7 +27,7 @@ type Usage struct {
 	Logs     []string `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
 	// OverflowFree is the free bytes on a replica's second volume.
 	OverflowFree uint64 `json:"overflow_free,omitempty"`
-	// Volume is the device number of the folder, or zero if that is not known.
+	// Volume is the same for folders that may fill together, or zero if that is not known.
 	Volume uint64 `json:"volume,omitempty"`
 	// HasMirrorData says that a lookup server has a second folder, and so keeps no history outside its share.
 	HasMirrorData bool `json:"has_mirror_data,omitempty"`
