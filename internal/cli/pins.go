@@ -18,10 +18,10 @@ type seals struct {
 	unexamined  error
 }
 
-// examineSeals leaves out the logs that a recovery has ended, since phones no longer start from those. A viewer may not ask for proofs.
+// examineSeals leaves out the logs that a recovery has ended, since phones no longer start from those.
 func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) seals {
 	recovery, err := deploy.ReadRecovery(f.Dir)
-	if err != nil || f.Credentials().Identity.Role != layout.Operator {
+	if err != nil || f.Credentials().Identity.Role == layout.Publisher { // which may ask for no proof
 		return seals{unexamined: err}
 	}
 	var sealed, silent []*layout.Log
@@ -29,6 +29,7 @@ func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) 
 		recovered := slices.ContainsFunc(recovery.Ends(), func(end chain.End) bool { return end.Log == log.ID() })
 		switch shown := report.Log(log.Name); {
 		case recovered, f.Layout().Successor(log.Name) == nil:
+		case shown.TreeSize == 0 && isViewer(f): // its folder has no archive
 		case shown.TreeSize == 0: // a retired log may be stopped long before it leaves the cluster file
 			silent = append(silent, log)
 		case shown.Sealed, len(log.Sequencers) == 0:
@@ -38,6 +39,8 @@ func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) 
 	pins, err := f.UnconfirmedSeals(ctx, sealed, silent)
 	return seals{pins, err}
 }
+
+func isViewer(f *deploy.Folder) bool { return f.Credentials().Identity.Role == layout.Viewer }
 
 // pinSeals gives the folder's public file a pin for each unconfirmed seal, and returns what to tell the operator.
 func pinSeals(ctx context.Context, dir string) (string, error) {
@@ -58,7 +61,9 @@ func (s seals) describe(f *deploy.Folder) string {
 	var text strings.Builder
 	for _, pin := range s.unconfirmed {
 		advice := deploy.PublicFile + " has that pin: ship it with the client"
-		if !f.HasPin(pin) {
+		if isViewer(f) {
+			advice = `"keyferry status" in an operator's folder says whether ` + deploy.PublicFile + " has that pin"
+		} else if !f.HasPin(pin) {
 			advice = deploy.PublicFile + ` LACKS THAT PIN: run "keyferry init" again, and then ship it`
 		}
 		fmt.Fprintf(&text, "\nThe seal of log %s is unconfirmed, so a client later than 0.5.0 gives no key without a pin of its final head (size %d, root %x).\n  %s.\n",

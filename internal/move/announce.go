@@ -97,6 +97,9 @@ func (o Operator) search(ctx context.Context, log *layout.Log, topic chain.Topic
 	return insist(ctx, o, func() ([]byte, error) {
 		return race(ctx, o.Host, inTurn(log.Cells, draw()), raceStagger, func(ctx context.Context, replica string) ([]byte, error) {
 			answer, err := protocol.Ask.Call(ctx, o.Net, replica, &question, readLimit)
+			if api.Is(err, api.Forbidden) {
+				answer, err = protocol.ProveEnding.Call(ctx, o.Net, replica, &topic, readLimit)
+			}
 			if err != nil {
 				return nil, err
 			} else if answer.Absent {

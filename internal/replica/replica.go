@@ -109,6 +109,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 func (r *Replica) handle(mux *rpc.Mux) {
 	r.follower.Relay(mux)
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
+	protocol.ProveEnding.Handle(mux, r.router.ProveEnding)
 	r.serveLookupServers(mux)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
