@@ -75,8 +75,16 @@ func Recorded(updates []Update, moments []time.Time) Plan {
 		histories[i].Versions = append(histories[i].Versions, Version{timestamp(u.Time), u.Value})
 		times = append(times, u.Time)
 	}
-	return Plan{Moments(times), len(histories), func(i int) History { return histories[i] }, 0}
+	plan := Plan{Moments(times), len(histories), func(i int) History { return histories[i] }, 0}
+	if plan.Timeline.Size() > mostUnintroduced {
+		plan.Introduced = timestamp(slices.MaxFunc(times, time.Time.Compare).Add(-notice))
+	}
+	return plan
 }
+
+// mostUnintroduced is the longest recorded past that does not name its successor. Padding can always
+// seal a log of up to 1<<17 entries at once, and this leaves room for those of the replay itself.
+const mostUnintroduced = 120_000
 
 // check refuses a timeline that a live log could not continue.
 func (p *Plan) check(now time.Time, maxAhead time.Duration) error {
