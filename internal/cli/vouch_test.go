@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -215,4 +216,15 @@ func TestAnUnsignedNoticeEndsNoLog(t *testing.T) {
 	notice.Signatures = nil
 	publish()
 	d.run(0, "vouch", "old", size)
+}
+
+// Nothing within reach has outlived the restore. See journal/bugs/what-no-guard-can-tell.md.
+func TestNoWordStartsARestoredLogOfWhichNothingKnowsMore(t *testing.T) {
+	knownbug.Expect(t, "exit code 0, want 1")
+	d := startRecoveryDrill(t)
+	d.backUp()
+	d.run(0, "update", "--device=phone", "alice", "key")
+	d.restore(oldKeepers...)
+	d.must(os.RemoveAll(d.path("seen"))) // as in a colleague's folder
+	d.run(1, "vouch", "old", d.startCold("old"))
 }

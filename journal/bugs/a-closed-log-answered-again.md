@@ -23,7 +23,7 @@ rule let only seated witnesses outvote a closure for good. A log that does not r
 present rule to closures that can be cancelled too. Two tests then failed: after a blackout, a witness that had missed a cancellation and died kept the log from being vouched for.
 
 A reviewer, a model, then showed two faults in the third rule. A sequencer forgot a closure for good when the one closed witness that it could reach was emptied. And a witness that had missed
-a cancellation revoked every lease as soon as another fell silent. A sequencer now remembers both a closure for good and the outvoting of a closure.
+a cancellation revoked every lease as soon as another fell silent. A sequencer now remembers both a closure for good and the outvoting of a closure. [A later fix](a-restarted-sequencer-forgot-a-closure.md) stores them.
 
 **Cost.** A sequencer that leads at once after a restart may serve nothing for two seconds if a witness is dark.
 

@@ -12,4 +12,4 @@ It refuses a copy that would not fit before it converts any of that copy, and sa
 
 **`migrate start --dry-run`.** It gave each lookup server 190 bytes a leaf, of which about 100 are history. One with `mirror_data` keeps that only for its share, so with a share of a tenth a leaf takes 100.
 That split is the manual's, and we did not measure it again. It also added a shared server's two logs when they were on two volumes, and now goes by their device numbers.
-Subvolumes of one pool have different numbers, so there it can understate. The move itself still waits at 99%.
+Subvolumes of one pool have different numbers, so there it understated, until [a later fix](the-leads-on-commands.md). The move itself still waits at 99%.

@@ -1,0 +1,19 @@
+# A restarted sequencer forgot what it had heard of a closure
+
+**Found by** the guards' tester, a model, as a lead. Its fixer, a model, found the worse half while reproducing it in the simulation.
+
+**How it showed.** One witness had missed a cancellation, and another was down. A sequencer that restarted and came to lead took the log for closed, and lookups stopped.
+The other way round, one that had heard of a real closure restarted out of the witnesses' reach, came to lead, and granted leases.
+
+**Cause.** [The earlier fix](a-closed-log-answered-again.md) kept both facts only in memory.
+
+**Fix.** A sequencer stores them in `entries-closure`, and starts from that file.
+
+**Argument.** The rule that joins a poll to what was known is unchanged. With the file, a restarted sequencer decides as one that was only paused. It acts on a poll before it stores it, so a slow disk delays no revocation.
+A crash between the two loses one poll, as if that had been cut off. Release 0.6.0 would not keep the file up to date, and its name makes that release remove it.
+
+**What is left.** A sequencer with a new disk, or a damaged file, knows only what the witnesses tell it. That is [the rest of K40](what-no-guard-can-tell.md).
+
+**Tests.** `TestARestartedSequencerRemembersAClosure` and `TestARestartedSequencerRemembersThatAClosureWasOutvoted` fail without the fix.
+
+**Cost.** Two syncs each time that a closure changes. A log that no witness has held closed writes nothing.
