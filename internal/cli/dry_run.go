@@ -61,7 +61,7 @@ func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace)
 		return nil
 	})
 	if err == nil && !p.Declared {
-		err = operator(f).PreviewClaim(ctx, to, f.Revision())
+		err = operator(f).PreviewClaim(ctx, to, f.Revision(), operator(f).KeepersOfClaims(to)...)
 	}
 	if err != nil {
 		return run, err

@@ -187,7 +187,7 @@ func adviseOnCopies(err error) error {
 func (r *recovering) parse() (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
 		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed, Gathered: r.gathered,
-		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
+		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{}, Revision: r.folder.Revision(),
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}
 	// A log that the folder lacks is named by its ID.
@@ -261,6 +261,7 @@ func (r *recovering) fillFromCopies(ctx context.Context, job *recovery.Recovery)
 	if err != nil {
 		return nil, err
 	}
+	job.Revision = r.folder.Revision() // a trial may just have added its target
 	defer closeAll(r.gatherCopies(job))
 	return job.Fill(ctx)
 }

@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // plan writes the cluster file with an edit, and returns its path.
@@ -74,6 +75,45 @@ func TestAStartThatDiedAfterItsClaimIsFinishedByRepeatingIt(t *testing.T) {
 	d.run(0, "up")
 	d.run(0, "migrate", "start", "--percent=50")
 	d.run(0, "migrate", "wait")
+}
+
+func TestNoRecoveryEndsInALogThatIsBeingRemoved(t *testing.T) {
+	for name, filledFirst := range map[string]bool{"before the fill": false, "before the notice": true} {
+		t.Run(name, func(t *testing.T) {
+			d := startRecoveryDrill(t)
+			d.run(0, "notice", "trust", "--threshold=1", strings.TrimSpace(d.exec(0, "notice", "keygen", d.path("a.key"))))
+			fill := func() {
+				d.says(3, "signatures", "recover")
+				d.exec(0, "notice", "sign", "--key", d.path("a.key"), d.path("recovery/new.notice"))
+			}
+			if filledFirst {
+				d.kill("old-")
+				fill()
+				d.each("new-seq-1", func(c *local.Cluster, _ string) error { // as an init does that was paused after its checks
+					return move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForRemoval(t.Context(), c.Layout().Log("new"), c.Revision()+1)
+				})
+			} else {
+				d.colleague().run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+				d.kill("old-")
+			}
+			d.says(1, `takes log "new" out`, "recover")
+			d.run(0, "rotate", "certificates") // the removal is given up
+			if !filledFirst {
+				fill()
+			}
+			d.run(0, "recover")
+		})
+	}
+}
+
+func TestNoRecoveryEndsInALogThatWasDownWhenItWasRemoved(t *testing.T) {
+	knownbug.Expect(t, "exit code 0, want 1")
+	d := startRecoveryDrill(t)
+	d.kill("new-")
+	d.colleague().run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+	d.run(0, "up")
+	d.kill("old-")
+	d.run(1, "recover")
 }
 
 func TestALogsLastCellGoesOnlyOnceItsArchiveIsPublished(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/api"
@@ -17,14 +16,14 @@ import (
 )
 
 // A move into a log and the removal of that log are rivals, and two operators may begin them at once. Both that log and the one before it
-// have a series of records for this. A move must first write the next record of both series, and a removal that of either.
-// A record has only one version, so at most one of the rivals goes on.
+// have a series of records for this. A move must first write the next record of both series, and a removal that of each log that can save.
+// A recovery into the log writes that of the log's own series. A record has only one version, so at most one of the rivals goes on.
 
 // topicClaim concerns no phone, and neither a seal nor a recovery carries it on.
 const topicClaim chain.Topic = "successor-claim"
 
-// A claim is eight bytes: zero for a move, or else the revision that removes the log. A later format takes another length.
-const claimOfMove = 0
+// A claim is eight bytes: zero for a move or a recovery, or else the revision that removes the log. A later format takes another length.
+const claimOfUse = 0
 
 // ClaimAndStart is Start for a move that has yet to name its log. The revision is that of the folder which lists that log.
 func (o Operator) ClaimAndStart(ctx context.Context, log string, pace Pace, revision uint64) error {
@@ -32,25 +31,29 @@ func (o Operator) ClaimAndStart(ctx context.Context, log string, pace Pace, revi
 }
 
 // ClaimForMove must succeed before a move names a log. It is the step from which that log must stay, so it follows every check.
-// The keeper that a removal asks first gets its record last, so a claim that is cut short does not bar a removal.
 func (o Operator) ClaimForMove(ctx context.Context, log *layout.Log, revision uint64) error {
-	for _, keeper := range slices.Backward(o.keepersOfClaims(log)) {
-		if rival, err := o.claim(ctx, keeper, log, claimOfMove, revision); err != nil {
+	return o.ClaimForUse(ctx, log, revision, o.KeepersOfClaims(log)...)
+}
+
+// ClaimForUse records in each of some logs that a log must stay, unless a revision after the given one removes it.
+func (o Operator) ClaimForUse(ctx context.Context, log *layout.Log, revision uint64, keepers ...*layout.Log) error {
+	for _, keeper := range keepers {
+		if rival, err := o.claim(ctx, keeper, log, claimOfUse, revision); err != nil {
 			return err
-		} else if rival != claimOfMove {
+		} else if rival != claimOfUse {
 			return errRemoved(log, rival)
 		}
 	}
 	return nil
 }
 
-// PreviewClaim refuses what ClaimForMove would, and writes nothing.
-func (o Operator) PreviewClaim(ctx context.Context, log *layout.Log, revision uint64) error {
-	for _, keeper := range o.keepersOfClaims(log) {
+// PreviewClaim refuses what ClaimForUse would, and writes nothing.
+func (o Operator) PreviewClaim(ctx context.Context, log *layout.Log, revision uint64, keepers ...*layout.Log) error {
+	for _, keeper := range keepers {
 		rival, err := standingClaim(log, revision, func(about kt.Hash) (uint64, error) { return o.readClaim(ctx, keeper, about) })
 		if err != nil && !api.Is(err, api.NotFound) {
 			return err
-		} else if err == nil && rival != claimOfMove {
+		} else if err == nil && rival != claimOfUse {
 			return errRemoved(log, rival)
 		}
 	}
@@ -58,7 +61,7 @@ func (o Operator) PreviewClaim(ctx context.Context, log *layout.Log, revision ui
 }
 
 func errRemoved(log *layout.Log, revision uint64) error {
-	return api.Errorf(api.Invalid, "an `init` has prepared revision %d, which takes log %q out of the cluster. If that run failed, or its change was given up, "+
+	return api.Errorf(api.Invalid, "an `init` has prepared revision %d, which takes log %q out of the cluster. Go on from that folder. If that run failed, or its change was given up, "+
 		"bring this folder to that revision, as with `keyferry rotate certificates`, and run this again", revision, log.Name)
 }
 
@@ -66,7 +69,8 @@ func errRemoved(log *layout.Log, revision uint64) error {
 // is not seen to save, where the record would wait, and so outlast the refusal.
 func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64) error {
 	var outages []string
-	for _, keeper := range o.keepersOfClaims(log) {
+	keepers := o.KeepersOfClaims(log)
+	for _, keeper := range keepers {
 		voters := *keeper
 		voters.Lookups = nil // which take no part in saving
 		if outage, _ := o.Judge(ctx, &voters, o.Survey(ctx, &voters), patience); outage != "" {
@@ -76,17 +80,20 @@ func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision
 		rival, err := o.claim(ctx, keeper, log, revision, revision-1)
 		if err != nil {
 			return fmt.Errorf("log %q can go only once %q has saved a record of that, so run this again: %w", log.Name, keeper.Name, err)
-		} else if rival == claimOfMove {
-			return api.Errorf(api.Invalid, "`keyferry migrate start` has begun a move to log %q, so it must stay. If that run was cut short, repeat it. A new log goes after this one", log.Name)
+		} else if rival == claimOfUse {
+			return api.Errorf(api.Invalid, "`keyferry migrate start` or `keyferry recover` has begun to send phones to log %q, so it must stay. If that run was cut short, repeat it. A new log goes after this one", log.Name)
 		}
+	}
+	if len(outages) < len(keepers) {
 		return nil
 	}
 	return api.Errorf(api.Unavailable, "log %q can go only once it or %q has saved a record of that (%s). Mend either, or keep both and add a new log after them",
 		log.Name, log.Predecessor, strings.Join(outages, "; "))
 }
 
-func (o Operator) keepersOfClaims(log *layout.Log) []*layout.Log {
-	return []*layout.Log{o.Layout().Log(log.Predecessor), log}
+// KeepersOfClaims returns the logs that keep the claims about one. Rivals write in this order, so the loser leaves no record.
+func (o Operator) KeepersOfClaims(log *layout.Log) []*layout.Log {
+	return []*layout.Log{log, o.Layout().Log(log.Predecessor)}
 }
 
 // claim returns the claim about a log that stands in a keeper, which is the wanted one unless a rival came first.
@@ -103,7 +110,7 @@ func (o Operator) claim(ctx context.Context, keeper, log *layout.Log, wanted, li
 // standingClaim follows a log's series of claims. It passes over removals up to a revision that has the log again.
 func standingClaim(log *layout.Log, listedAt uint64, get func(about kt.Hash) (uint64, error)) (uint64, error) {
 	for about := log.ID(); ; about = sha256.Sum256(about[:]) {
-		if claim, err := get(about); err != nil || claim == claimOfMove || claim > listedAt {
+		if claim, err := get(about); err != nil || claim == claimOfUse || claim > listedAt {
 			return claim, err
 		}
 	}

@@ -36,6 +36,11 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	} else if !won {
 		return nil, errCancelled
 	}
+	if before == nil && r.Revision > 0 { // after the verdict, since a log whose fill is cancelled must be removable
+		if err := r.ClaimForUse(ctx, r.Target, r.Revision, r.Target); err != nil {
+			return nil, err
+		}
+	}
 	item := protocol.RecordItem(chain.TopicRecovery, r.Target.ID(), encoded)
 	if _, err := r.put(ctx, protocol.Record, []protocol.Item{item}); err != nil {
 		return nil, err

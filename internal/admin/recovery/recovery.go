@@ -31,6 +31,8 @@ type Recovery struct {
 	move.Operator
 	Target *layout.Log
 	Stolen bool
+	// Revision is that of the operator's folder, if there is one. A later revision that removes the target stops the recovery.
+	Revision uint64
 	// Unwitnessed is the operator's waiver: go on although an erasure may be unknown, or a log cannot be closed at its witnesses.
 	Unwitnessed bool
 	// Gathered is the operator's word that the folder has every operator's records of erasures.
@@ -98,6 +100,9 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 	}
 	if err == nil && running && p.Notice == nil {
 		err = r.checkTarget(ctx)
+	}
+	if err == nil && running && r.Revision > 0 {
+		err = r.PreviewClaim(ctx, r.Target, r.Revision, r.Target)
 	}
 	whole := false
 	if err == nil {
