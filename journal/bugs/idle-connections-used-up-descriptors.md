@@ -10,4 +10,6 @@
 
 **Cost.** A server under a low limit on descriptors holds half as many phones' connections. Our systemd units allow a million.
 
-A flood of connections that send nothing is still bounded only by time, at the addresses for metrics and for peers.
+**Connections that send nothing** were still bounded only by time, at the addresses for metrics and for peers. A later tester, a model, made a node with 256 descriptors exit that way.
+Each of those addresses now keeps a sixteenth of the descriptors for them, and closes the oldest. `TestSilentConnectionsAreBoundedAtTheAddressesForPeersAndMetrics` fails without that. We lacked the tester's script.
+A request for metrics that has begun and stalls is still bounded only by time.

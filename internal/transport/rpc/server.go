@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/idlers"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
 )
 
@@ -33,14 +34,16 @@ type Server struct {
 // A handler's context ends with its connection.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { listener.Close() })
+	unproven := idlers.Silent()
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil { // out of file descriptors, or closed
 			time.Sleep(redialPause)
 			continue
 		}
+		unproven.Add(raw)
 		go func() {
-			if err := s.converse(ctx, raw); errors.Is(err, errStranger) {
+			if err := s.converse(ctx, raw, unproven); errors.Is(err, errStranger) {
 				s.Logger.Warn("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
 			}
 		}()
@@ -50,7 +53,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 // Drain refuses new calls, and waits until the answers to the others have been written or ctx ends.
 func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
 
-func (s *Server) converse(ctx context.Context, raw net.Conn) error {
+// converse takes the connection out of unproven once its caller has shown a certificate and named a method.
+func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Set) error {
+	defer unproven.Remove(raw)
 	conn := tlsconn.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		_, credentials := s.callee(pki.Dialled(hello.ServerName))
 		config := credentials.Accepting()
@@ -58,6 +63,7 @@ func (s *Server) converse(ctx context.Context, raw net.Conn) error {
 		return config, nil
 	}})
 	return s.dispatcher.Converse(ctx, conn, func(method string) (Clerk, error) {
+		unproven.Remove(raw)
 		state := conn.ConnectionState()
 		caller, err := pki.Identify(state.PeerCertificates[0])
 		return s.clerk(caller, pki.Dialled(state.ServerName), method), err

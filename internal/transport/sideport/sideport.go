@@ -6,18 +6,24 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"slices"
-	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/idlers"
 )
 
 // Serve answers requests until ctx ends, and then returns nil. Callers that leave connections open cannot use up the process's descriptors.
 func Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
-	idle := &idlers{most: min(host.Descriptors()/8, 256)}
+	waiting := map[http.ConnState]*idlers.Set{http.StateNew: idlers.Silent(), http.StateIdle: {Most: min(host.Descriptors()/8, 256)}}
+	note := func(c net.Conn, now http.ConnState) {
+		for state, set := range waiting {
+			if set.Remove(c); state == now {
+				set.Add(c)
+			}
+		}
+	}
 	server := &http.Server{
-		Handler: handler, ConnState: idle.note,
+		Handler: handler, ConnState: note,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
@@ -25,23 +31,4 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
 		return err
 	}
 	return nil
-}
-
-// idlers are the connections that are between requests, the longest idle first.
-type idlers struct {
-	most  int
-	mu    sync.Mutex
-	conns []net.Conn
-}
-
-func (i *idlers) note(c net.Conn, state http.ConnState) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if i.conns = slices.DeleteFunc(i.conns, func(other net.Conn) bool { return other == c }); state == http.StateIdle {
-		i.conns = append(i.conns, c)
-	}
-	if len(i.conns) > i.most {
-		go i.conns[0].Close() // the farewell of TLS can block
-		i.conns = slices.Delete(i.conns, 0, 1)
-	}
 }
