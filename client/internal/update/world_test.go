@@ -158,6 +158,9 @@ func (w *world) moves(try func(who, what string, move func(*world))) {
 	if w.left.monitors > 0 {
 		try("A", "monitors a version", func(w *world) { w.monitor(0) })
 	}
+	if w.left.monitors > 0 && !w.devices[1].joined.Set && !w.devices[1].call.Set {
+		try("B", "begins to own the label", func(w *world) { w.monitor(1) })
+	}
 	if w.left.lookups > 0 && w.left.calls > 0 {
 		try("the contact", "looks up", func(w *world) {
 			w.left.lookups--
