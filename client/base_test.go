@@ -212,6 +212,25 @@ func TestAnAbsenceIsTheBaseOfAFirstUpdatesRepeat(t *testing.T) {
 	}
 }
 
+func TestAnAbsenceThatIsSeenBetweenTwoCallsIsTheRepeatsBase(t *testing.T) {
+	eachFailedFirstUpdate(t, "stolen", func(t *testing.T, p *phone, fail func()) {
+		fail()
+		p.expect("alice", "", 0)
+		p.d.set("alice", "revoked")
+		expectConflict(t, p.try("stolen"), "revoked")
+	})
+}
+
+func TestARepeatOfAnEditOfAPastVersionRevivesNoKey(t *testing.T) {
+	eachFailedFirstUpdate(t, "stolen, and another", func(t *testing.T, p *phone, fail func()) {
+		p.d.set("alice", "stolen")
+		check(t, second(p.LookupVersion(ctx, 0, []byte("alice"), 0)))
+		fail()
+		p.d.set("alice", "revoked")
+		expectConflict(t, p.try("stolen, and another"), "revoked")
+	})
+}
+
 func TestASignUpThatARecoveryInterruptedMeetsNoConflict(t *testing.T) {
 	eachFailedFirstUpdate(t, "mine", func(_ *testing.T, p *phone, fail func()) {
 		p.expect("alice", "", 0)

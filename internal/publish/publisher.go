@@ -162,7 +162,7 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 		case a.result.Outcome != "" && rows.Each[i].Overrules(answer.Each[i].Versions, answer.Each[i].Next):
 			postpone(attempts[i:i+1], inLog(log, "a replica runs release 0.6.0, which cannot overrule a revision: upgrade it"))
 		case a.result.Outcome == Conflict && rows.Each[i].Replaces && rows.Each[i].Versions == answer.Each[i].Versions:
-			a.result.outrank(answer.Each[i].Next)
+			a.result.outrank(answer.Each[i].Next, reaches(attempts, a.row.Label, answer.Each[i].Next))
 		case !answer.Each[i].Outcome.Current():
 		case unverified != nil:
 			postpone(attempts[i:i+1], inLog(log, api.AsError(unverified).Message))
@@ -174,6 +174,11 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 		return answerer, lie
 	}
 	return answerer, nil
+}
+
+// reaches reports whether some row of a label has at least the revision before next.
+func reaches(attempts []*attempt, label []byte, next uint64) bool {
+	return slices.ContainsFunc(attempts, func(a *attempt) bool { return a.row.Revision+1 >= next && slices.Equal(a.row.Label, label) })
 }
 
 // cellOf returns the index of a replica's cell.

@@ -127,12 +127,15 @@ type Result struct {
 // Rejected returns the result for a row that could not be read.
 func Rejected(err error) Result { return Result{Outcome: Invalid, Error: err.Error()} }
 
-// outrank ends a conflict that a row has named and not resolved. The row was read after that conflict, so it is not late,
-// and yet its label has a greater revision. next is as in Place.
-func (r *Result) outrank(next uint64) {
+// outrank ends a conflict that a row has named and not resolved, since its label has a greater revision. next is as in Place.
+// The row is stale only if another row has shown that the source has reached that revision.
+func (r *Result) outrank(next uint64, reached bool) {
 	r.Overrule = Place{r.Replaces.Log, r.Replaces.Versions, next}
-	r.Outcome, r.Reason, r.Replaces = Invalid, "", Place{}
-	r.Error = fmt.Sprint("a recovery has left the label with a revision that the source has not reached: ", r.Overrule)
+	r.Outcome, r.Reason, r.Replaces, r.Error = Stale, "", Place{}, ""
+	if !reached {
+		r.Outcome = Invalid
+		r.Error = fmt.Sprint("the label has a greater revision, perhaps from a backup; if the source has never reached that, overrule it with ", r.Overrule)
+	}
 }
 
 // Counts has the number of rows with each outcome.

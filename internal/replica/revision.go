@@ -79,8 +79,9 @@ func judgeImport(value []byte, next uint64, label labelState) (rowStep, protocol
 }
 
 // recovered reports whether the label's revision came from a recovery that may have lost rows, and no row has confirmed it.
+// A copy of any other write loses the mark, so after such a recovery each of those counts too.
 func (l labelState) recovered() bool {
-	return l.published.Marked() || l.loss == protocol.UnmarkedLoss && l.published.Versions == 0
+	return l.published.Marked() || l.loss != protocol.NoLoss && l.published.Versions == 0
 }
 
 // conflict says why a label is out of step. A recovery's copy is always version 0.

@@ -26,3 +26,6 @@ and the publisher calls it `invalid`, with the text that overrules the revision.
 **Test.** `TestNoRowIsStaleOnTheWordOfABackupsRevision` failed before, and runs the way on.
 
 **Cost.** A late row costs its service one more read, until the label's conflict is resolved.
+
+**A tester, a model, found two faults.** A phone's write and then a move dropped the label's mark, so the row was stale again. After such a recovery, every copy that no row has confirmed now counts as marked.
+And a late row beside its label's current one was `invalid`. It is now stale if both are in one call. In another call it is still `invalid`, with a message that no longer blames the source. `TestAWriteAndAMoveDoNotConfirmABackupsRevision` failed on both.

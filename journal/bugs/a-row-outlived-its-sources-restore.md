@@ -17,3 +17,6 @@ The model of the service changed with the example: it queues an account that is 
 **Why the seed depended on `GOMAXPROCS`.** A recovery starts a task for each processor, and the simulator's scheduler shares its random numbers with the test's draws. Two tests fixed that number for themselves, and this one did not. `seedRange` now fixes it for all.
 
 **Cost.** One more query for each batch.
+
+**A tester, a model, showed a fault in the steps.** An account that changes right after the restore gets a later revision than the one that was lost, so neither check sees the loss, and an edit of the restored keys revives a revoked one.
+The relay cannot tell that change from any other. The steps had said that new changes need no care, and now hold them back until the accounts have been checked. Nothing in the example enforces that.

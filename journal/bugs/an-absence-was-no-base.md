@@ -17,3 +17,7 @@ A conflict for every repeat with no base needs no storage, but breaks programs t
 **Tests.** All nine stories of `TestAnAbsenceIsTheBaseOfAFirstUpdatesRepeat` failed before. `TestASignUpThatARecoveryInterruptedMeetsNoConflict` is a control.
 
 **Cost.** At most 2 KiB of state, one hash for each absence, and a write of 64 bytes for each new one. An absence that an earlier release saw is not noted. An app with no recovery keys meets one conflict if it repeats a first update after `Disown`.
+
+**A tester, a model, found two gaps.** An absence that was seen between the first call and its repeat went into the stored note, but not into the repeat itself. And `LookupVersion` noted nothing.
+`TestAnAbsenceThatIsSeenBetweenTwoCallsIsTheRepeatsBase` and `TestARepeatOfAnEditOfAPastVersionRevivesNoKey` failed before. A repeat after `LookupVersion` alone now meets one conflict even if nobody has written.
+The update model has no lookups by a device, so only these stories test such bases.

@@ -17,3 +17,6 @@ A phone's write after the erasure used to turn the reason into `written`. A repl
 `TestAPhonesWriteAndAMoveHideNoErasureFromARow` is the expected failure. A mark on the copy would mend it. We did not build that, since a log that takes no revisions yet refuses marked copies, which would freeze those accounts in a move.
 
 **Cost.** Erased accounts that return cannot be published in bulk by the list. A list that is copied after the dump is refused too. A replica reads one more version of a label that is in conflict.
+
+**A tester, a model, found another way.** A label that is made and erased after the last backup is absent after the recovery, and its conflict is `recovered`. Only the record of erasures knows better, and that is encrypted, so neither a replica nor a publisher can read it.
+Refusing those conflicts too would stop every lost account from being published in bulk, and so block the way out of a disaster. `TestARecoveryHidesNoErasureOfALaterLabelFromARow` is the expected failure.

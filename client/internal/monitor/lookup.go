@@ -168,7 +168,10 @@ func (q *versionSearch) judge(r *Round) error {
 	return nil
 }
 
-func (q *versionSearch) apply(*state.State, *state.Log) { *q.into = q.found }
+func (q *versionSearch) apply(s *state.State, _ *state.Log) {
+	state.NoteSighted(s, q.label)
+	*q.into = q.found
+}
 
 // A device that cannot tell which labels have moved goes by the ones that it has met. A tombstone
 // earns it some searches ahead, and each label that is still in the old log uses one up. So it wastes

@@ -6,8 +6,9 @@ import (
 )
 
 // A device keeps no contact for a label that is absent, since most of an address book is. But the repeat of its first Update
-// must not write over a version that came after that absence. So it notes such labels, and those that it disowns, in a Bloom
-// filter of at most 2 KiB. A false positive costs that repeat one conflict. After 1,000 labels, one in 200 is false.
+// must not write over a version that came after that absence. So it notes such labels, and those that it disowns or
+// reads only by version, in a Bloom filter of at most 2 KiB. A false positive costs that repeat one conflict.
+// After 1,000 labels, one in 200 is false.
 const (
 	sightedBlocks = 32 // each is a record, so that a label costs one small write
 	sightedProbes = 3

@@ -31,10 +31,13 @@ func (c *Call) Begin(s *State, lookedUp kt.Optional[Version]) {
 	note := Begun{Digest: c.value.Digest, Base: c.base.Place, Seen: c.seen, Warned: c.warned, Own: c.own}
 	switch {
 	case note.Base != nowhere || !lookedUp.Set:
-	case c.resumed && lookedUp.Value.Kind != Absent: // that lookup came after the first call, and so may its version have
-		c.Overrule()
-	default:
+	case !c.resumed:
 		note.Base, note.Seen = lookedUp.Value.Place, lookedUp.Value.Content
+	case lookedUp.Value.Kind == Absent:
+		c.base.Place, c.seen = lookedUp.Value.Place, lookedUp.Value.Content
+		note.Base, note.Seen = c.base.Place, c.seen
+	default: // that lookup came after the first call, and so may its version have
+		c.Overrule()
 	}
 	dropBegun(s, c.value)
 	s.Begun = append(s.Begun[max(len(s.Begun)+1-mostSent, 0):], note)

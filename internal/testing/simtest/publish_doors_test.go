@@ -89,6 +89,19 @@ func TestNoRowIsStaleOnTheWordOfABackupsRevision(t *testing.T) {
 	r.expectRows("alice revoked 1 = stale")
 }
 
+func TestAWriteAndAMoveDoNotConfirmABackupsRevision(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("alice revoked 90 = saved old:0", "bob B 2 = saved old:0")
+	earlier := r.backUp("old")
+	r.stop("old")
+	r.recover(r.job("new", earlier))
+	r.expectRows("bob A 1 new:0 = stale", "bob B 2 new:0 = unchanged new:0") // but another row of the batch does
+	r.need(second(r.device().Update(ctx, []byte("alice"), []byte("a phone's"))))
+	r.addLog()
+	r.moveAll("new")
+	r.expectRows("alice next 2 = conflict written third:0", "alice next 2 third:0 = invalid")
+}
+
 func TestAPhonesWriteHidesNoErasureFromARow(t *testing.T) {
 	r := startRescue(t, 1)
 	write := func(label string) { r.need(second(r.device().Update(ctx, []byte(label), []byte("a phone's")))) }
@@ -108,6 +121,18 @@ func TestAPhonesWriteAndAMoveHideNoErasureFromARow(t *testing.T) {
 	r.mustErase("alice")
 	r.need(second(r.device().Update(ctx, []byte("alice"), []byte("a phone's"))))
 	r.moveAll("old")
+	r.expectRows("alice A 1 = conflict erased new:0")
+}
+
+func TestARecoveryHidesNoErasureOfALaterLabelFromARow(t *testing.T) {
+	knownbug.Expect(t, "but got conflict recovered")
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("early A 1 = saved old:0")
+	earlier := r.backUp("old")
+	r.expectRows("alice A 1 = saved old:0")
+	r.mustErase("alice")
+	r.stop("old")
+	r.recover(r.job("new", earlier))
 	r.expectRows("alice A 1 = conflict erased new:0")
 }
 
