@@ -221,7 +221,8 @@ func TestARecoveryThatMayLoseRowsRefusesThemInEveryLaterLog(t *testing.T) {
 			r.recover(r.job("new", earlier))
 			refused := func(log string) {
 				t.Helper()
-				r.expectRows("alice Z 1 = conflict recovered "+log+":0", "alice Z 1 "+log+":0 = invalid", "alice B 3 = conflict recovered "+log+":0", "bob A 1 old:none = conflict recovered "+log+":none")
+				r.expectRows("alice Z 1 " + log + ":0 = invalid")
+				r.expectRows("alice Z 1 = conflict recovered "+log+":0", "alice B 3 = conflict recovered "+log+":0", "bob A 1 old:none = conflict recovered "+log+":none")
 			}
 			refused("new")
 			r.addLog()
