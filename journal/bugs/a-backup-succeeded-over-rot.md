@@ -1,6 +1,6 @@
 # A backup succeeded over a rotted layer
 
-Found by a tester of 0.6.0, a model, as ledger/07.
+Found by a tester of 0.6.0, a model, as ledger/07, and known before as K18.
 
 **How it showed.** After one flipped bit every run exited with 0, and no recovery could use the backup.
 
