@@ -94,9 +94,11 @@ func TestAPowerCutLosesNoRecordThatWasAdded(t *testing.T) {
 	}
 }
 
-func startKeepers(t *testing.T) *sim.World {
+func startKeepers(t *testing.T) *sim.World { return startKeepersOf(t, twoLogs()) }
+
+func startKeepersOf(t *testing.T, cluster *layout.Cluster) *sim.World {
 	w := sim.New(t, 1)
-	w.Layout = twoLogs()
+	w.Layout = cluster
 	for _, n := range Keepers(w.Layout) {
 		w.Add(n.Identity).Start(func(ctx context.Context, env *role.Env) error { return Keep(ctx, env, func() bool { return true }) })
 	}

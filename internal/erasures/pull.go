@@ -11,6 +11,10 @@ import (
 // A record is never removed, and only an operator can tell it from other bytes. So a set takes a record unexamined only from a
 // replica, or if most of a log's witnesses have it. Otherwise one dishonest witness could fill every keeper's disk for good.
 
+// mostFromOnlyWitness is the size of a set, in bytes, from which a log's only witness no longer counts as such a majority.
+// Every confirmed record is on the replicas too, and an operator passes on any that only the witness has left.
+const mostFromOnlyWitness = 8 << 20
+
 // Pull adds to a set the records of some keepers. A keeper is among the answers only if the set now has all its records.
 // A record that only a minority of witnesses has is added if isGenuine accepts it. With a nil isGenuine, it is not fetched.
 func (p Peers) Pull(ctx context.Context, into *Set, cluster *layout.Cluster, keepers []*layout.Node, isGenuine func(record []byte) bool) Answers {
@@ -25,7 +29,9 @@ func (p Peers) Pull(ctx context.Context, into *Set, cluster *layout.Cluster, kee
 		trusted := slices.DeleteFunc(into.lacking(offers[i].digests), func(d digest) bool {
 			return n.Role == layout.Witness && 2*backers[offer{n.Log, d}] <= len(cluster.Log(n.Log).Witnesses)
 		})
-		if p.fetch(ctx, into, n.Name, trusted, func([]byte) bool { return true }) != nil {
+		alone := n.Role == layout.Witness && len(cluster.Log(n.Log).Witnesses) == 1
+		hasRoom := func([]byte) bool { return !alone || into.size() < mostFromOnlyWitness }
+		if hasRoom(nil) && p.fetch(ctx, into, n.Name, trusted, hasRoom) != nil && hasRoom(nil) {
 			offers[i] = nil
 		}
 	}

@@ -3,6 +3,7 @@ package erasures
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,5 +73,29 @@ func TestARecordWhoseSyncFailedIsNotTakenForStored(t *testing.T) {
 	}
 	if got := recordsIn(t, disk); len(got) > 0 {
 		t.Errorf("the next process finds %s", got)
+	}
+}
+
+func TestALogsOnlyWitnessCannotFillTheOtherKeepersDisks(t *testing.T) {
+	cluster := twoLogs()
+	cluster.Logs[1].Witnesses = cluster.Logs[1].Witnesses[:1]
+	w := startKeepersOf(t, cluster)
+	send(t, w, "record", "4")
+	w.Sleep(2 * time.Minute)
+	wantRecords(t, w, "abfc123", "[record]")
+	for i := range 40 {
+		send(t, w, fmt.Sprint(i, strings.Repeat("junk", 128<<10)), "4")
+	}
+	w.Sleep(2 * time.Minute)
+	for _, name := range "ac1" {
+		if size := len(w.Machine(string(name)).Disk.Snapshot()[FileName]); size > 2*mostFromOnlyWitness {
+			t.Errorf("%c has stored %d bytes", name, size)
+		}
+	}
+	send(t, w, "later", "4")
+	gathered := new(Set)
+	Peers{w.Operator.Host, w.Operator.Net}.Pull(t.Context(), gathered, w.Layout, Keepers(w.Layout), func([]byte) bool { return true })
+	if len(gathered.Records()) != 42 {
+		t.Errorf("an operator who finds them genuine gets %d records", len(gathered.Records()))
 	}
 }

@@ -55,6 +55,7 @@ type Set struct {
 	buckets [len(summary{})][]digest
 	sums    summary
 	onLoss  func() // if set, is called when a record is forgotten
+	bytes   int64  // see size
 }
 
 // open returns the set in a keeper's folder, and creates an empty one if there is none.
@@ -123,7 +124,18 @@ func (s *Set) index(d digest, at place) {
 	if _, held := s.places[d]; !held {
 		s.places[d], s.buckets[d.bucket()] = at, append(s.buckets[d.bucket()], d)
 		s.sums.toggle(d)
+		s.bytes += int64(len(at.record)) + at.length + indexBytes
 	}
+}
+
+// indexBytes is about what a record costs in memory, beside itself.
+const indexBytes = 100
+
+// size returns about how much room the records have taken, in the file and in memory.
+func (s *Set) size() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
 }
 
 func (s *summary) toggle(d digest) { subtle.XORBytes(s[d.bucket()][:], s[d.bucket()][:], d[:]) }

@@ -23,4 +23,14 @@ A failed write is now cut off.
 **Tests.** Those in `erasures/pull_test.go` each fail without their part of the fix. The case passes.
 
 **Cost.** A round that turns to a witness asks all of that log's. A record that only a minority of witnesses has no longer spreads by
-itself. After losses that can be a confirmed one, as a reviewer, a model, showed. No keeper refills until `recover` has read it and passed it on. A log's only witness is a majority, and can still fill disks. Junk that has already spread stays.
+itself. After losses that can be a confirmed one, as a reviewer, a model, showed. No keeper refills until `recover` has read it and passed it on. Junk that has already spread stays.
+
+## A log's only witness
+
+That fix left one witness free to fill every disk if its log had no other, since it was then a majority. Our audit of the issue found this in the entry above.
+
+**Fix.** A set takes unexamined records from an only witness just while it is under 8 MiB. Beyond that, such a witness is treated as a minority is, so the argument above holds unchanged.
+
+**Test.** `TestALogsOnlyWitnessCannotFillTheOtherKeepersDisks`. Without the fix each keeper stores 28 MB.
+
+**Cost.** Once the record is that large, one that survives only on such a witness spreads when an operator's command passes it on, and not by itself. A dishonest one can still waste about 9 MiB on each keeper.
