@@ -31,4 +31,13 @@ A fill's copies are left out, since an erasure that a fill lacked has its own ru
 
 **Cost.** Two more reads for each label that the trail names and that both logs have. Not measured. If no log answered and the operator's clock ran ahead, a failed erasure that is applied can cover a value saved just after the command ended.
 
-**What no evidence can settle.** If the command was killed, and no copy of the old log has the original, a first version from after its start may as well be a new key. The recovery keeps it, as the log did, and `erasures` goes on listing that erasure as unfinished.
+## So was the second
+
+The guards' tester, a model, sealed the old log before the new one died (guard3-02). A recovery does not read a sealed log, so it again served the copy with no word.
+
+**Third fix.** For each first version whose label an incomplete erasure names, the recovery now walks back through all earlier logs, until it meets a version that is covered or is no copy. It reads a sealed log from its copies, or else asks its replicas.
+If no log shows the original, the value may as well be a new key. The recovery then keeps it, as the log did, but refuses if the operator has named that erasure by its ID. `--erasure all` answers only the questions that it has asked.
+
+**Test.** `TestAFailedErasureIsTracedThroughSealedLogs`, whose four parts fail without that fix. The last takes the refusal's way on.
+
+**Cost.** If there is such a label, a copy of the sealed log is checked in full, or its replicas get three calls for each label.

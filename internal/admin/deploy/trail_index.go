@@ -267,6 +267,18 @@ func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added
 	return ids, reached
 }
 
+// Incomplete implements recovery.Trail.
+func (x *TrailIndex) Incomplete(label []byte) (ids []string) {
+	naming := x.naming(label)
+	for _, e := range naming {
+		settles := func(m mention) bool { return !m.Started.Before(e.Started) && m.Complete && !m.suspect }
+		if !slices.ContainsFunc(naming, settles) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
 // takenBy reports whether a log took the erasure after it had reached a size.
 func (e *TrailEntry) takenBy(log string, size kt.Size) bool {
 	return slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size })

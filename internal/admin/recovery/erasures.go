@@ -38,6 +38,8 @@ type Trail interface {
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
+	// Incomplete returns the IDs of those that named a label, unless they or a later one have completed.
+	Incomplete(label []byte) []string
 	// Withholds reports whether one had a sealed log destroy all of a label's values, though it does not cover the last. See move.Sparing.
 	Withholds(log string, label []byte, final kt.Size) bool
 	// Explains is Covers, but it counts withdrawn erasures too.
@@ -92,6 +94,7 @@ type leaver struct {
 	label   []byte
 	hash    epoch.LabelHash
 	arrived time.Time // in the source, and so later than all its versions in the logs before
+	last    original
 }
 
 func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Record, version kt.Version) bool {
@@ -139,7 +142,7 @@ func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, hash epoch.Lab
 	if last, found := r.atStake(f, s, v, label, record); found {
 		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
 	}
-	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0))})
+	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0)), last: originalIn(v, record)})
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.

@@ -1,10 +1,16 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -12,48 +18,174 @@ import (
 // A move goes on beside an erasure that fails or is killed. Its copy of a value is then younger than the erasure,
 // so the trail's times do not cover it. Such a copy is judged by the version that it was made from.
 
-// traceCopies finds those copies in each source whose predecessor is read too.
+// tracesAtOnce bounds the labels that a sealed log's replicas are asked about side by side.
+const tracesAtOnce = 16
+
+// firstValue is a label's first version in a source, which may be a mover's copy of a value that an erasure was meant for.
+type firstValue struct {
+	epoch.OpenedValue
+	label   []byte
+	current bool
+}
+
+// original is a label's last value in a log, which is the one that a mover copies. It is zero if the label had none there.
+type original struct {
+	version    kt.Version
+	entry      kt.Position
+	added      time.Time
+	commitment kt.Hash // known only from a copy of the log
+}
+
+func originalIn(v survivor, record *store.Record) original {
+	last, found := lastBeforeTombstone(record)
+	if !found {
+		return original{}
+	}
+	return original{last, record.Position(last), v.timeOf(record.Position(last)), record.Commitment(last)}
+}
+
+// traceCopies finds those copies in each source.
 func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 	for _, s := range p.sources {
-		before := p.source(s.log.Predecessor)
-		if before == nil {
-			continue
-		}
-		originals := map[string]leaver{}
-		for _, l := range before.leavers {
-			originals[string(l.label)] = l
+		firsts, err := r.firstValuesIn(s)
+		if err != nil {
+			return err
 		}
 		s.coveredCopies = map[string]bool{}
-		for _, l := range s.leavers {
-			if original, found := originals[string(l.label)]; found {
-				if err := cmp.Or(ctx.Err(), r.traceCopy(s, l, before, original)); err != nil {
-					return err
+		var untraced []firstValue
+		for log := r.Layout().Log(s.log.Predecessor); log != nil && len(firsts) > 0; log = r.Layout().Log(log.Predecessor) {
+			originals := r.originalsOf(ctx, p, log, firsts)
+			firsts = slices.DeleteFunc(firsts, func(a firstValue) bool {
+				o, known := originals[string(a.label)]
+				if !known {
+					untraced = append(untraced, a)
 				}
-			}
+				return o == original{} || r.judgeCopy(s, a, log, o) || o.version > 0 // a first version may be a copy in its turn
+			})
+		}
+		if err := cmp.Or(ctx.Err(), r.checkTraced(s, untraced)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (r *Recovery) traceCopy(s *source, l leaver, before *source, original leaver) error {
-	var moved, left store.Record
-	defer moved.Release()
-	defer left.Release()
-	to, from := s.holders[s.log.PartitionBits.OfLabel(l.hash)], before.holders[before.log.PartitionBits.OfLabel(original.hash)]
-	if err := cmp.Or(to.Label(l.hash, s.end.Size, &moved), from.Label(original.hash, before.end.Size, &left)); err != nil {
-		return err
-	}
-	// A copy has its original's opening, so a later save of the same bytes does not pass for one.
-	last, _ := lastBeforeTombstone(&left)
-	opening, value, opens := s.openLast(l.label, &moved, 0)
-	isCopy := opens && !isErasure(&moved, 0) && kt.Commit(opening, l.label, last, value) == left.Commitment(last)
-	byFill := s.filling != nil && moved.Position(0) > s.filledFrom // an erasure that a fill lacked has to be repeated
-	if isCopy && !byFill && !r.erased(s, to, l.label, &moved, 0) {
-		ids, _ := r.Trail.Attempts(before.log.Name, l.label, left.Position(last), from.timeOf(left.Position(last)))
-		s.coveredCopies[string(l.label)] = len(ids) > 0
-		if moved.Count() == 1 && !slices.ContainsFunc(ids, r.Wants) { // none of them has reached the copy
-			s.unasked = append(s.unasked, ids...)
+// firstValuesIn leaves out a fill's copies, since an erasure that a fill lacked has to be repeated.
+func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
+	for _, l := range s.leavers {
+		if len(r.Trail.Incomplete(l.label)) == 0 {
+			continue
+		}
+		var record store.Record
+		v := s.holders[s.log.PartitionBits.OfLabel(l.hash)]
+		err := v.Label(l.hash, s.end.Size, &record)
+		if err == nil && (s.filling == nil || record.Position(0) <= s.filledFrom) && !r.erased(s, v, l.label, &record, 0) {
+			last, hasValue := lastBeforeTombstone(&record)
+			if opening, value, opens := s.openLast(l.label, &record, 0); opens && !bytes.Equal(value, erasedMark) && hasValue {
+				firsts = append(firsts, firstValue{epoch.OpenedValue{Opening: opening, Value: bytes.Clone(value)}, l.label, last == 0 && !s.counted(l.label)})
+			}
+		}
+		if record.Release(); err != nil || v.Err() != nil {
+			return nil, cmp.Or(err, v.Err())
 		}
 	}
-	return cmp.Or(to.Err(), from.Err())
+	return firsts, nil
+}
+
+// judgeCopy reports whether an erasure covers a first value's original. The operator is then asked, since none has reached the copy.
+func (r *Recovery) judgeCopy(s *source, a firstValue, log *layout.Log, o original) bool {
+	ids, _ := r.Trail.Attempts(log.Name, a.label, o.entry, o.added)
+	if a.current && !slices.ContainsFunc(ids, r.Wants) {
+		s.unasked = append(s.unasked, ids...)
+	}
+	s.coveredCopies[string(a.label)] = len(ids) > 0
+	return len(ids) > 0
+}
+
+// originalsOf returns, by label, the originals of some first values in an earlier log. It leaves out those that nothing shows.
+func (r *Recovery) originalsOf(ctx context.Context, p *plan, log *layout.Log, firsts []firstValue) map[string]original {
+	s := p.source(log.Name)
+	if s == nil {
+		end, _ := p.notice.End(log.ID())
+		if end.Size == 0 || r.isLost(log.Name) {
+			return nil
+		}
+		s = r.openCopies(log, end.Root)
+		defer s.close()
+		if s.end = end; r.check(ctx, s) != nil {
+			return r.askForOriginals(ctx, log, firsts)
+		}
+	}
+	last, originals := map[string]original{}, map[string]original{}
+	for _, l := range s.leavers {
+		last[string(l.label)] = l.last
+	}
+	for _, a := range firsts {
+		// The copy of the log may be too early. A mover's copy has its original's opening, so an earlier save of the same bytes does not pass for that.
+		o, found := last[string(a.label)]
+		if o == (original{}) && (found || s.sealed()) || kt.Commit(a.Opening, a.label, o.version, a.Value) == o.commitment {
+			originals[string(a.label)] = o
+		}
+	}
+	return originals
+}
+
+// askForOriginals is originalsOf for a sealed log whose replicas are running.
+func (r *Recovery) askForOriginals(ctx context.Context, log *layout.Log, firsts []firstValue) map[string]original {
+	if len(log.Cells) == 0 {
+		return nil
+	} else if sealed, _ := r.IsSealed(ctx, log); !sealed {
+		return nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	each := make([]original, len(firsts))
+	err := host.Each(r.Host, len(firsts), tracesAtOnce, func(i int) (err error) {
+		if each[i], err = r.askForOriginal(ctx, log, firsts[i].label); err != nil {
+			stop()
+		}
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	originals := map[string]original{}
+	for i, a := range firsts {
+		originals[string(a.label)] = each[i]
+	}
+	return originals
+}
+
+func (r *Recovery) askForOriginal(ctx context.Context, log *layout.Log, label []byte) (o original, _ error) {
+	greatest, err := r.Greatest(ctx, log, label)
+	if err != nil || greatest[0].Version == 0 { // it is absent, or has only its tombstone
+		return o, err
+	}
+	o.version = lastValueOf(greatest[0])
+	added, err := r.AdditionsAt(ctx, log, greatest[0].View.Size(), o.version, label)
+	if err != nil {
+		return o, err
+	}
+	head, err := r.HeadAt(ctx, log, added[0].Entry.Size())
+	if err == nil {
+		o.entry, o.added = added[0].Entry, time.UnixMilli(int64(head.Timestamp))
+	}
+	return o, err
+}
+
+// checkTraced refuses to pass over a value in silence, if the operator has named an erasure that may have been meant for it.
+func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
+	var labels []string
+	for _, a := range untraced {
+		named := func(id string) bool { return slices.Contains(r.Erasures, id) }
+		if a.current && !r.Revive && slices.ContainsFunc(r.Trail.Incomplete(a.label), named) {
+			labels = append(labels, string(a.label))
+		}
+	}
+	if slices.Sort(labels); len(labels) == 0 {
+		return nil
+	}
+	return api.Errorf(api.Invalid, "the values of %q came to log %q after the erasure that you named, and no earlier log shows when they were saved. "+
+		"Start those logs' replicas, or give their latest copies. Otherwise erase again the labels that are to go, which exits with 3, and name that with --erasure. To keep the rest, say --revive",
+		labels, s.log.Name)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -22,10 +23,16 @@ func (r *rescue) killErasure(labels ...string) string {
 	return trail.IDs()[0]
 }
 
-// No log takes the erasure. Bob saves again before the move, so only alice's copy is of a value that it was meant for.
+// No log that has the labels takes the erasure. Bob saves again before the move, so only alice's copy is of a value that it was meant for.
 func TestAnErasureThatNoLogTookCoversTheCopiesOfItsValues(t *testing.T) {
 	for name, attempt := range map[string]func(*rescue) string{
 		"killed": func(r *rescue) string { return r.killErasure("alice", "bob") },
+		"failed only in the old log": func(r *rescue) string {
+			id, _ := r.eraseOver(watched{r.operator.Net, func(node string, _ *protocol.Puts) error {
+				return map[string]error{"old-a-1": errFillKilled}[node]
+			}}, r.folder, "alice", "bob")
+			return id
+		},
 		"failed": func(r *rescue) string {
 			id, _ := r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice", "bob")
 			return id
@@ -46,7 +53,12 @@ func TestAnErasureThatNoLogTookCoversTheCopiesOfItsValues(t *testing.T) {
 				}
 				moved := r.kill("new")
 				r.refuses(r.job(r.addLog(), old, moved), "--erasure "+id)
-				r.recover(wanting(r.job("third", old, moved), id))
+				job := wanting(r.job("third", old, moved), id)
+				if oldCopy == "early" { // which lacks bob's later save
+					r.refuses(job, `the values of ["bob"]`)
+					job.Revive = true
+				}
+				r.recover(job)
 				r.expect("alice", "erased")
 				r.expect("bob", "personal")
 			})
@@ -69,4 +81,37 @@ func TestAnErasureThatFailedInBothLogsCoversACopyWhoseSourceIsLost(t *testing.T)
 	r.refuses(job, "--erasure "+id)
 	r.recover(wanting(job, id))
 	r.expect("alice", "erased")
+}
+
+func TestAFailedErasureIsTracedThroughSealedLogs(t *testing.T) {
+	for _, old := range []string{"runs", "is copied", "is two moves back", "is lost"} {
+		t.Run("the first log "+old, func(t *testing.T) {
+			r, dead := startRescue(t, 1), "new"
+			r.set("alice", "personal")
+			r.set("bob", "personal")
+			id, _ := r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice", "bob", "cy")
+			r.Sleep(time.Second)
+			r.set("bob", "later")
+			r.migrate("old", move.Pace{})
+			if r.set("cy", "later"); old == "is two moves back" {
+				dead = r.addLog()
+				r.migrate("new", move.Pace{})
+			}
+			copies := []backup{r.kill(dead)}
+			if old == "is copied" {
+				copies = append(copies, r.kill("old"))
+			}
+			job := r.job(r.addLog(), copies...)
+			if old == "is lost" {
+				r.stop("old")
+				r.refuses(wanting(losing(job, "old"), id), `["alice" "bob" "cy"]`)
+				id, job.Revive = r.attemptToErase("alice"), true
+			}
+			r.refuses(job, "--erasure "+id)
+			r.recover(wanting(job, append(job.Erasures, id)...))
+			r.expect("alice", "erased")
+			r.expect("bob", "later")
+			r.expect("cy", "later")
+		})
+	}
 }
