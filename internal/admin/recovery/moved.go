@@ -161,8 +161,13 @@ func (r *Recovery) askForOriginal(ctx context.Context, log *layout.Log, label []
 	if err != nil || greatest[0].Version == 0 { // it is absent, or has only its tombstone
 		return o, err
 	}
-	o.version = lastValueOf(greatest[0])
-	added, err := r.AdditionsAt(ctx, log, greatest[0].View.Size(), o.version, label)
+	return r.readLastValue(ctx, log, label, greatest[0])
+}
+
+// readLastValue takes a label's greatest version in a log where it has had a value, and asks that log when the last was added.
+func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (o original, _ error) {
+	o.version = lastValueOf(greatest)
+	added, err := r.AdditionsAt(ctx, log, greatest.View.Size(), o.version, label)
 	if err != nil {
 		return o, err
 	}

@@ -45,10 +45,19 @@ func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]b
 	if err != nil {
 		return nil, err
 	}
+	residents, err := r.residents(ctx, last.Basis, labels)
+	if err != nil {
+		return nil, err
+	}
 	traced := slices.Contains(logs, last.log) // or else a log that has gone may have had a later value
 	for i, label := range labels {
 		spares := func(e LateErasure) bool { return !last.copiedOnlyBefore(e) }
-		if live, changed := judgeHistory(histories[i]); live && (changed || !traced || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares)) {
+		live, changed := judgeHistory(histories[i])
+		mayBeLater := live && (changed || !traced || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares))
+		if resident, found := residents[string(label)]; found {
+			mayBeLater = resident.mayBeLater
+		}
+		if mayBeLater {
 			saved = append(saved, label)
 		}
 	}
@@ -95,7 +104,8 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 	// In this order, a value that SavedSince does not name was already current in the histories.
 	histories, errHistories := r.histories(ctx, logs, labels)
 	saved, errSaved := r.SavedSince(ctx, labels)
-	if err := cmp.Or(errHistories, errSaved); err != nil {
+	residents, errResidents := r.residents(ctx, fill, labels)
+	if err := cmp.Or(errHistories, errSaved, errResidents); err != nil {
 		return nil, nil, err
 	}
 	mayBeLater := map[string]bool{}
@@ -113,7 +123,11 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 	spared = move.Spared{}
 	for i, label := range labels {
 		sparing, first, sparable := move.Sparing{}, sealed, true
+		resident, stays := residents[string(label)]
 		switch live, _ := judgeHistory(histories[i]); {
+		case stays:
+			sparing, sparable = resident.sparing()
+			first = len(logs)
 		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
 			first = max(first, slices.IndexFunc(histories[i], isHome))
 		case !mayBeLater[string(label)] && len(r.Trail.MissedOf(label, fills)) > 0:
@@ -151,21 +165,24 @@ func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, 
 	if origin.Name != fill.Log { // a first version is a sign-up, unless it may have come from a log that has gone
 		return version > 0 || len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
 	}
-	added, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), version, label)
-	if err != nil {
+	last, err := r.readLastValue(ctx, origin, label, greatest)
+	switch {
+	case err != nil:
 		return false, err
-	}
-	entry := added[0].Entry
-	if version == 0 { // the fill and the abandoned log's movers had stopped before the notice was recorded
+	case version == 0: // the fill and the abandoned log's movers had stopped before the notice was recorded
 		notice, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), 0, chain.TopicRecovery.Label(fill.ID))
-		return err == nil && notice[0].Found && entry > notice[0].Entry, err
-	}
-	if fill.FilledBy > 0 && entry.Size() > fill.FilledBy {
+		return err == nil && notice[0].Found && last.entry > notice[0].Entry, err
+	case fill.FilledBy > 0 && last.entry.Size() > fill.FilledBy:
 		return true, nil
+	default: // the log was receiving a move, and the owner saved this there
+		return r.isUncovered(ctx, origin, label, greatest)
 	}
-	// The log was receiving a move, and the owner saved this there. So the trail judges it, as it would in a recovery.
-	head, err := r.HeadAt(ctx, origin, entry.Size())
-	return err == nil && !r.Trail.Covers(origin.Name, label, entry, func() time.Time { return time.UnixMilli(int64(head.Timestamp)) }), err
+}
+
+// isUncovered reports whether a label's last value in a log is one that no erasure covers, by the rule that a recovery uses.
+func (r *Recovery) isUncovered(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
+	last, err := r.readLastValue(ctx, log, label, greatest)
+	return err == nil && !r.Trail.Covers(log.Name, label, last.entry, func() time.Time { return last.added }), err
 }
 
 // headsBefore takes a label's greatest versions in some logs, and returns each log's last head before the label's last value.

@@ -324,3 +324,29 @@ func TestASparingErasureDestroysACopyThatMovesWhileItRuns(t *testing.T) {
 	l.need(l.eraseSparing(func() { l.moveAll("third") }))
 	l.expect("alice", "erased")
 }
+
+// The erasure fails while the fill awaits its notice. After the cancellation alice lives in the old log again.
+func TestAKeyThatIsSavedAfterACancellationIsSpared(t *testing.T) {
+	for saved, want := range map[string]string{"before": "later", "meanwhile": "later", "never": "erased"} {
+		t.Run(saved, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 1)
+			r.set("alice", secretOf("alice"))
+			r.fill(r.job("new", r.kill("old")))
+			r.checkUnapplied(r.failToErase("alice", "new-a-1"))
+			r.cancel("new")
+			saveIf := func(when string) {
+				if saved == when {
+					r.set("alice", "later")
+				}
+			}
+			saveIf("before")
+			r.expectSavedSince(saved == "before")
+			r.need(r.eraseSparing(func() { saveIf("meanwhile") }))
+			r.expect("alice", want)
+			r.checkWithheld("alice")
+			r.checkUnapplied()
+			r.recoverBoth()
+			r.expect("alice", want)
+		})
+	}
+}

@@ -1,0 +1,17 @@
+# The repeat of an erasure ignored the reopened log
+
+**Class 1.** Found by the guards' tester, a model, as guard3-03.
+
+**How it showed.** An erasure fails while a fill awaits its notice. The recovery is cancelled, and the owner saves a new key in the old log. `erasures` asks for a repeat.
+`erase --sparing-later` then destroyed that key, and said that it had kept it. Plain `erase` did so without its promised refusal.
+
+**Cause.** Both looked for later values only from the last filled log on, and so saw just the cancelled fill's stale copy.
+
+**Fix.** A label that has not moved out of a reopened log is judged there, by whether the trail covers its value. A later value is kept in that log alone, and the fill's copy is erased whole.
+
+**Argument.** The trail's rule covers nothing that was saved after an erasure, so no later value is given up. A first version that may be a copy, and a covered later version, are refused as elsewhere.
+The mark that the fill's copy gets does no harm in a further recovery, since a mark stands in only for a missing record.
+
+**Test.** `TestAKeyThatIsSavedAfterACancellationIsSpared`, which also makes that further recovery. Both its parts with a later key fail without the fix.
+
+**Cost.** After a cancellation, planning takes a few more calls for each label.
