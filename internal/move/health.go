@@ -46,7 +46,7 @@ func (h *health) outage(s Survey, log *layout.Log, now time.Duration) string {
 func (s Survey) missingVote(log *layout.Log) string {
 	voters := log.VotingCells()
 	gains := func(replica string) bool {
-		return s[replica].Ready() && s[replica].State.Resharding != "" && !s[replica].State.Voting
+		return s[replica].Ready() && s[replica].State.Resharding != "" && !s[replica].State.Voting && !s[replica].State.Borrowing
 	}
 	names := layout.Names(layout.ReplicasOf(voters))
 	first := slices.IndexFunc(names, gains)
@@ -83,6 +83,7 @@ func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 		state := s[replica].State
 		return state != nil && state.Phase == protocol.Serving && state.Head.Size > 0 && state.Unaudited
 	}
+	borrows := func(replica string) bool { return s[replica].State != nil && s[replica].State.Borrowing }
 	switch copies := Fewest(log, log.Cells, ready); {
 	case copies == 0 && Fewest(log, log.Cells, func(replica string) bool { return ready(replica) || unaudited(replica) }) > 0:
 		return "its auditor is too far behind for phones to accept any answer"
@@ -92,9 +93,9 @@ func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 		return "none of its lookup servers is ready, and phones are sent to those"
 	case hasEnded(log, latest):
 		return ""
-	case Fewest(log, voters, ready) <= len(voters)/2:
+	case Fewest(log, voters, func(replica string) bool { return borrows(replica) || ready(replica) }) <= len(voters)/2:
 		return "too few of its voting cells are ready to save updates"
-	case Fewest(log, voters, func(replica string) bool { return ready(replica) && s[replica].State.Waiting == "" }) <= len(voters)/2:
+	case Fewest(log, voters, func(replica string) bool { return borrows(replica) || ready(replica) && s[replica].State.Waiting == "" }) <= len(voters)/2:
 		return "too few of its voting cells have earned their vote since they started"
 	}
 	return ""

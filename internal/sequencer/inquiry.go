@@ -46,6 +46,9 @@ func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 	}
 	snapshot := state.Resume(q.log.ID(), q.log.PartitionBits, tip, state.Leases{Idle: q.log.IdleLease, Move: q.log.MoveLease})
 	witnesses, err := q.askWitnesses(ctx, tip.Head.Signed(), snapshot.Cursor().Epochs)
+	if err == nil && len(tip.Pending) == 0 {
+		err = q.withdrawVotes(ctx, tip.Head.Size())
+	}
 	if err == nil {
 		snapshot.Reconvene(layout.Names(q.log.Witnesses), witnesses)
 	}
@@ -111,6 +114,17 @@ func (q inquiry) retract(ctx context.Context, replicas []*layout.Node, stillborn
 	return host.Each(q.host, len(replicas), len(replicas), func(i int) error {
 		if _, err := protocol.Retract.Call(ctx, q.net, replicas[i].Name, stillborn, reseedLimit); err != nil {
 			return fmt.Errorf("retracting epoch %d from %s: %w", stillborn.Position, replicas[i].Name, err)
+		}
+		return nil
+	})
+}
+
+// withdrawVotes is retract for replicas that have voted on the epoch after a head with borrowed states, and do not hold it.
+func (q inquiry) withdrawVotes(ctx context.Context, size kt.Size) error {
+	voters := votingReplicas(q.log)
+	return host.Each(q.host, len(voters), len(voters), func(i int) error {
+		if _, err := protocol.WithdrawVote.Call(ctx, q.net, voters[i].Name, &size, reseedLimit); err != nil && !protocol.WithdrawVote.Unknown(err) {
+			return fmt.Errorf("withdrawing any vote of %s on epoch %d: %w", voters[i].Name, size, err)
 		}
 		return nil
 	})

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/kt"
 )
 
 // An open store is resharded in steps, while it serves and follows the log. Each step replaces the manifest, and a restart
@@ -51,6 +52,7 @@ func (s *Store) Reshard(given epoch.Range) (*Resharding, error) {
 	r := &Resharding{Store: s, given: given}
 	return r, s.exclusively(func() error {
 		s.publish(s.Range(), given)
+		s.lent.resume()
 		r.left = historyOf(s.Head(), s.Cursor(), s.Chain())
 		return nil
 	})
@@ -163,9 +165,11 @@ var errKeepsLast = errors.New("it keeps its last partition until it has another"
 
 // handOver drops what it can of the partitions that the replica is not given. If that is nothing, it says why.
 func (r *Resharding) handOver(ctx context.Context, from *copier, surplus []epoch.Partition) (waits error) {
-	cell, least := from.donors.survey(ctx, layout.Names(from.Cell.Replicas)), max(r.left.epochs, 1)
+	cell := from.donors.survey(ctx, layout.Names(from.Cell.Replicas))
+	lent := r.lent.soFar() // read once, so that every partition which leaves the range has a claim
+	least := func(p epoch.Partition) kt.Size { return max(r.left.epochs, lent[p], 1) }
 	offered := func(p epoch.Partition) bool {
-		return !r.given.Contains(p) && holderIn(from.Cell, p, cell).offers(p.Range(), least)
+		return !r.given.Contains(p) && holderIn(from.Cell, p, cell).offers(p.Range(), least(p))
 	}
 	h := r.holding.Load()
 	next, wanted := afterHandOver(h.held, r.given, h.has, offered)
@@ -174,15 +178,18 @@ func (r *Resharding) handOver(ctx context.Context, from *copier, surplus []epoch
 	for _, p := range surplus {
 		heir := holderIn(from.Cell, p, cell)
 		if !offered(p) {
-			waits = cmp.Or(waits, errAwaitsHeir(p, heir, least))
+			waits = cmp.Or(waits, errAwaitsHeir(p, heir, least(p)))
 		} else if !next.Contains(p) && !wanted.Contains(p) {
-			claims, leaving = append(claims, claim{heir, p.Range(), least}), append(leaving, p)
+			claims, leaving = append(claims, claim{heir, p.Range(), least(p)}), append(leaving, p)
 		}
 	}
 	if len(leaving) == 0 {
 		return cmp.Or(waits, errKeepsLast)
 	}
 	if err := from.askToVouch(ctx, r.left, claims, longestVouch); err != nil {
+		return err
+	}
+	if err := r.lent.end(claims); err != nil {
 		return err
 	}
 	if err := r.commit(next); err != nil {

@@ -104,6 +104,9 @@ func (s *Salvage) Close() error {
 // Head returns the latest head that can be read, or nil. Its signature is the caller's to check.
 func (s *Salvage) Head() *epoch.Head { return s.journal.Head }
 
+// Keeps returns the partitions of the store that was here which the replica is still given.
+func (s *Salvage) Keeps() epoch.Range { return s.keeps }
+
 // Cursor returns how far the store had come, as far as its files still show.
 func (s *Salvage) Cursor() epoch.Cursor { return s.journal.Cursor }
 

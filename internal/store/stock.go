@@ -110,8 +110,22 @@ func (d Donors) Ahead(ctx context.Context, replicas []*layout.Node, r epoch.Rang
 	reached = reach(sources, r)
 	for _, s := range sources {
 		if min(s.heads(), reached) > size {
-			ahead = append(ahead, &layout.Node{Identity: layout.Identity{Name: s.name}, Partitions: s.held})
+			ahead = append(ahead, s.node())
 		}
 	}
 	return ahead, reached
+}
+
+// WithEpoch returns the replicas that have at least so many epochs, each with the partitions that it really holds.
+func (d Donors) WithEpoch(ctx context.Context, replicas []*layout.Node, epochs kt.Size) (nodes []*layout.Node) {
+	for _, s := range d.survey(ctx, layout.Names(replicas)) {
+		if s.epochs >= epochs {
+			nodes = append(nodes, s.node())
+		}
+	}
+	return nodes
+}
+
+func (s source) node() *layout.Node {
+	return &layout.Node{Identity: layout.Identity{Name: s.name}, Partitions: s.held}
 }

@@ -104,6 +104,7 @@ type Store struct {
 
 	readers  readers
 	loans    loans
+	lent     lentStates
 	reopened bool // the folder had a head when the store was opened
 	purges   purge.Tracker
 

@@ -1,6 +1,6 @@
 # `init` allowed a resharding beside a repair
 
-K4, which our own drill of a grown log had shown. **It is partly fixed.**
+K4, which our own drill of a grown log had shown.
 
 **How it showed.** One cell of three was resharded while another was repairing. Updates stopped for nine minutes.
 
@@ -9,8 +9,8 @@ K4, which our own drill of a grown log had shown. **It is partly fixed.**
 **Fix.** `init` asks the replicas. It refuses if the log has a majority now, would lack one after the change, and is waiting for a replica that stays.
 So it needs no waiver: a log that has stopped, a change that is taken back and the replacement of a lost replica all pass.
 
-**Still open.** A replica that fails after the resharding has begun still stops updates. Letting the old holder vote needs a new argument for cold starts, which we have not made.
+**The second fix.** A replica that failed after the resharding had begun still stopped updates. The new holder now [votes with the old one's states](../votes-on-a-moving-partition.md).
 
-**Test.** `TestAChangeOfVotersIsRefusedOnlyIfItWouldStopUpdates`. The rest keeps its expected failure.
+**Test.** `TestAChangeOfVotersIsRefusedOnlyIfItWouldStopUpdates`.
 
 **Cost.** One status call to each replica of a log whose voters change.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,7 @@ type Follower struct {
 
 	roster      *incarnation.Roster
 	undelivered atomic.Int64 // ballots in a row
+	borrowed    borrowed
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
@@ -78,13 +80,14 @@ type Follower struct {
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env, rosterFile)}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
+	f.borrowed.filing = host.NewSlots(env.Host, 1, math.MaxInt)
 	f.Leases = lease.NewKeeper(env, f)
 	protocol.ServeClock(env.Mux, env.Host.Now)
-	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
-		state := f.State()
+	protocol.ReplicaStatus.HandleFrom(env.Mux, func(_ context.Context, caller layout.Identity, _ *rpc.None) (*protocol.ReplicaState, error) {
+		state := f.stateFor(caller.Role)
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
 		state.ReadsRevisions, state.Unleased = true, !state.Sealed && !f.Leases.Current(state.Cursor.Heads)
-		state.Uncounted, state.SealedLease = f.Uncounted(), f.Leases.SealedLeaseRuns()
+		state.Uncounted, state.SealedLease, state.Borrowing = f.Uncounted(), f.Leases.SealedLeaseRuns(), f.isBorrowing()
 		if auditing := f.Audits.config.Auditor; auditing != nil {
 			state.AuditLag, state.MaxAuditLag = f.Audits.lag(), auditing.MaxLag
 		}
@@ -107,6 +110,8 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Extend.Handle(mux, f.serveExtension)
 	protocol.Retract.Handle(mux, f.serveRetract)
+	protocol.WithdrawVote.Handle(mux, f.withdrawVote)
+	protocol.BorrowStates.HandleFrom(mux, f.lendStates)
 	protocol.SubmitUpdates.Handle(mux, f.relaySubmit)
 	if f.Audits.Enabled() {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
@@ -133,6 +138,12 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 		return err
 	}
 	tasks := []func(context.Context) error{f.keepLiving, f.report, f.keepJoined}
+	if _, isReplica := f.options.Storage.(Files); isReplica {
+		if err := f.loadBorrowedVote(); err != nil {
+			return err
+		}
+		tasks = append(tasks, f.keepBorrowing)
+	}
 	if f.Audits.Enabled() {
 		tasks = append(tasks, f.Audits.run)
 	}
@@ -253,7 +264,9 @@ func (f *Follower) wait(reason string) {
 func (f *Follower) State() protocol.ReplicaState {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.state
+	state := f.state
+	state.Voting = state.Voting && !f.votedAhead()
+	return state
 }
 
 func (f *Follower) update(change func(*protocol.ReplicaState)) {

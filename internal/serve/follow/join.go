@@ -21,7 +21,7 @@ const rosterFile = "incarnation"
 // keepJoined has the sequencers take this process for the replica, and returns when they take another.
 func (f *Follower) keepJoined(ctx context.Context) error {
 	// A process that cannot open its store, as in another log's folder, changes no file and supersedes nobody.
-	if err := f.until(ctx, host.Forever, func() bool { return following(new(f.State())) }); err != nil {
+	if err := f.until(ctx, host.Forever, func() bool { return following(new(f.State())) || f.borrowed.offered.Load() }); err != nil {
 		return err
 	}
 	if err := f.roster.Load(); err != nil {

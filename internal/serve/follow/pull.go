@@ -214,6 +214,8 @@ func (p *puller) endRound(ctx context.Context) error {
 		p.markForked()
 	} else if err := p.borrowHead(ctx); err != nil {
 		return err
+	} else if err := p.pullFromLenders(ctx); err != nil {
+		return err
 	}
 	return host.Sleep(ctx, p.env.Host, pause)
 }
@@ -238,6 +240,26 @@ func (p *puller) borrowHead(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// pullFromLenders asks the replica's own cell for an epoch that it may have been lent states for. No other node may have that
+// epoch, and the lenders keep their partitions until this replica does.
+func (p *puller) pullFromLenders(ctx context.Context) error {
+	p.mu.Lock()
+	lent := p.votedAhead() || p.borrowed.offered.Load()
+	p.mu.Unlock()
+	if !lent || p.env.Host.Uptime()-p.progressed < stalledPeriods*p.Place().Log.Period {
+		return nil
+	}
+	var offers []offer
+	for _, n := range (store.Donors{Host: p.env.Host, Net: p.env.Net}).WithEpoch(ctx, p.Place().Own().Replicas, p.store.Cursor().Epochs+1) {
+		offers = append(offers, offer{n, has})
+	}
+	lenders, _ := chooseJournals(p.pulled, offers)
+	if lenders == nil {
+		return nil
+	}
+	return p.catchUpFrom(ctx, source{cell: lenders}, p.store.Cursor().Heads+1)
 }
 
 func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {

@@ -20,7 +20,7 @@ func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
 		return nil, api.Errorf(api.Unavailable, "it is %s, at size %d", state.Phase, state.Cursor.Heads)
 	}
 	if st.Range() != f.Place().Self.Partitions { // the caller takes a pending epoch to have the layout's partitions
-		return nil, api.Errorf(api.Unavailable, "it is being resharded")
+		return nil, api.Errorf(api.Unavailable, "it is being resharded; if that does not end, take the change back with init")
 	}
 	head := st.Head()
 	if head == nil || st.Cursor() != state.Cursor || head.Size() != state.Cursor.Heads {

@@ -76,7 +76,12 @@ func (l *life) vote(ctx context.Context) error {
 func (l *life) cut(whole *protocol.Ballot) protocol.Ballot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	part := protocol.Ballot{Chain: whole.Chain, Range: whole.Range.Intersect(l.earned).Intersect(l.files.Keeps())}
+	return within(whole, l.earned.Intersect(l.files.Keeps()))
+}
+
+// within returns what a ballot says of some partitions.
+func within(whole *protocol.Ballot, r epoch.Range) protocol.Ballot {
+	part := protocol.Ballot{Chain: whole.Chain, Range: whole.Range.Intersect(r)}
 	if part.Range.Len() > 0 {
 		part.States = whole.States[part.Range.First-whole.Range.First:][:part.Range.Len()]
 	}
@@ -95,7 +100,7 @@ func (l *life) awaitBallot(ctx context.Context) (pending *protocol.Ballot, err e
 func (l *life) pendingBallot() *protocol.Ballot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.state.Phase == protocol.Forked || !l.Place().Votes() || l.earned.Len() == 0 {
+	if l.state.Phase == protocol.Forked || !l.Place().Votes() || l.earned.Len() == 0 || l.votedAhead() {
 		return nil
 	}
 	return l.ballot

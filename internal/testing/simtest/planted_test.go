@@ -27,12 +27,18 @@ var symptoms = map[string]*regexp.Regexp{
 
 	"unchanged-value-keeps-no-revision": lateRow,
 	"move-drops-the-revision":           lateRow,
+
+	"borrowed-vote-is-not-stored": unbackedVote,
+	"borrowed-vote-is-not-told":   unbackedVote,
+	"lender-drops-what-it-lent":   unbackedVote,
 }
+
+var unbackedVote = regexp.MustCompile(`has voted on epoch \d+, and says|the lender has dropped epochs`)
 
 var lateRow = regexp.MustCompile(`a late row became current.*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing) {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -43,8 +49,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			t.Parallel()
 			run := "^TestSeeds$"
-			if symptoms[bug.Name] == lateRow {
+			switch symptoms[bug.Name] {
+			case lateRow:
 				run = "^TestPublishSeeds$"
+			case unbackedVote:
+				run = "^Test(ABorrower|ALender)"
 			}
 			seed, symptom := firstCatch(t, overlay, run, symptoms[bug.Name])
 			t.Logf("seed %d caught it: %s", seed, symptom)

@@ -315,6 +315,8 @@ type ReplicaState struct {
 	Serves *epoch.Range `json:"serves,omitempty"`
 	// Uncounted says why the leader gets no vote from a voter, if it knows. Release 0.6.0 never says.
 	Uncounted string `json:"uncounted,omitempty"`
+	// Borrowing says that it lacks some of its partitions, and votes on all of those with their old holders' states.
+	Borrowing bool `json:"borrowing,omitempty"`
 	// Resharding says how far it has come in taking up other partitions, or what that waits for. It stays in service meanwhile.
 	Resharding string `json:"resharding,omitempty"`
 	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".

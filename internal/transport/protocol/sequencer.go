@@ -107,7 +107,7 @@ func (v *Verdicts) Code(c *wire.Codec) {
 }
 
 // Ballot is one replica's result for the epoch that awaits its head.
-// The replica has that epoch, and all before it, on disk.
+// The replica has that epoch, and all before it, on disk, or else the one in its cell that lent it the states has.
 type Ballot struct {
 	Cell   string
 	Chain  kt.Hash
