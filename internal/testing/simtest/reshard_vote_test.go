@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -37,12 +36,29 @@ func widenDuringARepair(t *testing.T, slow ...string) (c *cluster, labels []stri
 }
 
 func TestUpdatesGoOnWhenACellIsWidenedDuringAnothersRepair(t *testing.T) {
-	const symptom = "no update is saved, although two cells of three have every partition"
-	knownbug.Expect(t, symptom)
 	c, _ := widenDuringARepair(t, "old-a-2", "old-a-3")
 	if _, err := c.save(c.newPhone("old-c-1"), "during both"); err != nil {
-		t.Errorf("%s: %v", symptom, err)
+		t.Errorf("no update is saved, although two cells of three have every partition: %v", err)
 	}
+	log := c.Layout.Log("old")
+	if outage, _ := c.operator.Judge(ctx, log, c.operator.Survey(ctx, log), 5*time.Second); outage != "" {
+		t.Errorf("an outage is given: %s", outage)
+	}
+	c.Net.Intercept = nil
+	c.awaitResharded()
+	c.finish()
+}
+
+// alsoLose adds to the messages that are lost.
+func (c *cluster) alsoLose(lost func(sim.Message) bool) {
+	passes := c.Net.Intercept
+	c.Net.Intercept = func(m sim.Message) bool { return !lost(m) && (passes == nil || passes(m)) }
+}
+
+// stopLending has the old holders behave as those of release 0.6.0 do, so that the cell has no vote on a moving partition.
+func (c *cluster) stopLending() {
+	c.alsoLose(func(m sim.Message) bool { return m.Method == protocol.BorrowStates.Name })
+	c.Sleep(5 * time.Second)
 }
 
 func TestAWideningThatStopsUpdatesIsReportedAndEndsByItself(t *testing.T) {
@@ -52,6 +68,7 @@ func TestAWideningThatStopsUpdatesIsReportedAndEndsByItself(t *testing.T) {
 	} {
 		t.Run(slow+" is slow", func(t *testing.T) {
 			c, labels := widenDuringARepair(t, slow)
+			c.stopLending()
 			log := c.Layout.Log("old")
 			if outage, _ := c.operator.Judge(ctx, log, c.operator.Survey(ctx, log), 5*time.Second); !strings.Contains(outage, want) {
 				t.Errorf("the outage is given as %q", outage)
@@ -69,6 +86,7 @@ func TestAWideningThatStopsUpdatesIsReportedAndEndsByItself(t *testing.T) {
 
 func TestTakingAWideningBackLetsUpdatesGoOnWithNoCopy(t *testing.T) {
 	c, _ := widenDuringARepair(t, "old-a-2", "old-a-3")
+	c.stopLending()
 	c.decommission("old-a-3")
 	c.cutAs(1, 2)
 	c.eventually(time.Minute, "a write is saved", func() bool { return second(c.save(c.newPhone("old-c-1"), "afterwards")) == nil })
