@@ -83,7 +83,7 @@ func (e *Edge) remember(c *relay.Cluster) error {
 		servers = append(servers, c.Registrar)
 	}
 	l := e.initial()
-	l.Servers, l.Authorities = union(l.Servers, servers), c.Authorities
+	l.Servers, l.Authorities = union(cmp.Or(e.given.Load(), &l).Servers, servers), c.Authorities
 	e.learned.Store(&l)
 	content, err := json.MarshalIndent(l, "", "  ")
 	if err != nil {

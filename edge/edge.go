@@ -104,19 +104,24 @@ func areServers(urls []string) bool {
 
 // SetServers gives a running edge later values of Options.Servers and Options.Authorities. It needs them only if every
 // server that it knows has gone, or a server's key was stolen. Other authorities than were last given have the effect of a
-// restart: the edge trusts only those, and learns the cluster afresh from a server that they certify.
+// restart: the edge drops the earlier ones, and learns the cluster afresh from these servers alone.
 func (e *Edge) SetServers(servers []string, authorities []byte) error {
 	if !areServers(servers) {
 		return errServers
 	}
 	next := &learned{Servers: slices.Clone(servers), Authorities: string(authorities)}
-	if next.Authorities != e.given.Load().Authorities {
-		if err := e.relay.Relearn(func() error { return e.upstream.trust(next.Authorities) }); err != nil {
+	if next.Authorities == e.given.Load().Authorities {
+		e.given.Store(next)
+		return nil
+	}
+	return e.relay.Relearn(func() error {
+		if err := e.upstream.trust(next.Authorities); err != nil {
 			return err
 		}
-	}
-	e.given.Store(next)
-	return nil
+		e.given.Store(next)
+		e.learned.Store(next) // the system's authorities may vouch for a server that a thief has named
+		return nil
+	})
 }
 
 // seeds implements relay.Options.Seeds.

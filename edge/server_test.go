@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,13 +26,19 @@ var (
 	batch  = api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{search})}
 )
 
+// routesTo describes a cluster of one server.
+func routesTo(url string, revision uint64) []byte {
+	log := relay.Shares{Name: "old", Configuration: kttest.New(kt.Ed25519, 0, time.Minute).Config.Encode(), Servers: []relay.Server{{URL: url}}, Holders: [][]int{{0}}}
+	routes, _ := json.Marshal(relay.Routes{
+		Format: relay.RoutesFormat, Log: log.Name, Placement: new(epoch.PlacementKey)[:], Size: 1, Cluster: &relay.Cluster{Revision: revision, Logs: []relay.Shares{log}},
+	})
+	return routes
+}
+
 // askBefore makes a request of the smallest edge, whose one server is a function.
 func askBefore(t *testing.T, request api.Request, server func(context.Context, *api.Request) (*api.Reply, error)) (api.Reply, error) {
 	const url = "https://server.invalid"
-	log := relay.Shares{Name: "old", Configuration: kttest.New(kt.Ed25519, 0, time.Minute).Config.Encode(), Servers: []relay.Server{{URL: url}}, Holders: [][]int{{0}}}
-	routes, _ := json.Marshal(relay.Routes{
-		Format: relay.RoutesFormat, Log: log.Name, Placement: new(epoch.PlacementKey)[:], Size: 1, Cluster: &relay.Cluster{Revision: 1, Logs: []relay.Shares{log}},
-	})
+	routes := routesTo(url, 1)
 	e, err := New(Options{
 		Servers: []string{url}, Token: func(context.Context) (string, error) { return "", nil }, Memory: LeastMemory, Logger: slog.New(slog.DiscardHandler),
 		Intercept: func(ctx context.Context, _ string, q *api.Request, _ api.Transport) (*api.Reply, error) {
@@ -94,4 +101,38 @@ func TestOnlyAShortAnswerHasASearchAttached(t *testing.T) {
 			t.Errorf("got %+v, %v", reply, err)
 		}
 	}
+}
+
+// The thief's own server may have a certificate that the system's authorities vouch for, so new authorities do not silence it.
+func TestAnEdgeWithNewAuthoritiesLeavesTheServersThatItLearnedBefore(t *testing.T) {
+	const given, thiefs = "https://given.invalid", "https://thief.invalid"
+	synctest.Test(t, func(t *testing.T) {
+		var stolen, mended atomic.Bool
+		stolen.Store(true)
+		e, err := New(Options{
+			Servers: []string{given}, Token: func(context.Context) (string, error) { return "", nil }, Logger: slog.New(slog.DiscardHandler),
+			Intercept: func(_ context.Context, url string, _ *api.Request, _ api.Transport) (*api.Reply, error) {
+				switch {
+				case url == thiefs || stolen.Load():
+					return &api.Reply{Body: routesTo(thiefs, 1000)}, nil
+				case mended.Load():
+					return &api.Reply{Body: routesTo(given, 2)}, nil
+				}
+				return nil, host.ErrTimeout
+			},
+		})
+		if err != nil || e.WaitReady(t.Context()) != nil {
+			t.Fatal(err)
+		}
+		defer e.Close()
+		stolen.Store(false)
+		if err := e.SetServers([]string{given}, []byte(authority(t, 1))); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(15 * time.Second)
+		mended.Store(true)
+		if time.Sleep(2 * time.Second); e.relay.Cluster().Revision != 2 {
+			t.Errorf("the edge has revision %d", e.relay.Cluster().Revision)
+		}
+	})
 }

@@ -40,13 +40,15 @@ func (r *Relay) Run(ctx context.Context) {
 }
 
 // Relearn calls change, which alters whom Send trusts, and then has the relay learn the cluster as if it had just started.
-// What it knows may have come from a thief of the earlier authority, with any revision. That serves only until a server answers.
+// What it knows may have come from a thief of the earlier authority, with any revision. So it asks only the seeds,
+// and relays to the servers that it knew only until one answers, or for at most reach.
 func (r *Relay) Relearn(change func() error) error {
 	r.learning.Lock()
 	defer r.learning.Unlock()
 	if err := change(); err != nil {
 		return err
 	}
+	r.distrustAt.Store(int64(r.Host.Uptime() + reach))
 	r.trust.Add(1)
 	return nil
 }
@@ -62,7 +64,7 @@ func (r *Relay) trusted() *view {
 // follow asks a log's servers in turn, so that none with old files can keep the edge behind. It ends when the log leaves the cluster.
 func (r *Relay) follow(ctx context.Context, l *log) {
 	r.poll(ctx, l.name, func(turn int) (url string, more bool) {
-		return inTurn(l.table.Load().servers, turn), r.view.Load().logs[l.name] == l
+		return inTurn(l.table.Load().servers, turn), r.trusted().logs[l.name] == l
 	}, func() { l.asked.Store(true) })
 }
 
@@ -88,13 +90,14 @@ func coprime(a, b int) bool {
 func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url string, more bool), asked func()) {
 	const hurried = 10
 	for turn, failures := int(r.Order), 0; ; turn++ {
+		trust := r.trust.Load() // first, since next may give a URL from before a Relearn
 		url, more := next(turn)
 		if !more {
 			return
 		}
 		var err error
 		if url != "" {
-			err = r.askRoutes(ctx, url)
+			err = r.askRoutes(ctx, url, trust)
 		}
 		asked()
 		pause := pollPeriod
@@ -118,12 +121,11 @@ var (
 	errNoLog    = errors.New("the server serves no log at that URL")
 )
 
-func (r *Relay) askRoutes(ctx context.Context, url string) error {
+func (r *Relay) askRoutes(ctx context.Context, url string, trust uint64) error {
 	own, err := r.Token(ctx)
 	if err != nil {
 		return fmt.Errorf("the edge's token: %w", err)
 	}
-	trust := r.trust.Load()
 	body, _ := json.Marshal(routesRequest{r.trusted().Revision}) // a number always encodes
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)

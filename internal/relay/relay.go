@@ -53,6 +53,8 @@ type Relay struct {
 	learning sync.Mutex // held while routes are taken up
 	// trust counts the calls of Relearn. An answer is taken up only under the trust in which it was asked for.
 	trust atomic.Uint64
+	// distrustAt is the uptime from which a view of an earlier trust serves no phone.
+	distrustAt atomic.Int64
 
 	registrar registrar
 }
@@ -103,7 +105,7 @@ var ErrNoRoutes = &api.Error{Code: api.Unavailable, Message: "this edge has yet 
 func (r *Relay) Answer(ctx context.Context, name string, request *api.Request, pass *token.Pass) (*api.Reply, error) {
 	v := r.view.Load()
 	switch l := v.logs[name]; {
-	case len(v.logs) == 0:
+	case len(v.logs) == 0, v.trust != r.trust.Load() && int64(r.Host.Uptime()) >= r.distrustAt.Load():
 		return nil, ErrNoRoutes
 	case pass != nil && v.keys.Drops(tokenkey.Use{Revision: v.Revision, Key: pass.Signer}):
 		return nil, tokenkey.ErrDropped

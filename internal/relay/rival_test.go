@@ -49,3 +49,14 @@ func TestAnEdgeThatRelearnsDropsALaterRevisionAndItsKeys(t *testing.T) {
 		t.Errorf("the thief got %v", err)
 	}
 }
+
+func TestAnEdgeThatCannotRelearnSoonRelaysToNoEarlierServer(t *testing.T) {
+	w := start(t)
+	if err := w.Relearn(func() error { w.delays["https://old-0"] = time.Hour; return nil }); err != nil { // its only live seed
+		t.Fatal(err)
+	}
+	w.Sleep(11 * time.Second)
+	if calls, _, err := w.ask(searchFor("alice"), phone); len(calls) > 0 || !errors.Is(err, relay.ErrNoRoutes) || w.Ready() {
+		t.Errorf("the edge made %d calls, gave %v, or is ready", len(calls), err)
+	}
+}
