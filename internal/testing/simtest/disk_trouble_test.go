@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -40,6 +41,35 @@ func TestANodeWithAnUnreadableSectorRepairsItself(t *testing.T) {
 				c.awaitServing()
 			}
 		})
+	}
+}
+
+func TestASequencerWithAnUnreadableSectorRepairsItself(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{1}, bits: 1})
+	m := c.Machine(c.Layout.Log("old").Sequencers[0].Name)
+	m.OnExit = func(err error) { c.fail("it exited: %v", err) }
+	for i := range 6 {
+		c.saveAndWait("user-1", time.Second)
+		m.Kill()
+		files := m.Disk.Snapshot()
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(file string) bool { return len(files[file]) == 0 })
+		name := names[i/2%len(names)]
+		m.Disk.Rot(name, i%2*(len(files[name])-1))
+		m.Restart()
+		c.eventually(time.Minute, "it follows the log despite "+name, func() bool { return status(c, protocol.SequencerStatus, m.Name).Warm })
+	}
+	c.finish()
+}
+
+func TestAReplicaServesItsOtherPartitionsWhileOneIsRepaired(t *testing.T) {
+	const symptom = "one damaged partition has taken the whole replica out of service"
+	knownbug.Expect(t, symptom)
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != "clone-partition" } // as a large one takes minutes
+	c.damage(c.Layout.Log("old").Cells[0], "tree-0003")
+	c.eventually(5*time.Minute, "the scrub finds the damage", func() bool { return status(c, protocol.ReplicaStatus, "old-a-1").Rebuilds > 0 })
+	if c.Sleep(3 * time.Second); status(c, protocol.ReplicaStatus, "old-a-1").Serves == nil {
+		t.Error(symptom)
 	}
 }
 
