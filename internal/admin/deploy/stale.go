@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 )
@@ -271,12 +272,18 @@ func shown(address string, config *tls.Config) tls.ConnectionState {
 
 // handshake is shown, with the error that ended it.
 func handshake(address string, config *tls.Config) (state tls.ConnectionState, err error) {
+	dial.Prepare(context.Background(), address)
 	ctx, cancel := context.WithTimeout(context.Background(), askLimit)
 	defer cancel()
 	config.VerifyConnection = func(reached tls.ConnectionState) error {
 		state = reached
 		return errors.New("the certificate is all that was wanted")
 	}
-	_, err = (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address) // never succeeds
+	conn, err := dial.Context(ctx, "tcp", address)
+	if err != nil {
+		return state, err
+	}
+	defer conn.Close()
+	err = tls.Client(conn, config).HandshakeContext(ctx) // never succeeds
 	return state, err
 }
