@@ -5,18 +5,23 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// narrowNetwork can carry no whole shard.
-type narrowNetwork struct{ rpc.Network }
+// narrowNetwork has a donor refuse each whole shard as too large.
+type narrowNetwork struct{ *model }
 
 func (n narrowNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	if method == shardsCall.Name {
-		return nil, api.Errorf(api.TooLarge, "an answer exceeds %d bytes", rpc.MaxFrame)
+	if method != shardsCall.Name {
+		return n.model.Call(ctx, node, method, request, limit)
 	}
-	return n.Network.Call(ctx, node, method, request, limit)
+	mux := new(rpc.Mux)
+	store.Donate(mux, func() *store.Store { return n.replica }, shardsCall, func(*store.Store, *shardsRequest) (*shardCopies, error) {
+		return nil, errShardTooLarge
+	})
+	return mux.Serve(ctx, layout.Identity{Role: layout.Lookup}, method, request)
 }
 
 func TestAServerLoadsShardsThatAreTooLargeForOneAnswer(t *testing.T) {
