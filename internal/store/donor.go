@@ -126,7 +126,7 @@ func give[D comparable, Q, A any](mux *rpc.Mux, current func() D, m rpc.Method[Q
 			return nil, errNoStock
 		}
 		answer, err := serve(d, q)
-		if err != nil && !isBusy(err) {
+		if err != nil && !isBusy(err) && !api.Is(err, api.TooLarge) {
 			return nil, api.Errorf(api.Unavailable, "%v", err)
 		}
 		return answer, err
