@@ -21,3 +21,6 @@ A block that is too long, or has a forbidden character, is replaced by one that 
 `TestRequestsKeepTheirHeadersBetweenOnesThatAreTooLong` cuts a thousand random blocks into random frames, and `FuzzTrimmer` ran 140,000 inputs.
 
 **Cost.** About 8 µs for each request over HTTP/2 with a new token, in one run on a busy machine. That includes decoding, which net/http is now spared. A connection takes 4 KiB more, and `golang.org/x/net` is a direct dependency.
+
+**More triggers.** The next tester, a model, ended a connection with a capital in a header's name, and with trailers on a stream that had been reset. The trimmer now handles both, and `TestACapitalInAHeadersNameCostsNoOtherRequest` and `TestTrailersOnlyEndTheirStream` fail without that.
+A repeated or misplaced pseudo-header before a body still ends it. The proxy writes those itself, so no phone can cause that.

@@ -20,7 +20,7 @@ const (
 	// longestFrame is the longest payload that a caller may send.
 	longestFrame = 16 << 10
 
-	headersFrame, continuationFrame                 = 1, 9
+	dataFrame, headersFrame, continuationFrame      = 0, 1, 9
 	endStream, endHeaders, paddedFlag, priorityFlag = 1, 4, 8, 32
 )
 
@@ -51,6 +51,7 @@ func appendFrame(out []byte, kind, flags byte, stream uint32, payload []byte) []
 type trimmer struct {
 	from    *bufio.Reader
 	decoder *hpack.Decoder
+	latest  uint32 // the highest stream that has been opened
 	passing int    // bytes that go on unchanged
 	ready   []byte // the rest of a frame that has been rewritten
 	failure error  // once a block has failed, the place in the frames is lost
@@ -89,7 +90,7 @@ func (t *trimmer) rewrite(first *frameHeader) ([]byte, error) {
 	block, plain, valid := headerBlock{from: t.from, stream: first.stream()}, make([]byte, 0, usualLength), true
 	t.decoder.SetEmitFunc(func(f hpack.HeaderField) {
 		if len(plain) <= longestFrame {
-			valid = valid && httpguts.ValidHeaderFieldName(strings.TrimPrefix(f.Name, ":")) && httpguts.ValidHeaderFieldValue(f.Value)
+			valid = valid && isValid(f)
 			plain = appendField(plain, f.Name, f.Value)
 		}
 	})
@@ -103,12 +104,20 @@ func (t *trimmer) rewrite(first *frameHeader) ([]byte, error) {
 	if err := errors.Join(block.err, t.decoder.Close()); err != nil {
 		return nil, err
 	}
+	if block.stream <= t.latest && first.has(endStream) { // nothing reads trailers, and on a stream that has been reset they would end the connection
+		return appendFrame(nil, dataFrame, endStream, block.stream, nil), nil
+	}
+	t.latest = max(t.latest, block.stream)
 	if len(plain) > longestFrame {
 		plain = tooLongBlock
 	} else if !valid {
 		plain = malformedBlock
 	}
 	return appendFrame(nil, headersFrame, first[4]&endStream|endHeaders, block.stream, plain), nil
+}
+
+func isValid(f hpack.HeaderField) bool {
+	return httpguts.ValidHeaderFieldName(strings.TrimPrefix(f.Name, ":")) && f.Name == strings.ToLower(f.Name) && httpguts.ValidHeaderFieldValue(f.Value)
 }
 
 // appendField appends a literal field that is not indexed.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const dataFrame, settingsFrame = 0, 4
+const settingsFrame = 4
 
 // askAfter sends two requests on one connection, as a proxy does that passes on any headers.
 // The first has the given frames, and the second must be answered.
@@ -54,6 +54,19 @@ func TestHeadersWithinTheAnnouncedLimitCostNoOtherRequest(t *testing.T) {
 
 func TestHeadersPastTheAnnouncedLimitCostNoOtherRequest(t *testing.T) {
 	askAfter(t, appendPaddedRequest(nil, 1, 2*decodedHeaders))
+}
+
+func TestTrailersOnlyEndTheirStream(t *testing.T) {
+	opened := appendFrame(make([]byte, prefaceLength), headersFrame, endHeaders, 1, appendField(nil, "x", ""))
+	sent := appendFrame(slices.Clip(opened), headersFrame, endHeaders|endStream, 1, appendField(nil, "x", ""))
+	if got := must(io.ReadAll(newTrimmer(bytes.NewReader(sent)))); !bytes.Equal(got, appendFrame(opened, dataFrame, endStream, 1, nil)) {
+		t.Errorf("net/http got %x", got)
+	}
+}
+
+func TestACapitalInAHeadersNameCostsNoOtherRequest(t *testing.T) {
+	headers := appendFrame(nil, headersFrame, endHeaders, 1, appendField([]byte{0x83, 0x87, 0x84}, "Capital", ""))
+	askAfter(t, appendFrame(headers, dataFrame, endStream, 1, []byte("body")))
 }
 
 func TestAControlCharacterInAHeaderCostsNoOtherRequest(t *testing.T) {
