@@ -156,14 +156,15 @@ func (u unpiped) RoundTrip(ctx context.Context, url string, request *api.Request
 // probePause is about how long an update usually takes.
 const probePause = 2 * time.Second
 
-// whileAnswering makes a call that may rightly be silent for long, and gives it up once the server fails to answer
+// whileAnswering makes a call that may rightly be silent for long, and gives it up once the server is silent to
 // a request for a head on another transport. A pipeline has heartbeats for that, and HTTP has none.
+// A server that refuses the connection may be finishing its requests.
 func whileAnswering(ctx context.Context, url string, request *api.Request, carrier, prober api.Transport) (*api.Reply, error) {
 	watched, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		for host.Sleep(watched, host.OS{}, probePause) == nil {
-			if _, err := prober.RoundTrip(watched, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}); !rpc.Answered(err) {
+			if _, err := prober.RoundTrip(watched, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}); rpc.WasSilence(err) {
 				cancel(err)
 			}
 		}

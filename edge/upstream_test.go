@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,7 @@ func TestALongUpdateIsGivenUpOnlyAtASilentServer(t *testing.T) {
 	for _, c := range []struct{ probed, want error }{
 		{nil, nil},
 		{api.Errorf(api.Overloaded, "no time for heads"), nil},
+		{syscall.ECONNREFUSED, nil}, // a server that is draining
 		{host.ErrTimeout, host.ErrTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -11,3 +11,5 @@ Class 3. A tester, a model, saw it once.
 **Test.** `TestALongUpdateIsGivenUpOnlyAtASilentServer` covers the rule in simulated time. Only the run above covers its use.
 
 **Cost.** One small request for every 2 s that a long update waits. A server that is too busy to take a connection may have such an update given up, and the phone then repeats it.
+
+**A fault of our first form.** It gave up after any failed probe. The next tester, a model, showed that a draining server refuses the probe's connection, so 6 of 40 updates were saved and yet refused. Only silence counts now, and the test has that row.

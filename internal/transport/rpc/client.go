@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -270,6 +271,9 @@ func (c *Client) dial(to destination) (*session, error) {
 func describe(err error) error {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return err
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+		return slowDialError(err.Error())
 	}
 	return errors.New(err.Error())
 }

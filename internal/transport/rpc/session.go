@@ -17,6 +17,16 @@ const maxBacklog = 64 << 20
 
 var errSilent = errors.New("the node has gone silent")
 
+// WasSilence reports whether a call failed because nothing came in time, and not because a connection was refused or closed.
+func WasSilence(err error) bool {
+	return errors.Is(err, errSilent) || errors.Is(err, host.ErrTimeout) || errors.As(err, new(slowDialError))
+}
+
+// slowDialError is a dial that ran out of time. It must not pass for the end of the caller's own context.
+type slowDialError string
+
+func (e slowDialError) Error() string { return string(e) }
+
 // session is the client's end of a connection.
 type session struct {
 	*stream
