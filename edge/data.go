@@ -23,7 +23,7 @@ const learnedFile, learnedFormat = "servers.json", "keyferry edge servers 1"
 // learned is how an edge last reached its cluster.
 type learned struct {
 	Format string `json:"format"`
-	// Given is a digest of the servers and authorities that the edge then started from. Once the operator gives it others,
+	// Given is a digest of the servers and authorities that the edge had last been given. Once the operator gives it others,
 	// those outrank all that it has learned, which a thief of the earlier authority could have told it.
 	Given       string   `json:"given"`
 	Servers     []string `json:"servers"`
@@ -31,8 +31,10 @@ type learned struct {
 }
 
 // initial returns what the edge was started with.
-func (e *Edge) initial() learned {
-	l := learned{Format: learnedFormat, Servers: slices.Clip(e.options.Servers), Authorities: string(e.options.Authorities)}
+func (e *Edge) initial() learned { return startingFrom(e.options.Servers, e.options.Authorities) }
+
+func startingFrom(servers []string, authorities []byte) learned {
+	l := learned{Format: learnedFormat, Servers: slices.Clone(servers), Authorities: string(authorities)}
 	l.Given = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", l.Servers, l.Authorities)))
 	return l
 }
@@ -82,8 +84,8 @@ func (e *Edge) remember(c *relay.Cluster) error {
 	if c.Registrar != "" {
 		servers = append(servers, c.Registrar)
 	}
-	l := e.initial()
-	l.Servers, l.Authorities = union(cmp.Or(e.given.Load(), &l).Servers, servers), c.Authorities
+	l := *cmp.Or(e.given.Load(), new(e.initial()))
+	l.Servers, l.Authorities = union(l.Servers, servers), c.Authorities
 	e.learned.Store(&l)
 	content, err := json.MarshalIndent(l, "", "  ")
 	if err != nil {

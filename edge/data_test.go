@@ -2,6 +2,7 @@ package edge
 
 import (
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,4 +45,16 @@ func authority(t *testing.T, seed byte) string {
 		t.Fatal(err)
 	}
 	return string(a.Certificate())
+}
+
+func TestWhatAnEdgeLearnsAfterAReloadOutlastsARestart(t *testing.T) {
+	given, reloaded := authority(t, 1), []string{"https://given", "https://added"}
+	e := &Edge{options: Options{Servers: reloaded[:1], Authorities: []byte(given), Data: t.TempDir()}}
+	e.given.Store(new(e.initial()))
+	if err := errors.Join(e.SetServers(reloaded, []byte(given)), e.remember(&relay.Cluster{Authorities: given, Registrar: "https://learned"})); err != nil {
+		t.Fatal(err)
+	}
+	if e.options.Servers = reloaded; !slices.Contains(e.recall().Servers, "https://learned") {
+		t.Errorf("the edge recalls only %v", e.recall().Servers)
+	}
 }

@@ -109,7 +109,7 @@ func (e *Edge) SetServers(servers []string, authorities []byte) error {
 	if !areServers(servers) {
 		return errServers
 	}
-	next := &learned{Servers: slices.Clone(servers), Authorities: string(authorities)}
+	next := new(startingFrom(servers, authorities))
 	if next.Authorities == e.given.Load().Authorities {
 		e.given.Store(next)
 		return nil
