@@ -15,7 +15,8 @@ type Survivor struct {
 	scratch *host.Scratch             // has the log tree, if that was rebuilt
 	lost    map[epoch.Partition]error // the damage of the partitions that the store lacks
 	// replaced has, by label, the publications from before the last epoch, while that has no head.
-	replaced map[string]epoch.Publication
+	replaced  map[string]epoch.Publication
+	hiddenEnd error
 }
 
 // IsEmpty reports whether a folder has none of a store's files.
@@ -32,6 +33,9 @@ func (v *Survivor) Close() error {
 
 // Range returns the partitions that it holds.
 func (v *Survivor) Range() epoch.Range { return v.store.config.Range }
+
+// HiddenEnd returns the damage that follows the last record of its journal, if any. The replica may then have had later heads.
+func (v *Survivor) HiddenEnd() error { return v.hiddenEnd }
 
 // Head returns its last head.
 func (v *Survivor) Head() *epoch.Head { return v.store.Head() }

@@ -88,15 +88,12 @@ func (f *folders) entries(from, to kt.Size) []kt.LogEntry {
 	return nil
 }
 
-// replayAfter goes on from a size to the end of the survivor's damaged journal. It fails if the damage hides where that is.
+// replayAfter goes on from a size to the last record that can be read in the survivor's damaged journal.
 func (f *folders) replayAfter(size kt.Size, held epoch.Range, to journal.Replayer, damage error) error {
 	if err := f.openJournals(); err != nil {
 		return err
 	}
 	own := f.journals[0]
-	if !own.EndsSoundly() {
-		return damage
-	}
 	for size = max(size+1, own.Start()); size <= own.Cursor.Heads; size++ {
 		head := f.headAt(size)
 		if head == nil {

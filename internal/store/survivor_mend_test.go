@@ -67,3 +67,15 @@ func TestALostManifestCostsASurvivorOnlyItsPartition(t *testing.T) {
 	want(t, v.Verify(0), ErrDamaged)
 	must(t, v.Verify(1))
 }
+
+func TestASurvivorDoesWithoutItsDamagedListOfPartitions(t *testing.T) {
+	m := newModel(1, 1).grow(40, 4)
+	files := m.stopped(t, epoch.Partition(1).Range())
+	files[manifestFile][len(files[manifestFile])/2] ^= 1
+	v, err := SalvageSurvivor(host.OS{}, diskWith(files), m.bits, 1)
+	must(t, err)
+	defer v.Close()
+	if must(t, v.Verify(1)); v.Range() != epoch.Partition(1).Range() || v.Head().Size() != m.size() {
+		t.Errorf("it has %v at size %d", v.Range(), v.Head().Size())
+	}
+}

@@ -15,14 +15,49 @@ import (
 // That head's signature is the caller's to check. A damaged partition spoils no other: Verify reports it.
 // Damaged parts of the log tree and the journal are read from the spares, which are other folders of the same log.
 func OpenSurvivor(h host.Host, disk host.Disk, workers int, spares ...host.Disk) (*Survivor, error) {
-	if err := needsOfScratch(disk).check(scratchRoom()); err != nil {
-		return nil, err
-	}
 	names, m, err := listStore(disk)
 	if err != nil {
 		return nil, err
 	}
-	s, err := newStore(h, disk, Config{Bits: m.bits, Range: m.held, Workers: workers}, names, false)
+	v, err := openSurvivor(h, disk, names, Config{Bits: m.bits, Range: m.held, Workers: workers}, spares)
+	if err == nil && v.hiddenEnd != nil {
+		return nil, errors.Join(v.hiddenEnd, v.Close())
+	}
+	return v, err
+}
+
+// SalvageSurvivor is OpenSurvivor for a log with some partition bits. It also opens a store whose journal may have gone on:
+// see Survivor.HiddenEnd. If the list of its partitions is damaged, it takes those that have files, which the journal's heads then check.
+func SalvageSurvivor(h host.Host, disk host.Disk, bits epoch.Bits, workers int, spares ...host.Disk) (*Survivor, error) {
+	names, m, err := listStore(disk)
+	if errors.Is(err, ErrDamaged) && slices.Contains(names, manifestFile) {
+		if m = (manifest{bits, spanOfFiles(names, bits)}); m.held.Len() > 0 {
+			err = nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return openSurvivor(h, disk, names, Config{Bits: m.bits, Range: m.held, Workers: workers}, spares)
+}
+
+// spanOfFiles returns the least range of all the partitions that are among a folder's files, which are in order.
+func spanOfFiles(names []string, bits epoch.Bits) (span epoch.Range) {
+	for p := range bits.All().End {
+		if _, found := slices.BinarySearch(names, PartitionFile(p)); found && span.Len() == 0 {
+			span = p.Range()
+		} else if found {
+			span.End = p + 1
+		}
+	}
+	return span
+}
+
+func openSurvivor(h host.Host, disk host.Disk, names []string, config Config, spares []host.Disk) (*Survivor, error) {
+	if err := needsOfScratch(disk).check(scratchRoom()); err != nil {
+		return nil, err
+	}
+	s, err := newStore(h, disk, config, names, false)
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +154,11 @@ func (v *Survivor) replay(all *folders) error {
 	}
 	err := v.store.journal.Replay(false, replayer)
 	if errors.Is(err, ErrDamaged) {
+		damage := err
 		pending = nil
-		err = all.replayAfter(v.store.Cursor().Heads, v.Range(), replayer, err)
+		if err = all.replayAfter(v.store.Cursor().Heads, v.Range(), replayer, damage); err == nil && !all.journals[0].EndsSoundly() {
+			v.hiddenEnd = damage
+		}
 	}
 	if err != nil || pending == nil || v.Head() == nil {
 		return err

@@ -12,6 +12,8 @@ Found by a tester of 0.6.0, a model, as admitted/12, and known before as K22.
 
 **Cost.** A rebuilt log tree takes room under `TMPDIR`.
 
-**What is left.** A folder is still refused if its journal's last record is damaged, since nothing then shows where it ended, or if its file `store` is. The operator leaves that folder out by name.
+**Two places were left at first:** the journal's last record, and the file `store`. One bit there still voided a folder, which may be a partition's only copy.
+Such a journal is now read up to its last sound record. Nothing shows where it ended, so the recovery asks for `--head`. A damaged `store` is replaced by the partitions that have files, and the signed head checks those.
+`TestACopyWhoseLastRecordIsDamagedServesForANamedHead` and `TestASurvivorDoesWithoutItsDamagedListOfPartitions` fail without that. It costs nothing for a sound folder.
 
 **Seen on the way.** The search of other copies for an erased value read partitions that had not been verified, and damage there would have ended the use of that whole copy. It now verifies them first.

@@ -87,12 +87,12 @@ func (r *Recovery) checkCopiesAgain(ctx context.Context, p *plan, filled *progre
 			continue
 		}
 		s := r.openCopies(log, end.Root)
-		p.sources = append(p.sources, s)
+		_, chosen := r.Heads[log.Name]
+		s.end, s.chosen, p.sources = end, chosen, append(p.sources, s)
 		if err := s.checkOpened(true); err != nil && !copies[0].Found { // one that is only found was seen to by the fill
 			return err
 		}
 		told, decided := p.past.end(log.ID())
-		_, chosen := r.Heads[log.Name]
 		if !chosen && (!decided || told != end) && (!copies[0].Found || !slices.Contains(filled.premises.chosen, log.Name)) {
 			if err := r.checkNothingLater(ctx, s, end); err != nil {
 				return err

@@ -90,7 +90,7 @@ func weighVersions(vrf *kt.VRFVerifier, label []byte, record *store.Record) (sum
 func VerifyCopy(ctx context.Context, h host.Host, log *layout.Log, c Copy) error {
 	s := &source{log: log}
 	defer s.close()
-	if err := errors.Join(s.open(h, c), s.chooseEnd(Head{})); err != nil {
+	if err := errors.Join(s.open(h, c), s.chooseEnd(Head{}), s.checkOpened(true)); err != nil {
 		return err
 	}
 	s.holders = make([]survivor, log.PartitionBits.All().Len())

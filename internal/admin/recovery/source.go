@@ -121,11 +121,17 @@ func (s *source) checkOpened(unsealed bool) error {
 	if unsealed {
 		problems = slices.Concat(problems, s.busy)
 	}
-	if len(problems) == 0 {
-		return nil
+	if len(problems) > 0 {
+		return fmt.Errorf("a copy of log %q cannot be read, and may be later than the rest:\n%w\nMend that, or give it up by naming only the others with --copy",
+			s.log.Name, errors.Join(problems...))
 	}
-	return fmt.Errorf("a copy of log %q cannot be read, and may be later than the rest:\n%w\nMend that, or give it up by naming only the others with --copy",
-		s.log.Name, errors.Join(problems...))
+	for _, v := range s.survivors {
+		if v.HiddenEnd() != nil && unsealed && !s.chosen {
+			return fmt.Errorf("%s may have had later heads of log %q, since damage hides where its journal ended: %w\nTo give up any such heads, say --head %[2]s=%[4]d:%x",
+				v.name, s.log.Name, v.HiddenEnd(), s.end.Size, s.end.Root)
+		}
+	}
+	return nil
 }
 
 func (s *source) open(h host.Host, c Copy, others ...Copy) error {
@@ -135,7 +141,7 @@ func (s *source) open(h host.Host, c Copy, others ...Copy) error {
 			spares = append(spares, other.Disk)
 		}
 	}
-	v, err := store.OpenSurvivor(h, c.Disk, runtime.GOMAXPROCS(0), spares...)
+	v, err := store.SalvageSurvivor(h, c.Disk, s.log.PartitionBits, runtime.GOMAXPROCS(0), spares...)
 	if err != nil {
 		return err
 	}

@@ -292,3 +292,29 @@ func TestAFailedErasureCoversTheCopyThatAMoveMadeWhileItRan(t *testing.T) {
 		})
 	}
 }
+
+// The only copy's journal is damaged in its last record, so nothing shows where it ended.
+func TestACopyWhoseLastRecordIsDamagedServesForANamedHead(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	saved := r.oracle.last["old"]
+	r.Sleep(3 * time.Second)
+	last, segment := r.kill("old"), ""
+	files := last.disks["old-a-1"]
+	for name := range files {
+		if strings.HasPrefix(name, "journal-") {
+			segment = max(segment, name)
+		}
+	}
+	whole, job := files[segment], r.job("new")
+	for at, err := len(whole)-1, error(nil); err == nil; at -= 7 { // damage after the last sync passes for a torn write
+		files[segment] = slices.Clone(whole)
+		files[segment][at] ^= 1
+		job = r.job("new", last)
+		_, err = job.Preview(ctx, true)
+	}
+	r.refuses(job, "where its journal ended")
+	job.Heads["old"] = recovery.Head{Size: saved}
+	r.recover(job)
+	r.expect("alice", "hers")
+}
