@@ -43,4 +43,7 @@ token, and refuses until then. Replicas of 0.6.0 give it none, so in a roll it g
 At first one such refusal ended the check until a restart, which a tester, a model, found by reading. `TestARegistrarWithOldFilesHonoursNoDroppedKey`
 covers that check. It was not tried on a restored registrar's real process.
 
-**What is left.** A server whose two clocks both stood still can show values for the rest of one lease.
+**What is left.** A server whose two clocks both stood still can show values, and honour a dropped key, for the rest of one lease, if it thaws cut off. That holds in a sealed log too.
+Its state is then just what it was before the freeze, and the holder of a dropped key chooses what its request says of the time. So no server that ever answers alone can refuse.
+Asking the leader for every request would end the lookups that outlive a fault, which is what leases are for. [The attempt for K42](../the-clock-that-leases-need.md) is the same problem.
+`TestAThawedServerHonoursNoDroppedKeyWhenBothItsClocksAreBehind` is the expected failure. It first shows that a sound wall clock is enough.

@@ -31,7 +31,7 @@ Refusing both would let a log hide a forgery from that phone by taking the label
 `TestAPhoneShowsItsTicketExceptToServersThatCannotReadIt` failed at first for a label that was disowned after its move, since an owner kept no ticket.
 We took one from the owner's search, and a tester, a model, showed that closing a log makes no search. So a tombstone's opening now gives a ticket too, and an owner always has that. At first [any greatest version's did](a-ticket-lapsed-at-a-key-change.md).
 
-**What is left.** A former contact has the ticket, and so can still guess at later versions, within the count.
+**What is left.** A token without that scope still confirms a label by a right guess: `TestABareCommitmentConfirmsNothingWithoutTheScopeForTickets` is the expected failure. A former contact has the ticket, and so can still guess at later versions, within the count.
 
 **Cost of tickets.** A contact that has a duty takes 16 more bytes of state, or up to about 115 in an app that cannot follow a recovery. Against servers of 0.6.0, an unlisted contact takes two more rounds.
 

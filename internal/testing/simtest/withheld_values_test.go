@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -116,4 +117,25 @@ func TestASearchWithACommitmentGetsItsTombstoneOrOneRefusal(t *testing.T) {
 	c.Sleep(2 * c.Layout.Log("old").IdleLease)
 	expectRefusal("alice", kt.Hash{1})
 	expectRefusal("nobody", kt.Hash{1})
+}
+
+// No server that ever answers alone can pass this: see journal/bugs/a-cut-off-server-showed-values-by-version.md.
+func TestAThawedServerHonoursNoDroppedKeyWhenBothItsClocksAreBehind(t *testing.T) {
+	knownbug.Expect(t, "with neither clock sound, it showed")
+	for _, sound := range []string{"its wall clock", "neither clock"} {
+		k := startKeyed(t, sim.New(t, 1), keyedShape)
+		label, m := k.confide(1)[0], k.Machine("old-lookup-1")
+		k.migrate("old", move.Pace{})
+		k.Sleep(time.Minute)
+		k.eventually(time.Minute, "it shows the value", func() bool { return k.showsFirstValue(m.Name, "leaked", label) })
+		k.Net.Isolate(m)
+		began, thaw := k.Elapsed(), m.Freeze()
+		k.drop(m.Name)
+		if k.Sleep(time.Minute); sound == "neither clock" {
+			m.Skew += began - k.Elapsed()
+		}
+		if thaw(); k.showsFirstValue(m.Name, "leaked", label) {
+			t.Fatalf("with %s sound, it showed a dropped key the value", sound)
+		}
+	}
 }
