@@ -2,7 +2,7 @@
 
 Testers, all models, had seen these once or only read them. Those that were bugs have their own entries:
 [an old dump](repeated-publish-revived-an-erased-value.md), [a restored source](a-restored-source-published-its-old-keys.md), [an import beside an upgrade](import-revived-an-erased-value.md),
-[an empty dump, short hex and a read-only folder](publishing-took-bad-input-quietly.md), and [the registrar's check](a-cut-off-server-showed-values-by-version.md).
+[an empty dump, short hex and a read-only folder](publishing-took-bad-input-quietly.md), [a sealed log's erased labels](erased-labels-outgrew-the-budget.md), and [the registrar's check](a-cut-off-server-showed-values-by-version.md).
 
 ## Ruled out
 
@@ -21,7 +21,6 @@ Testers, all models, had seen these once or only read them. Those that were bugs
 | Lead | Why |
 | --- | --- |
 | `init` of 0.6.0 drops `former_folders`, so a node is no longer asked about those. | That program cannot be changed. The changelog says to upgrade every operator's. |
-| A sealed log's erased labels are held outside the budget for memory. | By reading, each takes 16 bytes in a list, or an entry in a map. It was not measured. |
 
 ## The model of the account service
 

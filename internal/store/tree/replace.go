@@ -169,12 +169,11 @@ func (r *Replacement) swap(next *Single, replayed int, followAt func(kt.Position
 	p.root.Store(n.root.Load())
 	p.fronts.Store(n.fronts.Load())
 	p.retire(retired, newHold(2))
-	t.withheld.Range(func(key, _ any) bool { // the new files may be from before the last entry
-		if hash := key.(epoch.LabelHash); t.config.Bits.OfLabel(hash) == p.index && p.frontsOf(hash) != nil {
-			p.frontsOf(hash).withholdings.Add(1)
+	for _, hash := range t.withheld.In(t.config.Bits, p.index) { // the new files may be from before the last entry
+		if fronts := p.frontsOf(hash); fronts != nil {
+			fronts.withholdings.Add(1)
 		}
-		return true
-	})
+	}
 	n.hold.Store(nil) // so that closing next leaves the shards open
 	return nil
 }

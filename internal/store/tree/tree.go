@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -103,7 +102,7 @@ type Tree struct {
 	hotBytes   atomic.Int64
 	failure    atomic.Pointer[error]
 	tabled     atomic.Pointer[[]kt.Position] // see Tabulate
-	withheld   sync.Map                      // has the epoch.LabelHash of each label given to Withhold
+	withheld   epoch.LabelSet                // has each label given to Withhold
 	changed    host.Signal                   // after each Settle, sweep and failure
 }
 

@@ -98,7 +98,7 @@ func (l *labelVersions) loadSettled(t *Tree, s *frontShard, hash epoch.LabelHash
 		}
 	}
 	slices.Reverse(l.fresh)
-	if _, withheld := t.withheld.Load(hash); withheld {
+	if t.withheld.Has(hash) {
 		l.erased = allVersions
 	}
 	stored := s.stored(hash)
@@ -261,7 +261,7 @@ func (t *Tree) Withhold(hash epoch.LabelHash) error {
 	index := t.config.Bits.OfLabel(hash)
 	return t.read(index, func(*branch) {
 		p := &t.partitions[index-t.config.Range.First]
-		t.withheld.Store(hash, true) // first, so that any sweep which counts the mark below also redacts the label
+		t.withheld.Add(hash) // first, so that any sweep which counts the mark below also redacts the label
 		if s := p.frontsOf(hash); s == nil || !t.mayHoldValues(s, hash) {
 			return
 		}
