@@ -67,6 +67,7 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 	if failure = errors.Join(failure, t.operator.Purge(ctx, &erasure)); failure == nil {
 		failure = check(ctx)
 	}
+	purged := t.operator.Host.Uptime()
 	if err := t.folder.finishErasure(entry, erasure, failure == nil, t.operator.Host.Now()); err != nil {
 		return entry, erasure, errors.Join(failure, fmt.Errorf("the audit trail lacks the outcome: %w", err))
 	}
@@ -80,6 +81,10 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 	set, err := t.setOf(entry)
 	if err == nil {
 		err = t.confirm(ctx, set, t.peers().Send)
+	}
+	// A wait for the keepers is most often for a replica that was down, and that may have come back with an old disk.
+	if err == nil && t.operator.Host.Uptime()-purged > time.Second {
+		err = t.operator.Purge(ctx, &erasure)
 	}
 	return entry, erasure, err
 }

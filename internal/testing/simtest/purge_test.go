@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/purge"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -166,4 +167,23 @@ func TestASealedLogsReplicaThatCannotReadErasuresGivesNoBackup(t *testing.T) {
 	}
 	c.Net.Heal()
 	c.persist(export)
+}
+
+// The replica purges, and goes down before it has stored the erasure's outcome. The command waits for it.
+func TestAReplicaThatReturnsWithAnOldDiskDuringAnErasurePurgesAgain(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 2})
+	label, m := c.confide(1)[0], c.Machine("old-b-1")
+	c.Sleep(2 * time.Second)
+	old := m.Disk.Snapshot()
+	afterThePurge := func(context.Context) error {
+		m.Kill()
+		m.Disk.Restore(old)
+		c.After(2*time.Second, func() { c.revive(m) })
+		c.Net.Intercept = func(message sim.Message) bool { return message.From != m || message.Method != protocol.Pull.Name }
+		c.After(5*time.Second, func() { c.Net.Intercept = nil })
+		return nil
+	}
+	_, _, err := newFolder(t).Trail(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", afterThePurge)
+	c.must(err)
+	c.checkPurged(label)
 }
