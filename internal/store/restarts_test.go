@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
@@ -38,6 +39,14 @@ func TestScrubsThatAreCutShortComeToEveryPartition(t *testing.T) {
 		}
 	}
 	t.Error("no scrub came to the last partition")
+}
+
+func TestASealedLogsScrubStartsElsewhereAfterARestart(t *testing.T) {
+	w, final := sim.New(t, 1), &epoch.Head{Header: epoch.Header{Position: 7, Final: true}}
+	first := ScrubStart(w.Operator.Host, final)
+	if w.Sleep(time.Second); ScrubStart(w.Operator.Host, final) == first {
+		t.Error("it starts at the same place")
+	}
 }
 
 func TestAReplicaThatKeepsRestartingStillTrimsItsJournal(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 )
 
@@ -78,6 +79,14 @@ func restAfter(bytes int, took time.Duration) time.Duration {
 	return min(max(usual, scrubLeisure*took), scrubSlowest*usual)
 }
 
+// ScrubStart returns a number that differs from one start of a server to the next, and chooses where its scrub begins. The head may be nil.
+func ScrubStart(h host.Host, head *epoch.Head) int {
+	if head == nil || head.Final { // so the log's size never changes
+		return int(max(h.Now().Unix(), 0))
+	}
+	return int(head.Size())
+}
+
 // scrub verifies the checksums of every file, and every hash in them.
 func (s *Store) scrub(pace checked.Pace) error {
 	if _, err := readManifest(s.disk); errors.Is(err, fs.ErrNotExist) {
@@ -86,7 +95,7 @@ func (s *Store) scrub(pace checked.Pace) error {
 		return err
 	}
 	// A pass can take days, so it starts at another place each time. Otherwise a replica that restarts more often would never reach the end.
-	attached, first := s.holding.Load().attached, int(s.Cursor().Heads)
+	attached, first := s.holding.Load().attached, ScrubStart(s.host, s.Head())
 	for turn := range len(attached) + 1 {
 		if i := (first + turn) % (len(attached) + 1); i == len(attached) {
 			if err := s.scrubLog(pace); err != nil {

@@ -196,7 +196,7 @@ func (s *Store) keepScrubbing() error {
 	s.warm()
 	pace := s.pace(scrubRate, func() float64 { return 0 })
 	partitions := s.config.Bits.All().Len()
-	for turn := int(s.opened.Size()); ; turn++ {
+	for turn := store.ScrubStart(s.host, s.opened); ; turn++ {
 		err := s.rest(scrubRest)
 		switch p := turn % (partitions + 1); {
 		case err != nil:
