@@ -39,8 +39,12 @@ func (s *sequencer) watchClosure(ctx context.Context) error {
 		heard := s.pollWitnesses(ctx, witnessLimit)
 		known = heard.closure(known, s.machine.view().Panel)
 		s.closure.Store(new(known))
-		if l, now := s.leading.Load(), s.machine.view(); known.final && l != nil && now.halted == "" && !now.Sealed() {
+		switch l, now := s.leading.Load(), s.machine.view(); {
+		case l == nil || now.halted != "" || now.Sealed():
+		case known.final:
 			_ = l.halt(ctx, "a recovery has closed the log for good, and sent phones to a later one: stop its nodes") // the next poll tries again
+		case len(known.at) > 0: // it may have missed a cancellation, and a follower that reaches most witnesses knows
+			l.yieldIfCutFromWitnesses(ctx, heard)
 		}
 		kept = s.keepClosure(kept, known)
 		if err := host.Sleep(ctx, s.env.Host, closurePause); err != nil {

@@ -12,6 +12,9 @@ The other way round, one that had heard of a real closure restarted out of the w
 **Argument.** The rule that joins a poll to what was known is unchanged. With the file, a restarted sequencer decides as one that was only paused. It acts on a poll before it stores it, so a slow disk delays no revocation.
 A crash between the two loses one poll, as if that had been cut off. Release 0.6.0 would not keep the file up to date, and its name makes that release remove it.
 
+**What failed.** The tester of the fixes to voting, a model, had a sequencer store a closure, miss its cancellation, and lead out of most witnesses' reach. It kept an open log shut.
+Such a leader now hands over to a follower that says that it reaches most witnesses. A real closure is at most of them, so that follower hears of it. `TestALeaderThatMissedACancellationHandsOver` fails without this.
+
 **What is left.** A sequencer with a new disk, or a damaged file, knows only what the witnesses tell it. That is [the rest of K40](what-no-guard-can-tell.md).
 
 **Tests.** `TestARestartedSequencerRemembersAClosure` and `TestARestartedSequencerRemembersThatAClosureWasOutvoted` fail without the fix.

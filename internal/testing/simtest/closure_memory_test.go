@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -48,4 +49,15 @@ func TestARestartedSequencerRemembersThatAClosureWasOutvoted(t *testing.T) {
 	c.Net.Isolate(witnesses[1])
 	c.leadAfterRestart()
 	c.must(second(protocol.Lease.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, time.Second)))
+}
+
+func TestALeaderThatMissedACancellationHandsOver(t *testing.T) {
+	c, label, witnesses := startWitnessed(t, 1, 3)
+	c.setClosure(protocol.Closed, witnesses...)
+	c.Sleep(5 * time.Second)
+	c.leadAfterRestart()
+	c.Net.Partition([]*sim.Machine{c.leader("old")}, witnesses[:2])
+	c.setClosure(protocol.Open, witnesses...)
+	c.Sleep(30 * time.Second)
+	c.saveAndWait(label, 0)
 }
