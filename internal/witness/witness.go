@@ -127,25 +127,36 @@ func (w *witness) watchDisk(ctx context.Context) error {
 }
 
 // join sets Joined once this incarnation awaits no seat. It asks the sequencers in turn, since any one may be cut off.
-// It asks again while heads are signed without it, and clears Joined if its seat has gone to another process.
+// It asks again while heads are signed without it. It clears Joined once most sequencers deny it a seat, since one may be stale.
 func (w *witness) join(ctx context.Context) error {
+	denying := map[int]bool{} // by their places in the layout
 	for turn := 0; ; turn++ {
 		if err := w.changed.Until(ctx, w.env.Host, host.Forever, w.doubtsSeat); err != nil {
 			return err
 		}
-		if awaits, err := w.awaitsSeat(ctx, turn); err == nil && awaits == w.seen.Load().Joined {
-			if awaits {
+		sequencers := max(len(w.env.Log().Sequencers), 1)
+		switch awaits, err := w.awaitsSeat(ctx, turn); {
+		case err != nil:
+		case !awaits:
+			clear(denying)
+			w.setJoined(ctx, true)
+		case w.seen.Load().Joined:
+			if denying[turn%sequencers] = true; 2*len(denying) > sequencers {
 				w.env.Logger.Warn("this process no longer counts, since the sequencers have seated another under its name: turn one of them off")
+				w.setJoined(ctx, false)
 			}
-			_, _ = w.change(ctx, func(held protocol.WitnessState) protocol.WitnessState { // the next turn tries again
-				held.Joined = !awaits
-				return held
-			})
 		}
 		if err := host.Sleep(ctx, w.env.Host, w.env.Log().Period/looksPerPeriod); err != nil {
 			return err
 		}
 	}
+}
+
+func (w *witness) setJoined(ctx context.Context, joined bool) {
+	_, _ = w.change(ctx, func(held protocol.WitnessState) protocol.WitnessState { // the next turn tries again
+		held.Joined = joined
+		return held
+	})
 }
 
 // missedHeads is how many heads in a row a witness may miss only because it is slower than the others.

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,21 @@ func TestAWitnessWhoseSeatHasGoneToItsCloneIsNotReady(t *testing.T) {
 	c.eventually(20*time.Second, "the original knows that it does not count", func() bool { return !joined() })
 	c.scrap([]*sim.Machine{c.Machine(original.Name)})
 	c.eventually(20*time.Second, "the original has its seat again", joined)
+}
+
+func TestOneStaleSequencerDoesNotMakeAWitnessUnready(t *testing.T) {
+	c, label, witnesses := startWitnessed(t, 1, 3)
+	leader := c.leader("old")
+	followers := slices.DeleteFunc(c.machines(c.Layout.Log("old").Sequencers), func(m *sim.Machine) bool { return m == leader })
+	c.Net.Partition(followers[:1], []*sim.Machine{leader, followers[1]})
+	witnesses[0].Restart()
+	c.saveAndWait(label, 10*time.Second)
+	c.Net.Partition(witnesses[:1], []*sim.Machine{leader})
+	for range 300 {
+		if c.Sleep(100 * time.Millisecond); !status(c, protocol.WitnessStatus, witnesses[0].Name).Joined {
+			t.Fatalf("at %v, a witness that has its seat is not ready", c.Elapsed())
+		}
+	}
 }
 
 // The first copy stands for nodes that were restored with their memory. See journal/bugs/what-no-guard-can-tell.md.
