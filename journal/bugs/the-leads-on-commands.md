@@ -7,7 +7,7 @@ Models found all of these, by reading or in one run. The fixer, also a model, se
 | How it showed | Cause and fix | Test | Cost |
 | --- | --- | --- | --- |
 | `init --dry-run` named no restart for a new closing auditor. | Its list had only nodes' settings. It now has that key. | `TestADryRunSaysThatAClosingAuditorNeedsRestarts`, which fails without it | None |
-| A viewer's `status` missed an unconfirmed seal (K36). | A viewer may not search. A new call proves only the seal and the successor record to it. | `TestAViewerCanExamineASealAndNoOtherRecord`, which fails without it | Beside replicas of 0.6.0, it waits five seconds, and says that it could not examine the seal. |
+| A viewer's `status` missed an unconfirmed seal (K36). | A viewer may not search. A new call proves only the seal and the successor record to it. | `TestAViewerCanExamineASealAndNoOtherRecord`, which fails without it. Our two tries with 0.5.0 gave no warning to look at, since it padded both seals. | Beside replicas of 0.6.0, it waits five seconds, and says that it could not examine the seal. |
 | A move's forecast understated on subvolumes of one pool (K37). | It went by device numbers. All of a server's btrfs folders now count as one disk, and so do its ZFS ones. | `TestSubvolumesOfAPoolAreOneVolume` has only the rule. It has not run on either file system. | It overstates for two separate pools. |
 | `keyferry-fleet replay` could not seal a trace of 161,000 past events. | Over three days, the next distinguished entry is beyond the padding. Over 300 days it sealed, so our first try showed nothing. A past of over 120,000 entries now names its successor, as a generated one does. | `TestARecordedPastThatPaddingCannotSealNamesItsSuccessor` has the rule. We ran the whole trace before and after. | Such a replay does not exercise padding. |
 
@@ -22,6 +22,18 @@ Models found all of these, by reading or in one run. The fixer, also a model, se
 | A `migrate start` that dies after its claim | [The log must stay](an-unused-log-could-not-go.md), and a repeat finishes the start. |
 | K35, `roll.sh` waits at a witness | Witnesses roll last, and the script names `vouch` when it gives up. See `TestAWitnessThatGetsNoSeatHoldsUpNoOtherNodesRoll`. |
 | K36, a replica that cannot store its ID | By reading, it now warns with the cause at every fiftieth attempt to join. |
+
+## The guards' five aims
+
+These cases passed on ed0914a0 or later. apps/05 and serving/04 have no script.
+
+| Aim | Cases | What is left |
+| --- | --- | --- |
+| `vouch`, `reseed` and `up` check the evidence at hand. | admitted/04 and 08, admitted/10 as adapted, leads/08, argued/12 | [A word with no evidence in reach](what-no-guard-can-tell.md) |
+| A halted or closed log gives no value as current. | quorum/13 and 14, quorum/02 as adapted | A log that reached no closed witness |
+| Silence is not consent, and a named log stays. | ledger/06, admitted/09 and 20, upgrade/04 | [A log that was down when it was removed](a-log-was-removed-under-a-recovery.md) |
+| A last cell goes only once its archive verifies. | admitted/06 | Nothing known |
+| `status` and `migrate start` are not green while phones fail. | apps/02, 03, 08 and 15, outside/07 | Nothing known |
 
 ## Adapted scripts
 
