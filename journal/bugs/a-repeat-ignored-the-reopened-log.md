@@ -7,7 +7,7 @@
 
 **Cause.** Both looked for later values only from the last filled log on, and so saw just the cancelled fill's stale copy.
 
-**Fix.** A label that has not moved out of a reopened log is judged there, by whether the trail covers its value. A later value is kept in that log alone, and the fill's copy is erased whole.
+**Fix.** A label that has not moved out of a reopened log is judged there, by whether the trail covers its value. A later value is kept in that log and all after it. The fill's copy is given up by its commitment, unless it is of the kept value.
 
 **Argument.** The trail's rule covers nothing that was saved after an erasure, so no later value is given up. A first version that may be a copy, and a covered later version, are refused as elsewhere.
 The mark that the fill's copy gets does no harm in a further recovery, since a mark stands in only for a missing record.
@@ -15,3 +15,6 @@ The mark that the fill's copy gets does no harm in a further recovery, since a m
 **Test.** `TestAKeyThatIsSavedAfterACancellationIsSpared`, which also makes that further recovery. Both its parts with a later key fail without the fix.
 
 **Cost.** After a cancellation, planning takes a few more calls for each label.
+
+**Our first form of the fix had three faults,** which two testers, both models, found within minutes (guard3-04 and again3-01). It kept the value only in the reopened log, and so destroyed a mover's copy, whether made before the run or during it.
+It also took a sealed log for the home of a label that was absent there. `TestAKeyIsSparedAtEveryStageOfAMoveBetweenReopenedLogs` and `TestAMoversCopyOfASparedKeyIsKeptInACancelledFill` fail on that form.

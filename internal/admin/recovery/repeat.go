@@ -126,7 +126,7 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 		resident, stays := residents[string(label)]
 		switch live, _ := judgeHistory(histories[i]); {
 		case stays:
-			sparing, sparable = resident.sparing()
+			sparing, sparable = resident.sparing(fill.Log)
 			first = len(logs)
 		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
 			first = max(first, slices.IndexFunc(histories[i], isHome))

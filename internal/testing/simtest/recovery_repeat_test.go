@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // expectSavedSince checks whether `keyferry erase` would ask before it erased alice. It never asks about bob, whom no erasure named.
@@ -349,4 +350,50 @@ func TestAKeyThatIsSavedAfterACancellationIsSpared(t *testing.T) {
 			r.expect("alice", want)
 		})
 	}
+}
+
+// A recovery of two logs is cancelled, so the move between them can go on.
+func TestAKeyIsSparedAtEveryStageOfAMoveBetweenReopenedLogs(t *testing.T) {
+	for _, stage := range []string{"it moves meanwhile", "the account follows the seal"} {
+		t.Run(stage, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, 1)
+			r.fill(r.job(r.addLog(), r.kill("old"), r.kill("new")))
+			r.failsWith(second(r.job("third").Cancel(ctx)), "can run again")
+			r.restart("new")
+			if r.cancel("third"); stage == "the account follows the seal" {
+				r.migrate("old", move.Pace{})
+			}
+			r.set("alice", secretOf("alice"))
+			_, _ = r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice") // no log takes it
+			r.Sleep(time.Second)
+			r.set("alice", "later")
+			r.expectSavedSince(true)
+			r.need(r.eraseSparing(func() {
+				if stage == "it moves meanwhile" {
+					r.moveAll("old")
+				}
+			}))
+			r.expect("alice", "later")
+			r.checkWithheld("alice")
+		})
+	}
+}
+
+func TestAMoversCopyOfASparedKeyIsKeptInACancelledFill(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	colleague := r.colleague()
+	r.set("alice", secretOf("alice"))
+	r.eraseUnheard(colleague)
+	r.set("alice", "later")
+	found, err := r.operator.Greatest(ctx, r.Layout.Log("old"), []byte("alice"))
+	r.need(err)
+	copied := protocol.Item{Label: []byte("alice"), Value: found[0].Value, Opening: found[0].Opening}
+	r.need(second(r.operator.Put(ctx, "new", protocol.Copy, []protocol.Item{copied}))) // as a mover that then died
+	r.fill(r.job("new", r.kill("old")))
+	r.cancel("new")
+	r.gatherTrail(colleague)
+	r.need(r.eraseSparing(func() {}))
+	r.checkWithheld("alice")
+	r.recoverBoth()
+	r.expect("alice", "later")
 }
