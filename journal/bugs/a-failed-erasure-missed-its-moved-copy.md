@@ -36,7 +36,7 @@ A fill's copies are left out, since an erasure that a fill lacked has its own ru
 The guards' tester, a model, sealed the old log before the new one died (guard3-02). A recovery does not read a sealed log, so it again served the copy with no word.
 
 **Third fix.** For each first version whose label an incomplete erasure names, the recovery now walks back through all earlier logs, until it meets a version that is covered or is no copy. It reads a sealed log from its copies, or else asks its replicas.
-If no log shows the original, the value may as well be a new key. The recovery then keeps it, as the log did, but refuses if the operator has named that erasure by its ID. `--erasure all` answers only the questions that it has asked.
+If no log shows the original, the value may as well be a new key. The recovery then keeps it, as the log did, but refuses if the operator wants that erasure applied. At first `--erasure all` did not count as that, which a tester, a model, showed as again3-02. `backup check` keeps such values, since the backup is sound.
 
 **Test.** `TestAFailedErasureIsTracedThroughSealedLogs`, whose four parts fail without that fix. The last takes the refusal's way on.
 

@@ -178,19 +178,18 @@ func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []b
 	return o, err
 }
 
-// checkTraced refuses to pass over a value in silence, if the operator has named an erasure that may have been meant for it.
+// checkTraced refuses to pass over a value in silence, if the operator wants an erasure that may have been meant for it.
 func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 	var labels []string
 	for _, a := range untraced {
-		named := func(id string) bool { return slices.Contains(r.Erasures, id) }
-		if a.current && !r.Revive && slices.ContainsFunc(r.Trail.Incomplete(a.label), named) {
+		if a.current && !r.Revive && !r.KeepUntraced && slices.ContainsFunc(r.Trail.Incomplete(a.label), r.Wants) {
 			labels = append(labels, string(a.label))
 		}
 	}
 	if slices.Sort(labels); len(labels) == 0 {
 		return nil
 	}
-	return api.Errorf(api.Invalid, "the values of %q came to log %q after the erasure that you named, and no earlier log shows when they were saved. "+
+	return api.Errorf(api.Invalid, "the values of %q came to log %q after an incomplete erasure that you want applied, and no earlier log shows when they were saved. "+
 		"Start those logs' replicas, or give their latest copies. Otherwise erase again the labels that are to go, which exits with 3, and name that with --erasure. To keep the rest, say --revive",
 		labels, s.log.Name)
 }

@@ -53,6 +53,8 @@ type Recovery struct {
 	Erasures  []string                                     // the IDs of those in it that failed or may be a thief's, and that the operator wants
 	Revive    bool                                         // keep the moved values that the log before has erased, and that no erasure in it covers
 	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
+	// KeepUntraced is the part of Revive that keeps a moved value whose age no log shows. No log has erased such a value.
+	KeepUntraced bool
 
 	State     host.Disk // keeps the progress
 	SaveEvery int       // labels; about a million by default

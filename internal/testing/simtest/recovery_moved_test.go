@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -104,7 +105,8 @@ func TestAFailedErasureIsTracedThroughSealedLogs(t *testing.T) {
 			job := r.job(r.addLog(), copies...)
 			if old == "is lost" {
 				r.stop("old")
-				r.refuses(wanting(losing(job, "old"), id), `["alice" "bob" "cy"]`)
+				r.refuses(wanting(losing(job, "old"), recovery.AllErasures), `["alice" "bob" "cy"]`)
+				r.refuses(wanting(job, id), `["alice" "bob" "cy"]`)
 				id, job.Revive = r.attemptToErase("alice"), true
 			}
 			r.refuses(job, "--erasure "+id)
