@@ -162,6 +162,7 @@ func (v *vault) recoverFrom(summary *backups.Summary, copies map[string][]recove
 	v.Sleep(2 * refillTime)
 	v.stop("old", "new")
 	job := v.job(v.addLog())
+	job.KeepUntraced = true // as in `backup check`
 	job.Copies, job.Erasures, job.Stolen, job.Gathered = copies, []string{recovery.AllErasures}, v.Chance(0.3), len(v.vouchedFor) > 0
 	for _, log := range summary.Logs {
 		if job.Stolen {
