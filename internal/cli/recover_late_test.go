@@ -32,6 +32,7 @@ func TestAnErasureOutlastsTheLossOfItsTrail(t *testing.T) {
 	d.kill("old-")
 	d.each("old-", func(_ *local.Cluster, node string) error { return os.RemoveAll(d.data(node)) })
 	d.says(1, "the trail has no erasure", append(fromBackup, "--erasure=20270101T000000.000Z-NOWHERE0")...)
+	fromBackup = d.givingUpLaterHeads(fromBackup...) // the erasure's record shows that the log went on
 	d.says(3, "--without-witnesses", fromBackup...)
 	d.run(0, append(fromBackup, "--without-witnesses")...)
 	d.phone("reader", "").sees("leaver", "erased").sees("account-0", "imported key 0")
