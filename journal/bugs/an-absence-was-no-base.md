@@ -21,3 +21,6 @@ A conflict for every repeat with no base needs no storage, but breaks programs t
 **A tester, a model, found two gaps.** An absence that was seen between the first call and its repeat went into the stored note, but not into the repeat itself. And `LookupVersion` noted nothing.
 `TestAnAbsenceThatIsSeenBetweenTwoCallsIsTheRepeatsBase` and `TestARepeatOfAnEditOfAPastVersionRevivesNoKey` failed before. A repeat after `LookupVersion` alone now meets one conflict even if nobody has written.
 The update model has no lookups by a device, so only these stories test such bases.
+
+**The next tester, a model, found a third.** A lookup showed A, and `LookupVersion` a later value with a stolen key. The update failed, another device put A back, and the label moved. The repeat took the copy for the version that the lookup had shown.
+The filter now also notes that a lookup has been overtaken, and such a base matches no copy. That only adds conflicts, one for a repeat across a move. `TestAMoveHidesNoRevocationOfAVersionThatWasReadAfterALookup` failed before.

@@ -168,8 +168,8 @@ func (q *versionSearch) judge(r *Round) error {
 	return nil
 }
 
-func (q *versionSearch) apply(s *state.State, _ *state.Log) {
-	state.NoteSighted(s, q.label)
+func (q *versionSearch) apply(s *state.State, l *state.Log) {
+	state.NoteReadByVersion(s, l, q.label, q.version.Value)
 	*q.into = q.found
 }
 
