@@ -24,3 +24,4 @@ A block that is too long, or has a forbidden character, is replaced by one that 
 
 **More triggers.** The next tester, a model, ended a connection with a capital in a header's name, and with trailers on a stream that had been reset. The trimmer now handles both, and `TestACapitalInAHeadersNameCostsNoOtherRequest` and `TestTrailersOnlyEndTheirStream` fail without that.
 A repeated or misplaced pseudo-header before a body still ends it. The proxy writes those itself, so no phone can cause that.
+So does a block of over 8 MiB, on purpose: the same tester noticed that our first form would decode one for ever. `TestAnEndlessBlockOfHeadersEndsItsConnection` covers that.

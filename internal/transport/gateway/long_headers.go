@@ -19,6 +19,8 @@ const (
 	prefaceLength, frameHeaderLength = 24, 9
 	// longestFrame is the longest payload that a caller may send.
 	longestFrame = 16 << 10
+	// longestBlock bounds the work for one request before its token is seen. A longer block does end the connection.
+	longestBlock = 8 << 20
 
 	dataFrame, headersFrame, continuationFrame      = 0, 1, 9
 	endStream, endHeaders, paddedFlag, priorityFlag = 1, 4, 8, 32
@@ -137,6 +139,7 @@ func appendString(out []byte, s string) []byte {
 type headerBlock struct {
 	from          *bufio.Reader
 	stream        uint32
+	length        int  // of the frames so far
 	left, padding int  // in the current frame
 	begun, last   bool // a frame has been opened, and it ends the block
 	err           error
@@ -185,7 +188,8 @@ func (b *headerBlock) openFrame() {
 		b.left -= len(b.raw(priorityLength))
 	}
 	b.begun = true
-	b.require(b.left >= 0)
+	b.length += frameHeaderLength + header.length()
+	b.require(b.left >= 0 && b.length <= longestBlock)
 }
 
 // next returns from one to n of the block's bytes, or none after an error.

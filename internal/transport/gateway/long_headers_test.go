@@ -139,3 +139,10 @@ func FuzzTrimmer(f *testing.F) {
 		io.Copy(io.Discard, newTrimmer(bytes.NewReader(append(make([]byte, prefaceLength), frames...))))
 	})
 }
+
+func TestAnEndlessBlockOfHeadersEndsItsConnection(t *testing.T) {
+	sent := appendPaddedRequest(make([]byte, prefaceLength), 1, 9<<20)
+	if _, err := io.ReadAll(newTrimmer(bytes.NewReader(sent))); err == nil {
+		t.Error("all of it was read")
+	}
+}
