@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -33,14 +34,20 @@ type kept struct {
 
 	final     atomic.Uint64 // the size of the final head, or zero while the log is live
 	source    fetched[seal.Source]
-	onlooker  fetched[kt.Onlooker]               // of the successor's record
-	closings  *lru.TwoQueueCache[string, []byte] // by the request's body; one token's made-up requests cannot evict those in demand
-	nextCheck atomic.Int64                       // the uptime before which no further closing is verified
+	onlooker  fetched[kt.Onlooker]                // of the successor's record
+	closings  *lru.TwoQueueCache[string, closing] // by the request's body; one token's made-up requests cannot evict those in demand
+	nextCheck atomic.Int64                        // the uptime before which no further closing is verified
+}
+
+// closing is a verified answer for the successor's record, and the uptime at which its replays end.
+type closing struct {
+	body  []byte
+	until time.Duration
 }
 
 func (k *kept) init(sealLabel, successorLabel []byte) {
 	k.sealLabel, k.successorLabel = sealLabel, successorLabel
-	k.closings, _ = lru.New2Q[string, []byte](mostClosings) // which fails only for a size below 1
+	k.closings, _ = lru.New2Q[string, closing](mostClosings) // which fails only for a size below 1
 }
 
 // fetchSeal notes the final head's size, and starts to fetch from a server what the edge lacks to answer by itself.
@@ -105,9 +112,9 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 		l.metrics.seals.misses.Inc()
 	}
 	if k.isClosing(q) {
-		if held, ok := k.closings.Get(string(q.Body)); ok {
+		if held, _ := k.closings.Get(string(q.Body)); l.Host.Uptime() < held.until {
 			l.metrics.closings.hits.Inc()
-			return &api.Reply{Body: bytes.Clone(held), Sealed: true}
+			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
 		}
 		l.metrics.closings.misses.Inc()
 	}
@@ -137,10 +144,14 @@ func (k *kept) remember(l *log, q *query.Query, reply *api.Reply) {
 		return
 	}
 	now, due := int64(l.Host.Uptime()), k.nextCheck.Load()
-	if k.closings.Contains(string(q.Body)) || now < due || !k.nextCheck.CompareAndSwap(due, now+int64(checkGap)) {
+	if held, _ := k.closings.Peek(string(q.Body)); now < int64(held.until) || now < due || !k.nextCheck.CompareAndSwap(due, now+int64(checkGap)) {
 		return
 	}
+	until := time.Duration(math.MaxInt64)
+	if q.OwnerClose.Replayed { // the edge cannot verify the auditor's signature
+		until = time.Duration(now) + Lease
+	}
 	if onlooker.OwnerClose(q.OwnerClose, reply.Body) == nil {
-		k.closings.Add(string(q.Body), bytes.Clone(reply.Body))
+		k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), until})
 	}
 }

@@ -337,3 +337,18 @@ func TestEdgesPreferOneHolderUnlessALabelIsPopular(t *testing.T) {
 		t.Errorf("one edge chose %v, and another %v", one, other)
 	}
 }
+
+func TestAnAuditorsSignatureIsKeptOnlyForALease(t *testing.T) {
+	w := start(t)
+	w.seal()
+	body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor), Replayed: true}.Encode()
+	closing := &api.Request{Op: api.OpOwnerClose, Body: body, Closing: true}
+	for _, signature := range []string{"damaged", "sound"} {
+		w.logs["old"].ShowReplay([]byte(signature))
+		w.crowd(closing, phone)
+		if calls, got, err := w.ask(closing, phone); err != nil || len(calls) > 0 || !bytes.Contains(got.Body, []byte(signature)) {
+			t.Fatalf("the edge did not replay the %s signature, or gave %v", signature, err)
+		}
+		w.Sleep(relay.Lease)
+	}
+}
