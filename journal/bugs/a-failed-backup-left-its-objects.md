@@ -18,3 +18,6 @@ That is safe because a folder's lock lasts as long as its process, so no earlier
 **One pass proved little.** A later run of vault/11 on a busy machine failed, with the erased value in an object of the overtaken run. By reading, our own fix had opened that race.
 The lost lock cancelled an upload that the store had already received, and the run listed its objects before the store had saved that one.
 An upload that has begun now gets 15 s more for its answer. `TestACancelledUploadEndsOnlyOnceTheStoreHasAnswered` fails without that. An interrupted backup to a bucket can take so much longer to exit.
+
+**The bucket's quota stays open.** The folder's fix does not carry over, since a bucket's lock can lapse. A run that seems killed may only be paused, and can still commit until the root is replaced, so its objects may not go before that write.
+That is an argument, and no other fix was tried. `TestARunFreesABucketWhoseQuotaAKilledRunHasFilled` is the expected failure. It uses a stand-in, and no real bucket with a quota.
