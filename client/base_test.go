@@ -244,6 +244,20 @@ func TestAMoveHidesNoRevocationOfAVersionThatWasReadAfterALookup(t *testing.T) {
 	})
 }
 
+func TestTwoMovesHideNoRevocationOfAVersionThatWasReadBetweenThem(t *testing.T) {
+	eachFailedFirstUpdate(t, "laptop, stolen, phone", func(t *testing.T, p *phone, fail func()) {
+		p.d.set("alice", "laptop")
+		p.expect("alice", "laptop", 0)
+		p.d.set("alice", "laptop, stolen")
+		p.d.migrate()
+		check(t, second(p.LookupVersion(ctx, 1, []byte("alice"), 0)))
+		fail()
+		p.d.set("alice", "laptop")
+		p.d.migrate()
+		expectConflict(t, p.try("laptop, stolen, phone"), "laptop")
+	})
+}
+
 func TestASignUpThatARecoveryInterruptedMeetsNoConflict(t *testing.T) {
 	eachFailedFirstUpdate(t, "mine", func(_ *testing.T, p *phone, fail func()) {
 		p.expect("alice", "", 0)

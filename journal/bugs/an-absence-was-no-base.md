@@ -24,3 +24,4 @@ The update model has no lookups by a device, so only these stories test such bas
 
 **The next tester, a model, found a third.** A lookup showed A, and `LookupVersion` a later value with a stolen key. The update failed, another device put A back, and the label moved. The repeat took the copy for the version that the lookup had shown.
 The filter now also notes that a lookup has been overtaken, and such a base matches no copy. That only adds conflicts, one for a repeat across a move. `TestAMoveHidesNoRevocationOfAVersionThatWasReadAfterALookup` failed before.
+We had reasoned that a read in a later log needed no note, and forgot that the label can move twice. Another tester, a model, showed that: `TestTwoMovesHideNoRevocationOfAVersionThatWasReadBetweenThem`.

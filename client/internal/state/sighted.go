@@ -41,8 +41,12 @@ func NoteSighted(s *State, label []byte) {
 // NoteReadByVersion is NoteSighted for a search by version. It also notes if that has overtaken the label's last lookup.
 func NoteReadByVersion(s *State, l *Log, label []byte, version kt.Version) {
 	NoteSighted(s, label)
-	if known := l.Contacts[string(label)]; known.verified() != (kt.Hash{}) && uint64(version) >= known.Versions {
-		NoteSighted(s, overtaken(label, known))
+	for _, earlier := range s.Logs {
+		known := earlier.Contacts[string(label)]
+		isLater := earlier.Index < l.Index || earlier.Index == l.Index && uint64(version) >= known.Versions
+		if isLater && known.verified() != (kt.Hash{}) {
+			NoteSighted(s, overtaken(label, known))
+		}
 	}
 }
 
