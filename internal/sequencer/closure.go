@@ -87,6 +87,12 @@ func (p poll) closure(before closure, panel state.Panel) closure {
 	return now
 }
 
+// lacksClosure reports whether a poll shows a closure that this sequencer has yet to act on, so that it would grant leases if it led.
+func (s *sequencer) lacksClosure(heard poll) bool {
+	known := s.closure.Load()
+	return known != nil && len(known.at) == 0 && len(heard.closure(*known, s.machine.view().Panel).at) > 0
+}
+
 // closed returns an error while a recovery has closed the log, or this sequencer has yet to ask.
 func (s *sequencer) closed() error {
 	known := s.closure.Load()

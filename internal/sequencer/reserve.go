@@ -83,7 +83,8 @@ func (l *leader) askWitnesses(ctx context.Context, names []string) {
 var witnessReachCall = rpc.Method[rpc.None, reach]{Name: "sequencer-witness-reach", Callers: []layout.Role{layout.Sequencer}}
 
 func (s *sequencer) serveWitnessReach(ctx context.Context, _ *rpc.None) (*reach, error) {
-	return &reach{s.pollWitnesses(ctx, witnessLimit).mostAnswer() && s.reachesCells(ctx, nil)}, nil
+	heard := s.pollWitnesses(ctx, witnessLimit)
+	return &reach{heard.mostAnswer() && !s.lacksClosure(heard) && s.reachesCells(ctx, nil)}, nil
 }
 
 // yieldIfCutFromWitnesses hands over to a follower that reaches most witnesses, if this leader does not.

@@ -14,6 +14,8 @@ A crash between the two loses one poll, as if that had been cut off. Release 0.6
 
 **What failed.** The tester of the fixes to voting, a model, had a sequencer store a closure, miss its cancellation, and lead out of most witnesses' reach. It kept an open log shut.
 Such a leader now hands over to a follower that says that it reaches most witnesses. A real closure is at most of them, so that follower hears of it. `TestALeaderThatMissedACancellationHandsOver` fails without this.
+The next tester, a model, showed that it may hear too late: the heir granted leases for a second, until its own poll came back. A follower now declines while the poll by which it answers shows a closure that it has yet to act on.
+That only delays a hand-over, by up to 3 s. `TestAClosedLogsHeirGrantsNoLease` fails without it.
 
 **What is left.** A sequencer with a new disk, or a damaged file, knows only what the witnesses tell it. That is [the rest of K40](what-no-guard-can-tell.md).
 

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,29 @@ func TestALeaderThatMissedACancellationHandsOver(t *testing.T) {
 	c.setClosure(protocol.Open, witnesses...)
 	c.Sleep(30 * time.Second)
 	c.saveAndWait(label, 0)
+}
+
+// The followers miss the closure, and the cut then shifts to the leader, at each phase of their polls.
+func TestAClosedLogsHeirGrantsNoLease(t *testing.T) {
+	for phase := range 12 {
+		c, _, witnesses := startWitnessed(t, uint64(phase), 3)
+		sequencers, leader := c.machines(c.Layout.Log("old").Sequencers), c.leader("old")
+		cutFrom := func(leaders bool) {
+			c.Net.Intercept = func(m sim.Message) bool {
+				return !slices.Contains(witnesses, m.To) || !slices.Contains(sequencers, m.From) || (m.From == leader) != leaders
+			}
+		}
+		cutFrom(false)
+		c.setClosure(protocol.Closed, witnesses...)
+		c.Sleep(5*time.Second + time.Duration(phase)*250*time.Millisecond)
+		c.Net.Partition([]*sim.Machine{leader}, witnesses)
+		c.Sleep(c.Between(0, 6*time.Second))
+		cutFrom(true)
+		for range 200 {
+			c.Sleep(50 * time.Millisecond)
+			if _, err := protocol.Lease.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, time.Second); err == nil {
+				t.Fatalf("in phase %d, %s has granted a lease", phase, c.leader("old").Name)
+			}
+		}
+	}
 }
