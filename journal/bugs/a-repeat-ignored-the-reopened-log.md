@@ -18,3 +18,7 @@ The mark that the fill's copy gets does no harm in a further recovery, since a m
 
 **Our first form of the fix had three faults,** which two testers, both models, found within minutes (guard3-04 and again3-01). It kept the value only in the reopened log, and so destroyed a mover's copy, whether made before the run or during it.
 It also took a sealed log for the home of a label that was absent there. `TestAKeyIsSparedAtEveryStageOfAMoveBetweenReopenedLogs` and `TestAMoversCopyOfASparedKeyIsKeptInACancelledFill` fail on that form.
+
+**A third tester, a model, found a fourth.** A recovery of two logs is cancelled in two runs. Between them only the later log is open, and the repeat took a label's absence there for its home. Its record then covered the later keys in the earlier log.
+In that state both forms of `erase` now refuse a repeat, unless told `--including-later`. `TestNoErasureIsRepeatedHalfWayThroughACancellation` fails without that, and also runs the way on.
+So many faults suggest that sparing should be refused after any cancellation, until a search has tried every order of these steps.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt"
@@ -25,6 +26,9 @@ func (r *Recovery) residents(ctx context.Context, fill Basis, labels [][]byte) (
 	running, err := r.reopened(ctx, fill)
 	if err != nil || len(running) == 0 {
 		return nil, err
+	}
+	if before := running[0].Predecessor; slices.Contains(fill.Abandoned, before) && !reopenedSince(r.Layout(), r.Trail.Bases(), r.Layout().Log(fill.Log), before) {
+		return nil, api.Errorf(api.Invalid, "log %q has been reopened and %q has not, so nothing shows which keys are later: first finish the cancellation, or recover to a further log", running[0].Name, before)
 	}
 	logs := slices.DeleteFunc(slices.Concat(running[:1], r.Layout().After(running[0].Name)), func(log *layout.Log) bool { return len(log.Cells) == 0 })
 	histories, err := r.histories(ctx, logs, labels)

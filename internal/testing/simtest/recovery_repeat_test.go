@@ -397,3 +397,20 @@ func TestAMoversCopyOfASparedKeyIsKeptInACancelledFill(t *testing.T) {
 	r.recoverBoth()
 	r.expect("alice", "later")
 }
+
+func TestNoErasureIsRepeatedHalfWayThroughACancellation(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	colleague := r.colleague()
+	r.set("alice", secretOf("alice"))
+	r.eraseUnheard(colleague)
+	r.set("alice", "later")
+	r.fill(r.job(r.addLog(), r.kill("old"), r.kill("new")))
+	r.failsWith(second(r.job("third").Cancel(ctx)), "can run again")
+	r.restart("new")
+	r.gatherTrail(colleague)
+	r.failsWith(second(r.job("third").SavedSince(ctx, [][]byte{[]byte("alice")})), "finish the cancellation")
+	r.cancel("third")
+	r.need(r.eraseSparing(func() {}))
+	r.expect("alice", "later")
+	r.checkWithheld("alice")
+}
