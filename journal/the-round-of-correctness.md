@@ -1,94 +1,103 @@
 # The round of correctness
 
-This round began at 0.6.0 (3c32d5c0), and has four parts. **Two count so far.** An attempt before them was cut off before it handed anything in, and by the round's rules does not count.
-CI refused the first part for [one flaky test](bugs/tests-asked-the-real-name-server.md), so its commits land with the second.
+This round began at 0.6.0 (3c32d5c0), and has four parts. **Three count so far.** An attempt before them was cut off before it handed anything in, and by the round's rules does not count.
+CI refused the first part for [one flaky test](bugs/tests-asked-the-real-name-server.md), so its commits landed with the second.
 [bugs/](bugs/) has each bug's entry, and [the known issues](../README.md#known-issues) describe those that are open.
 
 ## The 181 cases
 
-One run of 165 scripts on 77cd2266 passed 151. It left out those under `load`, and a few cases have no script.
+One run of 165 scripts, late in the third part, passed 162. It used the [adapted](#tests) script wherever there is one. A few cases have no script.
 
 | Case | State |
 | --- | --- |
-| edge/02, quorum/02 and 07, upgrade/03 and 06, vault/01 and 16 | A fix has outdated the script, and an [adapted](#tests) one passes. |
-| admitted/05 and 10, leads/15 | They add a log while no node runs, which now needs `--nodes-down`. With it, and the changes below, they pass. Nobody has checked that change. |
-| upgrade/02, 07 | They roll straight from 0.5.0. Two tries at adapting the first failed in their set-up. |
+| load/03 | Fails, 3 runs of 3. We had [taken one pass for a fix](bugs/a-hint-of-the-seal-doubled-lookups.md). The other six under `load` passed once each. |
 | upgrade/01 | Fails. It mixes in servers of 0.5.0, and is now a step in the changelog. |
 | quorum/11 | Fails. The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
+| edge/11 | Its stricter copy failed in its set-up, since `init` now checks the archive. A copy that serves the archive passes, and nobody has checked that. |
 | edge/15 | Passes. It is closed only for tokens with the new scope `tickets`, which phones of 0.6.0 cannot use. |
-| pages/03 | Passes. Updates still stop for about a minute. |
+| vault/11 | Failed once, [by a race in our fix](bugs/a-failed-backup-left-its-objects.md), which is mended. |
 | serving/05 | Passes, at [six times a search's cost](bugs/one-logs-hung-disk-froze-the-server.md) on a server that gives a log its own disk. |
 
-The earlier releases' scripts last ran on addf7037, where 100 passed, none failed, and 11 failed in their set-up. All 11 have since passed as adapted, though not on the latest code. `collapse` has not run.
+The earlier releases' 117 scripts pass, 13 of them as adapted. All but one ran on d317b5fd, half way through the third part. The four under `collapse` passed once each.
 
 ## The K numbers
 
 | State | Numbers |
 | --- | --- |
-| Fixed | K3, K5 to K7, K12 to K14, K16 to K18, K20 to K22, K25, K39, K45, K49, K52, K56, K66, K74 |
-| Partly fixed | K1, K2, K4, K9, K15, K19, K36, K38, K40, K43, K44, K58, K59, K61, K67, K69 to K71, K76 |
-| Did not reproduce | K24, in 30 simulated timings, and K62, in one roll on two cores |
+| Fixed | K2 to K6, K12 to K18, K20, K21, K25, K28 to K32, K35, K39, K44, K45, K49, K52, K56, K61, K66, K74 |
+| Fixed, but not shown on real processes | K36's unconfirmed seal, and K37 |
+| Partly fixed | K1, K7, K9, K19, K22, K34, K38, K40, K43, K58, K59, K63, K67, K69 to K73, K76 |
+| Did not reproduce | K24, K62 and K64, in few runs, and K33's slow update. K68 is explained only by reading. |
+| Tried, and given up | K8, K27 and K41 |
 | Argued to have no fix | K42 and K55, which have expected failures, and [K26 and K60](leads-about-consensus.md) |
-| Open, with no attempt of their own | K8, K10, K11, K27 to K35, K37, K41, K63 to K65, K68, K72, K73 |
+| Open, with no attempt | K10, K11, K33 and K65 |
 
-K58's fix leaves out an app that dies before `Update` has stored its call. The manual says so, which narrows a promise, and sends such apps to `Replace`.
+K58's fix leaves out an app that dies before `Update` has stored its call. The manual says so, which narrows a promise, and sends such apps to `Replace`. [Other promises are narrower too](promises-that-became-narrower.md).
 
-These entries settle most leads of their areas: [phones](bugs/the-phones-leads.md), [recovery and backups](bugs/leads-of-recovery-and-backups.md), [erasure and publishing](bugs/the-leads-of-erasure-and-publishing.md) and [consensus](leads-about-consensus.md).
-[Those on edges](leads-on-edges.md) were mostly only read. **Nobody has taken up those on commands and disks.**
+These entries settle most leads: [phones](bugs/the-phones-leads.md), [recovery and backups](bugs/leads-of-recovery-and-backups.md), [erasure and publishing](bugs/the-leads-of-erasure-and-publishing.md),
+[commands](bugs/the-leads-on-commands.md), [consensus](leads-about-consensus.md), [disks](leads-on-disks.md) and [edges](leads-on-edges.md).
 
 ## What testers found in the fixes
 
 Every tester was a model that had not written the code. **Most of their finds were faults of our own fixes,** so no fix should count before its second tester.
 
-In the first part ten testers made 37 finds. One is open: an unused log cannot go while the old one cannot save. `unlanded/claims.patch` passes a test for that, and has had no other check. In the second, eight made 35.
+In the first part ten testers made 37 finds, and in the second eight made 35. All of those are now mended. In the third, ten made 37.
 
 | Subject | Finds | Still open |
 | --- | --- | --- |
-| The core, with a recorded history | 3 | Names that do not resolve pass for stopped nodes, except in `init` and `rotate` |
-| Clients and connectors | 5 | None |
-| The operator's tools and upgrades | 7 | None |
-| The fixes to erasure | 4 | None |
-| The fixes to phones | 5 | A first update after a proven absence has no base |
-| The fixes to recovery | 2 | A failed erasure may miss a copy that a move made meanwhile. `backup check` fails after `recover --lost` of a sealed log. |
-| The fixes to consensus | 5 | A paused replacement, beside a sequencer with old files |
-| The repairs of those fixes | 4 | A save of the very same bytes during a sparing erasure; two needless conflicts |
+| The core, with a recorded history | 1 | A contact that 0.6.0 last looked up is flagged falsely, if it is erased after a recovery |
+| Clients, edges and the second part's last fixes | 5 | None |
+| The operator's tools | 5 | None |
+| The fixes to voting, witnesses and disks, by two testers | 5 | None. One was a fork, found before that change had landed. |
+| The fixes to phones and publishing | 6 | An old dump after a recovery. An edit of keys that the source's own restore brought back. A false `invalid` for two rows in different batches. |
+| The fixes to guards and recovery | 4 | None |
+| The fixes to edges and stores | 5 | None |
+| The repairs of those fixes, and then their repairs | 6 | None |
 
-The recorded history of the second part had 530,000 calls in nine runs, with edges, reshardings, moves, erasures, four kinds of recovery and clones at one address. It showed no fork, lost update, stale value or erased value.
-It ran on a8283124, before that part's fixes, and had no upgrades or wrong clocks.
+**The repeat of an erasure after a cancelled recovery destroyed a later key in four versions running.** Each next tester needed minutes to show it. Expect more there.
 
-Its four short runs were repeated on 167824b1. All four first failed on one rule, since the recorder erases absent labels, which now needs `--including-unknown`.
-With that flag and fresh seeds, 171,510 calls under 69 faults gave no violation. Nobody else has checked that change.
+The second part's recorded history had 530,000 calls. The third's had over 460,000, with rolls from 0.6.0 in a move, phones of both releases, replaced machines, a lack of descriptors and an unconfirmed seal.
+Neither showed a fork, a lost update or a wrong value. Each ran on the code with which its part began, and neither had wrong clocks.
+Three short runs were repeated unchanged on 2ed230e7, the third part's final code. They passed, with 82,139 calls in the roll from 0.6.0.
 
-**One of 120 fresh seeds of the whole simulation fails on 167824b1, and is not diagnosed.** In `TestSourceSeeds/41000092`, a label has a later value than a restored source, with no visible error.
-Our guess is a row that was read before the restore and delivered after it. It failed 44 of 44 times with `GOMAXPROCS=1`, and passed once without, so that test's schedule seems to depend on the setting.
-`TestBackupSeeds` also fails if several processes run one seed at once, since seeded randomness gives their temporary files the same names. Both should be mended first.
+**`TestReshardSeeds/53000148` failed on b7f88528, and nothing has been changed for it.** A power cut that the test had armed at a lookup server fired during the final check, since the test mends only the other nodes' disks.
+One read of the sealed log was refused in that second, and the check then lists the versions that it did not read as lost. We have not found why another server did not answer that read in time.
 
-These leads of the testers are unsettled:
+These leads are unsettled:
 
-- **Guards:** a `migrate start` that dies after its claim leaves a log that cannot be removed. An unsigned notice blocks `vouch`. A restarted sequencer forgets that a closure was outvoted. An unreadable `seen/` counts as empty. A witness that is cloned at one address may never be seated.
-- **Disks:** an unreadable last page of a journal looks like a torn tail, and one of `erasures-1` may spoil later lines. Nobody has tried a crash within `dropOutside`.
-- **Recovery:** after a cancellation, the only `--head` that is printed ready to paste is the stale fill's, and it loses later updates. A trial `recover` of a restored cluster dropped a later update unasked. The phone was told in both.
-- **Phones:** after a lossless recovery on starved cores, two got `CaveatUnproven`, perhaps from the archive's limit of 2 s.
-- **Erasure:** a scenario with 100 commands at once timed out on overloaded cores.
-- **Consensus:** the log's time still leaps if only fast clocks answer. At a distance, a restarting sequencer may never try its longest survey.
+- **Guards:** if a witness missed a cancellation, its next closure is no news to the sequencers. A closed log may grant leases for a second after its leader dies. `fsck` passes a damaged `entries-closure`. A sealed log's superseded replica keeps running (K34).
+- **Disks:** the registrar exits on an unreadable table. A lookup server gives a hung donor a minute. A young copy with a damaged file `store` is still refused whole.
+- **Erasure:** the trail says "complete" before the second purge, and a disk that goes back within a second misses that purge. Sparing may stay refused if a cancellation can never be finished. With no mover after a cancellation, a frozen label's erasure fails with an unclear message.
+- **Publishing:** a relay that is killed loses its check of the last batch, which the simulated service always makes.
+- **Edges:** `lookup-servers stop` did not return on a hung disk. A page can be evicted between its fetch and its use.
+- **Upgrades:** one roll on three starved cores failed eight lookups, and another failed nine after a retirement.
 
 ## Tests
 
 Put back: T1 to T3, T10, T14, T15, T17, part of T8 and T11, and the workarounds of T16. CI rolls from 0.6.0, and tests buckets. The first part's weaker tests of recovery and purging are restored too.
-[A second reader](a-second-reading-of-the-eased-tests.md) judged the rest. T4, T9, T13 and the fleet's eight partitions stay weaker.
+[A second reader](a-second-reading-of-the-eased-tests.md) judged the rest. T4, T9 and T13 stay weaker. CI now runs one drill with 256 partitions.
 The fixes of recovery were [taken out 65 times](bugs/recoverys-tests-without-their-fixes.md). Five went unnoticed, and are now caught.
 The simulation now has backups, the account service and lasting faults of links. One suite of the client's contract runs in Go, Node, a browser and a JVM.
 
-Three tests became weaker in the second part, by their second readers' account. The update model's reference has two looser rules and one stricter. The slow archive's test lets a first call with no deadline be refused.
-The backup's test of a sealed log no longer has replicas that refuse every call.
+Of the three tests that the second part weakened, two are as strict again. The slow archive's still lets a first call with no deadline be refused, since its earlier form contradicts the silent archive's test.
+
+A second reader found no limit or seed eased in the third part, and four narrower tests:
+
+- The recoveries of `TestBackupSeeds` and of the faults drill set `KeepUntraced`. They check what they did, but never reach the new refusal, and `recover` has no such mode by itself.
+- The test of a fill that another folder cancels now covers only replicas of 0.6.0. Its successor does not check the message.
+- The test of values that cannot be spared lost its seal, which can now be spared.
+- The simulated account service queues lost rows again, as the example's relay now does.
+
+Several tests again changed in the commits of their fixes. `make test` passed on two cores in a fresh clone of 6ad85d24, in 59 minutes.
 
 | Adapted script | Change | A second reader |
 | --- | --- | --- |
-| quorum/07, upgrade/03 and 06 | They roll from 0.5.0 by way of 0.6.0. | As strict. Nobody has checked upgrade/06. |
+| quorum/07, upgrade/02, 03, 06 and 07 | They roll from 0.5.0 by way of 0.6.0. | As strict, but upgrade/07 now checks only the order of the roll. |
+| admitted/05 and 10, argued/02, leads/15, storage/09 | `init` gets `--nodes-down`. | As strict |
 | quorum/02 | It deletes the folder's record of heads before its false vouch. | As strict |
 | edge/02 | Each probe has its own token. | As strict |
-| admitted/05, vault/01 and 16 | `erase` gets `--sparing-later`, or `--including-unknown`. | As strict. Nobody has checked vault/16. |
-| Eight under `forks` | The copied cluster gets `up --vouch`. | As strict |
+| admitted/05, vault/01 and 16 | `erase` gets `--sparing-later`, or `--including-unknown`. | As strict |
+| Eight under `forks` | The copied cluster gets `up --vouch`, and its own cache folder. | As strict |
 | rescue/01, 08 and 09, leads/15, vault/13 and 18 | They get past a new refusal, to their real check. | As strict. One pass of vault/18 may miss its race. |
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
 | edge/11, serving/01 | The originals passed too early. | Stricter |
@@ -105,13 +114,14 @@ The backup's test of a sealed log no longer has replicas that refuse every call.
 | The move, in s | 47.3, 47.7, 47.5 | 47.6, 48.0, 48.1 |
 | Closing the wave, in s | 6.3, 2.9, 2.9 | 4.0, 3.0, 3.5 |
 
-The first run had no warm-up. Three runs cannot rule out a cost of 2%, and 800 lookups a second say nothing of a server near its capacity. Each bug's entry has its own cost, which is mostly argued and not timed.
+That was in the second part, and the third's fixes have not been timed. The first run had no warm-up. Three runs cannot rule out a cost of 2%, and 800 lookups a second say nothing of a server near its capacity. Each bug's entry has its own cost, which is mostly argued and not timed.
 
 ## Still to do
 
-Guards, disks, edges and load had little work in the second part, and should come first in the next.
-No tester has tried the last fixes: those for edges, K15, a witness that leaves, an owner's ticket, and the last repair of the sparing erasure. The hung disk's fix had no review.
-The large runs of fresh seeds, the overload drill, `make test` on two cores and a comparison of the manual with the promises have not run. The JavaScript package is within 6 kB of its test's limit.
+- Find the cause of the failing seed, and of load/03. The overload drill [fails 6 of 54 strikes](bugs/the-overload-drill-still-fails.md) on seed 97833, and has not run on the other two.
+- Make a real attempt at a bucket's quota, K33, K65, and the two questions that scripts are not asked (W10 and W17).
+- Give a tester the last repairs, which were only read and checked by their finders' scripts: a half cancelled recovery, a closed log's heir, and a read between two moves. The edges' last two have had no reader.
+- Run the large counts of fresh seeds, `drill wave` against 0.6.0, and the other last checks on the final code.
 
 ## What we would do differently
 
@@ -119,3 +129,5 @@ Land each small fix at once. In the attempt that was cut off, four large changes
 A failure that goes away is not fixed: one test passed on 30 seeds and failed again after an unrelated change, and its logs then showed the cause at once.
 
 Run a fault test on more seeds than it has. One passed its four for a whole release, and failed on a fifth of 120.
+
+"Not reproduced" meant "not tried" for K29 and K63. Each showed at the first try.
