@@ -96,6 +96,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Voters keep pages](voters-keep-pages.md) | What do replicas gain and pay on the paged store? |
 | [Converting the voters](converting-the-voters.md) | How are the replicas' files converted with no vote lost? |
 | [Resharding in service](resharding-in-service.md) | How does a server gain and drop partitions while it serves? |
+| [Votes on a moving partition](votes-on-a-moving-partition.md) | How does a cell keep its vote while it is resharded? |
 | [No repair for being slow](no-repair-for-being-slow.md) | How far behind may a replica fall, and still catch up? |
 | [A second folder that a replica cannot lose sight of](a-second-folder-that-cannot-be-lost.md) | How does a replica never overlook the values on its second volume? |
 

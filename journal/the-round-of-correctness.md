@@ -11,6 +11,7 @@ One run of 165 scripts, late in the third part, passed 162. It used the [adapted
 | Case | State |
 | --- | --- |
 | load/03 | Fails, 3 runs of 3. We had [taken one pass for a fix](bugs/a-hint-of-the-seal-doubled-lookups.md). The other six under `load` passed once each. |
+| load/01 | Passes. A copy that erases a million labels, not 100,000, failed its one run: 110 of 1,657 other updates were refused as `behind`, and no lookup. The machine was busy, and no control ran. |
 | upgrade/01 | Fails. It mixes in servers of 0.5.0, and is now a step in the changelog. |
 | quorum/11 | Fails. The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
 | edge/11 | Its stricter copy failed in its set-up, since `init` now checks the archive. A copy that serves the archive passes, and nobody has checked that. |
@@ -118,7 +119,7 @@ That was in the second part, and the third's fixes have not been timed. The firs
 
 ## Still to do
 
-- Find the cause of the failing seed, and of load/03. The overload drill [fails 6 of 54 strikes](bugs/the-overload-drill-still-fails.md) on seed 97833, and has not run on the other two.
+- Find the cause of the failing seed, of load/03 and of the million erasures' refusals. The overload drill [fails 6 of 54 strikes](bugs/the-overload-drill-still-fails.md) on seed 97833, and has not run on the other two.
 - Make a real attempt at a bucket's quota, K33, K65, and the two questions that scripts are not asked (W10 and W17).
 - Give a tester the last repairs, which were only read and checked by their finders' scripts: a half cancelled recovery, a closed log's heir, and a read between two moves. The edges' last two have had no reader.
 - Run the large counts of fresh seeds, `drill wave` against 0.6.0, and the other last checks on the final code.
