@@ -70,6 +70,7 @@ func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, versi
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
+	ctx = fetch.During(ctx, fetch.Batch) // history may be on disk, so a server takes seconds to give up on a peer that keeps it
 	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		if err := c.d.reach(ctx, log); err != nil {
 			return Answer{}, err
