@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -231,30 +232,56 @@ func TestARepeatOfAnEditOfAPastVersionRevivesNoKey(t *testing.T) {
 	})
 }
 
-func TestAMoveHidesNoRevocationOfAVersionThatWasReadAfterALookup(t *testing.T) {
-	eachFailedFirstUpdate(t, "laptop, stolen, phone", func(t *testing.T, p *phone, fail func()) {
-		p.d.set("alice", "laptop")
-		p.expect("alice", "laptop", 0)
-		p.d.set("alice", "laptop, stolen")
-		check(t, second(p.LookupVersion(ctx, 0, []byte("alice"), 1)))
-		fail()
-		p.d.set("alice", "laptop")
-		p.d.migrate()
-		expectConflict(t, p.try("laptop, stolen, phone"), "laptop")
-	})
+// A revocation usually gives the label the very bytes that the device once looked up, and a move makes those version 0.
+func TestAMoveHidesNoRevocationFromTheRepeatOfAFirstUpdate(t *testing.T) {
+	lookUp := func(p *phone) { p.expect("alice", "laptop", 0) }
+	read := func(p *phone, log int, version kt.Version) {
+		check(p.t, second(p.LookupVersion(ctx, log, []byte("alice"), version)))
+	}
+	for name, story := range map[string]struct{ before, after func(*phone) }{
+		"only a lookup":            {lookUp, func(*phone) {}},
+		"a read by version":        {lookUp, func(p *phone) { read(p, 0, 1) }},
+		"a read between two moves": {lookUp, func(p *phone) { p.d.migrate(); read(p, 1, 0) }},
+		"a read and Disown": {func(p *phone) { p.own("alice") }, func(p *phone) {
+			read(p, 0, 1)
+			check(p.t, p.Disown(ctx, []byte("alice")))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachFailedFirstUpdate(t, "laptop, stolen, phone", func(t *testing.T, p *phone, fail func()) {
+				p.d.set("alice", "laptop")
+				story.before(p)
+				p.d.set("alice", "laptop, stolen")
+				story.after(p)
+				fail()
+				p.d.set("alice", "laptop")
+				p.d.migrate()
+				expectConflict(t, p.try("laptop, stolen, phone"), "laptop")
+			})
+		})
+	}
 }
 
-func TestTwoMovesHideNoRevocationOfAVersionThatWasReadBetweenThem(t *testing.T) {
-	eachFailedFirstUpdate(t, "laptop, stolen, phone", func(t *testing.T, p *phone, fail func()) {
-		p.d.set("alice", "laptop")
-		p.expect("alice", "laptop", 0)
-		p.d.set("alice", "laptop, stolen")
-		p.d.migrate()
-		check(t, second(p.LookupVersion(ctx, 1, []byte("alice"), 0)))
+// The search of a failed update gives the account the print of a version that the device never takes in.
+func TestAVersionThatOnlyAFailedUpdateMetIsNoBaseAfterDisown(t *testing.T) {
+	eachFailedFirstUpdate(t, "stolen, and another", func(t *testing.T, p *phone, fail func()) {
+		p.update("alice", "stolen")
+		p.lose("unheard", false)
+		p.d.set("alice", "stolen, and a watch")
+		p.d.set("alice", "revoked")
+		searches := 0
+		p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if searches++; searches > 1 {
+				return nil, errLost
+			}
+			return deliver()
+		}
+		expectRefusal(t, p.try("refused"))
+		p.network = nil
+		check(t, p.Disown(ctx, []byte("alice")))
 		fail()
-		p.d.set("alice", "laptop")
 		p.d.migrate()
-		expectConflict(t, p.try("laptop, stolen, phone"), "laptop")
+		expectConflict(t, p.try("stolen, and another"), "revoked")
 	})
 }
 

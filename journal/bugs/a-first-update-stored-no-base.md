@@ -17,10 +17,10 @@ We considered a conflict there too. It would make every retry of a new device's 
 **Cost.** One more save for a first update, and a record for each label whose first update has failed. If another call is the device's first sight of an existing label, the repeat meets one conflict even if nobody has written.
 
 **A tester, a model, broke the first version twice.** It looked only for a lookup in a log that was still open, so a repeat after a closing or a recovery had no base. And it took a move's copy for another device's version.
-The note now has the value that was seen, wherever that was. Version 0 of a later log follows the base only if it has that value and no recovery came in between. An app with no recovery keys keeps no digest of a lookup, and so meets one conflict after a move.
+The note now has the value that was seen, wherever that was. Version 0 of a later log follows the base only if it is [a copy of that write](a-move-hid-a-revocation-from-a-first-update.md) and no recovery came in between. An app with no recovery keys keeps no digest of a lookup, and so meets one conflict after a move.
 `TestALookupInAClosedLogIsTheBaseOfAFirstUpdatesRepeat` and the control's stories with a move failed before.
 
 The tester also counted a lookup that proved the label *absent*, which has [its own entry](an-absence-was-no-base.md).
 
 **Two needless conflicts** were found by a further tester, a model. `Disown` kept the value's digest without its version, so the value passed for one from an earlier log. And a lookup of an erasure was noted as a value, so its copy did not match.
-`Disown` now keeps the version, and a copy is matched by its digest alone. The control's stories "after Disown" and "after an erasure" failed before.
+`Disown` now keeps the version, and a copy is matched whatever its kind. The control's stories "after Disown" and "after an erasure" failed before.

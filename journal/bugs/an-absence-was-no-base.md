@@ -22,6 +22,4 @@ A conflict for every repeat with no base needs no storage, but breaks programs t
 `TestAnAbsenceThatIsSeenBetweenTwoCallsIsTheRepeatsBase` and `TestARepeatOfAnEditOfAPastVersionRevivesNoKey` failed before. A repeat after `LookupVersion` alone now meets one conflict even if nobody has written.
 The update model has no lookups by a device, so only these stories test such bases.
 
-**The next tester, a model, found a third.** A lookup showed A, and `LookupVersion` a later value with a stolen key. The update failed, another device put A back, and the label moved. The repeat took the copy for the version that the lookup had shown.
-The filter now also notes that a lookup has been overtaken, and such a base matches no copy. That only adds conflicts, one for a repeat across a move. `TestAMoveHidesNoRevocationOfAVersionThatWasReadAfterALookup` failed before.
-We had reasoned that a read in a later log needed no note, and forgot that the label can move twice. Another tester, a model, showed that: `TestTwoMovesHideNoRevocationOfAVersionThatWasReadBetweenThem`.
+Three further testers found that [a move hid a revocation](a-move-hid-a-revocation-from-a-first-update.md) from such a repeat.

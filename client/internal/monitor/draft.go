@@ -259,7 +259,7 @@ func (d *draft) agree(found Sighting) error {
 	default: // the ownership is past version 0, even if it began too late to read it
 		t.Copy = state.CopyNone
 	}
-	d.Copy = cmp.Or(found.copyPrint(d.r.State.Trust), d.Copy)
+	d.Copy = cmp.Or(found.keptPrint(d.r.State.Trust), d.Copy)
 	greatest := update.Place{Log: t.Log, Versions: found.Versions()}
 	if d.Writes.Withholds(greatest, found.View.Size()) {
 		if !found.Sealed {

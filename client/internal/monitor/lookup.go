@@ -111,7 +111,7 @@ func (q *lookup) judge(r *Round) error {
 		shown.Seen = s.Commitment
 	}
 	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
-		shown.Value, shown.Copy = sha256.Sum256(s.Value), s.copyPrint(r.State.Trust)
+		shown.Value, shown.Copy = sha256.Sum256(s.Value), s.keptPrint(r.State.Trust)
 	}
 	r.note(q.label, shown)
 	if !s.Absent && chain.IsReserved(q.label) {
@@ -168,8 +168,8 @@ func (q *versionSearch) judge(r *Round) error {
 	return nil
 }
 
-func (q *versionSearch) apply(s *state.State, l *state.Log) {
-	state.NoteReadByVersion(s, l, q.label, q.version.Value)
+func (q *versionSearch) apply(s *state.State, _ *state.Log) {
+	state.NoteSighted(s, q.label)
 	*q.into = q.found
 }
 

@@ -107,7 +107,7 @@ func (q *look) sight() update.Sight {
 	s := q.found
 	return update.Sight{
 		Version:    update.Version{Place: s.Place(), Content: s.content(), Write: update.WriteOf(s.Opening)},
-		Commitment: s.Commitment, Size: s.View.Size(), Sealed: s.Sealed, Tombstone: s.Opened.Tombstone,
+		Commitment: s.Commitment, Copy: s.copyPrint(), Size: s.View.Size(), Sealed: s.Sealed, Tombstone: s.Opened.Tombstone,
 	}
 }
 
@@ -131,7 +131,7 @@ func (q *look) apply(s *state.State, l *state.Log) {
 	w.Answers[sight.Place], w.filledAt = q.found, sizeOf{}
 	w.answered, w.DoubtsSeal = sight.Size, q.found.Absent
 	w.Call.Found(sight)
-	if a, copied := s.Accounts[string(q.label)], q.found.copyPrint(s.Trust); a != nil && copied != a.Copy && copied != (kt.Hash{}) {
+	if a, copied := s.Accounts[string(q.label)], q.found.keptPrint(s.Trust); a != nil && copied != a.Copy && copied != (kt.Hash{}) {
 		a = a.Clone()
 		a.Copy = copied
 		s.SetAccount(a)

@@ -3,8 +3,6 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"keyferry.example/keyferry/kt"
 )
 
 // A device keeps no contact for a label that is absent, since most of an address book is. But the repeat of its first Update
@@ -36,24 +34,6 @@ func NoteSighted(s *State, label []byte) {
 		put(&s.sighted, name, block)
 		s.touch(kindSighted, 0, name)
 	}
-}
-
-// NoteReadByVersion is NoteSighted for a search by version. It also notes if that has overtaken the label's last lookup.
-func NoteReadByVersion(s *State, l *Log, label []byte, version kt.Version) {
-	NoteSighted(s, label)
-	for _, earlier := range s.Logs {
-		known := earlier.Contacts[string(label)]
-		isLater := earlier.Index < l.Index || earlier.Index == l.Index && uint64(version) >= known.Versions
-		if isLater && known.verified() != (kt.Hash{}) {
-			NoteSighted(s, overtaken(label, known))
-		}
-	}
-}
-
-// overtaken is the filter's entry for a contact of which the device has read a later version than its last lookup showed.
-func overtaken(label []byte, known Contact) []byte {
-	digest := known.verified()
-	return append(digest[:], label...)
 }
 
 func maybeSighted(s *State, label []byte) bool {

@@ -28,10 +28,7 @@ func Begin(s *State, label []byte, call *update.Call) {
 	for _, l := range s.Logs {
 		if known := l.Contacts[string(label)]; known.verified() != (kt.Hash{}) { // with no versions, that was in an earlier log
 			at, value := update.Place{Log: l.Index, Versions: known.Versions}, update.Content{Kind: update.Value, Digest: known.verified()}
-			if maybeSighted(s, overtaken(label, known)) { // so a moved copy with these bytes is of a later version
-				value.Digest = kt.Hash{}
-			}
-			lookedUp = kt.Some(update.Version{Place: at, Content: value})
+			lookedUp = kt.Some(update.Version{Place: at, Content: update.SeenAs(value, known.Copy)})
 		}
 	}
 	if !s.Amend(label, func(a *Account) { call.Begin(&a.Writes, lookedUp) }) {

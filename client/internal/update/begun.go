@@ -1,6 +1,7 @@
 package update
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"keyferry.example/keyferry/kt"
@@ -13,6 +14,7 @@ type Begun struct {
 	Digest kt.Hash
 	Base   Place
 	// Seen is what the device saw at that base, if it had yet to join the label. It is otherwise Unknown.
+	// It comes from [SeenAs].
 	Seen Content
 	// Warned says that the app had been given that base with the flag of a recovery.
 	Warned bool
@@ -22,8 +24,18 @@ type Begun struct {
 	returned bool // this process has given the app a conflict, so the value is a new update; it is not stored
 }
 
+// SeenAs returns what a [Begun] keeps of a version with some [Sight.Copy]. The bytes alone would not do, since a revocation
+// usually puts earlier ones back. The digest is zero, and matches no version, if the copy is not known.
+func SeenAs(content Content, copied kt.Hash) Content {
+	if copied == (kt.Hash{}) {
+		return Content{Kind: content.Kind}
+	}
+	return Content{content.Kind, sha256.Sum256(append(content.Digest[:], copied[:]...))}
+}
+
 // Begin notes the call, unless it repeats one that has offered its value. Replace needs no note, since it is given its base.
 // If the device has yet to join, a repeat follows the last version or the absence that a lookup showed, since the value may rest on that.
+// The content of lookedUp is as in [Begun.Seen].
 func (c *Call) Begin(s *State, lookedUp kt.Optional[Version]) {
 	if c.replaces || c.began.Set {
 		return
@@ -57,7 +69,7 @@ func (c *Call) join(s *State) {
 		return
 	}
 	if s.Latest.Place == first.Place {
-		first = s.Latest
+		first.Content = SeenAs(s.Latest.Content, c.tip.Value.Copy)
 	}
 	var unchanged bool
 	switch {
@@ -65,8 +77,8 @@ func (c *Call) join(s *State) {
 		unchanged = !joined || first.Versions == 0
 	case c.seen.Kind == Absent:
 		unchanged = first.Versions == 0
-	default: // it has only moved; a contact keeps a digest, and not whether that is of a value or an erasure
-		unchanged = first.Versions == 1 && first.Kind != Unknown && first.Digest == c.seen.Digest && c.base.Log >= 0
+	default: // it has only moved; a contact does not keep whether its version is a value or an erasure
+		unchanged = first.Versions == 1 && first.Digest != kt.Hash{} && first.Digest == c.seen.Digest && c.base.Log >= 0
 	}
 	if c.resumed && !unchanged {
 		c.Overrule()

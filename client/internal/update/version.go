@@ -120,6 +120,7 @@ func Absence(log int) Version { return Version{Place: Place{Log: log}, Content: 
 type Sight struct {
 	Version
 	Commitment kt.Hash         // which outlasts an erasure; zero if it is not known
+	Copy       kt.Hash         // is the same for one write and its copies in later logs, and for no other write; zero if it is not known
 	Size       kt.Size         // of the answer's head
 	Sealed     bool            // that is the log's final head
 	Tombstone  chain.Tombstone // if the version is one
