@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -63,6 +64,24 @@ func TestARepeatOfACallThatSentNothingKeepsItsBase(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The device has the same state and the same calls as that of an app which derives its value from Own's answer.
+func TestAnUpdateThatDiedBeforeItsFirstSaveRevivesNoKey(t *testing.T) {
+	knownbug.Expect(t, `want a conflict with "revoked"`)
+	run(t, func(t *testing.T, d *directory) {
+		const stale = "with a stolen key, and another"
+		p := d.phone()
+		check(t, p.Acknowledge(ctx, p.update("alice", "with a stolen key")))
+		if p.disk.failAt = p.disk.saves + 1; !errors.Is(p.try(stale), errCrashed) {
+			t.Fatal("the call outlived its first save")
+		}
+		p.disk.failAt = 0
+		p.restart()
+		d.set("alice", "revoked")
+		check(t, p.Acknowledge(ctx, p.own("alice")))
+		expectConflict(t, p.try(stale), "revoked")
+	})
 }
 
 func TestARepeatThatSentNothingConflictsWithAnUnansweredRevocation(t *testing.T) {

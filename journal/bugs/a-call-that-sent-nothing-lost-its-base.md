@@ -18,3 +18,7 @@ And a flag for "this device has saved since" was read before the repeat's own se
 **Cost.** One more save for each `Update`, and state format 9. After a refusal and `Own`, the same value meets one conflict if another device has written.
 
 A second review found that [a label which is not yet owned got no note](a-first-update-stored-no-base.md).
+
+**What stays open** is an app that dies before that first save, calls `Own`, and then repeats its `Update`. `TestAnUpdateThatDiedBeforeItsFirstSaveRevivesNoKey` is the expected failure.
+In the fourth part we tried letting no answer of `Own` move the base. That test then passed, and four others failed, of those that we ran. An app that reads another device's version with `Own` and then edits it is told of a conflict, though nobody has written since.
+Every released manual says that this succeeds. The two apps make the same calls on the same state, so one of them must get a wrong result, and only the first has another call that it can use, `Replace`.
