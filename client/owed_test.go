@@ -202,6 +202,31 @@ func TestAMonitorBesideAFirstUpdateSkipsNoLaterVersion(t *testing.T) {
 	})
 }
 
+// OwnNew puts the account back in the log that Own has just followed it out of.
+func TestOwnBesideOwnNewReturnsNoTombstone(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		start.set("alice", "first")
+		start.declare()
+		start.move("alice")
+		for at := 1; at <= 4; at++ {
+			p, owned := start.fork().phone(), make(chan error, 1)
+			paused := &pausingDisk{p.disk, p.disk.saves + at, func() {
+				go func() { owned <- p.OwnNew(ctx, []byte("alice")) }()
+				synctest.Wait()
+			}}
+			p.tune = append(p.tune, func(o *client.Options) { o.Storage = paused })
+			p.restart()
+			if answer := p.own("alice"); string(answer.Value) != "first" {
+				t.Errorf("with OwnNew at save %d, Own gave %+v", at, answer)
+			}
+			if err := <-owned; !api.Is(err, api.Invalid) { // which says that Own came first
+				check(t, err)
+				p.monitor("first")
+			}
+		}
+	})
+}
+
 func TestAFailedFirstUpdateUndoesNoOtherCall(t *testing.T) {
 	for _, searched := range []bool{false, true} {
 		t.Run(fmt.Sprint("after its search: ", searched), func(t *testing.T) {

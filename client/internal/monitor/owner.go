@@ -81,9 +81,13 @@ func awaitsSeal(s *state.State, a *state.Account, log int) bool {
 }
 
 // Current returns the label's current value, if the task has shown that it lives in the log.
+// Another call may have replaced the account since, so the one that is there now must have read that value too.
 func (o *Owner) Current(s *state.State, log int) (Sighting, bool) {
 	a := s.Accounts[string(o.label)]
-	return o.search, a != nil && a.LivesIn(log) && o.current && o.search.Found != nil
+	if a == nil || !a.LivesIn(log) || !o.current || o.search.Found == nil {
+		return Sighting{}, false
+	}
+	return o.search, a.Home().Owner != nil && a.Home().Versions() >= o.search.Versions()
 }
 
 // Plan is the owner's Task.
