@@ -185,7 +185,7 @@ func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) erro
 func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, spared Spared, mark bool, erasure *Erasure) (size kt.Size, err error) {
 	results, err := o.putErasures(ctx, log, labels, spared, mark)
 	if err != nil {
-		return 0, err
+		return 0, o.blameFrozen(ctx, log, err)
 	}
 	var tooLate [][]byte // for an entry: the log is sealed
 	for i, result := range results.Each {

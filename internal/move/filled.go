@@ -2,10 +2,12 @@ package move
 
 import (
 	"context"
+	"fmt"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -26,6 +28,17 @@ func (o Operator) CheckUnfilled(ctx context.Context, to *layout.Log) error {
 			"and add a log with a new name in its place. Otherwise stop both logs, and recover to a log after it from their latest heads", to.Name)
 	}
 	return err
+}
+
+// blameFrozen adds the way on to the failure of an erasure, if the log has frozen labels. A replica waits for their tombstones,
+// and then says only that it ran out of time. The log may be dead, so it is asked just once.
+func (o Operator) blameFrozen(ctx context.Context, log *layout.Log, failure error) error {
+	state, err := toAny(ctx, o.Net, protocol.ReplicaStatus, inTurn(log.Cells, 0), &rpc.None{}, pollLimit)
+	if err != nil || state.Marks.Swept >= state.Marks.Fenced || state.Census.Live == 0 {
+		return failure
+	}
+	return fmt.Errorf("%w. A move has frozen some labels, and such a label cannot be erased until a mover has moved it: check that one runs, with 'keyferry status'. "+
+		"If a cancelled recovery has filled the next log, stop both logs, recover to a further log with --erasure, and erase again", failure)
 }
 
 // seesFilling is for a move that was under way when its log died, and has come back with it. A log that does not answer is held for that.

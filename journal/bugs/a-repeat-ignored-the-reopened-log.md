@@ -7,18 +7,29 @@
 
 **Cause.** Both looked for later values only from the last filled log on, and so saw just the cancelled fill's stale copy.
 
-**Fix.** A label that has not moved out of a reopened log is judged there, by whether the trail covers its value. A later value is kept in that log and all after it. The fill's copy is given up by its commitment, unless it is of the kept value.
+**What failed.** In the third part we judged each label in the reopened log where it lived. Testers, all models, broke that within minutes, and each repair added a case:
 
-**Argument.** The trail's rule covers nothing that was saved after an erasure, so no later value is given up. A first version that may be a copy, and a covered later version, are refused as elsewhere.
-The mark that the fill's copy gets does no harm in a further recovery, since a mark stands in only for a missing record.
+- It kept the value only in the reopened log, and so destroyed a mover's copy, whether made before the run or during it (guard3-04).
+- It took a sealed log for the home of a label that was absent there (again3-01).
+- A recovery of two logs is cancelled in two runs. Between them it took a label's absence in the later log for its home, and its record then covered the later keys in the earlier log.
+- The refusal for that state told the operator to finish a cancellation that may never finish.
 
-**Test.** `TestAKeyThatIsSavedAfterACancellationIsSpared`, which also makes that further recovery. Both its parts with a later key fail without the fix.
+**Fix.** The fourth part deleted all of that. No value's age is judged unless the last filled log, or one after it, is the only place where labels can live.
+So both forms of `erase` refuse a repeat if that fill was cancelled, or if it has no notice yet and a log that it left is running.
 
-**Cost.** After a cancellation, planning takes a few more calls for each label.
+**Argument.** The judgement reads only the filled log and those after it. An earlier log saves again only after a cancellation, which is in the filled log and in the trail before any witness opens, or if it has no witnesses and is started against the manual.
+The check meets each of those, and a refusal writes nothing, not even a record. The trail's note needs no log to answer, so the refusal is the same if a log is lost or the cancellation is half done.
+Its ways on need no judgement of ours: `--including-later` for the labels that are to go, and a withdrawal for the rest. A further recovery with `--erasure` first drops their earlier values, by the rule that every recovery uses.
 
-**Our first form of the fix had three faults,** which two testers, both models, found within minutes (guard3-04 and again3-01). It kept the value only in the reopened log, and so destroyed a mover's copy, whether made before the run or during it.
-It also took a sealed log for the home of a label that was absent there. `TestAKeyIsSparedAtEveryStageOfAMoveBetweenReopenedLogs` and `TestAMoversCopyOfASparedKeyIsKeptInACancelledFill` fail on that form.
+The check is made once, before the erasure begins. It does not guard against a second operator who cancels, and restarts the old log, while `erase` is running.
 
-**A third tester, a model, found a fourth.** A recovery of two logs is cancelled in two runs. Between them only the later log is open, and the repeat took a label's absence there for its home. Its record then covered the later keys in the earlier log.
-In that state both forms of `erase` now refuse a repeat, unless told `--including-later`. `TestNoErasureIsRepeatedHalfWayThroughACancellation` fails without that, and also runs the way on.
-So many faults suggest that sparing should be refused after any cancellation, until a search has tried every order of these steps.
+**Test.** `TestNoValuesAgeIsJudgedAfterACancellation` has twelve stories, with those of the four tests that it replaces, a cancellation by 0.6.0, an unfinished one and lost logs. Each follows the way on to its end.
+`TestNoValuesAgeIsJudgedWhileAnAbandonedLogRuns` has the log with no witnesses.
+
+**Cost.** After a cancellation, the repeat of a missed erasure needs `--including-later` even if nothing was saved. Destroying the earlier values under a later key takes a further recovery. Each repeat makes up to six more reads.
+
+**Seen on the way: an erased value was spared.** After that further recovery, `--sparing-later` took any value that was saved after the fill for a later one. But an erasure that fails in the new log before step 9 counts as missed by the cancelled fill, and may be later still.
+The repeat then kept the very value that was to go, and succeeded. Now no value is spared if the trail covers it, which took two special cases out. `TestAValueThatAFailedErasureWasMeantForIsNotSparedAfterAFurtherRecovery` fails without that.
+
+**A frozen label's erasure said only "behind".** A replica waits for the label's tombstone, which no mover may write after a cancellation. `erase` now says so, and names the way on.
+`TestTheErasureOfAFrozenLabelSaysWhatItWaitsFor` fails without that, and takes that way. A failed erasure makes one more call for it.

@@ -51,11 +51,15 @@ func (r *Recovery) checkNotCancelled(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reopened := func(log *layout.Log) bool { return reopenedSince(r.Layout(), r.Trail.Bases(), r.Target, log.Name) }
-	if filling != nil && slices.ContainsFunc(r.earlier(), reopened) {
+	if filling != nil && r.isReopened() {
 		return errCancelled
 	}
 	return r.checkVerdict(ctx)
+}
+
+// isReopened reports whether the trail says that a log has been reopened since the target's fill began.
+func (r *Recovery) isReopened() bool {
+	return slices.ContainsFunc(r.earlier(), func(log *layout.Log) bool { return reopenedSince(r.Layout(), r.Trail.Bases(), r.Target, log.Name) })
 }
 
 // cancellation names a note of one, for Basis.Follows.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,6 +37,9 @@ func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]b
 	if err != nil || len(labels) == 0 {
 		return nil, err
 	}
+	if err := r.checkSoleHome(ctx, fills[len(fills)-1]); err != nil {
+		return nil, err
+	}
 	last, err := r.readFill(ctx, fills[len(fills)-1], labels)
 	if err != nil {
 		return nil, err
@@ -45,23 +49,38 @@ func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]b
 	if err != nil {
 		return nil, err
 	}
-	residents, err := r.residents(ctx, last.Basis, labels)
-	if err != nil {
-		return nil, err
-	}
 	traced := slices.Contains(logs, last.log) // or else a log that has gone may have had a later value
 	for i, label := range labels {
 		spares := func(e LateErasure) bool { return !last.copiedOnlyBefore(e) }
 		live, changed := judgeHistory(histories[i])
-		mayBeLater := live && (changed || !traced || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares))
-		if resident, found := residents[string(label)]; found {
-			mayBeLater = resident.mayBeLater
-		}
-		if mayBeLater {
+		if live && (changed || !traced || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares)) {
 			saved = append(saved, label)
 		}
 	}
 	return saved, nil
+}
+
+// checkSoleHome fails if labels may live in a log before the one that was filled. The rest of this file reads only the filled
+// log and those after it, so it would take a stale copy for a label's current value.
+func (r *Recovery) checkSoleHome(ctx context.Context, fill Basis) error {
+	of := &Recovery{Operator: r.Operator, Target: r.Layout().Log(fill.Log), Trail: r.Trail}
+	cancelled := api.Errorf(api.Invalid, "the recovery to log %q was cancelled, so its copies do not show which values are later. "+
+		"Erase the labels that are to go with --including-later. To keep the others' current values, run 'keyferry erasures --withdraw ID'. "+
+		"Their earlier values then stay readable, unless you first stop the logs and fill a further one with 'keyferry recover --erasure ID'", fill.Log)
+	if of.isReopened() {
+		return cancelled
+	} else if len(of.Target.Cells) == 0 {
+		return nil
+	}
+	if err := of.checkVerdict(ctx); errors.Is(err, errCancelled) {
+		return cancelled
+	} else if err != nil {
+		return fmt.Errorf("log %q: %w", fill.Log, err)
+	}
+	if inCharge, err := r.HasTakenOver(ctx, of.Target); inCharge || err != nil {
+		return err
+	}
+	return r.checkStopped(ctx, fill.Abandoned...)
 }
 
 // since returns a log and those after it, but none up to the last that has lost its cells.
@@ -100,12 +119,14 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 		return nil, nil, api.Errorf(api.Invalid, "no erasure that a recovery may have lacked names %q", labels[i])
 	}
 	fill := fills[len(fills)-1]
+	if err := r.checkSoleHome(ctx, fill); err != nil {
+		return nil, nil, err
+	}
 	logs := r.since(fill.Log)
 	// In this order, a value that SavedSince does not name was already current in the histories.
 	histories, errHistories := r.histories(ctx, logs, labels)
 	saved, errSaved := r.SavedSince(ctx, labels)
-	residents, errResidents := r.residents(ctx, fill, labels)
-	if err := cmp.Or(errHistories, errSaved, errResidents); err != nil {
+	if err := cmp.Or(errHistories, errSaved); err != nil {
 		return nil, nil, err
 	}
 	mayBeLater := map[string]bool{}
@@ -123,11 +144,7 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 	spared = move.Spared{}
 	for i, label := range labels {
 		sparing, first, sparable := move.Sparing{}, sealed, true
-		resident, stays := residents[string(label)]
 		switch live, _ := judgeHistory(histories[i]); {
-		case stays:
-			sparing, sparable = resident.sparing(fill.Log)
-			first = len(logs)
 		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
 			first = max(first, slices.IndexFunc(histories[i], isHome))
 		case !mayBeLater[string(label)] && len(r.Trail.MissedOf(label, fills)) > 0:
@@ -161,28 +178,18 @@ func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spar
 
 // isLater reports whether a label's last value in its log of origin is sure to be later than the erasures that the fills lacked.
 func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
-	version := lastValueOf(greatest)
-	if origin.Name != fill.Log { // a first version is a sign-up, unless it may have come from a log that has gone
-		return version > 0 || len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
-	}
 	last, err := r.readLastValue(ctx, origin, label, greatest)
 	switch {
-	case err != nil:
+	case err != nil || r.Trail.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
 		return false, err
-	case version == 0: // the fill and the abandoned log's movers had stopped before the notice was recorded
+	case last.version > 0:
+		return true, nil
+	case origin.Name != fill.Log: // a first version is a sign-up, unless it may have come from a log that has gone
+		return len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
+	default: // the fill and the abandoned log's movers had stopped before the notice was recorded
 		notice, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), 0, chain.TopicRecovery.Label(fill.ID))
 		return err == nil && notice[0].Found && last.entry > notice[0].Entry, err
-	case fill.FilledBy > 0 && last.entry.Size() > fill.FilledBy:
-		return true, nil
-	default: // the log was receiving a move, and the owner saved this there
-		return r.isUncovered(ctx, origin, label, greatest)
 	}
-}
-
-// isUncovered reports whether a label's last value in a log is one that no erasure covers, by the rule that a recovery uses.
-func (r *Recovery) isUncovered(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
-	last, err := r.readLastValue(ctx, log, label, greatest)
-	return err == nil && !r.Trail.Covers(log.Name, label, last.entry, func() time.Time { return last.added }), err
 }
 
 // headsBefore takes a label's greatest versions in some logs, and returns each log's last head before the label's last value.

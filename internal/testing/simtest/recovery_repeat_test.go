@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // expectSavedSince checks whether `keyferry erase` would ask before it erased alice. It never asks about bob, whom no erasure named.
@@ -265,7 +264,7 @@ func TestASignUpOrAMovedLabelsLaterValueIsSpared(t *testing.T) {
 				r.set("alice", "later")
 			} else {
 				r.moveAll("old")
-				r.eraseUnheard(colleague)
+				r.eraseUnheard(colleague, "alice")
 				r.set("alice", "later")
 				r.recover(r.job("new", r.kill("old")))
 			}
@@ -278,13 +277,15 @@ func TestASignUpOrAMovedLabelsLaterValueIsSpared(t *testing.T) {
 	}
 }
 
-// eraseUnheard tries to erase alice from a folder that reaches no node.
-func (r *rescue) eraseUnheard(folder *deploy.Folder) {
+// eraseUnheard tries to erase from a folder that reaches no node.
+func (r *rescue) eraseUnheard(folder *deploy.Folder, labels ...string) (id string) {
 	r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
-	if r.eraseFrom(folder, "alice") == nil {
+	id, err := r.eraseOver(r.operator.Net, folder, labels...)
+	if err == nil {
 		r.t.Fatal("an erasure that reached no node succeeded")
 	}
 	r.Net.Heal()
+	return id
 }
 
 func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
@@ -293,7 +294,7 @@ func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
 	r.set("alice", "first")
 	r.moveAll("old")
 	r.set("alice", "personal")
-	r.eraseUnheard(colleague)
+	r.eraseUnheard(colleague, "alice")
 	r.recover(r.job("new", r.kill("old")))
 	r.gatherTrail(colleague)
 	if err := r.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
@@ -326,93 +327,20 @@ func TestASparingErasureDestroysACopyThatMovesWhileItRuns(t *testing.T) {
 	l.expect("alice", "erased")
 }
 
-// The erasure fails while the fill awaits its notice. After the cancellation alice lives in the old log again.
-func TestAKeyThatIsSavedAfterACancellationIsSpared(t *testing.T) {
-	for saved, want := range map[string]string{"before": "later", "meanwhile": "later", "never": "erased"} {
-		t.Run(saved, func(t *testing.T) {
-			r := startWitnessedRescue(t, 1, 1)
-			r.set("alice", secretOf("alice"))
-			r.fill(r.job("new", r.kill("old")))
-			r.checkUnapplied(r.failToErase("alice", "new-a-1"))
-			r.cancel("new")
-			saveIf := func(when string) {
-				if saved == when {
-					r.set("alice", "later")
-				}
-			}
-			saveIf("before")
-			r.expectSavedSince(saved == "before")
-			r.need(r.eraseSparing(func() { saveIf("meanwhile") }))
-			r.expect("alice", want)
-			r.checkWithheld("alice")
-			r.checkUnapplied()
-			r.recoverBoth()
-			r.expect("alice", want)
-		})
-	}
-}
-
-// A recovery of two logs is cancelled, so the move between them can go on.
-func TestAKeyIsSparedAtEveryStageOfAMoveBetweenReopenedLogs(t *testing.T) {
-	for _, stage := range []string{"it moves meanwhile", "the account follows the seal"} {
-		t.Run(stage, func(t *testing.T) {
-			r := startWitnessedRescue(t, 1, 1)
-			r.fill(r.job(r.addLog(), r.kill("old"), r.kill("new")))
-			r.failsWith(second(r.job("third").Cancel(ctx)), "can run again")
-			r.restart("new")
-			if r.cancel("third"); stage == "the account follows the seal" {
-				r.migrate("old", move.Pace{})
-			}
-			r.set("alice", secretOf("alice"))
-			_, _ = r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice") // no log takes it
-			r.Sleep(time.Second)
-			r.set("alice", "later")
-			r.expectSavedSince(true)
-			r.need(r.eraseSparing(func() {
-				if stage == "it moves meanwhile" {
-					r.moveAll("old")
-				}
-			}))
-			r.expect("alice", "later")
-			r.checkWithheld("alice")
-		})
-	}
-}
-
-func TestAMoversCopyOfASparedKeyIsKeptInACancelledFill(t *testing.T) {
+// The abandoned logs are still in the cluster file when the erasure fails, so it counts as one that the cancelled fill lacked.
+func TestAValueThatAFailedErasureWasMeantForIsNotSparedAfterAFurtherRecovery(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 1)
-	colleague := r.colleague()
-	r.set("alice", secretOf("alice"))
-	r.eraseUnheard(colleague)
-	r.set("alice", "later")
-	found, err := r.operator.Greatest(ctx, r.Layout.Log("old"), []byte("alice"))
-	r.need(err)
-	copied := protocol.Item{Label: []byte("alice"), Value: found[0].Value, Opening: found[0].Opening}
-	r.need(second(r.operator.Put(ctx, "new", protocol.Copy, []protocol.Item{copied}))) // as a mover that then died
+	r.set("alice", "first")
 	r.fill(r.job("new", r.kill("old")))
 	r.cancel("new")
-	r.gatherTrail(colleague)
-	r.need(r.eraseSparing(func() {}))
-	r.checkWithheld("alice")
+	r.afterStep8 = func([]string) {
+		r.Sleep(11 * time.Second)
+		r.set("alice", secretOf("alice"))
+		r.Sleep(time.Second)
+		r.failToErase("alice", "third-a-1")
+	}
 	r.recoverBoth()
-	r.expect("alice", "later")
-}
-
-func TestNoErasureIsRepeatedHalfWayThroughACancellation(t *testing.T) {
-	r := startWitnessedRescue(t, 1, 1)
-	colleague := r.colleague()
-	r.set("alice", secretOf("alice"))
-	r.eraseUnheard(colleague)
-	r.set("alice", "later")
-	r.fill(r.job(r.addLog(), r.kill("old"), r.kill("new")))
-	r.failsWith(second(r.job("third").Cancel(ctx)), "can run again")
-	r.restart("new")
-	r.gatherTrail(colleague)
-	job := r.job("")
-	r.need(second(job.Trail.Gather(ctx, nil, false)))
-	r.failsWith(second(job.SavedSince(ctx, asBytes([]string{"alice"}))), "finish the cancellation")
-	r.cancel("third")
-	r.need(r.eraseSparing(func() {}))
-	r.expect("alice", "later")
-	r.checkWithheld("alice")
+	if err := r.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
+		t.Errorf("the repeat gave %v", err)
+	}
 }
