@@ -6,7 +6,7 @@ Found by a tester of 0.6.0, a model, as vault/11 and vault/13.
 
 **Cause.** Only the next run removed them, and it first needed a block for the root.
 
-**Fix.** A failed run removes its objects, a run stops when its lock is taken, and a folder keeps a block for the root. Our first idea was that a refused commit has not landed. It may have, so only a later root decides. Still open: a bucket whose quota a killed run has filled, and a folder that 0.6.0 has already filled.
+**Fix.** A failed run removes its objects, a run stops when its lock is taken, and a folder keeps a block for the root. Our first idea was that a refused commit has not landed. It may have, so only a later root decides.
 
 **Test.** `TestFaults`, which [fails without the fix](recoverys-tests-without-their-fixes.md). The outside script, which fails on 0.6.0, passed unchanged in one run.
 
@@ -19,5 +19,4 @@ That is safe because a folder's lock lasts as long as its process, so no earlier
 The lost lock cancelled an upload that the store had already received, and the run listed its objects before the store had saved that one.
 An upload that has begun now gets 15 s more for its answer. `TestACancelledUploadEndsOnlyOnceTheStoreHasAnswered` fails without that. An interrupted backup to a bucket can take so much longer to exit.
 
-**The bucket's quota stays open.** The folder's fix does not carry over, since a bucket's lock can lapse. A run that seems killed may only be paused, and can still commit until the root is replaced, so its objects may not go before that write.
-That is an argument, and no other fix was tried. `TestARunFreesABucketWhoseQuotaAKilledRunHasFilled` is the expected failure. It uses a stand-in, and no real bucket with a quota.
+A bucket whose quota a killed run had filled [needed a fix of its own](a-killed-backup-filled-a-quota-for-good.md).

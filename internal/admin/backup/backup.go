@@ -92,13 +92,22 @@ func (m *manifest) log(log *layout.Log) *logCopy {
 // To brings the backup in a place up to date. Wherever it fails or is killed, the place holds the last backup or this one, whole.
 // If a head may be old, a log has lost its cells, or an operator's file is lost, To saves all the rest and then fails.
 func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
+	summary, err := b.attempt(ctx, place)
+	if errors.Is(err, errRoomMade) {
+		return b.attempt(ctx, place)
+	}
+	return summary, err
+}
+
+func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	unlock, err := place.Lock(ctx, func() { stop(ErrBusy) })
-	if err != nil {
-		return nil, err
+	unlock, refusal := place.Lock(ctx, func() { stop(ErrBusy) })
+	if refusal == nil {
+		defer unlock()
+	} else if !errors.Is(refusal, errUnwritable) {
+		return nil, refusal
 	}
-	defer unlock()
 	r, err := openRun(ctx, place)
 	if errors.Is(err, ErrDamaged) {
 		return nil, fmt.Errorf("%w. Back up to an empty place, and then delete this one", err)
@@ -109,8 +118,13 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last), b.checkReplaced(&r.last)); err != nil {
 		return nil, err
 	}
-	if err := r.begin(ctx); err != nil {
-		return nil, err
+	if refusal == nil {
+		refusal = r.begin(ctx)
+	}
+	if errors.Is(refusal, errUnwritable) {
+		return nil, r.makeRoom(ctx, refusal)
+	} else if refusal != nil {
+		return nil, refusal
 	}
 	if err := b.copyAndCommit(ctx, r, next); err != nil {
 		if errors.Is(context.Cause(ctx), ErrBusy) {

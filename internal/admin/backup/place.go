@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,15 +27,26 @@ type Place interface {
 	Swap(ctx context.Context, name string, old, content []byte) error
 	// List returns the length of each object, by name.
 	List(ctx context.Context) (map[string]int64, error)
-	// Remove returns once the objects are gone for good.
+	// Remove returns once the objects are gone for good. It passes over those that are missing.
 	Remove(ctx context.Context, names ...string) error
-	// Lock keeps other backups out until unlock is called or the process dies. It fails with ErrBusy.
+	// Lock keeps other backups out until unlock is called or the process dies. It fails with ErrBusy, or with
+	// the result of Unwritable if the lock is free and cannot be written.
 	// If the lock can lapse, the Place calls lost on finding that another backup has taken it.
 	Lock(ctx context.Context, lost func()) (unlock func(), _ error)
 }
 
 // ErrBusy reports that two backups have met.
 var ErrBusy = api.Errorf(api.Unfinished, "another backup is writing to that place")
+
+var errUnwritable = errors.New("the place refuses a write")
+
+// Unwritable marks the failure of a write that comes before a run's objects, so that the run tries to make room.
+func Unwritable(failure error) error {
+	if errors.Is(failure, ErrBusy) || errors.Is(failure, context.Canceled) {
+		return failure
+	}
+	return fmt.Errorf("%w: %w", errUnwritable, failure)
+}
 
 // Folder is a Place on a file system.
 type Folder string
@@ -84,7 +96,7 @@ func (f Folder) List(context.Context) (map[string]int64, error) {
 // Remove implements Place.
 func (f Folder) Remove(_ context.Context, names ...string) error {
 	for _, name := range names {
-		if err := host.Dir(f).Remove(name); err != nil {
+		if err := host.Dir(f).Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

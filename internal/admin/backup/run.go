@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -29,15 +28,15 @@ type run struct {
 	flaws []error
 
 	// The numbers of its objects follow a random one, since those of runs start again if a place is emptied.
-	before     uint64
+	span       uint64
 	objects    atomic.Uint64 // that it has written
 	bytes      atomic.Int64
 	unreadable atomic.Int64 // how often mayKeep has refused
 }
 
-// openRun reads the last backup, and changes nothing. The caller holds the place's lock.
+// openRun reads the last backup, and changes nothing.
 func openRun(ctx context.Context, place Place) (*run, error) {
-	r := &run{place: place, before: rand.Uint64N(1 << 62)}
+	r := &run{place: place, span: drawSpan()}
 	listed, err := place.List(ctx)
 	if err != nil {
 		return nil, err
@@ -56,8 +55,15 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 	return r, err
 }
 
-// begin takes the next number, after which no earlier run can commit. It removes what killed runs have left.
+// begin takes the next number, after which no earlier run can commit. It removes what killed runs have left, and writes its permit.
 func (r *run) begin(ctx context.Context) error {
+	if err := r.takeNumber(ctx); err != nil {
+		return err
+	}
+	return r.putMark(ctx, permitNumber)
+}
+
+func (r *run) takeNumber(ctx context.Context) error {
 	next := root{r.root.Format, r.root.Run + 1, r.root.Manifest}
 	err := r.advance(ctx, next, &r.last)
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || r.encoded == nil {
@@ -77,6 +83,9 @@ func (r *run) begin(ctx context.Context) error {
 // commit makes a manifest the place's backup, and then removes what only the last one needed.
 func (r *run) commit(ctx context.Context, m *manifest) error {
 	written, err := r.putAndCheck(ctx, wire.Append(nil, m))
+	if err == nil {
+		err = r.claim(ctx, append(m.objects(), written))
+	}
 	if err != nil {
 		return err
 	}
@@ -86,8 +95,10 @@ func (r *run) commit(ctx context.Context, m *manifest) error {
 
 // advance replaces the root, and only if that succeeds removes the garbage. The manifest is the one that the new root names.
 func (r *run) advance(ctx context.Context, next root, m *manifest) error {
-	if err := r.place.Swap(ctx, rootName, r.encoded, next.encode()); err != nil {
+	if err := r.place.Swap(ctx, rootName, r.encoded, next.encode()); err != nil && r.committing {
 		return err
+	} else if err != nil {
+		return Unwritable(err)
 	}
 	r.root, r.encoded = next, next.encode()
 	if err := r.sweep(ctx, m); err != nil {
@@ -124,10 +135,7 @@ func (r *run) removeOwn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(listed, func(name string, _ int64) bool {
-		_, number, _ := parseObjectName(name)
-		return number <= r.before || number > r.before+r.objects.Load()
-	})
+	maps.DeleteFunc(listed, func(name string, _ int64) bool { return !r.wrote(name) })
 	return r.place.Remove(ctx, garbage(listed, r.root.Run, needed)...)
 }
 
@@ -178,7 +186,7 @@ func (r *run) mayKeep(ctx context.Context, objects ...object) bool {
 // putAndCheck writes an object, and reads it back.
 func (r *run) putAndCheck(ctx context.Context, content []byte) (object, error) {
 	sum := sha256.Sum256(content)
-	o := object{objectName(r.root.Run, r.before+r.objects.Add(1)), int64(len(content)), sum[:]}
+	o := object{objectName(r.root.Run, r.span+claimNumber+r.objects.Add(1)), int64(len(content)), sum[:]}
 	if err := r.place.Put(ctx, o.Name, content); err != nil {
 		return o, fmt.Errorf("writing %s: %w", o.Name, err)
 	}

@@ -43,7 +43,7 @@ func (p *Place) Lock(ctx context.Context, lost func()) (unlock func(), _ error) 
 	}
 	held := lapsingAt(time.Now().Add(lockLife))
 	if err := p.Swap(ctx, backup.LockName, found, held); err != nil {
-		return nil, err
+		return nil, backup.Unwritable(err)
 	}
 	// Some stores take a conditional write and ignore its condition. There, one backup could remove what another needs.
 	if err := p.put(ctx, backup.LockName, held, s3.PutObjectInput{IfMatch: new(`"0"`)}); !errors.Is(err, backup.ErrBusy) {
