@@ -22,7 +22,7 @@ import (
 )
 
 // TestBackupSeeds runs `keyferry backup` through a move and a seal of three cells, beside updates and erasures, under every kind of fault.
-// Runs are killed at any write, lose replies and overtake each other. Then every log is lost, and a recovery reads the place.
+// Runs are killed at any write, lose replies, find the place full and overtake each other. Then every log is lost, and a recovery reads the place.
 // A run that succeeds has each update, and lacks each erased value, that was confirmed before it began. No later run takes that back.
 func TestBackupSeeds(t *testing.T) {
 	first, last := seedRange(t)
@@ -129,7 +129,13 @@ func (v *vault) run(place *simulatedPlace) error {
 func (v *vault) runUnluckily() {
 	place := v.soundPlace()
 	if v.Chance(0.4) {
-		place.writes, place.survives = v.Rand.IntN(16), v.Chance(0.5)
+		place.writes, place.survives = v.Rand.IntN(20), v.Chance(0.5)
+	}
+	if v.Chance(0.2) { // first comes a run that can only make room
+		full := v.soundPlace()
+		if full.full = true; v.run(full) == nil {
+			v.fail("a run has succeeded in a place that takes no write")
+		}
 	}
 	err := v.run(place)
 	v.read(func(*backups.Summary, map[string][]recovery.Copy) {})
@@ -197,6 +203,7 @@ type simulatedPlace struct {
 	*vault
 	writes   int              // that it may still make. The last takes effect, and its reply is lost.
 	survives bool             // that loss, and may then write again
+	full     bool             // so that it cannot even write the lock
 	root     []byte           // as it last wrote that
 	listed   map[string]int64 // by its last listing
 }
@@ -259,7 +266,12 @@ func (p *simulatedPlace) Remove(_ context.Context, names ...string) (err error) 
 	return err
 }
 
-func (*simulatedPlace) Lock(context.Context, func()) (func(), error) { return func() {}, nil }
+func (p *simulatedPlace) Lock(context.Context, func()) (func(), error) {
+	if p.full {
+		return nil, backups.Unwritable(errors.New("the bucket is over its quota"))
+	}
+	return func() {}, nil
+}
 
 func TestABackupThatNoReplicaAnswersIsRefusedForNow(t *testing.T) {
 	v := &vault{rescue: startRescue(t, 1), objects: map[string][]byte{}}
