@@ -12,7 +12,8 @@
 - It kept the value only in the reopened log, and so destroyed a mover's copy, whether made before the run or during it (guard3-04).
 - It took a sealed log for the home of a label that was absent there (again3-01).
 - A recovery of two logs is cancelled in two runs. Between them it took a label's absence in the later log for its home, and its record then covered the later keys in the earlier log.
-- The refusal for that state told the operator to finish a cancellation that may never finish.
+- A repeat from before the cancellation left a record that covered the later key, so the next repeat destroyed that key unasked (tools4-01, by the tools' tester).
+- The refusal for a half cancelled recovery told the operator to finish a cancellation that may never finish.
 
 **Fix.** The fourth part deleted all of that. No value's age is judged unless the last filled log, or one after it, is the only place where labels can live.
 So both forms of `erase` refuse a repeat if that fill was cancelled, or if it has no notice yet and a log that it left is running.
@@ -22,9 +23,14 @@ The check meets each of those, and a refusal writes nothing, not even a record. 
 Its ways on need no judgement of ours: `--including-later` for the labels that are to go, and a withdrawal for the rest. A further recovery with `--erasure` first drops their earlier values, by the rule that every recovery uses.
 
 The check is made once, before the erasure begins. It does not guard against a second operator who cancels, and restarts the old log, while `erase` is running.
+Like step 7, it takes a silent log for a stopped one, so a log with no witnesses that runs out of the operator's reach passes.
+
+A repeat from before the cancellation still covers the later key in the old log, so a further recovery asks whether to apply or withdraw it. We did not make its record cover nothing there, as its finder suggested.
+If the abandoned log had itself been filled, only that record covers its copy of the erased value.
 
 **Test.** `TestNoValuesAgeIsJudgedAfterACancellation` has twelve stories, with those of the four tests that it replaces, a cancellation by 0.6.0, an unfinished one and lost logs. Each follows the way on to its end.
-`TestNoValuesAgeIsJudgedWhileAnAbandonedLogRuns` has the log with no witnesses.
+`TestNoValuesAgeIsJudgedWhileAnAbandonedLogRuns` has the log with no witnesses. Both fail on the earlier form. `TestARepeatBeforeACancellationDestroysNoLaterKeyUnasked` has tools4-01.
+The fixer of erasure, a model, reviewed the change and the tests. Two checks went with the feature: that a plain repeat succeeds if nobody has saved, and a save or a move during the repeat.
 
 **Cost.** After a cancellation, the repeat of a missed erasure needs `--including-later` even if nothing was saved. Destroying the earlier values under a later key takes a further recovery. Each repeat makes up to six more reads.
 

@@ -85,6 +85,32 @@ func TestNoValuesAgeIsJudgedAfterACancellation(t *testing.T) {
 	}
 }
 
+// The backup lacks her later key, so the first repeat meets no refusal, and its record covers that key in the dead log.
+func TestARepeatBeforeACancellationDestroysNoLaterKeyUnasked(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	r.set("alice", secretOf("alice"))
+	given, colleague := r.backUp("old"), r.colleague()
+	missed := r.eraseUnheard(colleague, "alice")
+	r.set("alice", "later")
+	r.kill("old")
+	r.fill(r.job("new", given))
+	r.gatherTrail(colleague)
+	repeat := r.attemptToErase("alice")
+	r.cancel("new")
+	r.refusesRepeat("was cancelled")
+
+	latest := r.kill("old")
+	further := trusting(r.job(r.addLog(), latest, r.kill("new")), latest)
+	further.Erasures = []string{missed}
+	r.refuses(further, "--withdraw "+repeat)
+	r.withdraw(repeat)
+	r.fill(further)
+	r.withdraw(missed)
+	r.publish("third")
+	r.expect("alice", "later")
+	r.checkWithheld("alice")
+}
+
 func TestNoValuesAgeIsJudgedWhileAnAbandonedLogRuns(t *testing.T) {
 	r := startRescue(t, 1)
 	r.set("alice", secretOf("alice"))
