@@ -78,7 +78,7 @@ func (r *run) makeRoom(ctx context.Context, refusal error) error {
 	case removed > 0:
 		return fmt.Errorf("%w\nIn case it is full, %w", refusal, errRoomMade)
 	}
-	return fmt.Errorf("%w\nNo run has left anything there that could be removed. A store can take minutes to count freed room, so run this again later. If it stays full, raise its quota", refusal)
+	return fmt.Errorf("%w\nWhatever earlier runs had left there has been removed. A store can take minutes to count freed room, so run this again later. If it stays full, raise its quota", refusal)
 }
 
 func (r *run) removeLeftovers(ctx context.Context) (removed, kept int, _ error) {
