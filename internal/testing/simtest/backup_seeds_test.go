@@ -10,6 +10,8 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +40,8 @@ type backedUp struct {
 	confirmed
 	erasing int // the last value that some erasure may have destroyed
 	safe    int // the last value that was confirmed before a successful run began
+	// doubtful says that its last erasure failed, and left that no update was tried after that erasure.
+	doubtful, left bool
 }
 
 // confirmed has the last value whose update has succeeded, and the last such value that a successful erasure has followed.
@@ -91,8 +95,9 @@ func runBackupSeed(t *testing.T, seed uint64) {
 }
 
 func (v *vault) change(a *backedUp) {
-	if v.Chance(0.2) {
-		if a.erasing = a.tried; v.eraseFrom(v.folder, a.label) == nil {
+	if a.left = v.Chance(0.2); a.left {
+		a.erasing = a.tried
+		if a.doubtful = v.eraseFrom(v.folder, a.label) != nil; !a.doubtful {
 			a.erased = a.saved
 		} else {
 			a.erasing = math.MaxInt // its write may still be on its way
@@ -168,18 +173,42 @@ func (v *vault) recoverFrom(summary *backups.Summary, copies map[string][]recove
 	v.Sleep(2 * refillTime)
 	v.stop("old", "new")
 	job := v.job(v.addLog())
-	job.KeepUntraced = true // as in `backup check`
 	job.Copies, job.Erasures, job.Stolen, job.Gathered = copies, []string{recovery.AllErasures}, v.Chance(0.3), len(v.vouchedFor) > 0
 	for _, log := range summary.Logs {
 		if job.Stolen {
 			job.Heads[log.Name] = recovery.Head{Size: log.Size}
 		}
 	}
+	v.settleUntraced(job)
 	v.recover(job)
 	for _, a := range v.all {
 		answer, err := v.device().Lookup(ctx, []byte(a.label))
 		if v.need(err); !slices.Contains(a.recoverable(), shown(answer)) {
 			v.fail("%s is recovered as %s, want one of %q", a.label, shown(answer), a.recoverable())
+		}
+	}
+}
+
+// settleUntraced does what `recover` says if no log shows the age of some values: it erases again the accounts that have left, and keeps the rest.
+func (v *vault) settleUntraced(job *recovery.Recovery) {
+	_, refusal := job.Preview(ctx, true)
+	if refusal == nil {
+		return
+	}
+	v.failsWith(refusal, "no earlier log shows when they were saved")
+	narrow := *job
+	narrow.KeepUntraced = true
+	v.need(second(narrow.Preview(ctx, true))) // so --revive hides no other refusal
+	for _, a := range v.all {
+		switch {
+		case !strings.Contains(refusal.Error(), strconv.Quote(a.label)):
+		case !a.doubtful:
+			v.fail("the recovery asks about %s, whose last erasure did not fail", a.label)
+		case a.left:
+			v.attemptToErase(a.label)
+			a.erased = a.tried
+		default:
+			job.Revive = true
 		}
 	}
 }
@@ -280,4 +309,23 @@ func TestABackupThatNoReplicaAnswersIsRefusedForNow(t *testing.T) {
 	if refusal, refused := errors.AsType[*api.Error](err); !refused || refusal.Code != api.Unavailable {
 		t.Errorf("the run gave %v", err)
 	}
+}
+
+// Few seeds save and move a value between the heads of their two logs, so this story leads their operator to that refusal.
+func TestTheOperatorOfABackupSettlesValuesWhoseAgeNoLogShows(t *testing.T) {
+	leaver, returner := &backedUp{label: "leaver", left: true}, &backedUp{label: "returner"}
+	v := &vault{rescue: startRescue(t, 1), all: []*backedUp{leaver, returner}}
+	early := v.backUp("old")
+	v.set(leaver.label, leaver.value(1))
+	v.eraseUnheard(v.folder, leaver.label, returner.label)
+	v.set(returner.label, returner.value(1))
+	v.moveAll("old")
+	for _, a := range v.all {
+		a.tried, a.safe, a.doubtful = 1, 1, true
+	}
+	leaver.erasing = 1
+	late := v.backUp("new")
+	summary := &backups.Summary{Logs: []backups.LogSummary{{Name: "old", Size: early.head.Size}, {Name: "new", Size: late.head.Size}}}
+	v.recoverFrom(summary, map[string][]recovery.Copy{"old": {v.copyOf(early)}, "new": {v.copyOf(late)}})
+	v.expect(leaver.label, "erased")
 }
