@@ -16,6 +16,7 @@ The tools' tester, a model, compared the manual at ab689a6d with a list of what 
 ## The price of a fix
 
 - Cancelling a recovery is final. A recovery from a backup always puts published rows in conflict, and `import` skips such labels.
+- After a cancellation, a missed erasure is repeated only with `--including-later`, even if nobody has saved since.
 - More backups fail, where they used to succeed over damage. A bucket that has ever had versions is refused.
 - An overruled revision wins again if its row comes again. An empty dump fails.
 - A node joins only once most sequencers reach it. The registrar honours no token until a running log has named the keys.
