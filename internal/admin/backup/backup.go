@@ -141,6 +141,9 @@ func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 }
 
 func (b *Backup) copyAndCommit(ctx context.Context, r *run, next *manifest) error {
+	if err := r.putMark(ctx, permitNumber); err != nil {
+		return err
+	}
 	// An erasure is on record before any log takes it, so the record is read after the logs.
 	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles, b.keepDeparted} {
 		if err := step(ctx, r, next); err != nil {

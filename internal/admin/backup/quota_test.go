@@ -180,7 +180,7 @@ func TestMakingRoomTakesNothingFromARunThatCommits(t *testing.T) {
 func TestAPermitThatArrivesTwiceLetsNoEmptiedRunCommit(t *testing.T) {
 	r, ctx, place := &rig{T: t}, t.Context(), Folder(t.TempDir())
 	paused, err := openRun(ctx, place)
-	r.must(errors.Join(err, paused.begin(ctx)))
+	r.must(errors.Join(err, paused.begin(ctx), paused.putMark(ctx, permitNumber)))
 	chunk, err := paused.putAndCheck(ctx, []byte("a chunk"))
 	r.must(err)
 	later, err := openRun(ctx, place)

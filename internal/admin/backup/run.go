@@ -55,15 +55,8 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 	return r, err
 }
 
-// begin takes the next number, after which no earlier run can commit. It removes what killed runs have left, and writes its permit.
+// begin takes the next number, after which no earlier run can commit. It removes what killed runs have left.
 func (r *run) begin(ctx context.Context) error {
-	if err := r.takeNumber(ctx); err != nil {
-		return err
-	}
-	return r.putMark(ctx, permitNumber)
-}
-
-func (r *run) takeNumber(ctx context.Context) error {
 	next := root{r.root.Format, r.root.Run + 1, r.root.Manifest}
 	err := r.advance(ctx, next, &r.last)
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || r.encoded == nil {
