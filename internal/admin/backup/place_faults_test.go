@@ -274,6 +274,7 @@ func inheritAStrayFile(r *rig, place Folder) {
 	earlier, err := openRun(r.Context(), place)
 	r.must(err)
 	r.must(earlier.begin(r.Context()))
+	r.must(earlier.putMark(r.Context(), permitNumber))
 	piece, err := earlier.putAndCheck(r.Context(), []byte("<a leaver>"))
 	r.must(err)
 	earlier.last.files = append(earlier.last.files, file{stray, piece})
