@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -31,13 +32,15 @@ type closure struct {
 	final   bool     // whether those are most of the witnesses
 	// outvoted has what some witnesses held when the others last outvoted them. The others' silence does not bring that back.
 	outvoted map[string]protocol.Closure
+	stamps   map[string]uint64 // the last ClosureStamp that this process has heard from each witness
 }
 
 func (s *sequencer) watchClosure(ctx context.Context) error {
 	kept := s.loadClosure()
+	var hidden []string
 	for known := kept; ; {
-		heard := s.pollWitnesses(ctx, witnessLimit)
-		known = heard.closure(known, s.machine.view().Panel)
+		heard, silent := s.pollWithRelays(ctx, hidden)
+		known, hidden = heard.closure(known, s.machine.view().Panel), silent
 		s.closure.Store(new(known))
 		switch l, now := s.leading.Load(), s.machine.view(); {
 		case l == nil || now.halted != "" || now.Sealed():
@@ -60,7 +63,7 @@ func (s *sequencer) watchClosure(ctx context.Context) error {
 func (p poll) closure(before closure, panel state.Panel) closure {
 	open := p.seats(func(a answer) bool { return a.state != nil && a.state.Closure == protocol.Open })
 	handOver := &state.Appoint{Seats: panel.Seating(p.names(func(answer) bool { return true }), open)}
-	now, held, news := closure{}, map[string]protocol.Closure{}, false
+	now, held, news := closure{stamps: p.stamps(before.stamps)}, map[string]protocol.Closure{}, false
 	for _, a := range p.answers {
 		switch {
 		case slices.Contains(before.forGood, a.name): // no honest witness takes that back
@@ -72,7 +75,9 @@ func (p poll) closure(before closure, panel state.Panel) closure {
 		default:
 			held[a.name] = before.outvoted[a.name]
 		}
-		if news = news || held[a.name] > before.outvoted[a.name]; held[a.name] != protocol.Open {
+		stamp, heardBefore := before.stamps[a.name]
+		closedAgain := heardBefore && a.state != nil && a.state.ClosureStamp != 0 && a.state.ClosureStamp != stamp
+		if news = news || closedAgain || held[a.name] > before.outvoted[a.name]; held[a.name] != protocol.Open {
 			now.at = append(now.at, a.name)
 		}
 		if held[a.name] == protocol.ClosedForGood {
@@ -82,9 +87,21 @@ func (p poll) closure(before closure, panel state.Panel) closure {
 	now.final = isMajority(len(now.forGood), len(p.answers))
 	outvote := isMajority(len(open), len(p.answers)) && (len(now.forGood) == 0 || panel.After(handOver).Consents(open))
 	if !now.final && (outvote || !news) {
-		return closure{outvoted: held}
+		return closure{outvoted: held, stamps: now.stamps}
 	}
 	return now
+}
+
+// stamps returns the stamps that were heard before, with those of the witnesses that answered brought up to date.
+func (p poll) stamps(before map[string]uint64) map[string]uint64 {
+	stamps := map[string]uint64{}
+	maps.Copy(stamps, before)
+	for _, a := range p.answers {
+		if a.state != nil {
+			stamps[a.name] = a.state.ClosureStamp
+		}
+	}
+	return stamps
 }
 
 // lacksClosure reports whether a poll shows a closure that this sequencer has yet to act on, so that it would grant leases if it led.

@@ -17,7 +17,7 @@ import (
 // has held closed has one. A sequencer that loses it is like one with a new disk, so no failure here stops the log.
 var closureFile = durable.File{Name: wal.ClosureFile, Magic: "keyferry closure 1\n"}
 
-// Code implements wire.Message. It leaves out final, which each poll derives again.
+// Code implements wire.Message. It leaves out final, which each poll derives again, and the stamps.
 func (k *closure) Code(c *wire.Codec) {
 	codeName := func(name *string, c *wire.Codec) { wire.String(c, name) }
 	wire.Slice(c, &k.at, codeName)

@@ -100,6 +100,7 @@ func (s *sequencer) handle() {
 	})
 	protocol.AwaitsSeat.HandleFrom(s.env.Mux, s.awaitsSeat)
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
+	relayCall.Handle(s.env.Mux, s.askWitness)
 	fitnessCall.Handle(s.env.Mux, s.serveFitness)
 	timeCall.Handle(s.env.Mux, s.serveTime)
 	protocol.ServeClock(s.env.Mux, s.env.Host.Now)

@@ -50,7 +50,9 @@ func (w *witness) setClosure(ctx context.Context, closure *protocol.Closure) (*p
 	}
 	state, err := w.change(ctx, func(held protocol.WitnessState) protocol.WitnessState {
 		if held.Closure != protocol.ClosedForGood {
-			held.Closure = *closure
+			if held.Closure, held.ClosureStamp = *closure, 0; *closure != protocol.Open {
+				held.ClosureStamp = drawNonzero()
+			}
 		}
 		return held
 	})

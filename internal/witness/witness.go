@@ -78,14 +78,14 @@ func open(env *role.Env) (*witness, error) {
 		return nil, fmt.Errorf("the folder holds a head of another log than %s: give each witness its own", env.Self.Log)
 	}
 	w := &witness{env: env, config: config, saving: host.NewSlots(env.Host, 1, maxWaiting), broken: make(chan struct{})}
-	seen.Incarnation = drawIncarnation()
+	seen.Incarnation = drawNonzero()
 	w.seen.Store(&seen)
 	w.auditor, err = audit.New(env, config)
 	return w, err
 }
 
-// drawIncarnation never returns zero, which stands for no witness.
-func drawIncarnation() uint64 {
+// drawNonzero returns an incarnation or a stamp. Zero stands for none.
+func drawNonzero() uint64 {
 	var drawn [8]byte
 	_, _ = rand.Read(drawn[:]) // never fails
 	return binary.BigEndian.Uint64(drawn[:]) | 1
@@ -110,7 +110,7 @@ func (w *witness) change(ctx context.Context, apply func(protocol.WitnessState) 
 		if w.env.Witnessed != nil {
 			w.env.Witnessed(next.Latest().Size)
 		}
-	} else if next.Warm == held.Warm && next.Joined == held.Joined {
+	} else if next.Warm == held.Warm && next.Joined == held.Joined && next.ClosureStamp == held.ClosureStamp {
 		return held, nil
 	}
 	w.seen.Store(&next)

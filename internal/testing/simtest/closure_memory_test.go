@@ -87,3 +87,26 @@ func TestAClosedLogsHeirGrantsNoLease(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosureOutlivesTheOnlySequencerThatReachedTheWitnesses(t *testing.T) {
+	c, _, witnesses := startWitnessed(t, 1, 3)
+	leader := c.leader("old")
+	c.Net.Partition(slices.DeleteFunc(c.machines(c.Layout.Log("old").Sequencers), func(m *sim.Machine) bool { return m == leader }), witnesses)
+	c.setClosure(protocol.Closed, witnesses...)
+	c.Sleep(8 * time.Second)
+	leader.Kill()
+	c.expectNoLease(20 * time.Second)
+}
+
+func TestAWitnessThatMissedACancellationCanCloseTheLogAgain(t *testing.T) {
+	c, label, witnesses := startWitnessed(t, 1, 3)
+	c.setClosure(protocol.Closed, witnesses[0]) // as if it had missed a cancellation
+	c.Sleep(5 * time.Second)
+	c.Net.Partition(c.machines(c.Layout.Log("old").Sequencers), witnesses[1:2])
+	c.setClosure(protocol.Closed, witnesses[:2]...)
+	c.Sleep(8 * time.Second)
+	c.expectNoLease(5 * time.Second)
+
+	c.setClosure(protocol.Open, witnesses[:2]...)
+	c.saveAndWait(label, 0)
+}

@@ -67,6 +67,9 @@ type WitnessState struct {
 	Warm bool `json:"warm,omitempty"`
 	// Joined says that this incarnation has been seated, or that its log had no use for a seat. Only readiness depends on it.
 	Joined bool `json:"joined,omitempty"`
+	// ClosureStamp is drawn each time that this incarnation is told to close the log, and is zero while the log is open.
+	// It lets the sequencers tell a new closure from an earlier one whose cancellation the witness missed.
+	ClosureStamp uint64 `json:"closure_stamp,omitempty"`
 }
 
 // Latest returns the checkpoint that the next reservation must extend. A signed head takes the place of a
