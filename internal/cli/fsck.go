@@ -149,7 +149,7 @@ func (d *checkedDisk) run() error {
 
 func (d *checkedDisk) sequencer() (string, error) {
 	summary, err := sequencer.Check(d.disk())
-	return fmt.Sprint(summary), err
+	return fmt.Sprint(summary), cmp.Or(err, sequencer.CheckClosure(d.disk()))
 }
 
 func (d *checkedDisk) registrar() (string, error) {

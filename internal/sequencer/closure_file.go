@@ -3,10 +3,12 @@ package sequencer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer/wal"
@@ -35,10 +37,29 @@ func (k *closure) Code(c *wire.Codec) {
 	})
 }
 
-func (s *sequencer) loadClosure() (kept closure) {
-	if err := closureFile.Load(s.env.Disk, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func readClosure(disk host.Disk) (kept closure, _ error) {
+	if err := closureFile.Load(disk, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return closure{}, err
+	}
+	return kept, nil
+}
+
+// CheckClosure fails if a stopped sequencer's folder has a record of a closure that cannot be read.
+func CheckClosure(disk host.Disk) error {
+	if _, err := readClosure(disk); err != nil {
+		return fmt.Errorf("%w. The Raft log is not affected: start the sequencer where it can reach the witnesses", err)
+	}
+	return nil
+}
+
+// loadClosure replaces a damaged file, which would otherwise stay for as long as the log is open.
+func (s *sequencer) loadClosure() closure {
+	kept, err := readClosure(s.env.Disk)
+	if errors.Is(err, durable.ErrDamaged) {
+		err = errors.Join(err, closureFile.Save(s.env.Disk, &kept))
+	}
+	if err != nil {
 		s.env.Logger.Warn("only the witnesses can now tell whether a recovery has closed the log", "error", err)
-		return closure{}
 	}
 	return kept
 }

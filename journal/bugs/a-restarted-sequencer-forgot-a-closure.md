@@ -19,6 +19,9 @@ That only delays a hand-over, by up to 3 s. `TestAClosedLogsHeirGrantsNoLease` f
 
 **What is left.** A sequencer with a new disk, or a damaged file, knows only what the witnesses tell it. That is [the rest of K40](what-no-guard-can-tell.md).
 
+**`fsck` passed a damaged file,** as the guards' tester, a model, suspected. The damage also stayed for as long as the log was open. `fsck` now exits with 1, and a start replaces the file.
+`TestFsckFindsADamagedRecordOfAClosureAndAStartReplacesIt` runs real processes, and fails without the check.
+
 **Tests.** `TestARestartedSequencerRemembersAClosure` and `TestARestartedSequencerRemembersThatAClosureWasOutvoted` fail without the fix.
 
 **Cost.** Two syncs each time that a closure changes. A log that no witness has held closed writes nothing.

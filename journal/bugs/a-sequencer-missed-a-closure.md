@@ -11,11 +11,13 @@ Both faults were leads of the guards' tester, a model. In the fourth part the to
 **Fix.** A sequencer asks each witness that its last poll did not reach through the other sequencers too.
 
 **Argument.** The peer asks the witness during the call, and keeps nothing. So every answer in a poll was read after that poll began, and within its two seconds, as before. The rule that joins a poll to what is known is as if the link had been whole.
-Only the watch for a closure uses relayed answers. Reservations, seats, cold starts and hand-overs still need direct ones. A sequencer of 0.6.0 does not know the call, which counts as silence.
+Only the watch for a closure uses relayed answers. A leader that missed a cancellation now hears of it that way, with no hand-over. Reservations, seats, cold starts and the choice of an heir still need direct answers. A sequencer of 0.6.0 does not know the call, which counts as silence.
 
 **What we did not do.** The tester suggested that the leader pass its verdict on. Two verdicts have no order, so a stale one could close a log after a cancellation, or open a closed one.
 
 **Test.** `TestAClosureOutlivesTheOnlySequencerThatReachedTheWitnesses` fails without the fix.
+
+The tester's script passes for a kill and for a stop. The fixer of disks, a model, reviewed both changes by reading. Seeds 55400000 to 55400039 of `TestWitnessSeeds` and `TestRecoverySeeds` pass, but only the two new tests aim at these faults.
 
 **Cost.** None while the witnesses answer. Of three sequencers, each causes four more small calls a second for each silent witness. If a peer is dark too, a poll lasts its whole two seconds, as it does beside a dark witness.
 
