@@ -59,7 +59,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 	}
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "make every check, print what would change, and write nothing")
 	cmd.Flags().StringVar(&o.ArchiveAt, "archive-at", "", "another URL or `folder` of the published archive, if this machine cannot reach the one that phones use")
-	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed `log` whose data is lost, so that its cells may go although it cannot retire")
+	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed or unused `log` whose data is lost, so that it may go although it cannot retire or record its removal")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
 }
 

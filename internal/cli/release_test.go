@@ -16,7 +16,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // plan writes the cluster file with an edit, and returns its path.
@@ -90,7 +89,7 @@ func TestNoRecoveryEndsInALogThatIsBeingRemoved(t *testing.T) {
 				d.kill("old-")
 				fill()
 				d.each("new-seq-1", func(c *local.Cluster, _ string) error { // as an init does that was paused after its checks
-					return move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForRemoval(t.Context(), c.Layout().Log("new"), c.Revision()+1)
+					return move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForRemoval(t.Context(), c.Layout().Log("new"), c.Revision()+1, false)
 				})
 			} else {
 				d.colleague().run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
@@ -107,13 +106,22 @@ func TestNoRecoveryEndsInALogThatIsBeingRemoved(t *testing.T) {
 }
 
 func TestNoRecoveryEndsInALogThatWasDownWhenItWasRemoved(t *testing.T) {
-	knownbug.Expect(t, "exit code 0, want 1")
 	d := startRecoveryDrill(t)
 	d.kill("new-")
-	d.colleague().run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+	other, without := d.colleague(), d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] })
+	other.says(3, "a recovery could still send phones to it", "init", without)
 	d.run(0, "up")
+	other.run(0, "init", without)
 	d.kill("old-")
-	d.run(1, "recover")
+	d.says(1, `takes log "new" out`, "recover")
+}
+
+func TestAnUnusedLogThatCannotStartGoesOnceItIsLost(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.kill("new-")
+	d.colleague().run(0, "init", "--lost=new", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+	d.run(0, "up") // even after a false word, the old log has the record
+	d.says(1, `takes log "new" out`, "migrate", "start", "--percent=50")
 }
 
 func TestALogsLastCellGoesOnlyOnceItsArchiveIsPublished(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/api"
@@ -67,16 +68,31 @@ func errRemoved(log *layout.Log, revision uint64) error {
 
 // ClaimForRemoval must succeed before a revision that lacks a log is written. It sends nothing to a log that
 // is not seen to save, where the record would wait, and so outlast the refusal.
-func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64) error {
-	var outages []string
-	keepers := o.KeepersOfClaims(log)
-	for _, keeper := range keepers {
+//
+// A recovery reads only the log's own records. So that log must save one, unless the operator says that it is lost, and can never run again.
+func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64, lost bool) error {
+	var (
+		outages []string
+		saving  []*layout.Log
+	)
+	for _, keeper := range o.KeepersOfClaims(log) {
 		voters := *keeper
 		voters.Lookups = nil // which take no part in saving
 		if outage, _ := o.Judge(ctx, &voters, o.Survey(ctx, &voters), patience); outage != "" {
 			outages = append(outages, inLog(keeper, outage))
-			continue
+		} else {
+			saving = append(saving, keeper)
 		}
+	}
+	switch {
+	case len(saving) == 0:
+		return api.Errorf(api.Unavailable, "log %q can go only once it or %q has saved a record of that (%s). Mend either, or keep both and add a new log after them",
+			log.Name, log.Predecessor, strings.Join(outages, "; "))
+	case !lost && !slices.Contains(saving, log):
+		return api.Errorf(api.Unavailable, "log %q cannot save a record of its removal (%s), so a recovery could still send phones to it. Start it, or keep it and add a new log after it. "+
+			"If it cannot start and nobody has recovered into it, stop its nodes, delete their folders on their machines, and run `keyferry init --lost %[1]s`", log.Name, outages[0])
+	}
+	for _, keeper := range saving {
 		rival, err := o.claim(ctx, keeper, log, revision, revision-1)
 		if err != nil {
 			return fmt.Errorf("log %q can go only once %q has saved a record of that, so run this again: %w", log.Name, keeper.Name, err)
@@ -84,11 +100,7 @@ func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision
 			return api.Errorf(api.Invalid, "`keyferry migrate start` or `keyferry recover` has begun to send phones to log %q, so it must stay. If that run was cut short, repeat it. A new log goes after this one", log.Name)
 		}
 	}
-	if len(outages) < len(keepers) {
-		return nil
-	}
-	return api.Errorf(api.Unavailable, "log %q can go only once it or %q has saved a record of that (%s). Mend either, or keep both and add a new log after them",
-		log.Name, log.Predecessor, strings.Join(outages, "; "))
+	return nil
 }
 
 // KeepersOfClaims returns the logs that keep the claims about one. Rivals write in this order, so the loser leaves no record.

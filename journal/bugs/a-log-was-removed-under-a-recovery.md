@@ -11,9 +11,25 @@
 **Argument.** Both write the same record of the target, which has one version. The recovery's claim follows the verdict that rules out a cancellation, so a cancelled fill can still be removed.
 A refused recovery goes on from the other folder, or once its own has reached that revision. The test runs the second way.
 
-**What is left.** If the unused log was down at the removal, only the old log has the claim. A recovery cannot ask that log, and its copies may be lost or older than the claim.
-To require the unused log to run would keep one that cannot start. `TestNoRecoveryEndsInALogThatWasDownWhenItWasRemoved` is an expected failure.
-
 **Test.** `TestNoRecoveryEndsInALogThatIsBeingRemoved` fails without the fix.
 
 **Cost.** A recovery and a removal each wait for one more head.
+
+## A log that was down when it was removed
+
+Only the old log then had the claim, and a recovery cannot ask that log. We left this open at first, since to require the unused log to run would keep one that cannot start. In the fourth part we weighed three fixes.
+
+| Option | Outcome |
+| --- | --- |
+| Nodes refuse the revision | The removed log's nodes never get it. The operator just stops them and deletes their data. |
+| The recovery reads the claim from the old log's copies | Those may be lost, or older than the claim. |
+| `init` refuses unless the removed log saves the claim itself | Chosen. |
+
+**The way on** for a log that cannot start is to delete its nodes' folders first, and then to say `--lost`, as for a sealed log whose data is gone. It can also stay, with a new log after it, so no way out of a disaster is blocked.
+
+**Argument.** Either the log has the record that a recovery reads, or it has no node left to recover into. Only a false `--lost` brings the race back, and a move is refused even then.
+
+**Tests.** `TestNoRecoveryEndsInALogThatWasDownWhenItWasRemoved` was an expected failure in which the removal passed. It now requires that removal to be refused, and fails without the fix. It still requires the refusal of the recovery.
+`TestAnUnusedLogThatCannotStartGoesOnceItIsLost` runs the way on. Both use real processes.
+
+**Cost.** A script that stops an unused log before it removes it, or never starts it, now gets exit code 3. The changelog has the step. `init --dry-run` does not foresee this refusal, since it leaves the claims out.

@@ -31,7 +31,7 @@ These cases passed on ed0914a0 or later. apps/05 and serving/04 have no script.
 | --- | --- | --- |
 | `vouch`, `reseed` and `up` check the evidence at hand. | admitted/04 and 08, admitted/10 as adapted, leads/08, argued/12 | [A word with no evidence in reach](what-no-guard-can-tell.md) |
 | A halted or closed log gives no value as current. | quorum/13 and 14, quorum/02 as adapted | A log that reached no closed witness |
-| Silence is not consent, and a named log stays. | ledger/06, admitted/09 and 20, upgrade/04 | [A log that was down when it was removed](a-log-was-removed-under-a-recovery.md) |
+| Silence is not consent, and a named log stays. | ledger/06, admitted/09 and 20, upgrade/04 | [A false `--lost`](a-log-was-removed-under-a-recovery.md) |
 | A last cell goes only once its archive verifies. | admitted/06 | Nothing known |
 | `status` and `migrate start` are not green while phones fail. | apps/02, 03, 08 and 15, outside/07 | Nothing known |
 

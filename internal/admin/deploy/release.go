@@ -87,7 +87,7 @@ func (d *deployment) checkArchive(ctx context.Context, f *Folder, log *layout.Lo
 	return nil
 }
 
-// recordRemoval is the last check of a revision that lets a whole log go. It keeps any move from starting into that log afterwards.
+// recordRemoval is the last check of a revision that lets a whole log go. It keeps any move or recovery from starting into that log afterwards.
 func (d *deployment) recordRemoval(before *layout.Cluster) error {
 	if !d.asksLogs() {
 		return nil
@@ -96,7 +96,7 @@ func (d *deployment) recordRemoval(before *layout.Cluster) error {
 	if d.manifest.Layout.Log(last.Name) != nil {
 		return nil
 	}
-	return d.running.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision)
+	return d.running.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision, slices.Contains(d.options.Lost, last.Name))
 }
 
 func (d *deployment) refuseDroppingNoticed(before *layout.Cluster) error {
