@@ -1,16 +1,17 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// The first sequencer is reseeded before the only witness loses its disk, so its seed has the latest term.
-// An empty folder takes its place at the start, and the seed comes back in a later restart of the sequencers.
-func TestASeedThatMissedTheStartDoesNotOutrankTheRunningLog(t *testing.T) {
-	c, label, witnesses := startWitnessed(t, 1, 1)
+// startWithoutTheBestSeed reseeds the first sequencer before the only witness loses its disk, so that its seed is the best informed.
+// An empty folder takes its place at the start. putBack stops that sequencer, and gives it the seed again.
+func startWithoutTheBestSeed(t *testing.T, seed uint64) (c *cluster, label string, putBack func()) {
+	c, label, witnesses := startWitnessed(t, seed, 1)
 	c.distanceWitnesses(30 * time.Millisecond)
 	c.pad()
 	c.Sleep(1500 * time.Millisecond)
@@ -19,13 +20,20 @@ func TestASeedThatMissedTheStartDoesNotOutrankTheRunningLog(t *testing.T) {
 	c.Net.Intercept = nil
 	sequencers := c.machines(c.Layout.Log("old").Sequencers)
 	c.must(c.reseed("old", sequencers[:1]))
-	putBack := backUp(sequencers[:1])
+	putBack = backUp(sequencers[:1])
 	sequencers[0].Disk.Wipe()
 	restore(witnesses[0], nil)
 	c.Sleep(time.Second)
 	c.must(c.reseed("old", sequencers[1:]))
 	c.unattended = false
 	c.reviveAll()
+	return c, label, putBack
+}
+
+// The seed comes back in a later restart of the sequencers.
+func TestASeedThatMissedTheStartDoesNotOutrankTheRunningLog(t *testing.T) {
+	c, label, putBack := startWithoutTheBestSeed(t, 1)
+	sequencers := c.machines(c.Layout.Log("old").Sequencers)
 	c.saveAndWait(label, 5*time.Second)
 	signed := c.oracle.last["old"]
 	putBack()
@@ -38,4 +46,19 @@ func TestASeedThatMissedTheStartDoesNotOutrankTheRunningLog(t *testing.T) {
 		}
 	}
 	c.saveAndWait(label, 5*time.Second)
+}
+
+func TestASeedThatReturnsInTheLogsFirstSecondsHaltsNothing(t *testing.T) {
+	for step := range 20 {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			c, label, putBack := startWithoutTheBestSeed(t, uint64(step))
+			c.Sleep(time.Duration(step) * 150 * time.Millisecond)
+			putBack()
+			if step%2 == 1 {
+				restartAll(c.machines(c.Layout.Log("old").Sequencers)[1:])
+			}
+			c.reviveAll()
+			c.saveAndWait(label, 5*time.Second)
+		})
+	}
 }
