@@ -21,6 +21,8 @@ We built the other rule, by which a leader grants no lease while most witnesses 
 One is `TestLeasesOutlastDistantElectionsWhileMostWitnessesAreDown`, which is the promise that lookups outlast the witnesses. The two histories are the same to the log, so it can keep only one promise.
 We keep the lookups. Two witnesses down is an ordinary fault, while the stale value needs a recovery from a log that still runs, and a phone that reaches it before the notice.
 
+The sequencers could also look for the published notice, or ask the next log. We have not built either. Each would narrow the bug, and leave it for a log that is cut off from those too.
+
 A log that does not reserve also goes on saving in that state. Stopping it would make it depend on its witnesses, which is the step that `reserve` asks the operator for.
 
 ## Emptied witnesses, beside a second copy of the log (K41)
@@ -34,5 +36,11 @@ The fork needs most sequencers and cells to run twice, or to be restored with th
 ## Scripts are not asked (W10, W17)
 
 A person at a terminal [is asked](three-defaults-did-too-much.md) before `init` creates a log with no witness, and before a first `migrate start` moves everything.
-A script could only be refused for want of a flag. The manual of 0.6.0 gives `migrate start` with none, and allows a log with no witnesses, so every script that follows it would break.
+A script could only be refused for want of a flag. The README of 0.6.0 gives `migrate start` with none, so a refusal in every folder would break its first example.
+
+In the fourth part we built a narrower one, which spares the trial clusters of `up`. That breaks no example in the manual, but the manual documents both defaults, and scripts rely on them.
+A search found 63 of the testers' scripts that might. We ran 16 of those, and 12 were refused in their set-up: eight at `migrate start`, and four at `init`. We did not land it.
+
+A smaller default share would be worse. A script's `migrate wait` would pass with most labels unmoved, and its seal would then fail. No fix is left that keeps those scripts working.
+
 Neither default loses or misstates anything by itself, and `init` and `status` both name the missing witnesses. The two tests in `cli/confirm_test.go` show what is left.
