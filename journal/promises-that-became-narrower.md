@@ -8,7 +8,6 @@ The tools' tester, a model, compared the manual at ab689a6d with a list of what 
 | --- | --- | --- |
 | A repeated update is safe. | An app that dies before `Update` has stored its call | The client cannot know of a call that it never stored. `Replace` is safe. |
 | A limited token reveals nothing of other labels. | Some guesses, unless it has the scope `tickets` | Wrong guesses are charged. Phones of 0.6.0 send no ticket. |
-| An erased value does not come back by publishing. | An old dump, in two cases among the known issues | `--replacing` no longer resolves an erasure that the log can see. |
 | A pause causes no wrong answer. | A frozen server whose clocks both stood still | One defence was built, measured and rejected. |
 | Updates resume if some sequencer could lead. | Some patterns of cuts among five | [Three changes](bugs/the-fit-sequencer-was-out-of-the-leaders-reach.md) closed the rest. |
 | A late expected key raises an alarm. | A log that retired unread | Argued: the archive cannot show when the key came. |
@@ -18,7 +17,7 @@ The tools' tester, a model, compared the manual at ab689a6d with a list of what 
 - Cancelling a recovery is final. A recovery from a backup always puts published rows in conflict, and `import` skips such labels.
 - After a cancellation, a missed erasure is repeated only with `--including-later`, even if nobody has saved since.
 - More backups fail, where they used to succeed over damage. A bucket that has ever had versions is refused.
-- An overruled revision wins again if its row comes again. An empty dump fails.
+- An overruled revision wins again if its row comes again. An empty dump fails. `--replacing` needs `dumped_at` in each row, and resolves no `erased` conflict.
 - A node joins only once most sequencers reach it. The registrar honours no token until a running log has named the keys.
 - A serving cluster of 0.5.0 must roll to 0.6.0 first.
 - These need a further word: `erase` of an absent label, `init` while no node runs, `up` in a copied folder, and `recover` before a known head or after a vouch.

@@ -53,5 +53,5 @@ CREATE TRIGGER note_change AFTER INSERT OR UPDATE OF keys ON accounts FOR EACH R
 
 -- One line of JSON for each account, as `keyferry diff` and `keyferry publish` read it.
 CREATE VIEW dump AS
-SELECT json_build_object('label', label, 'value_hex', encode(keys, 'hex'), 'revision', revision::text)::text AS line
+SELECT json_build_object('label', label, 'value_hex', encode(keys, 'hex'), 'revision', revision::text, 'dumped_at', now())::text AS line
 FROM accounts WHERE keys IS NOT NULL;

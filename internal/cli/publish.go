@@ -28,16 +28,17 @@ row again, and publish it with that text as its "replaces". Labels and values ma
 
 A row is in conflict if its label was erased, written by a phone, or recovered with a loss. To replace those
 values, list the conflicts with --refused, read the rows from your database again, and publish
-them with --replacing and that list. An erased label stays in conflict until its row has a "replaces" of its own.
+them with --replacing and that list. Each of those rows needs "dumped_at", the time at which your database began that
+dump, such as "2027-01-09T16:30:34.567Z". An erased label stays in conflict until its row has a "replaces" of its own.
 
 It exits with 1 if any row is invalid or in conflict. The other rows are saved all the same.`,
 	}
 	refused := cmd.Flags().String("refused", "", "write the rows that are stale, invalid or in conflict to this `file`")
-	replacing := cmd.Flags().String("replacing", "", "replace the versions that this `file` from --refused names; FILE must be newer than it")
+	replacing := cmd.Flags().String("replacing", "", "replace the versions that this `file` from --refused names, with rows that were dumped after it")
 	feed := &importer.Feed{Parse: importer.ParseRow}
 	waitFlag(cmd, feed)
 	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) (err error) {
-		if err := checkReplacing(*replacing, *refused, args[0]); err != nil {
+		if err := checkReplacing(*replacing, *refused); err != nil {
 			return err
 		}
 		if feed.Replacing, err = readConflicts(*replacing); err != nil {
@@ -69,25 +70,17 @@ func newPublisher(ctx context.Context, f *deploy.Folder) *publish.Publisher {
 	return p
 }
 
-// checkReplacing refuses the uses of --replacing by which a row would replace a version that was written after the row was read.
-// A path that is empty or missing is left to whatever opens it.
-func checkReplacing(replacing, refused, rows string) error {
+// checkReplacing refuses one file for both lists. A path that is empty or missing is left to whatever opens it.
+func checkReplacing(replacing, refused string) error {
 	list, _ := os.Stat(replacing)
 	next, _ := os.Stat(refused)
-	dump, _ := os.Stat(rows)
-	if rows == "-" {
-		dump, _ = os.Stdin.Stat()
-	}
-	switch {
-	case os.SameFile(list, next):
-		return usagef("--refused would overwrite the list of --replacing, and a repeat could then bring a revoked value back: name another file")
-	case list != nil && dump != nil && list.Mode().IsRegular() && dump.Mode().IsRegular() && list.Size() > 0 && dump.ModTime().Before(list.ModTime()):
-		return usagef("the rows are older than the list of --replacing, and could bring a revoked value back: read them from your database again")
+	if os.SameFile(list, next) {
+		return usagef("--refused would overwrite the list of --replacing, which a repeat needs: name another file")
 	}
 	return nil
 }
 
-func readConflicts(path string) (map[string]publish.Place, error) {
+func readConflicts(path string) (map[string]importer.Conflict, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -96,11 +89,11 @@ func readConflicts(path string) (map[string]publish.Place, error) {
 		return nil, err
 	}
 	defer list.Close()
-	places, err := importer.Conflicts(list)
+	conflicts, err := importer.Conflicts(list)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return places, nil
+	return conflicts, nil
 }
 
 func (a *app) reportPublished(total int, report importer.Report) error {

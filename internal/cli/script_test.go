@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -28,7 +30,7 @@ func TestMain(m *testing.M) {
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", RequireExplicitExec: true,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"abreast": abreast, "age": age, "addresses": addresses, "crash": crash, "deaf": deaf, "mute": mute, "exits": exits, "front": front, "dismiss": dismiss, "strand": strand, "repeat": repeat},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"abreast": abreast, "age": age, "addresses": addresses, "crash": crash, "deaf": deaf, "mute": mute, "exits": exits, "front": front, "dismiss": dismiss, "dump": dump, "strand": strand, "repeat": repeat},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Setenv("TMPDIR", os.TempDir()) // where all clusters reserve their ports
@@ -66,6 +68,15 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	if slices.Contains(args, "--json") {
 		ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), new(map[string]any)))
 	}
+}
+
+// dump is "dump FILE LABEL...": it writes a row for each label, as a database would now.
+func dump(ts *testscript.TestScript, _ bool, args []string) {
+	var rows []byte
+	for _, label := range args[1:] {
+		rows = fmt.Appendf(rows, `{"label": %q, "value": "b25l", "revision": 1, "dumped_at": %q}`+"\n", label, time.Now().Format(time.RFC3339Nano))
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), rows, 0o600))
 }
 
 // repeat is "repeat VARIABLE COUNT": it sets a variable to that many bytes.

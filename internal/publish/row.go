@@ -9,6 +9,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"keyferry.example/keyferry/kt"
 )
@@ -19,6 +20,8 @@ type Row struct {
 	Revision     uint64
 	// Replaces, unless it is zero, is from a Result that the caller had before it read this row from the source.
 	Replaces Place
+	// DumpedAt, unless it is zero, is when the source says that it was read. No log is told of it.
+	DumpedAt time.Time
 }
 
 // Place names the greatest version of a label in one log, or its having none.

@@ -49,33 +49,8 @@ type Refusal struct {
 	Label       string `json:"label,omitempty"`
 	LabelBase64 []byte `json:"label_base64,omitempty"`
 	publish.Result
-}
-
-// Conflicts reads a list of refusals, and returns the version that each label's conflict named. It leaves out the erasures,
-// since nothing in a file shows that its rows were read after the list was written.
-func Conflicts(in io.Reader) (map[string]publish.Place, error) {
-	places := map[string]publish.Place{}
-	return places, scanLines(in, func(line int, text []byte) error {
-		var f struct {
-			labelFields
-			Outcome  field    `json:"outcome"`
-			Reason   field    `json:"reason"`
-			Replaces optional `json:"replaces"`
-		}
-		if parseObject(text, &f, "") != nil || !f.Outcome.seen {
-			return &LineError{line, errors.New("it is not from a list that --refused wrote")}
-		} else if !f.Replaces.seen || publish.Reason(f.Reason.text) == publish.Erased {
-			return nil
-		}
-		label, errLabel := f.decode()
-		place, err := f.Replaces.place()
-		if err := cmp.Or(errLabel, err); err != nil {
-			return &LineError{line, err}
-		}
-		place.Next = 0 // only the row itself may overrule a revision
-		places[string(label)] = place
-		return nil
-	})
+	// ListedAt is set for a conflict: see Conflict.
+	ListedAt time.Time `json:"listed_at,omitzero"`
 }
 
 // Feed publishes or compares the rows of a file.
@@ -83,8 +58,8 @@ type Feed struct {
 	// Parse is ParseRow or ParseValue, and Send a publisher's Publish or Compare.
 	Parse func(text []byte) (publish.Row, error)
 	Send  func(context.Context, []publish.Row) ([]publish.Result, error)
-	// Replacing has, by label, the Replaces for a row that has none of its own.
-	Replacing map[string]publish.Place
+	// Replacing has, by label, the conflict for a row to resolve if it has no Replaces of its own.
+	Replacing map[string]Conflict
 	// Patience is how long rows are sent while none gets an outcome.
 	Patience time.Duration
 	// Refused gets a line of JSON for each row whose value is not current.
@@ -113,7 +88,8 @@ type Report struct {
 
 type numberedRow struct {
 	publish.Row
-	line int
+	line  int
+	unfit error // why it may not resolve its label's conflict in Feed.Replacing
 }
 
 // Run publishes a file, which must not change. After an error, the report counts the rows that had an outcome by then.
@@ -149,8 +125,11 @@ func (f *Feed) pass(ctx context.Context, in io.ReadSeeker) error {
 			if bad != nil {
 				return f.note(numberedRow{line: line}, publish.Rejected(bad))
 			}
-			row.Replaces = cmp.Or(row.Replaces, f.Replacing[string(row.Label)])
-			return add(numberedRow{row, line}, len(row.Label)+len(row.Value))
+			var unfit error
+			if conflict, listed := f.Replacing[string(row.Label)]; listed && row.Replaces == (publish.Place{}) {
+				row.Replaces, unfit = conflict.resolvedBy(row, time.Now())
+			}
+			return add(numberedRow{row, line, unfit}, len(row.Label)+len(row.Value))
 		})
 	})
 }
@@ -203,6 +182,11 @@ func (f *Feed) note(row numberedRow, result publish.Result) error {
 		return nil
 	}
 	refusal := Refusal{Line: row.line, Result: result}
+	if result.Outcome == publish.Conflict {
+		if refusal.ListedAt = listedAt(row.Row, time.Now()); row.unfit != nil {
+			refusal.Error = row.unfit.Error()
+		}
+	}
 	if first := f.report.FirstRefused; result.Error != "" && (first == nil || row.line < first.Line) {
 		f.report.FirstRefused = new(refusal)
 	}

@@ -38,6 +38,7 @@ type record struct {
 	undeclared   string // the value's text, unless its field names the encoding
 	revision     *uint64
 	replaces     optional
+	dumpedAt     field
 }
 
 // scan calls visit with each record.
@@ -182,6 +183,7 @@ func (r *record) parse(text []byte, form string) (err error) {
 		ValueHex    field    `json:"value_hex"`
 		Revision    optional `json:"revision"`
 		Replaces    optional `json:"replaces"`
+		DumpedAt    field    `json:"dumped_at"`
 	}
 	if err := parseObject(text, &f, form); err != nil {
 		return err
@@ -196,7 +198,7 @@ func (r *record) parse(text []byte, form string) (err error) {
 	if r.revision, err = f.Revision.revision(); err != nil {
 		return err
 	}
-	r.undeclared, r.replaces = f.Value.text, f.Replaces
+	r.undeclared, r.replaces, r.dumpedAt = f.Value.text, f.Replaces, f.DumpedAt
 	r.value, err = decodeOne(api.MaxValue, spelling{"value", &f.Value, decodeUndeclared},
 		spelling{"value_base64", &f.ValueBase64, decodeBase64}, spelling{"value_hex", &f.ValueHex, decodeHex})
 	return err

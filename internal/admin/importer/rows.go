@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -31,6 +32,9 @@ func ParseRow(text []byte) (publish.Row, error) {
 		return publish.Row{}, errors.New(`"revision" is missing`)
 	}
 	row := publish.Row{Label: r.label, Value: r.value, Revision: *r.revision}
+	if r.dumpedAt.seen && r.dumpedAt.err == nil {
+		row.DumpedAt, _ = time.Parse(time.RFC3339, r.dumpedAt.text) // a row that needs the time is told that it has none
+	}
 	var err error
 	row.Replaces, err = r.replaces.place()
 	return row, err
