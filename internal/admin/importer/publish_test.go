@@ -84,6 +84,7 @@ func TestABadLineSpoilsNoOther(t *testing.T) {
 	if again.Replacing, err = Conflicts(&list); err != nil {
 		t.Fatal(err)
 	}
+	file = dumpedAt(file, time.Now().Add(time.Second))
 	if report, err = again.Run(t.Context(), strings.NewReader(file)); report.Counts[publish.Saved] != 2 || err != nil {
 		t.Errorf("the second run gave %+v, %v", report, err)
 	}

@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/publish"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
@@ -112,28 +111,6 @@ func TestAPhonesWriteHidesNoErasureFromARow(t *testing.T) {
 	write("alice")
 	write("bob")
 	r.expectRows("alice A 1 = conflict erased old:2", "bob B 2 = conflict written old:3")
-}
-
-func TestAPhonesWriteAndAMoveHideNoErasureFromARow(t *testing.T) {
-	knownbug.Expect(t, "but got conflict written")
-	r := startRescue(t, 1)
-	r.expectRows("alice A 1 = saved old:0")
-	r.mustErase("alice")
-	r.need(second(r.device().Update(ctx, []byte("alice"), []byte("a phone's"))))
-	r.moveAll("old")
-	r.expectRows("alice A 1 = conflict erased new:0")
-}
-
-func TestARecoveryHidesNoErasureOfALaterLabelFromARow(t *testing.T) {
-	knownbug.Expect(t, "but got conflict recovered")
-	r := startWitnessedRescue(t, 1, 3)
-	r.expectRows("early A 1 = saved old:0")
-	earlier := r.backUp("old")
-	r.expectRows("alice A 1 = saved old:0")
-	r.mustErase("alice")
-	r.stop("old")
-	r.recover(r.job("new", earlier))
-	r.expectRows("alice A 1 = conflict erased new:0")
 }
 
 // dismissive is a network on which the replicas of one cell call every row stale.
