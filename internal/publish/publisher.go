@@ -64,6 +64,11 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 	slices.SortStableFunc(pending, func(a, b *attempt) int {
 		return cmp.Or(slices.Compare(a.row.Label, b.row.Label), cmp.Compare(b.row.Revision, a.row.Revision))
 	})
+	for i, a := range pending {
+		if a.greatest = a.row.Revision; i > 0 && slices.Equal(a.row.Label, pending[i-1].row.Label) {
+			a.greatest = pending[i-1].greatest
+		}
+	}
 	var lie error
 	// The old log alone says where a label lives, so a row reaches a log only once each earlier one has ended or sent it on.
 	logs := p.Operator.Layout().Logs
@@ -92,8 +97,9 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 
 // attempt is one row on its way through the logs. Its result has no outcome while it is to go on to the next.
 type attempt struct {
-	row    *Row
-	result *Result
+	row      *Row
+	result   *Result
+	greatest uint64 // of the revisions of its label's rows, in whichever call they go
 }
 
 func postpone(attempts []*attempt, why string) {
@@ -162,7 +168,7 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 		case a.result.Outcome != "" && rows.Each[i].Overrules(answer.Each[i].Versions, answer.Each[i].Next):
 			postpone(attempts[i:i+1], inLog(log, "a replica runs release 0.6.0, which cannot overrule a revision: upgrade it"))
 		case a.result.Outcome == Conflict && rows.Each[i].Replaces && rows.Each[i].Versions == answer.Each[i].Versions:
-			a.result.outrank(answer.Each[i].Next, reaches(attempts, a.row.Label, answer.Each[i].Next))
+			a.result.outrank(answer.Each[i].Next, a.greatest+1 >= answer.Each[i].Next)
 		case !answer.Each[i].Outcome.Current():
 		case unverified != nil:
 			postpone(attempts[i:i+1], inLog(log, api.AsError(unverified).Message))
@@ -174,11 +180,6 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 		return answerer, lie
 	}
 	return answerer, nil
-}
-
-// reaches reports whether some row of a label has at least the revision before next.
-func reaches(attempts []*attempt, label []byte, next uint64) bool {
-	return slices.ContainsFunc(attempts, func(a *attempt) bool { return a.row.Revision+1 >= next && slices.Equal(a.row.Label, label) })
 }
 
 // cellOf returns the index of a replica's cell.

@@ -28,4 +28,9 @@ and the publisher calls it `invalid`, with the text that overrules the revision.
 **Cost.** A late row costs its service one more read, until the label's conflict is resolved.
 
 **A tester, a model, found two faults.** A phone's write and then a move dropped the label's mark, so the row was stale again. After such a recovery, every copy that no row has confirmed now counts as marked.
-And a late row beside its label's current one was `invalid`. It is now stale if both are in one call. In another call it is still `invalid`, with a message that no longer blames the source. `TestAWriteAndAMoveDoNotConfirmABackupsRevision` failed on both.
+And a late row beside its label's current one was `invalid`. It is now stale if both are in one call. `TestAWriteAndAMoveDoNotConfirmABackupsRevision` failed on both.
+
+**Two rows in different batches** were still a false `invalid`, which that tester had shown too. The publisher now takes a label's greatest revision from the whole request, however it cuts that into calls.
+The command puts such a row off until every other has its outcome, and then sends it once more, so the log itself calls it stale. That costs one more reading of the file, and 8 bytes for each of those rows.
+`TestALateRowIsStaleThoughItsLabelsCurrentRowGoesInAnotherCall` and `TestALateRowIsStaleThoughItsLabelsCurrentRowComesInALaterBatch` failed before.
+A row in a request or a file of its own stays `invalid`, rightly: its `replaces` says that the source was read after the conflict, and had the lower revision then.

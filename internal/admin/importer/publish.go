@@ -68,13 +68,15 @@ type Feed struct {
 	Progress func(done int)
 	Waiting  func(obstacle string)
 
-	mu       sync.Mutex
-	report   Report
-	done     int
-	settled  []bool        // by line, whether it has an outcome
-	deadline time.Duration // the uptime at which patience ends
-	obstacle string        // why some row of this pass got no outcome
-	again    bool          // some row did not
+	mu        sync.Mutex
+	report    Report
+	done      int
+	settled   []bool        // by line, whether it has an outcome or is put off
+	deadline  time.Duration // the uptime at which patience ends
+	obstacle  string        // why some row of this pass got no outcome
+	again     bool          // some row did not
+	outranked []int         // the lines that are put off until all others have an outcome, since any of those may make them stale
+	lastRows  bool          // that time has come
 }
 
 // Report is what came of a Feed.
@@ -97,15 +99,29 @@ type numberedRow struct {
 func (f *Feed) Run(ctx context.Context, in io.ReadSeeker) (Report, error) {
 	h := host.OS{}
 	f.report.Counts, f.deadline = publish.Counts{}, h.Uptime()+f.Patience
+	if err := f.settle(ctx, in); err != nil {
+		return f.report, err
+	}
+	for _, line := range f.outranked {
+		f.settled[line] = false
+	}
+	if f.lastRows = true; len(f.outranked) > 0 {
+		if err := f.settle(ctx, in); err != nil {
+			return f.report, err
+		}
+	}
+	return f.report, Reread(in)
+}
+
+// settle makes passes until no row has to wait.
+func (f *Feed) settle(ctx context.Context, in io.ReadSeeker) error {
 	for {
 		f.again = false
-		if err := f.pass(ctx, in); err != nil {
-			return f.report, err
-		} else if !f.again {
-			return f.report, Reread(in)
+		if err := f.pass(ctx, in); err != nil || !f.again {
+			return err
 		}
 		if err := f.wait(ctx); err != nil {
-			return f.report, err
+			return err
 		}
 	}
 }
@@ -176,6 +192,10 @@ func (f *Feed) note(row numberedRow, result publish.Result) error {
 	}
 	f.settled[row.line] = true
 	f.deadline = host.OS{}.Uptime() + f.Patience
+	if result.Outranked() && !f.lastRows {
+		f.outranked = append(f.outranked, row.line)
+		return nil
+	}
 	f.report.Counts[result.Outcome]++
 	f.done++
 	if f.Progress(f.done); result.Outcome.Current() {

@@ -2,8 +2,12 @@ package importer
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"maps"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,4 +58,36 @@ func TestAListWithNoTimesIsRefused(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "an earlier release") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// The log calls a lower row invalid until one with the recovered revision has resolved the label's conflict.
+func TestALateRowIsStaleThoughItsLabelsCurrentRowComesInALaterBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var resolved atomic.Bool
+		feed, waited := newFeed(io.Discard), false
+		feed.Patience = time.Hour
+		feed.Send = func(ctx context.Context, rows []publish.Row) ([]publish.Result, error) {
+			results := byLabel(ctx, rows)
+			for i, row := range rows {
+				switch label := string(row.Label); {
+				case label == "saved":
+				case row.Revision == 2 && !waited:
+					results[i].Outcome, waited = publish.Retry, true
+				case row.Revision == 2:
+					results[i].Outcome = publish.Unchanged
+					resolved.Store(true)
+				case label == "alice" && resolved.Load():
+					results[i] = publish.Result{Outcome: publish.Stale}
+				default:
+					results[i] = publish.Result{Outcome: publish.Invalid, Overrule: publish.Place{Log: "new", Versions: 1, Next: 3}}
+				}
+			}
+			return results, nil
+		}
+		labels := append([]string{"alice", "behind"}, slices.Repeat([]string{"saved"}, batchItems)...)
+		report, err := feed.Run(t.Context(), strings.NewReader(rowsOf("\n", labels...)+"\n"+`{"label": "alice", "value": "eA==", "revision": 2}`))
+		if want := (publish.Counts{"saved": batchItems, "unchanged": 1, "stale": 1, "invalid": 1}); !maps.Equal(report.Counts, want) || err != nil {
+			t.Errorf("got %v, %v", report.Counts, err)
+		}
+	})
 }

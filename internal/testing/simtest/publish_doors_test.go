@@ -101,6 +101,16 @@ func TestAWriteAndAMoveDoNotConfirmABackupsRevision(t *testing.T) {
 	r.expectRows("alice next 2 = conflict written third:0", "alice next 2 third:0 = invalid")
 }
 
+func TestALateRowIsStaleThoughItsLabelsCurrentRowGoesInAnotherCall(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 3)
+	r.expectRows("bob B 2 = saved old:0")
+	earlier := r.backUp("old")
+	r.stop("old")
+	r.recover(r.job("new", earlier))
+	ahead := slices.Repeat([]string{"alice A 1 = conflict recovered new:none"}, 1023) // so that a call ends between bob's rows
+	r.expectRows(append(ahead, "bob A 1 new:0 = stale", "bob B 2 new:0 = unchanged new:0")...)
+}
+
 func TestAPhonesWriteHidesNoErasureFromARow(t *testing.T) {
 	r := startRescue(t, 1)
 	write := func(label string) { r.need(second(r.device().Update(ctx, []byte(label), []byte("a phone's")))) }
