@@ -75,6 +75,28 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Refusal"}
+  /v1/compare:
+    post:
+      operationId: compare
+      summary: Compare a batch of rows with the directory
+      description: Nothing is saved. Each result has its label's `revision`, so a source can tell if it has lost a change.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Batch"}
+      responses:
+        "200":
+          description: Every row is `same`, `different` or `absent`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Comparison"}
+        default:
+          description: As for publishing. With 422 or 503, the body has every row's outcome.
+          content:
+            application/json:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Comparison"}, {$ref: "#/components/schemas/Refusal"}]
 components:
   securitySchemes:
     token:
@@ -98,7 +120,6 @@ components:
     Row:
       type: object
       description: It has exactly one of the three `label` fields, and one of the three `value` fields. Names match in any case, and other fields are ignored.
-      required: [revision]
       properties:
         label: {type: string, description: Text of 1 to 255 bytes in UTF-8.}
         label_base64: {type: string}
@@ -111,7 +132,7 @@ components:
           minimum: 0
           maximum: 9223372036854775807
           pattern: "^[0-9]+$"
-          description: Grows with each change to the label in the source. Write it as a string if your JSON would round it.
+          description: Required for publishing. Grows with each change to the label in the source. Write it as a string if your JSON would round it.
         replaces:
           type: [string, "null"]
           description: The `replaces` of a `conflict`, or a result's `overrule`. Set it only on a row that you read from the source after that result.
@@ -129,6 +150,24 @@ components:
           type: array
           description: One for each row, in the same order.
           items: {$ref: "#/components/schemas/Result"}
+    Comparison:
+      type: object
+      required: [same, different, absent, invalid, retry, results]
+      properties:
+        same: {type: integer}
+        different: {type: integer}
+        absent: {type: integer}
+        invalid: {type: integer}
+        retry: {type: integer}
+        results:
+          type: array
+          description: One for each row, in the same order. The other fields are as in `Result`.
+          items:
+            type: object
+            required: [outcome]
+            properties:
+              outcome: {type: string, enum: [same, different, absent, invalid, retry]}
+              revision: {type: integer, format: int64, description: The label's greatest revision. Absent if it has had none.}
     Result:
       type: object
       required: [outcome]

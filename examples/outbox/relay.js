@@ -4,8 +4,9 @@ import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import pg from "pg";
 
-/** @typedef {{ids: string[], label: string, value_hex: string | null, revision: string, replaces: string | null}} Change */
-/** @typedef {{outcome: string, replaces?: string, overrule?: string, reason?: string, error?: string}} Result */
+/** @typedef {{label: string, value_hex: string | null, revision?: string, replaces?: string | null}} Row */
+/** @typedef {Row & {ids: string[], edits: [base: number, made: number][] | null}} Change */
+/** @typedef {{outcome: string, revision?: number, replaces?: string, overrule?: string, reason?: string, error?: string}} Result */
 
 const BATCH_ROWS = 2000;
 /** A request holds 16 MiB, and hex doubles each value. */
@@ -20,7 +21,8 @@ const REPORTED = [200, 409, 422, 503];
 // A row that has to wait queues again. A label or a value that is too long is cut just past its limit, so that the
 // publisher refuses that row and not the whole request.
 const CHANGES = `
-  SELECT ids, left(label, 256) AS label, encode(substr(keys, 1, 65537), 'hex') AS value_hex, revision, replaces
+  SELECT ids, left(label, 256) AS label, encode(substr(keys, 1, 65537), 'hex') AS value_hex, revision, replaces,
+    (SELECT json_agg(ARRAY[base, made]) FROM outbox WHERE label = sized.label AND base IS NOT NULL) AS edits
   FROM (
     SELECT *, sum(length(keys)) OVER (ORDER BY due ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS ahead
     FROM (
@@ -38,9 +40,13 @@ const BEHIND = `
   WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
+// An erased account has no keys to edit, unless a restore has brought them back.
 const RESOLVE = `
   UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
-  FROM (SELECT EXISTS (SELECT FROM fresh WHERE label = $4 AND started = pg_postmaster_start_time()) AS sure) AS keys
+  FROM (
+    SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
+    WHERE label = $4 AND started = pg_postmaster_start_time() AND ($5 <> 'erased' OR base IS NULL)
+  ) AS keys
   WHERE id = ANY($1)`;
 
 // A row that was read before a restore can be saved after another relay has found its label to match the restored account.
@@ -57,26 +63,57 @@ if (!url || !tokenFile) {
   console.error("usage: node relay.js PUBLISHER-URL TOKEN-FILE");
   process.exit(2);
 }
-const endpoint = new URL("/v1/publish", url);
+const api = new URL("/v1/", url);
 const token = (await readFile(tokenFile, "utf8")).trim();
 const database = new pg.Pool({ connectionTimeoutMillis: DATABASE_LIMIT_MS, query_timeout: DATABASE_LIMIT_MS });
 database.on("error", (error) => console.error(`${error}`));
 
 /**
- * @param {Change[]} changes
+ * @param {"publish" | "compare"} operation
+ * @param {Row[]} rows
  * @returns {Promise<Result[]>}
  */
-async function publish(changes) {
-  const response = await fetch(endpoint, {
+async function post(operation, rows) {
+  if (rows.length === 0) {
+    return [];
+  }
+  const response = await fetch(new URL(operation, api), {
     method: "POST",
     headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
-    body: JSON.stringify({ rows: changes }, ["rows", "label", "value_hex", "revision", "replaces"]),
+    body: JSON.stringify({ rows }, ["rows", "label", "value_hex", "revision", "replaces"]),
     signal: AbortSignal.timeout(REQUEST_LIMIT_MS),
   });
   if (!REPORTED.includes(response.status)) {
     throw new Error(`the publisher answered ${response.status}: ${await response.text()}`);
   }
   return /** @type {{results: Result[]}} */ (await response.json()).results;
+}
+
+/**
+ * Publishes each change, unless it was made from keys that a restore has brought back. The label then has a revision
+ * between an edit's base and its own, which the database has lost. That edit's row stays, and so holds later ones back too.
+ * @param {Change[]} changes
+ * @returns {Promise<Map<Change, Result>>}
+ */
+async function publish(changes) {
+  /** @type {Map<Change, Result>} */
+  const results = new Map();
+  const edited = changes.filter((change) => change.edits !== null);
+  const labels = edited.map(({ label }) => ({ label, value_hex: "" }));
+  for (const [i, found] of (await post("compare", labels)).entries()) {
+    const { outcome, revision = -1 } = found;
+    if (outcome === "retry") {
+      results.set(edited[i], found);
+    } else if (edited[i].edits?.some(([base, made]) => base < revision && revision < made)) {
+      const error = `the keys were edited without the directory's revision ${revision}, which this database lacks`;
+      results.set(edited[i], { outcome: "invalid", error });
+    }
+  }
+  const sound = changes.filter((change) => !results.has(change));
+  for (const [i, result] of (await post("publish", sound)).entries()) {
+    results.set(sound[i], result);
+  }
+  return results;
 }
 
 /** @type {(changes: Change[]) => string[]} */
@@ -105,9 +142,9 @@ async function relayBatch() {
     return false;
   }
   sent = changes;
-  const results = (await publish(changes)).map((result, i) => {
+  const results = [...(await publish(changes))].map(([change, result]) => {
     const { outcome, replaces = null, overrule, reason, error } = result;
-    return { ...changes[i], outcome, replaces, overrule, reason, error };
+    return { ...change, outcome, replaces, overrule, reason, error };
   });
   /** @type {(...outcomes: string[]) => typeof results} */
   const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
@@ -117,7 +154,7 @@ async function relayBatch() {
   await forget(done);
   for (const { ids, label, replaces, reason } of having("conflict")) {
     const doubt = `the label was ${reason}, and this database may have lost a later change to the account`;
-    await database.query(RESOLVE, [ids, replaces, doubt, label]);
+    await database.query(RESOLVE, [ids, replaces, doubt, label, reason]);
   }
   for (const { ids, error } of having("invalid")) {
     await database.query("UPDATE outbox SET error = $2 WHERE id = ANY($1)", [ids, error]);

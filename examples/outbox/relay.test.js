@@ -184,10 +184,11 @@ test("a relay gives up on a database that has gone silent", { timeout: 60_000 },
   assert.match(line, /timeout/);
 });
 
-test("a restored database revives no erased or revoked keys", { timeout: 300_000 }, async (t) => {
+// Starts a database and a cluster. Its relay runs until the outbox has drained.
+async function startService(t) {
   const undo = undoer(t);
   const sql = await startPostgres(undo);
-  const { dir, keyferry } = await startCluster(undo);
+  const { folder, dir, keyferry } = await startCluster(undo);
   const relay = async () => {
     const kill = await startRelay(dir);
     await drain(sql, t.signal).finally(kill);
@@ -195,7 +196,12 @@ test("a restored database revives no erased or revoked keys", { timeout: 300_000
   const set = (label, keys) => sql("UPDATE accounts SET keys = $2 WHERE label = $1", label, keys);
   const lookUp = (label) =>
     run(program, ["lookup", "--dir", dir, "--device", "contact", label]).catch((e) => e.stdout + e.stderr);
+  const failed = async () => (await sql("SELECT DISTINCT label FROM outbox ORDER BY label")).map((row) => row.label);
+  return { sql, folder, keyferry, relay, set, lookUp, failed };
+}
 
+test("a restored database revives no erased or revoked keys", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, set, lookUp, failed } = await startService(t);
   await sql("INSERT INTO accounts SELECT unnest('{erased,reused,revoked,changed,returned}'::text[]), 'first'");
   await relay();
   await sql("INSERT INTO accounts VALUES ('queued', 'first')");
@@ -215,8 +221,41 @@ test("a restored database revives no erased or revoked keys", { timeout: 300_000
   for (const label of ["erased", "queued"]) assert.match(await lookUp(label), /was erased/);
   for (const label of ["reused", "revoked"]) assert.match(await lookUp(label), /second/);
   for (const label of ["changed", "returned"]) assert.match(await lookUp(label), /third/);
-  const failed = (await sql("SELECT DISTINCT label FROM outbox ORDER BY label")).map((row) => row.label);
-  assert.deepEqual(failed, ["erased", "queued", "reused", "revoked"]);
+  assert.deepEqual(await failed(), ["erased", "queued", "reused", "revoked"]);
+});
+
+test("an edit of keys that a restore has brought back is held with an error", { timeout: 300_000 }, async (t) => {
+  const { sql, folder, keyferry, relay, set, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts SELECT unnest('{erased,kept,late,revoked}'::text[]), 'first'");
+  await relay();
+  await sql.backUp();
+  await set("erased", null);
+  await keyferry("erase", "erased");
+  await set("revoked", "second");
+  await relay();
+  await set("late", "second");
+  await writeFile(join(folder, "late"), (await sql("SELECT line FROM dump WHERE line ~ 'late'"))[0].line);
+
+  await sql.restore();
+  await sql("INSERT INTO outbox (label) VALUES ('late')");
+  await relay();
+  await keyferry("publish", join(folder, "late")); // as a relay does that has stalled, and is killed once it has sent
+  for (const device of [", phone", ", watch"]) {
+    await sql("UPDATE accounts SET keys = keys || $1", Buffer.from(device));
+    await relay();
+    assert.match(await lookUp("erased"), /was erased/);
+    for (const label of ["late", "revoked"]) assert.match(await lookUp(label), /second/);
+    assert.deepEqual(await failed(), ["erased", "late", "revoked"]);
+  }
+  assert.match(await lookUp("kept"), /first, phone, watch/);
+
+  for (const label of await failed()) {
+    await set(label, "third");
+    await sql("UPDATE outbox SET base = NULL, error = NULL WHERE label = $1", label);
+  }
+  await relay();
+  for (const label of ["erased", "late", "revoked"]) assert.match(await lookUp(label), /third/);
+  assert.deepEqual(await failed(), []);
 });
 
 test("the outbox reaches the directory through a move, however it is killed", { timeout: 900_000 }, async (t) => {

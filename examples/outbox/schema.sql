@@ -12,6 +12,8 @@ CREATE TABLE accounts (
 CREATE TABLE outbox (
   id       uuid PRIMARY KEY DEFAULT gen_random_uuid(), -- a counter could repeat after a failover
   label    text NOT NULL REFERENCES accounts,
+  base     bigint, -- the revision of the keys that the change replaced, if any; this database made none between the two
+  made     bigint, -- the revision that the change made
   added    timestamptz NOT NULL DEFAULT clock_timestamp(),
   due      timestamptz NOT NULL DEFAULT clock_timestamp(), -- its place in the queue
   attempts bigint NOT NULL DEFAULT 0,
@@ -19,6 +21,7 @@ CREATE TABLE outbox (
   error    text  -- why the directory will never take the account as it was
 );
 CREATE INDEX ON outbox (due) WHERE error IS NULL;
+CREATE INDEX ON outbox (label);
 
 -- The outbox's rows that set an account's keys since the database last may have lost commits. PostgreSQL empties an
 -- unlogged table after a crash, and leaves its rows out of standbys and base backups.
@@ -42,7 +45,10 @@ END $$;
 
 CREATE FUNCTION note_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  WITH noted AS (INSERT INTO outbox (label) VALUES (NEW.label) RETURNING id, label) INSERT INTO fresh TABLE noted;
+  WITH noted AS (
+    INSERT INTO outbox (label, base, made) VALUES (NEW.label, CASE WHEN OLD.keys IS NOT NULL THEN OLD.revision END, NEW.revision)
+    RETURNING id, label
+  ) INSERT INTO fresh TABLE noted;
   RETURN NULL;
 END $$;
 

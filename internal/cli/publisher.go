@@ -49,13 +49,7 @@ To listen on anything but a loopback address, give it a certificate.`,
 			return err
 		}
 		p := newPublisher(ctx, f)
-		handler := importer.Handler(token, func(ctx context.Context, rows []publish.Row) []publish.Result {
-			results, lie := p.Publish(ctx, rows)
-			if lie != nil {
-				fmt.Fprintln(a.log, "keyferry:", lie)
-			}
-			return results
-		})
+		handler := importer.Handler(token, a.loggingLies(p.Publish), a.loggingLies(p.Compare))
 		if err := a.print(map[string]string{"url": url, "token_file": path}, "Publish at %s/v1/publish, with the token in %s.", url, path); err != nil {
 			return err
 		}
@@ -116,4 +110,15 @@ func createToken(path string) error {
 		return err
 	}
 	return os.Link(draft.Name(), path)
+}
+
+// loggingLies logs a wrong proof, whose rows the caller is told to send again.
+func (a *app) loggingLies(send func(context.Context, []publish.Row) ([]publish.Result, error)) importer.Sender {
+	return func(ctx context.Context, rows []publish.Row) []publish.Result {
+		results, lie := send(ctx, rows)
+		if lie != nil {
+			fmt.Fprintln(a.log, "keyferry:", lie)
+		}
+		return results
+	}
 }

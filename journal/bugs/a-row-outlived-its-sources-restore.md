@@ -18,5 +18,8 @@ The model of the service changed with the example: it queues an account that is 
 
 **Cost.** One more query for each batch.
 
-**A tester, a model, showed a fault in the steps.** An account that changes right after the restore gets a later revision than the one that was lost, so neither check sees the loss, and an edit of the restored keys revives a revoked one.
-The relay cannot tell that change from any other. The steps had said that new changes need no care, and now hold them back until the accounts have been checked. Nothing in the example enforces that.
+**A tester, a model, showed a fault in the steps:** [an edit of the restored keys](an-edit-revived-restored-keys.md) hid the loss from both checks.
+
+**A relay that is killed loses this check.** That was a lead, and is true. A relay stalls with a row, outlasts the restore and the queueing of every account, sends the row, and is killed. The label then has the owner's latest keys, and the source older ones, with no error.
+No record in the source can mend that, since the restore takes it back too. The steps now restart the relays as well, before the accounts are queued, so no such row is left. If they are skipped, `diff` shows the account, and its next edit gets an error and revives nothing.
+That is the account "late" in the test of edits.

@@ -28,17 +28,29 @@ const (
 
 	transitLimit = 30 * time.Second // for a request's body, and for its reply
 	publishPath  = "/v1/publish"
+	comparePath  = "/v1/compare"
 )
 
+// Sender gives each of some rows its result.
+type Sender func(context.Context, []publish.Row) []publish.Result
+
+// operation is what one path does with a request's rows.
+type operation struct {
+	parse    func(text []byte) (publish.Row, error)
+	send     Sender
+	outcomes []publish.Outcome
+}
+
 type service struct {
-	publish     func(context.Context, []publish.Row) []publish.Result
+	operations  map[string]operation // by path
 	token       string
 	rows, bytes *semaphore.Weighted
 }
 
-// Handler returns the HTTP API for publishing, which answers only the bearers of a token.
-func Handler(token string, publish func(context.Context, []publish.Row) []publish.Result) http.Handler {
-	return &service{publish, token, semaphore.NewWeighted(maxWaitingRows), semaphore.NewWeighted(maxWaitingBytes)}
+// Handler returns the HTTP API for publishing and comparing, which answers only the bearers of a token.
+func Handler(token string, save, compare Sender) http.Handler {
+	operations := map[string]operation{publishPath: {ParseRow, save, publish.Publishing}, comparePath: {ParseValue, compare, publish.Comparing}}
+	return &service{operations, token, semaphore.NewWeighted(maxWaitingRows), semaphore.NewWeighted(maxWaitingBytes)}
 }
 
 // reply is a status and its JSON body.
@@ -76,13 +88,14 @@ func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	body := &chargedBody{ReadCloser: r.Body, room: s.bytes}
 	defer func() { s.bytes.Release(body.charged) }()
+	op, known := s.operations[r.URL.Path]
 	switch {
 	case !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1:
 		return refuse(http.StatusUnauthorized, api.Unauthenticated, `send the publisher's token as "Authorization: Bearer TOKEN"`)
-	case r.URL.Path != publishPath:
-		return refuse(http.StatusNotFound, api.NotFound, "the only operation is POST %s", publishPath)
+	case !known:
+		return refuse(http.StatusNotFound, api.NotFound, "the only operations are POST %s and %s", publishPath, comparePath)
 	case r.Method != http.MethodPost:
-		return refuse(http.StatusMethodNotAllowed, api.Invalid, "the only operation is POST %s", publishPath)
+		return refuse(http.StatusMethodNotAllowed, api.Invalid, "the only operations are POST %s and %s", publishPath, comparePath)
 	case r.ContentLength > maxRequestBytes:
 		return tooLarge
 	case !body.charge(r.ContentLength):
@@ -100,7 +113,7 @@ func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 		return tooBusy
 	}
 	defer s.rows.Release(int64(len(texts)))
-	return s.publishAll(r.Context(), texts)
+	return op.run(r.Context(), texts)
 }
 
 var errNoRoom = errors.New("too many bytes are waiting")
@@ -158,7 +171,7 @@ func readBatch(w http.ResponseWriter, from io.ReadCloser) ([]json.RawMessage, er
 	return slices.DeleteFunc(batch.Rows.texts[:], func(text json.RawMessage) bool { return text == nil }), nil
 }
 
-func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply {
+func (op operation) run(ctx context.Context, texts []json.RawMessage) reply {
 	var (
 		rows   []publish.Row
 		places []int
@@ -166,7 +179,7 @@ func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply
 	results, counts := make([]publish.Result, len(texts)), publish.Counts{}
 	inHex := valuesInHex(texts)
 	for i, text := range texts {
-		if row, err := ParseRow(text); err != nil {
+		if row, err := op.parse(text); err != nil {
 			results[i] = publish.Rejected(err)
 		} else if inHex[i] {
 			results[i] = publish.Rejected(fmt.Errorf("the value, like every other in the request, %w", errHex))
@@ -174,13 +187,13 @@ func (s *service) publishAll(ctx context.Context, texts []json.RawMessage) reply
 			rows, places = append(rows, row), append(places, i)
 		}
 	}
-	for i, result := range s.publish(ctx, rows) {
+	for i, result := range op.send(ctx, rows) {
 		results[places[i]] = result
 	}
 	for _, result := range results {
 		counts[result.Outcome]++
 	}
-	report := counts.Of(publish.Publishing)
+	report := counts.Of(op.outcomes)
 	report["results"] = results
 	return reply{statusOf(counts), report}
 }

@@ -143,7 +143,7 @@ func batchOf(labels ...string) string { return `{"rows": [` + rowsOf(",", labels
 
 func TestTheStatusIs200OnlyIfEveryRowIsDone(t *testing.T) {
 	const shortHex = `{"label": "saved", "value": "0123456789abcdef", "revision": 1}`
-	h := Handler("secret", byLabel)
+	h := Handler("secret", byLabel, nil)
 	for _, c := range []struct {
 		token, body string
 		status      int
@@ -182,7 +182,7 @@ func TestTheAPIPushesBackWhileRowsWait(t *testing.T) {
 		waiting <- struct{}{}
 		<-release
 		return byLabel(ctx, rows)
-	})
+	}, nil)
 	var requests sync.WaitGroup
 	for range maxWaitingRows / maxRequestRows {
 		requests.Go(func() { post(h, "secret", `{"rows": [`+strings.Repeat("{},", maxRequestRows-1)+`{}]}`) })
@@ -195,5 +195,13 @@ func TestTheAPIPushesBackWhileRowsWait(t *testing.T) {
 	requests.Wait()
 	if w := post(h, "secret", batchOf("saved")); w.Code != http.StatusOK {
 		t.Errorf("afterwards a request got %d", w.Code)
+	}
+}
+
+func TestAComparisonNeedsNoRevisionAndSavesNothing(t *testing.T) {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, comparePath, strings.NewReader(`{"rows": [{"label": "different", "value_hex": ""}]}`))
+	r.Header.Set("Authorization", "Bearer secret")
+	if Handler("secret", nil, byLabel).ServeHTTP(w, r); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), `"different":1`) {
+		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }

@@ -34,7 +34,7 @@ func TestABodyOfUnknownLengthIsChargedForItsOwnBytes(t *testing.T) {
 			h := Handler("secret", func(ctx context.Context, rows []publish.Row) []publish.Result {
 				time.Sleep(time.Second)
 				return byLabel(ctx, rows)
-			})
+			}, nil)
 			var (
 				requests sync.WaitGroup
 				last     *httptest.ResponseRecorder
