@@ -217,6 +217,7 @@ test("a restored database revives no erased or revoked keys", { timeout: 300_000
   await sql.restore();
   await sql("INSERT INTO outbox (label) SELECT label FROM accounts");
   for (const label of ["changed", "returned"]) await set(label, "third");
+  await sql("UPDATE outbox SET base = NULL, error = NULL WHERE label IN ('changed', 'returned')");
   await relay();
   for (const label of ["erased", "queued"]) assert.match(await lookUp(label), /was erased/);
   for (const label of ["reused", "revoked"]) assert.match(await lookUp(label), /second/);
