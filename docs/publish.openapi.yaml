@@ -191,7 +191,7 @@ components:
           enum: [erased, written, recovered]
           description: Why there is a `conflict`. The label was erased, a phone wrote it, or a recovery may have lost its latest value.
         replaces: {type: string, description: "With `conflict`, the name of the label's version, such as `new:3` or `new:none`."}
-        overrule: {type: string, description: "With `stale`, or with `invalid` after a recovery, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
+        overrule: {type: string, description: "With `stale`, or with an `invalid` that is due to the label's revision, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
         error: {type: string, description: "With `conflict`, `invalid` and `retry`. It holds neither the label nor the value."}
     Refusal:
       type: object

@@ -232,7 +232,8 @@ func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
 	case protocol.RowUnsettled:
 		return Result{Outcome: Retry, Error: inLog(log, answer.Obstacle)}
 	case protocol.RowReused:
-		return Rejected(errors.New("the label has that revision with another value: the source must raise the revision at each change"))
+		r.Outcome, r.Overrule = Invalid, Place{log.Name, said.Versions, said.Next}
+		r.Error = "the label has that revision with another value: the source must raise the revision at each change"
 	case protocol.RowSaved:
 		r.Outcome = Saved
 	case protocol.RowUnchanged:

@@ -141,7 +141,7 @@ func (r *Result) outrank(next uint64, reached bool) {
 	}
 }
 
-// Outranked reports whether a row is invalid only because no row has confirmed its label's revision. Once one has, it is stale.
+// Outranked reports whether a row is invalid only because of its label's revision, so that another row of the label can make it stale.
 func (r *Result) Outranked() bool { return r.Outcome == Invalid && r.Overrule != Place{} }
 
 // Counts has the number of rows with each outcome.

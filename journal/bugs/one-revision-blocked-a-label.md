@@ -9,3 +9,6 @@
 **Test:** TestARowThatNamesAWrongRevisionOverrulesItOnce. It fails with the fix taken out.
 
 **Cost,** not measured. An optional trailer in `RowBatch`. A replica of 0.6.0 ignores it, which the publisher reports as `retry`. We saw that with a replica that was patched to ignore it.
+
+**The clients' tester, a model, found a gap.** A row whose revision the label had with another value was `invalid` with no `overrule`, though the manual says to use that. It now has one, at no cost.
+`TestARowWhoseRevisionHasAnotherValueIsToldHowToOverruleIt` failed before.

@@ -76,6 +76,14 @@ func TestARowThatNamesAWrongRevisionOverrulesItOnce(t *testing.T) {
 	r.expectRows("alice C 11 = saved new:1")
 }
 
+func TestARowWhoseRevisionHasAnotherValueIsToldHowToOverruleIt(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice stolen 9 = saved old:0")
+	results, _ := newPublisher(r.operator).Publish(ctx, []publish.Row{{Label: []byte("alice"), Value: []byte("A"), Revision: 9}})
+	r.expectRows("alice A 9 = invalid")
+	r.expectRows("alice A 9 " + results[0].Overrule.String() + " = saved old:1")
+}
+
 func TestNoRowIsStaleOnTheWordOfABackupsRevision(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 3)
 	r.expectRows("alice revoked 90 = saved old:0") // no head signs that revision, so it might as well be raised in the backup
