@@ -18,6 +18,7 @@ The tools' tester, a model, compared the manual at ab689a6d with a list of what 
 - After a cancellation, a missed erasure is repeated only with `--including-later`, even if nobody has saved since.
 - More backups fail, where they used to succeed over damage. A bucket that has ever had versions is refused.
 - An overruled revision wins again if its row comes again. An empty dump fails. `--replacing` needs `dumped_at` in each row, and resolves no `erased` conflict. It trusts the source's clock not to be ahead of the publisher's.
+- After its database is restored, the outbox example holds even wholly new keys for an account that lost a change, until the operator releases them.
 - A node joins only once most sequencers reach it. The registrar honours no token until a running log has named the keys.
 - A serving cluster of 0.5.0 must roll to 0.6.0 first.
 - These need a further word: `erase` of an absent label, `init` while no node runs, `up` in a copied folder, and `recover` before a known head or after a vouch.
