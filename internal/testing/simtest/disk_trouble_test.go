@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/knownbug"
@@ -73,11 +74,11 @@ func TestAReplicaServesItsOtherPartitionsWhileOneIsRepaired(t *testing.T) {
 	}
 }
 
-func TestAReshardingWaitsOnlyOnceForADonorWhoseDiskHangs(t *testing.T) {
-	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 4})
+// hangFirstDonor loses a node's calls of one method to the first node that it asks. It returns a test of whether there was any.
+func (c *cluster) hangFirstDonor(asker, method string) (struck func() bool) {
 	hung := ""
 	c.Net.Intercept = func(m sim.Message) bool {
-		if m.From.Name != "old-a-1" || m.Answer || m.Method != "clone-partition" {
+		if m.From.Name != asker || m.Answer || m.Method != method {
 			return true
 		}
 		if hung == "" {
@@ -85,30 +86,26 @@ func TestAReshardingWaitsOnlyOnceForADonorWhoseDiskHangs(t *testing.T) {
 		}
 		return m.To.Name != hung
 	}
+	return func() bool { return hung != "" }
+}
+
+// mergeBesideAHungDonor has one replica take over its whole cell within a limit.
+func mergeBesideAHungDonor(t *testing.T, bits epoch.Bits, limit time.Duration) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: bits})
+	c.hangFirstDonor("old-a-1", "clone-partition")
 	c.cutAs(1)
-	c.eventually(100*time.Second, "it has every partition", func() bool {
+	c.eventually(limit, "it has every partition", func() bool {
 		serves := status(c, protocol.ReplicaStatus, "old-a-1").Serves
-		return serves != nil && serves.Len() == 16
+		return serves != nil && *serves == bits.All()
 	})
 }
 
+func TestAReshardingWaitsOnlyOnceForADonorWhoseDiskHangs(t *testing.T) {
+	mergeBesideAHungDonor(t, 4, 100*time.Second)
+}
+
 func TestAReshardingLeavesAHungDonorWithinSeconds(t *testing.T) {
-	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 2})
-	hung := ""
-	c.Net.Intercept = func(m sim.Message) bool {
-		if m.From.Name != "old-a-1" || m.Answer || m.Method != "clone-partition" {
-			return true
-		}
-		if hung == "" {
-			hung = m.To.Name
-		}
-		return m.To.Name != hung
-	}
-	c.cutAs(1)
-	c.eventually(20*time.Second, "it has every partition", func() bool {
-		serves := status(c, protocol.ReplicaStatus, "old-a-1").Serves
-		return serves != nil && serves.Len() == 4
-	})
+	mergeBesideAHungDonor(t, 2, 20*time.Second)
 }
 
 func TestALogStartsThoughItsCellsWereReshardedBeforeItsFirstHead(t *testing.T) {
