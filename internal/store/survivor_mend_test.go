@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -77,5 +78,27 @@ func TestASurvivorDoesWithoutItsDamagedListOfPartitions(t *testing.T) {
 	defer v.Close()
 	if must(t, v.Verify(1)); v.Range() != epoch.Partition(1).Range() || v.Head().Size() != m.size() {
 		t.Errorf("it has %v at size %d", v.Range(), v.Head().Size())
+	}
+}
+
+// A partition has no file until it is first saved.
+func TestAYoungSurvivorDoesWithoutItsDamagedListOfPartitions(t *testing.T) {
+	m := newModel(1, 1).grow(10, 4)
+	for _, held := range []epoch.Range{m.bits.All(), epoch.Partition(1).Range()} {
+		disk, config := sim.NewDisk(1), m.config(64<<20)
+		config.Range = held
+		must(t, m.feed(open(t, disk, config), m.size()))
+		files := disk.Snapshot()
+		if files[PartitionFile(1)] != nil {
+			t.Fatal("a partition has been saved")
+		}
+		files[manifestFile][len(files[manifestFile])/2] ^= 1
+		v, err := SalvageSurvivor(host.OS{}, diskWith(files), m.bits, 1)
+		must(t, err)
+		labels, err := labelsOf(v, 1)
+		if must(t, errors.Join(err, v.Verify(1))); v.Range() != held || v.Head().Size() != m.size() || len(labels) == 0 {
+			t.Errorf("of %v, it has %v at size %d, with %d labels", held, v.Range(), v.Head().Size(), len(labels))
+		}
+		must(t, v.Close())
 	}
 }

@@ -27,11 +27,16 @@ func OpenSurvivor(h host.Host, disk host.Disk, workers int, spares ...host.Disk)
 }
 
 // SalvageSurvivor is OpenSurvivor for a log with some partition bits. It also opens a store whose journal may have gone on:
-// see Survivor.HiddenEnd. If the list of its partitions is damaged, it takes those that have files, which the journal's heads then check.
+// see Survivor.HiddenEnd. If the list of its partitions is damaged, it takes those that have files or are in the journal's last epoch.
+// The journal's heads then check each.
 func SalvageSurvivor(h host.Host, disk host.Disk, bits epoch.Bits, workers int, spares ...host.Disk) (*Survivor, error) {
 	names, m, err := listStore(disk)
 	if errors.Is(err, ErrDamaged) && slices.Contains(names, manifestFile) {
-		if m = (manifest{bits, spanOfFiles(names, bits)}); m.held.Len() > 0 {
+		followed, errJournal := lastFollowed(h, disk, names)
+		if errJournal != nil {
+			return nil, errors.Join(err, errJournal)
+		}
+		if m = (manifest{bits, spanOfFiles(names, bits).Span(followed)}); m.held.Len() > 0 && bits.All().Covers(m.held) {
 			err = nil
 		}
 	}
@@ -39,6 +44,18 @@ func SalvageSurvivor(h host.Host, disk host.Disk, bits epoch.Bits, workers int, 
 		return nil, err
 	}
 	return openSurvivor(h, disk, names, Config{Bits: m.bits, Range: m.held, Workers: workers}, spares)
+}
+
+// lastFollowed returns the partitions of the last epoch that can be read in a folder's journal. In a young store they have no files yet.
+func lastFollowed(h host.Host, disk host.Disk, names []string) (followed epoch.Range, err error) {
+	remains, err := journal.OpenRemains(h, firstVolume(disk), names)
+	if err != nil {
+		return followed, err
+	}
+	if remains.Last != nil {
+		followed = remains.Last.Range
+	}
+	return followed, remains.Close()
 }
 
 // spanOfFiles returns the least range of all the partitions that are among a folder's files, which are in order.
