@@ -27,6 +27,7 @@ type storage struct {
 	holdings *holdings
 	config   paged.Config
 	attempts paged.Attempts
+	patience store.Patience
 	refusal  error                       // why the last Open failed, until Copy has acted on that
 	open     atomic.Pointer[paged.Store] // which may have failed since
 	full     atomic.Bool                 // the server is waiting for room on its disk
@@ -37,7 +38,7 @@ func newStorage(env *role.Env, held *holdings, config paged.Config) *storage {
 	s := &storage{env: env, holdings: held, config: config}
 	s.config.Backfill = &paged.Backfill{Net: env.Net, Donors: held.versionDonors, Ended: s.noteBackfill}
 	s.config.Resharing = &paged.Resharing{
-		Given: held.given, Released: s.released, Progress: func(progress string) { held.follower.ShowResharding(progress) },
+		Given: held.given, Released: s.released, Progress: s.showResharding,
 		Source: func() paged.Source { return s.donors(held.locator.Place().Own()) },
 	}
 	gauge := func(name, help string, read func(*protocol.Room) int64) {
@@ -128,6 +129,7 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
 	began := s.env.Host.Uptime()
 	err := s.attempts.Load(ctx, s.env.Host, s.config, s.donors(from))
 	if s.full.Store(errors.Is(err, paged.ErrFull)); err == nil {
+		s.patience.Reset()
 		s.env.Logger.Info("loaded", "cell", from.Name, "took", s.env.Host.Uptime()-began)
 	}
 	return err
@@ -137,7 +139,15 @@ func (s *storage) Head() *epoch.Head { return paged.LastHead(s.env.Host, s.confi
 
 func (s *storage) donors(from *layout.Cell) *paged.Donors {
 	return &paged.Donors{
-		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net}, Cell: from, Peers: s.holdings.nearPeers, Spares: s.holdings.locator.Place().Holders,
+		Donors: store.Donors{Host: s.env.Host, Net: s.env.Net, Patience: &s.patience},
+		Cell:   from, Peers: s.holdings.nearPeers, Spares: s.holdings.locator.Place().Holders,
+	}
+}
+
+// showResharding implements paged.Resharing.Progress.
+func (s *storage) showResharding(progress string) {
+	if s.holdings.follower.ShowResharding(progress); progress == "" {
+		s.patience.Reset()
 	}
 }
 

@@ -1,11 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -20,8 +20,8 @@ import (
 type Donors struct {
 	Host host.Host
 	Net  rpc.Network
-
-	patience time.Duration // for one call; zero means longestClone
+	// Patience is for a caller that can turn to another donor. Without it, each call gets longestClone.
+	Patience *Patience
 }
 
 // A call to a donor is tried a few times, since giving up throws away the work in hand.
@@ -35,9 +35,30 @@ const (
 	firstPatience = 5 * time.Second
 )
 
+// Patience is how long one call waits for a donor. Nothing tells a donor whose disk hangs from a slow one,
+// so it starts short, and grows each time that it runs out. It is safe for concurrent use.
+type Patience struct{ extra atomic.Int64 }
+
+// Reset is for when a copy is complete.
+func (p *Patience) Reset() { p.extra.Store(0) }
+
+func (p *Patience) limit() time.Duration {
+	if p == nil {
+		return longestClone
+	}
+	return firstPatience + time.Duration(p.extra.Load())
+}
+
+// ranOut counts once for all the calls that had the same limit.
+func (p *Patience) ranOut(limit time.Duration) {
+	if p != nil {
+		p.extra.CompareAndSwap(int64(limit-firstPatience), int64(min(4*limit, longestClone)-firstPatience))
+	}
+}
+
 // CallDonor makes a call that Donate answers. It waits for a busy donor for as long as that takes.
 func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
-	patience := cmp.Or(d.patience, longestClone)
+	patience := d.Patience.limit()
 	ctx = rpc.WhileHeard(ctx, patience)
 	whileBusy := retry.Policy{Pause: clonePause, If: isBusy}
 	var waited time.Duration // for calls that the donor did not refuse as busy
@@ -55,6 +76,9 @@ func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], dono
 		})
 	})
 	if err != nil {
+		if waited >= patience {
+			d.Patience.ranOut(patience)
+		}
 		return nil, &donorError{donor, err}
 	}
 	return answer, nil
@@ -70,17 +94,15 @@ func (e *donorError) Unwrap() error { return e.cause }
 
 // failedDonors are those that the next attempt at a copy leaves out. A donor whose disk hangs still says what it holds,
 // and would otherwise be chosen every time.
-//
-// Nothing tells such a donor from a slow one. So a copy leaves its first donor soon, and has more patience after each failure.
 type failedDonors struct {
 	names    []string
-	patience time.Duration
+	patience Patience
 }
 
 // note takes the outcome of an attempt. One that failed for another reason may have needed them, so they get another chance.
 func (f *failedDonors) note(err error) {
 	if failed, ok := errors.AsType[*donorError](err); ok {
-		f.names, f.patience = append(f.names, failed.donor), min(4*cmp.Or(f.patience, firstPatience), longestClone)
+		f.names = append(f.names, failed.donor)
 	} else if err != nil {
 		f.names = nil
 	}
@@ -93,7 +115,7 @@ func (f *failedDonors) others(replicas []*layout.Node) []string {
 
 // next returns the Donors of the next attempt.
 func (f *failedDonors) next(h host.Host, net rpc.Network) Donors {
-	return Donors{h, net, cmp.Or(f.patience, firstPatience)}
+	return Donors{h, net, &f.patience}
 }
 
 func isBusy(err error) bool { return api.Is(err, api.Overloaded) }

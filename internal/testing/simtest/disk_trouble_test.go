@@ -108,6 +108,46 @@ func TestAReshardingLeavesAHungDonorWithinSeconds(t *testing.T) {
 	mergeBesideAHungDonor(t, 2, 20*time.Second)
 }
 
+// withEmptiedLookupServer returns a cluster whose lookup server is about to load.
+func withEmptiedLookupServer(t *testing.T, cells ...int) *cluster {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, lookups: 1, cells: cells, bits: 2})
+	m := c.Machine("old-lookup-1")
+	m.Kill()
+	m.Disk.Wipe()
+	m.Restart()
+	return c
+}
+
+func (c *cluster) awaitLoaded(limit time.Duration) {
+	c.t.Helper()
+	c.eventually(limit, "the lookup server has loaded", func() bool {
+		return status(c, protocol.ReplicaStatus, "old-lookup-1").Phase == protocol.Serving
+	})
+}
+
+func TestALookupServerLeavesAHungDonorWithinSeconds(t *testing.T) {
+	for _, method := range []string{"clone-entries", "present-shards"} {
+		t.Run(method, func(t *testing.T) {
+			c := withEmptiedLookupServer(t, 1, 1, 1)
+			struck := c.hangFirstDonor("old-lookup-1", method)
+			if c.awaitLoaded(20 * time.Second); !struck() {
+				t.Error("no donor hung")
+			}
+		})
+	}
+}
+
+func TestALookupServerLoadsFromItsOnlyDonorThoughThatIsSlow(t *testing.T) {
+	c := withEmptiedLookupServer(t, 1)
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.Method == "present-shards" && m.Answer {
+			return 7 * time.Second
+		}
+		return 0
+	}
+	c.awaitLoaded(10 * time.Minute)
+}
+
 func TestALogStartsThoughItsCellsWereReshardedBeforeItsFirstHead(t *testing.T) {
 	for epochs, lost := range []string{protocol.Pull.Name, protocol.Vote.Name} {
 		t.Run(fmt.Sprint(epochs, " epochs"), func(t *testing.T) {
