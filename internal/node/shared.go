@@ -87,7 +87,8 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	i.mount = &gateway.Mount{Backend: i.disks.guard(i.backend), Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
 	ready := func() bool { return !i.disks.hung() && i.ready() }
-	return &shared.Instance{Ready: ready, Sealed: sealed, Run: func(ctx context.Context) error {
+	withdraw := func() { s.running.Delete(self.Log) }
+	return &shared.Instance{Ready: ready, Sealed: sealed, Withdraw: withdraw, Run: func(ctx context.Context) error {
 		defer held.close()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -96,7 +97,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 			go disk.watch(ctx)
 		}
 		s.running.Store(self.Log, i)
-		defer s.running.Delete(self.Log)
+		defer withdraw()
 		return i.run(ctx)
 	}}, nil
 }

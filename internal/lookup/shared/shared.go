@@ -24,6 +24,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// An instance that has failed starts again after a rest, which doubles while it keeps failing.
 	leastRest, mostRest = time.Second, 30 * time.Second
+	// closingLimit is how long an instance that was told to end still counts as running. The operator's command waits twice as long.
+	closingLimit = 15 * time.Second
 )
 
 // Instance is the lookup role of one log.
@@ -32,6 +34,8 @@ type Instance struct {
 	Run func(ctx context.Context) error
 	// Ready is the role's readiness, and Sealed reports whether it holds its log's final head.
 	Ready, Sealed func() bool
+	// Withdraw keeps all further requests from an instance whose Run is slow to return, as on a hung disk.
+	Withdraw func()
 }
 
 // Options are what the server needs of its process.
@@ -56,6 +60,7 @@ type Server struct {
 type slot struct {
 	running atomic.Pointer[Instance]
 	failure atomic.Pointer[error] // the last
+	closing atomic.Bool           // it has been withdrawn, and has yet to end
 }
 
 // New returns a server and registers its calls.
@@ -151,16 +156,26 @@ func (s *Server) serve(ctx context.Context, cluster *layout.Cluster, self *layou
 	defer own.running.Store(nil)
 	wanted, stop := context.WithCancel(ctx)
 	defer stop()
-	s.env.Host.Go(func() {
-		for host.Sleep(wanted, s.env.Host, pollInterval) == nil {
-			if duty, _ := dutyFor(s.env.Layout(), self.Server, self.Log, s.options.Stopped(self.Log)); duty != serve {
-				stop()
-			}
-		}
-	})
 	s.env.Logger.Info("serving a log", "log", self.Log)
-	if err := instance.Run(wanted); wanted.Err() == nil {
+	ended := make(chan struct{})
+	s.env.Host.Go(func() {
+		defer close(ended)
+		err = instance.Run(wanted)
+	})
+	for errors.Is(s.env.Host.Wait(wanted, ended, pollInterval), host.ErrTimeout) {
+		if duty, _ := dutyFor(s.env.Layout(), self.Server, self.Log, s.options.Stopped(self.Log)); duty != serve {
+			stop()
+		}
+	}
+	if wanted.Err() == nil {
 		return cmp.Or(err, errors.New("it ended by itself"))
+	}
+	if lasting := context.WithoutCancel(ctx); s.env.Host.Wait(lasting, ended, closingLimit) != nil {
+		instance.Withdraw()
+		own.closing.Store(true)
+		defer own.closing.Store(false)
+		own.running.Store(nil)
+		_ = s.env.Host.Wait(lasting, ended, host.Forever) // until then its folder is neither opened again nor deleted
 	}
 	s.env.Logger.Info("no longer serving a log", "log", self.Log)
 	return nil
@@ -190,6 +205,8 @@ func (s *Server) Idle(log string) string {
 	switch failure := own.failure.Load(); {
 	case own.running.Load() != nil:
 		return ""
+	case own.closing.Load():
+		return "stopped, but its files are still open: check its disk"
 	case s.options.Stopped(log):
 		return "stopped by the operator"
 	case failure != nil:

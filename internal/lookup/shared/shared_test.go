@@ -119,8 +119,18 @@ type tier struct {
 	t       *testing.T
 	servers map[string]*Server
 	// These are by instance.
-	broken, stopped, running, files map[string]bool
-	starts                          map[string]int
+	broken, stopped, running, files, hung, withdrawn map[string]bool
+	starts                                           map[string]int
+}
+
+func newTier(t *testing.T, seed uint64) *tier {
+	none := func() map[string]bool { return map[string]bool{} }
+	c := &tier{sim.New(t, seed), t, map[string]*Server{}, none(), none(), none(), none(), none(), none(), map[string]int{}}
+	c.Layout = chain("old", "new")
+	for _, n := range c.Layout.Lookups {
+		c.Add(n.Identity).Start(c.program)
+	}
+	return c
 }
 
 func (c *tier) program(ctx context.Context, env *role.Env) error {
@@ -151,13 +161,14 @@ func (c *tier) instance(h host.Host, self *layout.Node, source layout.Source) *I
 	loaded := h.Uptime() + c.Between(0, 5*time.Second)
 	return &Instance{
 		Ready: func() bool { return h.Uptime() >= loaded }, Sealed: func() bool { return false },
+		Withdraw: func() { c.withdrawn[self.Name] = true },
 		Run: func(ctx context.Context) error {
 			if c.running[self.Name] {
 				c.t.Errorf("%s runs twice", self.Name)
 			}
 			c.running[self.Name], c.files[self.Name] = true, true
 			defer delete(c.running, self.Name)
-			for !c.broken[self.Name] && ctx.Err() == nil {
+			for c.hung[self.Name] || !c.broken[self.Name] && ctx.Err() == nil {
 				host.Sleep(context.Background(), h, c.Between(0, 3*time.Second)) // so it is slow to stop
 				if source().Node(self.Name) == nil {
 					c.t.Errorf("%s was shown a layout that lacks it", self.Name)
@@ -172,11 +183,7 @@ func (c *tier) instance(h host.Host, self *layout.Node, source layout.Source) *I
 func TestSeeds(t *testing.T) {
 	for seed := range uint64(50) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c := &tier{sim.New(t, seed), t, map[string]*Server{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]int{}}
-			c.Layout = chain("old", "new")
-			for _, n := range c.Layout.Lookups {
-				c.Add(n.Identity).Start(c.program)
-			}
+			c := newTier(t, seed)
 			for _, logs := range [][]string{{"old", "new", "third"}, {"-old", "new", "third"}} {
 				c.Layout = chain(logs...)
 				for range 30 {
@@ -202,6 +209,25 @@ func TestSeeds(t *testing.T) {
 				t.Error("the files of a log that was only missing were deleted")
 			}
 		})
+	}
+}
+
+func TestAnInstanceWhoseDiskHangsCanBeStopped(t *testing.T) {
+	const name = "lookup-1.old"
+	c := newTier(t, 1)
+	c.Sleep(10 * time.Second)
+	s := c.servers["lookup-1"]
+	c.hung[name], c.stopped[name] = true, true
+	if c.Sleep(20 * time.Second); !strings.Contains(s.Idle("old"), "still open") || !c.withdrawn[name] {
+		t.Fatalf("it says %q, and is withdrawn: %v", s.Idle("old"), c.withdrawn[name])
+	}
+	clear(c.stopped)
+	if c.Sleep(time.Minute); c.starts[name] != 1 {
+		t.Error("its folder was opened twice at once")
+	}
+	clear(c.hung)
+	if c.Sleep(10 * time.Second); s.Idle("old") != "" || c.starts["lookup-1.new"] != 1 {
+		t.Errorf("with its disk back it says %q, after the starts %v", s.Idle("old"), c.starts)
 	}
 }
 
