@@ -7,7 +7,7 @@ package retire
 
 import (
 	"context"
-	"runtime"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -59,7 +60,13 @@ type Registrar struct {
 
 // NewRegistrar reads and checks all of env.Disk, and makes env.Mux answer an operator's calls.
 func NewRegistrar(env *role.Env) (*Registrar, error) {
-	m, err := loadManifest(env.Disk)
+	m, err := openFolder(env.Host, env.Disk)
+	if errors.Is(err, durable.ErrDamaged) {
+		env.Logger.Error("the folder is damaged, so its files are renamed to damaged-*, and the records are read from the logs", "error", err)
+		if err = setAside(env.Disk); err == nil {
+			m, err = openFolder(env.Host, env.Disk)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,10 +82,6 @@ func NewRegistrar(env *role.Env) (*Registrar, error) {
 	}
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.manifest.Store(m)
-	if err := host.Each(env.Host, len(m.Entries), min(runtime.GOMAXPROCS(0), 4), func(i int) error { return m.Entries[i].load(env.Disk) }); err != nil {
-		r.close()
-		return nil, err
-	}
 	r.publishMetrics()
 	r.handle(env.Mux)
 	return r, nil
@@ -182,9 +185,7 @@ func (r *Registrar) tallyAhead(ctx context.Context) error {
 
 func (r *Registrar) close() {
 	r.stop()
-	for _, e := range r.manifest.Load().held().Entries {
-		e.open.close()
-	}
+	r.manifest.Load().close()
 }
 
 func (r *Registrar) publishMetrics() {

@@ -70,6 +70,7 @@ func openRecords(disk host.Disk, name, magic string, width int) (host.File, int6
 	if err != nil {
 		return nil, 0, err
 	}
+	file = checkedFile{file, name}
 	found := make([]byte, len(magic))
 	size, err := file.Size()
 	if err == nil && size >= int64(len(magic)) {
