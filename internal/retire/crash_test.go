@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -181,12 +182,47 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 			if _, err := retire.Check(c.machine.Disk); errors.Is(err, durable.ErrDamaged) == strings.Contains(name, ".tally") {
 				t.Fatalf("with bit %d of %s flipped, the check gave %v", bit, name, err)
 			}
-			switch c.start(); {
-			case errors.Is(c.exit, durable.ErrDamaged):
-			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 2, strings.Contains(name, ".tally"):
-				c.must(c.record())
-			default:
-				t.Fatalf("bit %d of %s went unnoticed (%v)", bit, name, c.exit)
+			if c.start(); c.exit != nil || c.progress("phones").Closed != 2 {
+				t.Fatalf("bit %d of %s was not mended (%v)", bit, name, c.exit)
+			}
+			c.must(c.record())
+			c.machine.Kill()
+			if _, err := retire.Check(c.machine.Disk); err != nil {
+				t.Fatalf("bit %d of %s is still flipped: %v", bit, name, err)
+			}
+		}
+	}
+}
+
+func TestTheRegistrarReadsAnUnreadableFileAgainFromTheLogs(t *testing.T) {
+	for _, kind := range []string{"manifest", ".roster", ".statements"} {
+		for syncs := range 4 { // before a power cut
+			c := partlyClosed(t, "old", "new")
+			c.machine.Kill()
+			before := c.machine.Disk.Snapshot()
+			for name := range before {
+				if strings.HasSuffix(name, kind) {
+					c.machine.Disk.Rot(name, 0)
+				}
+			}
+			c.machine.Disk.Before(sim.Sync, syncs, c.machine.PowerCut)
+			c.start()
+			c.world.Until(time.Minute, func() bool { return !c.machine.Up() })
+			c.machine.Kill()
+			if c.start(); c.exit != nil {
+				t.Fatalf("with its %s unreadable, it exited: %v", kind, c.exit)
+			}
+			c.verified()
+			for device, exception := range []string{"", "", "lost"} {
+				c.wantStanding("phones", device, exception)
+			}
+			names, err := c.machine.Disk.List()
+			c.must(err)
+			for name := range before {
+				kept := slices.ContainsFunc(names, func(now string) bool { return strings.HasSuffix(now, name) })
+				if !kept && !strings.Contains(name, ".tally") {
+					t.Errorf("with its %s unreadable, it deleted %s", kind, name)
+				}
 			}
 		}
 	}
