@@ -331,18 +331,25 @@ func TestAfterALongOutageTheFirstEpochHasTheTrueTime(t *testing.T) {
 	c.expectHeadAge(0, 2*time.Second)
 }
 
-// The slow clock is within the slack, but further behind than phones accept.
-func TestASlowClockWithinTheSlackLeavesNoHeadTooOld(t *testing.T) {
+// besideASlowClock runs a test on logs that are down to a leader and one follower. That follower's clock is 70 s slow,
+// which is within the slack, but further behind than phones accept.
+func besideASlowClock(t *testing.T, count uint64, test func(c *cluster, leader, slow *sim.Machine)) {
 	usual := config.MaxBehind
 	config.MaxBehind = 45 * time.Second
 	defer func() { config.MaxBehind = usual }()
-	seeds(t, 4, func(t *testing.T, seed uint64) {
+	seeds(t, count, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, 3)
 		c.Sleep(2 * time.Second)
-		slow := c.followers()[0]
+		leader, slow := c.leader(), c.followers()[0]
 		slow.Skew = -70 * time.Second
 		c.followers()[1].Kill()
 		c.Sleep(5 * time.Second)
+		test(c, leader, slow)
+	})
+}
+
+func TestASlowClockWithinTheSlackLeavesNoHeadTooOld(t *testing.T) {
+	besideASlowClock(t, 4, func(c *cluster, _, slow *sim.Machine) {
 		slow.Pause()
 		c.Sleep(70 * time.Second)
 		slow.Resume()
@@ -353,16 +360,7 @@ func TestASlowClockWithinTheSlackLeavesNoHeadTooOld(t *testing.T) {
 
 // The link holds the leader's messages for as long as the clock is slow, so their readings agree with it when they come.
 func TestAStalledLinkConfirmsNoSlowClock(t *testing.T) {
-	usual := config.MaxBehind
-	config.MaxBehind = 45 * time.Second
-	defer func() { config.MaxBehind = usual }()
-	seeds(t, 8, func(t *testing.T, seed uint64) {
-		c := newCluster(t, seed, 3)
-		c.Sleep(2 * time.Second)
-		leader, slow := c.leader(), c.followers()[0]
-		slow.Skew = -70 * time.Second
-		c.followers()[1].Kill()
-		c.Sleep(5 * time.Second)
+	besideASlowClock(t, 8, func(c *cluster, leader, slow *sim.Machine) {
 		c.Net.Delay = func(m sim.Message) time.Duration {
 			if m.From == leader && m.To == slow {
 				return 70 * time.Second
