@@ -117,6 +117,9 @@ func (l *leader) timestamp(ctx context.Context, now *view, uptime time.Duration)
 	if err == nil && agreed.Sub(expected) > l.clockSlack() {
 		agreed, err = l.limitLeap(ctx, agreed, expected)
 	}
+	if err == nil {
+		agreed, err = l.limitToOthers(ctx, agreed, clocks[1:])
+	}
 	return kt.Timestamp(max(agreed.UnixMilli(), 0)), err
 }
 

@@ -80,3 +80,33 @@ func TestTheOnlyVoterThatAnswersSecondsNoLeap(t *testing.T) {
 	c.awaitHeads(5)
 	c.expectHeadAge(0, 2*time.Second)
 }
+
+// Its wall clock and its uptime gain together, so they agree with each other against the one follower that is left.
+func TestALeaderWhoseTwoClocksGainDatesNoHeadAhead(t *testing.T) {
+	for _, gain := range []time.Duration{5 * time.Second, 90 * time.Second, time.Hour} {
+		seeds(t, 4, func(t *testing.T, seed uint64) {
+			c := newCluster(t, seed, 3)
+			c.awaitHeads(3)
+			leader := c.leader()
+			c.followers()[0].Kill()
+			leader.Gain(gain)
+			leader.Skew = gain
+			for range 80 {
+				c.awaitHeads(1)
+				c.expectHeadAge(0, 2*time.Second)
+			}
+		})
+	}
+}
+
+// Each of three machines has a sequencer and a voter, so the voters that are left are split as the sequencers are.
+func TestOneMachinesSlowWallClockHoldsNoHeadBackWhileAnotherIsDown(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitHeads(3)
+	followers := c.followers()
+	followers[0].Skew, c.voters[0].Skew = -time.Hour, -time.Hour
+	followers[1].PowerCut()
+	c.voters[1].PowerCut()
+	c.awaitHeads(20)
+	c.expectHeadAge(0, 2*time.Second)
+}

@@ -3,11 +3,13 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -19,7 +21,7 @@ var errFewOtherClocks = errors.New("too few voters and witnesses have told the t
 
 // limitLeap returns how far the log's time may go from the expected one, towards that of the sequencers' clocks.
 func (l *leader) limitLeap(ctx context.Context, agreed, expected time.Time) (time.Time, error) {
-	seconded, err := l.seconded(ctx, agreed)
+	seconded, err := l.seconded(ctx, agreed, l.clockSlack())
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -30,9 +32,36 @@ func (l *leader) limitLeap(ctx context.Context, agreed, expected time.Time) (tim
 	return slices.MaxFunc([]time.Time{seconded, expected}, time.Time.Compare), nil
 }
 
-// seconded returns the sequencers' time if half the voters and witnesses have reached it, or most cells answer and no node is behind it.
-// Otherwise it returns the time of one that is behind, as near the median of the answers as it can.
-func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, error) {
+// harmlessLag is how much of its own time the leader gives up, rather than ask more nodes for theirs.
+const harmlessLag = 500 * time.Millisecond
+
+// limitToOthers returns as much of a time as some node other than the leader has reached. Between two wall clocks the leader's
+// uptime decides, but that may have gained together with its wall clock.
+func (l *leader) limitToOthers(ctx context.Context, agreed time.Time, peers []time.Time) (time.Time, error) {
+	if len(peers) == 0 { // it is the only sequencer
+		return agreed, nil
+	}
+	lag := agreed.Sub(slices.MaxFunc(peers, time.Time.Compare))
+	if lag > harmlessLag { // a peer whose wall clock was set back still has its uptime
+		heard := l.node.PeersNear(agreed, math.MaxInt64)
+		asked := slices.DeleteFunc(slices.Clone(l.peers()), func(n *layout.Node) bool { return !slices.Contains(heard, n.Name) })
+		for _, confirmed := range l.askTimes(ctx, timeCall, asked) {
+			lag = min(lag, agreed.Sub(confirmed))
+		}
+	}
+	if lag > harmlessLag {
+		seconded, err := l.seconded(ctx, agreed, 0)
+		if err != nil {
+			return time.Time{}, err
+		}
+		lag = min(lag, agreed.Sub(seconded))
+	}
+	return agreed.Add(-max(lag, 0)), nil
+}
+
+// seconded returns the sequencers' time if half the voters and witnesses are within slack of it, or most cells answer and no node is
+// further behind. Otherwise it returns the time of one that is behind, as near the median of the answers as it can.
+func (l *leader) seconded(ctx context.Context, agreed time.Time, slack time.Duration) (time.Time, error) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var (
@@ -52,7 +81,7 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time) (time.Time, err
 			unable++
 		case err != nil:
 			silent[i] = true
-		case agreed.Sub(time.UnixMilli(int64(*reading))) > l.clockSlack():
+		case agreed.Sub(time.UnixMilli(int64(*reading))) > slack:
 			behind = append(behind, time.UnixMilli(int64(*reading)).Add(began-l.env.Host.Uptime())) // as of the sequencers' time
 		default:
 			reached++

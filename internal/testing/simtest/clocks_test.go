@@ -1,12 +1,15 @@
 package simtest
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -66,5 +69,34 @@ func thawAfterATombstone(t *testing.T, server, sound string) {
 	m.Skew = wall.Sub(c.Now())
 	if thaw(); answers(phone) {
 		t.Error("it gave the moved label's old value")
+	}
+}
+
+// In each seed a sequencer and a replica are cut off, and the leader's wall clock and uptime gain together, at once or steadily.
+func TestFastLeaderSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := start(t, seed, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+			label := c.accounts(1)[0]
+			c.changeOld(func(l *layout.Log) { l.IdleLease = 40 * time.Second })
+			c.Sleep(5 * time.Second)
+			leader := c.leader("old")
+			followers := slices.DeleteFunc(c.machines(c.Layout.Log("old").Sequencers), func(m *sim.Machine) bool { return m == leader })
+			c.Net.Isolate(pick(c, followers))
+			c.Net.Isolate(c.Machine("old-c-1"))
+			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			steps := pick(c, []time.Duration{1, 5, 100})
+			gain, during := c.Between(10*time.Second, 2*time.Minute), c.Between(2*time.Second, 20*time.Second)
+			for range steps {
+				c.Sleep(during / steps)
+				leader.Gain(gain / steps)
+				leader.Skew += gain / steps
+			}
+			c.eventually(3*time.Minute, "all have moved", func() bool { return c.progress().Done })
+			if a, err := c.newPhone("old-c-1").Lookup(ctx, []byte(label)); err == nil {
+				t.Errorf("log %d gave the moved label's old value", a.Log.Index)
+			}
+		})
 	}
 }
