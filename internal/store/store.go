@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"sync/atomic"
 	"time"
@@ -174,6 +175,9 @@ func (s *Store) Err() error {
 func (s *Store) fail(err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, fs.ErrNotExist) { // before a scrub has noticed
+		err = checked.Damaged("a file is missing: %v", err)
 	}
 	if h := s.holding.Load(); h != nil {
 		err = orMakeRoom(err, h.attachedRange(), h.given)
