@@ -184,6 +184,9 @@ func (s *Store) page(q *pageRequest) (*page, error) {
 	}
 	p, err := s.loans.page(s.host, &s.purges, q, func(p epoch.Partition) (c *content, err error) {
 		err = s.withNames(func() (err error) {
+			if !s.loans.haveRoom(live.tree.Memory(), s.config.Budget/loanShare) {
+				return errLentOut
+			}
 			var names []string
 			if size, _ := live.tree.Saved(); size > 0 {
 				names = append(names, PartitionFile(p))

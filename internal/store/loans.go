@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/purge"
@@ -13,6 +14,12 @@ import (
 
 // loanIdle is how long a donor waits for a copy's next call, before it lets the files go.
 const loanIdle = 15 * time.Second
+
+// A loan reads its partition's tails into the heap again. An open store's loans take one part in loanShare of its budget
+// beyond that budget, or as much as one loan takes. Further copies wait their turn.
+const loanShare = 4
+
+var errLentOut = api.Errorf(api.Overloaded, "this replica is lending as many partitions as its memory allows")
 
 // loans keeps open the partitions that peers are part way through, as they were when those peers began. A partition may be
 // saved every few seconds, and a slower copy would otherwise start again for ever.
@@ -75,6 +82,17 @@ func (ls *loans) join(p epoch.Partition, size kt.Size, opened *loan) (l *loan) {
 		}
 	})
 	return l
+}
+
+// haveRoom reports whether the loans stay within a limit on their heap with one more, or that one would be the first to take any.
+func (ls *loans) haveRoom(more, limit int64) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	var taken int64
+	for _, l := range ls.open {
+		taken += l.tree.Memory()
+	}
+	return taken == 0 || taken+more <= limit
 }
 
 // recall ends the loans that have not been used since an uptime.
