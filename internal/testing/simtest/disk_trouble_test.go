@@ -74,6 +74,71 @@ func TestAReplicaServesItsOtherPartitionsWhileOneIsRepaired(t *testing.T) {
 	}
 }
 
+const coldStartWaits = "the cold start waits for the copy"
+
+// startColdAmidCopies cuts a log's power once some trouble has set its replicas copying, and their copies last for minutes.
+func startColdAmidCopies(t *testing.T, trouble func(*cluster)) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, witnesses: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.keepWriting(pastTheJournal)
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != "clone-partition" }
+	trouble(c)
+	c.keepWriting(time.Minute)
+	log := c.Layout.Log("old")
+	for _, m := range c.machines(slices.Concat(log.Sequencers, log.Replicas())) {
+		m.PowerCut()
+		c.After(time.Second, m.Restart)
+	}
+	signed := c.oracle.last["old"]
+	c.Sleep(2 * time.Minute)
+	waited := c.oracle.last["old"] <= signed+1
+	c.Net.Intercept = nil
+	if c.expectMended(); waited && !t.Failed() {
+		t.Error(coldStartWaits)
+	}
+}
+
+func TestAColdStartDoesNotWaitForAWidenedCellBesideAnEmptiedOne(t *testing.T) {
+	knownbug.Expect(t, coldStartWaits)
+	startColdAmidCopies(t, func(c *cluster) {
+		c.empty("old-c-1")
+		c.cutAs(1, 2)
+	})
+}
+
+func TestAColdStartDoesNotWaitForOneCellThatIsCopying(t *testing.T) {
+	t.Run("emptied", func(t *testing.T) { startColdAmidCopies(t, func(c *cluster) { c.empty("old-c-1") }) })
+	t.Run("widened", func(t *testing.T) { startColdAmidCopies(t, func(c *cluster) { c.cutAs(1, 2) }) })
+}
+
+// empty restarts a node on an empty disk.
+func (c *cluster) empty(name string) {
+	m := c.Machine(name)
+	m.Kill()
+	m.Disk.Wipe()
+	m.Restart()
+}
+
+func TestAReplicaOutlivesFilesThatAreRemovedUnderIt(t *testing.T) {
+	for _, prefix := range []string{"tree-0000.", "journal-"} {
+		t.Run(prefix, func(t *testing.T) {
+			c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}})
+			m := c.Machine("old-a-1")
+			m.OnExit = func(err error) { c.fail("it exited: %v", err) }
+			if bytesIn(m, prefix) == 0 {
+				t.Fatal("it has no such file")
+			}
+			for _, name := range slices.Sorted(maps.Keys(m.Disk.Snapshot())) {
+				if strings.HasPrefix(name, prefix) {
+					c.must(m.Disk.Remove(name))
+				}
+			}
+			c.importLarge(200)
+			c.keepWriting(pastTheJournal)
+			c.expectMended()
+		})
+	}
+}
+
 // hangFirstDonor loses a node's calls of one method to the first node that it asks. It returns a test of whether there was any.
 func (c *cluster) hangFirstDonor(asker, method string) (struck func() bool) {
 	hung := ""
@@ -111,10 +176,7 @@ func TestAReshardingLeavesAHungDonorWithinSeconds(t *testing.T) {
 // withEmptiedLookupServer returns a cluster whose lookup server is about to load.
 func withEmptiedLookupServer(t *testing.T, cells ...int) *cluster {
 	c := withFiles(t, shape{logs: 1, sequencers: 1, lookups: 1, cells: cells, bits: 2})
-	m := c.Machine("old-lookup-1")
-	m.Kill()
-	m.Disk.Wipe()
-	m.Restart()
+	c.empty("old-lookup-1")
 	return c
 }
 

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/route"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -176,4 +178,21 @@ func TestASealedServerThatAloneCannotReachTheRunningLogIsNotReady(t *testing.T) 
 	}
 	c.Net.Heal()
 	c.eventually(time.Minute, "it is ready", func() bool { return c.ready[name]() })
+}
+
+func TestASealOutlastsTheLossOfEitherLeaderAtAnyStep(t *testing.T) {
+	for _, log := range []string{"old", "new"} {
+		for name, lose := range map[string]func(*sim.Machine){"paused": (*sim.Machine).Pause, "dark": (*sim.Machine).PowerCut} {
+			for after, struck := time.Duration(0), true; struck && !t.Failed(); after += 500 * time.Millisecond {
+				struck = false
+				t.Run(fmt.Sprint(log, "/", name, "/", after), func(t *testing.T) {
+					c := start(t, 1, usual)
+					c.moveAfter(8)
+					leader := c.leader(log)
+					c.After(after, func() { struck = true; lose(leader) })
+					c.must(second(c.operator.Seal(ctx, "old")))
+				})
+			}
+		}
+	}
 }

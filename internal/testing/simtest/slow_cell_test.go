@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -51,5 +52,27 @@ func TestOneSlowFollowerCellKeepsNoLabelsFrozen(t *testing.T) {
 		if _, frozen := timeMove(t, cell, 1); frozen > 2*usual {
 			t.Errorf("with %s slow, %d labels were frozen on average, and otherwise %d", cell, frozen, usual)
 		}
+	}
+}
+
+// A move does not wait for one slow cell, and a head needs two cells that have applied it: see journal/leads-about-consensus.md.
+func TestHeadsGoOnIfACellFailsWhileAnotherLagsAMove(t *testing.T) {
+	const symptom = "heads wait for the slow cell"
+	knownbug.Expect(t, symptom)
+	c := start(t, 8, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.importLarge(1000)
+	c.Sleep(5 * time.Second)
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.Method == protocol.Pull.Name && m.Answer && m.To.Name == "new-c-1" {
+			return time.Duration(len(m.Body)) * time.Second / 8000 // half of the move's pace
+		}
+		return 0
+	}
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 15}))
+	c.Sleep(50 * time.Second)
+	c.Machine("new-a-1").PowerCut()
+	signed := c.oracle.last["new"]
+	if c.Sleep(15 * time.Second); c.oracle.last["new"] <= signed+1 {
+		t.Error(symptom)
 	}
 }
