@@ -8,3 +8,5 @@ Two testers, both models, showed that all three steps of `rotate authority` ran 
 since skipping one refuses only the operator's own tokens until the files arrive, and dropping a leaked key should not wait.
 
 **Test.** `TestAStepOfARotationWaitsForTheOneBefore`. admitted/09 passes.
+
+**Cost.** `switch` and `drop` may wait for five seconds.

@@ -11,3 +11,5 @@ A reviewer, a model, showed what that missed. `recover` goes by the list, so it 
 A further attempt must first have a recovery count only witnesses that have reserved a head.
 
 **Tests.** `TestWitnessesThatNeverCountedCanBeTakenBack`. `TestALogGoesOnUntilItsFirstWitnessesAnswer` is expected to fail.
+
+**Cost.** None, since the part that stayed only lifts a refusal.

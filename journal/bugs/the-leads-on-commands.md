@@ -24,7 +24,7 @@ Models found all of these, by reading or in one run. The fixer, also a model, se
 | `fsck` passes a damaged `entries-closure`. | [Reproduced, and mended](a-restarted-sequencer-forgot-a-closure.md) |
 | K24, an unused seed in the log's first second | [Ruled out in the simulation](an-unused-seed-outranked-the-log.md) |
 | K35, `roll.sh` waits at a witness | Witnesses roll last, and the script names `vouch` when it gives up. See `TestAWitnessThatGetsNoSeatHoldsUpNoOtherNodesRoll`. |
-| K36, a replica that cannot store its ID | By reading, it now warns with the cause at every fiftieth attempt to join. |
+| K36, a replica that cannot store its ID | It warns with the cause at every fiftieth attempt to join. `TestAReplicaThatCannotStoreItsIDSaysWhy` fails without that. |
 
 ## The guards' five aims
 
