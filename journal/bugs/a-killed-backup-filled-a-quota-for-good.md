@@ -28,6 +28,6 @@ the duplicate is over a minute late, and both it and the woken run's claim are a
 `TestMakingRoomTakesNothingFromARunThatCommits` pauses both runs at every pair of calls. We took out six conditions of the fix, one at a time, and a test in `quota_test.go` failed for each. `TestBackupSeeds` now has runs that meet a full place.
 
 **On real processes.** A run was killed with 4.7 MB in a bucket of SeaweedFS, which then got a quota of 1 MB. 0.6.0 failed and removed nothing. This release removed those objects, and exited with 1.
-SeaweedFS counts removed bytes until its next vacuum, which our first script had left out.
+SeaweedFS counts removed bytes until its next vacuum, which our first script had left out. After that a run succeeded, passed `backup check`, and dropped a value that had been erased meanwhile.
 
 **Cost.** Each run makes two more small writes, two removals, a read and a listing. A run whose first write fails for any other reason also stops a paused run, as it would have by succeeding. 0.6.0 takes both new objects for garbage, so the format keeps its number.
