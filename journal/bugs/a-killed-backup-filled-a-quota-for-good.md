@@ -27,6 +27,9 @@ the duplicate is over a minute late, and both it and the woken run's claim are a
 **Tests.** `TestARunFreesABucketWhoseQuotaAKilledRunHasFilled` was the expected failure. It now also kills a run at each write, and follows the refusal's advice at the one step that needs it.
 `TestMakingRoomTakesNothingFromARunThatCommits` pauses both runs at every pair of calls. We took out six conditions of the fix, one at a time, and a test in `quota_test.go` failed for each. `TestBackupSeeds` now has runs that meet a full place.
 
+**A fault of this fix.** A run that had been stopped so, and then missed one of its own objects, said that the backup was damaged. Nothing was lost. Seeds 187 and 226 of `TestBackupSeeds` showed it.
+Such a run now finds its permit gone, and says that another backup is writing. The test of paused runs checks that too, and fails without it.
+
 **On real processes.** A run was killed with 4.7 MB in a bucket of SeaweedFS, which then got a quota of 1 MB. 0.6.0 failed and removed nothing. This release removed those objects, and exited with 1.
 SeaweedFS counts removed bytes until its next vacuum, which our first script had left out. After that a run succeeded, passed `backup check`, and dropped a value that had been erased meanwhile.
 

@@ -127,7 +127,7 @@ func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 		return nil, refusal
 	}
 	if err := b.copyAndCommit(ctx, r, next); err != nil {
-		if errors.Is(context.Cause(ctx), ErrBusy) {
+		if errors.Is(context.Cause(ctx), ErrBusy) || errors.Is(err, ErrDamaged) && r.isRevoked(ctx) {
 			err = ErrBusy
 		}
 		return nil, errors.Join(err, r.abandon(ctx))

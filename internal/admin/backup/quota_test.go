@@ -170,6 +170,9 @@ func TestMakingRoomTakesNothingFromARunThatCommits(t *testing.T) {
 			firstPaused, finishFirst = r.runUntil(first, unlockedPlace{place})
 			otherPaused, finishOther = r.runUntil(other, quotaPlace{Place: place})
 			errFirst, errOther := finishFirst(), finishOther()
+			if errFirst != nil && !errors.Is(errFirst, ErrBusy) {
+				t.Fatalf("paused after %d and %d calls, the first run got %v", first, other, errFirst)
+			}
 			if err := join(t.Context(), place, r.open(place).manifest.objects(), io.Discard); err != nil {
 				t.Fatalf("paused after %d and %d calls, the runs got %v and %v, and then: %v", first, other, errFirst, errOther, err)
 			}

@@ -41,6 +41,12 @@ func (r *run) hasMark(ctx context.Context, span, number uint64) (bool, error) {
 	return err == nil, err
 }
 
+// isRevoked reports whether another run has removed this one's permit, which explains any object that it finds missing.
+func (r *run) isRevoked(ctx context.Context) bool {
+	permitted, err := r.hasMark(ctx, r.span, permitNumber)
+	return !permitted && err == nil
+}
+
 // claim must succeed before the run commits a manifest that names some objects.
 func (r *run) claim(ctx context.Context, named []object) error {
 	if err := r.putMark(ctx, claimNumber); err != nil {
