@@ -25,5 +25,7 @@ A script that stamps an old dump afresh is believed, as is one that gives an old
 **Tests.** internal/cli/testdata/replacing.txtar plays both ways on real processes, and the way on. It failed before, at the first way. It replaces the two expected failures, which wanted the reason `erased` from the log and never ran `--replacing`.
 The reason is still `written` or `recovered` there. `TestOnlyARowThatWasDumpedAfterAConflictResolvesIt` has the clocks, and `TestAPhonesWriteHidesNoErasureFromARow` the second fix.
 
+The case leads/02 still passes, but now by a refusal, since its dump has no time. A copy that adds the field has its row saved.
+
 **Cost.** A job of 0.6.0 that uses `--replacing` resolves nothing, and exits with 1, until its dump has the field. That adds about 45 bytes to a row. Erased accounts that return cannot be published in bulk by the list.
 A replica reads one more version of a label that is in conflict.

@@ -21,6 +21,7 @@ Testers, all models, had seen these once or only read them. Those that were bugs
 | Lead | Why |
 | --- | --- |
 | `init` of 0.6.0 drops `former_folders`, so a node is no longer asked about those. | That program cannot be changed. The changelog says to upgrade every operator's. |
+| An outbox relay that is killed loses its check of the last batch. | [A restore takes back any record of that batch](a-row-outlived-its-sources-restore.md). The steps after a restore now end such a relay first, and if they are skipped, the account's next edit gets an error. |
 
 ## The model of the account service
 
