@@ -6,6 +6,7 @@
 package seal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,12 +21,13 @@ import (
 const (
 	// Span is how many of a log's last heads a Source covers. At one a second that is a day and a half, in 5 MB.
 	Span = 1 << kt.MaxTopSpan
-	// RecordTime is how long after its seal a log goes on searching for tombstones. The seal is of no use to a
-	// lookup until the next log has recorded the final head, which takes a second or two.
+	// RecordTime is the longest that a sealed log goes on searching for tombstones. The seal is of no use to a lookup
+	// until the next log has recorded the final head. That takes a second or two, and a server that sees it stops sooner.
 	RecordTime = 5 * time.Second
 )
 
-// AnswersLookups reports whether a log that was sealed at some time should now answer crossing phones with its seal.
+// AnswersLookups reports whether a log that was sealed at some time should now answer crossing phones with its seal,
+// even if the next log's record has not been seen.
 func AnswersLookups(sealed kt.Timestamp, now time.Time) bool {
 	return now.Sub(time.UnixMilli(int64(sealed))) >= RecordTime
 }
@@ -80,6 +82,9 @@ func (s *Source) Covers(last kt.Size) bool {
 	return last == 0 || s.log.first <= last && last <= s.Final
 }
 
+// IsShownBy reports whether a search response, in either form, has the seal's opening. It verifies nothing.
+func (s *Source) IsShownBy(response []byte) bool { return bytes.Contains(response, s.label.opening[:]) }
+
 // Prove returns the response to a search for the seal, for a size that the source covers.
 func (s *Source) Prove(last kt.Size, short bool) (response []byte, err error) {
 	const usualLength = 8 << 10
@@ -104,9 +109,7 @@ func Append(out []byte, source *kt.Source, q kt.SearchRequest, label kt.LabelRea
 	}
 	r := recorder{source: source, LabelReader: label}
 	r.head, r.auditor, r.log.first = source.Head, source.Auditor, q.Last
-	for p := kt.Position(q.Last); p.Size() <= source.Head.Size; p++ {
-		r.log.entries = append(r.log.entries, source.Log.Entry(p))
-	}
+	r.log.entries = AppendEntries(nil, source.Log, q.Last, source.Head.Size)
 	// Of the log before those entries, a proof reads only the frontier at their start, and what a first proof does.
 	kt.ReadLogFrontier(&r, q.Last)
 	for _, p := range kt.Frontier(q.Last) {
@@ -118,7 +121,28 @@ func Append(out []byte, source *kt.Source, q kt.SearchRequest, label kt.LabelRea
 	}
 	r.label.position = label.Position(0)
 	r.label.opening, r.label.value, _ = label.Value(0) // the search has just shown it
-	return wire.Append(out, &r.record), nil
+	const entryLength, restLength = 8 + len(kt.Hash{}), 64 << 10
+	return wire.Append(slices.Grow(out, len(r.log.entries)*entryLength+restLength), &r.record), nil
+}
+
+// RangeReader is a kt.LogReader that reads many entries at once. One that is backed by a file must implement it, since a
+// Source would otherwise cost a system call for each entry, just when the server is busiest.
+type RangeReader interface {
+	kt.LogReader
+	// AppendEntries appends the entries that the log gained between two sizes.
+	AppendEntries(out []kt.LogEntry, from, to kt.Size) []kt.LogEntry
+}
+
+// AppendEntries is RangeReader.AppendEntries for any log.
+func AppendEntries(entries []kt.LogEntry, log kt.LogReader, from, to kt.Size) []kt.LogEntry {
+	entries = slices.Grow(entries, int(to-from))
+	if ranges, ok := log.(RangeReader); ok {
+		return ranges.AppendEntries(entries, from, to)
+	}
+	for p := kt.Position(from); p.Size() <= to; p++ {
+		entries = append(entries, log.Entry(p))
+	}
+	return entries
 }
 
 // recorder is the three readers of a prover. It passes each read on, and adds the result to a record.

@@ -23,6 +23,21 @@ func (r *Reader) Entry(p kt.Position) kt.LogEntry {
 	})
 }
 
+// AppendEntries appends the entries that the log gained between two sizes. It bypasses the cache, which they would empty.
+func (r *Reader) AppendEntries(out []kt.LogEntry, from, to kt.Size) []kt.LogEntry {
+	const atOnce = 4096
+	for ; from < to; from += atOnce {
+		end := min(from+atOnce, to)
+		entries, err := r.Log.Entries(kt.Position(from), end)
+		if err != nil {
+			r.Failed(err)
+			return append(out, make([]kt.LogEntry, to-from)...)
+		}
+		out = append(out, entries...)
+	}
+	return out
+}
+
 // Subtree implements kt.LogReader.
 func (r *Reader) Subtree(level int, index uint64) kt.Hash {
 	return r.cache.get(item{level, index}, r.Failed, func() (kt.LogEntry, error) {

@@ -2,10 +2,15 @@ package logfile
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
 )
 
 // counter is a kt.LogReader that counts the heads which its cache fails to keep.
@@ -61,4 +66,42 @@ func TestItemsThatFightOverOneSlotAreNeverMixed(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+type countedFile struct {
+	host.File
+	reads int
+}
+
+func (f *countedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.reads++
+	return f.File.ReadAt(b, offset)
+}
+
+func TestTheSealsSourceTakesFewReads(t *testing.T) {
+	const size = 5000
+	model := kttest.New(kt.Ed25519, 1, time.Hour)
+	model.Put([]byte("alice"), []byte("key"))
+	model.Advance(size, time.Second)
+	model.Put([]byte("seal"), []byte("successor"))
+	model.Commit(time.Second)
+	source, label := model.Readers([]byte("seal"))
+	want, err := seal.Append(nil, source, kt.SearchRequest{Last: 7}, label)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log, _ := Open(host.Dir(t.TempDir()), 0) // an empty log has no file to fail on
+	for p := range kt.Position(model.Size()) {
+		log.Append(source.Log.Entry(p))
+	}
+	if err := log.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	file := &countedFile{File: log.file}
+	log.file, source.Log = file, &Reader{Log: log, Failed: func(err error) { t.Error(err) }}
+	got, err := seal.Append(nil, source, kt.SearchRequest{Last: 7}, label)
+	if err != nil || !slices.Equal(got, want) || file.reads > size/20 {
+		t.Errorf("the source took %d reads, differs from the model's, or failed: %v", file.reads, err)
+	}
 }

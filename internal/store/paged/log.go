@@ -3,6 +3,7 @@ package paged
 import (
 	"slices"
 
+	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -58,6 +59,14 @@ func (l *logTree) Entry(p kt.Position) kt.LogEntry {
 		return l.file.Entry(p)
 	}
 	return l.entries[kt.Size(p)-l.first]
+}
+
+// AppendEntries implements seal.RangeReader.
+func (l *logTree) AppendEntries(out []kt.LogEntry, from, to kt.Size) []kt.LogEntry {
+	if from < l.first {
+		out = seal.AppendEntries(out, l.file, from, min(to, l.first))
+	}
+	return append(out, l.entries[max(from, l.first)-l.first:max(to, l.first)-l.first]...)
 }
 
 // Subtree implements kt.LogReader.
