@@ -87,6 +87,7 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.repeats(c.hash)
 	reply, err := c.forward(ctx)
 	if err == nil {
+		l.kept.noteSeal(&q, reply)
 		l.kept.remember(l, &q, reply)
 	}
 	return reply, err

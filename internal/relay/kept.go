@@ -33,6 +33,7 @@ type kept struct {
 	sealLabel, successorLabel []byte
 
 	final     atomic.Uint64 // the size of the final head, or zero while the log is live
+	shown     atomic.Bool   // a server has answered a crossing phone with the seal
 	source    fetched[seal.Source]
 	onlooker  fetched[kt.Onlooker]                // of the successor's record
 	closings  *lru.TwoQueueCache[string, closing] // by the request's body; one token's made-up requests cannot evict those in demand
@@ -102,7 +103,7 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 	if !leased || k.final.Load() == 0 {
 		return nil
 	}
-	if source := k.source.Load(); source != nil && k.wantsSeal(q, seal.AnswersLookups(source.Timestamp, l.Host.Now())) {
+	if source := k.source.Load(); source != nil && k.wantsSeal(q, k.shown.Load() || seal.AnswersLookups(source.Timestamp, l.Host.Now())) {
 		if source.Covers(q.Search.Last) && q.Least <= source.Final {
 			if body, err := source.Prove(q.Search.Last, q.Short); err == nil {
 				l.metrics.seals.hits.Inc()
@@ -127,6 +128,14 @@ func (k *kept) wantsSeal(q *query.Query, answersLookups bool) bool {
 		return q.Crossing && !q.Unlisted && answersLookups
 	}
 	return q.Op == api.OpSearch && !q.Search.Version.Set && q.Search.Seen == kt.Hash{} && bytes.Equal(q.Label, k.sealLabel)
+}
+
+// noteSeal lets the edge answer crossing phones with the seal as soon as a server does, which has then seen the next log's
+// record of it.
+func (k *kept) noteSeal(q *query.Query, reply *api.Reply) {
+	if source := k.source.Load(); source != nil && !k.shown.Load() && q.AsksCurrent() && source.IsShownBy(reply.Body) {
+		k.shown.Store(true)
+	}
 }
 
 // isClosing reports whether a query closes the successor's record, for a phone that holds the final head.

@@ -59,6 +59,8 @@ type Follower struct {
 	undelivered atomic.Int64 // ballots in a row
 	borrowed    borrowed
 
+	sealRecorded atomic.Bool // the next log has been seen to hold this one's final head
+
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
 	incoming atomic.Pointer[epoch.Epoch] // the last to reach the open store, which may not hold it yet

@@ -71,7 +71,7 @@ func (x *request) answerBatch(ctx context.Context, open []int, out []byte) (repl
 	if err != nil {
 		return api.Reply{}, err
 	}
-	if x.question.Request.Crossing && x.view != nil && x.showsSeal(x.view) {
+	if x.question.Request.Crossing && x.view != nil && x.Follower.ShowsSeal(x.view) {
 		open = slices.DeleteFunc(open, x.refuseAsMoved)
 	}
 	var tops [][]byte

@@ -103,7 +103,7 @@ func (x *request) answerLone(ctx context.Context, out []byte) (api.Reply, error)
 	}
 	var record []byte
 	if it.Crossing && it.AsksCurrent() && !it.Unlisted && x.view != nil && it.obstacle == none {
-		if x.showsSeal(x.view) {
+		if x.Follower.ShowsSeal(x.view) {
 			return x.answerWithSeal(ctx, it, out)
 		}
 		if record = x.proveFinal(ctx, x.view, &it.Query); record != nil {

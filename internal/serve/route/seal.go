@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/model/seal"
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
@@ -52,10 +51,6 @@ func (x *request) answerWithSeal(ctx context.Context, it *item, out []byte) (api
 	question.Request.MinSize = x.view.Size() // at the head before, the seal's absence would pass for the label's
 	question.Request.Body = kt.SearchRequest{Last: it.Search.Last, Label: x.links.seal}.Encode()
 	return x.answer(ctx, &question, nil, out)
-}
-
-func (r *Router) showsSeal(v *follow.View) bool {
-	return v.Head.Final && seal.AnswersLookups(v.Head.Timestamp, r.env.Host.Now())
 }
 
 // refuseAsMoved spares a sealed log each of a batch's queries but that for the seal, after which the phone asks less.

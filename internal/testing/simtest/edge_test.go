@@ -110,3 +110,21 @@ func (e *edge) checkSeal() {
 		}
 	}
 }
+
+// Tombstones cost a sealed log several times what its seal does, and sleepers return as soon as the record is there.
+func TestLookupsLeaveASealedLogAloneOnceItsFinalHeadIsRecorded(t *testing.T) {
+	c := start(t, 4, usual)
+	e := c.startEdge()
+	c.moveAfter(8)
+	_, err := c.operator.SealNow(ctx, "old")
+	c.must(err)
+	c.Sleep(time.Second)
+	lookup := &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: 1, Label: []byte("user-0")}.Encode(), Crossing: true, Short: true}
+	before := e.calls
+	for range 10 {
+		c.must(second(e.RoundTrip(ctx, c.Layout.Logs[0].Replicas()[0].URL(), lookup)))
+	}
+	if calls := e.calls - before; calls > 1 {
+		t.Errorf("a second after the record, %d of 10 lookups still reached the sealed log", calls)
+	}
+}
