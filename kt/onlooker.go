@@ -33,7 +33,8 @@ func (v *Verifier) NewOnlooker(final Size, label, response []byte) (*Onlooker, e
 
 // OwnerClose checks the answer to a request from the final head, which must not be for a descent. Of a Replayed answer
 // it checks all but the auditor's signature: an owner who finds that one wrong closes without it.
-func (o *Onlooker) OwnerClose(q OwnerCloseRequest, response []byte) (err error) {
+// It rejects a page that shows a value as erased, since no signature covers that claim.
+func (o *Onlooker) OwnerClose(q OwnerCloseRequest, response []byte) error {
 	known := countThrough(q.Greatest)
 	if q.Descent || q.Last != o.basis.Final.Size || !slices.Equal(q.Label, o.label) || known > uint64(o.greatest)+1 {
 		return badRequest("an onlooker cannot check that page")
@@ -43,7 +44,11 @@ func (o *Onlooker) OwnerClose(q OwnerCloseRequest, response []byte) (err error) 
 		readOpaque[uint16](&r)
 	}
 	for passed := known; ; passed-- { // the request does not say how many versions its starting entry has
-		if _, err = o.verifier.checkClose(o.basis, o.asker(q, passed), r.rest, q.Replayed); err == nil || passed == 0 {
+		page, err := o.verifier.checkClose(o.basis, o.asker(q, passed), r.rest, q.Replayed)
+		if err == nil && slices.ContainsFunc(page.Values, func(value []byte) bool { return value == nil }) {
+			return badProof("a value is shown as erased")
+		}
+		if err == nil || passed == 0 {
 			return err
 		}
 	}

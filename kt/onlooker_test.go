@@ -53,3 +53,23 @@ func TestAnOnlookerAcceptsEveryOwnersClosingAndNoDamagedOne(t *testing.T) {
 		}
 	}
 }
+
+// No signature covers an erasure, so any server can show one. Phones reject it in a record, whatever the proof says.
+func TestAnOnlookerRejectsAClosingThatShowsAValueAsErased(t *testing.T) {
+	for erased := range 2 {
+		log := newLog()
+		log.Put(alice, []byte("first"), []byte("second"))
+		log.Commit(time.Second)
+		log.Erase(alice, erased)
+		log.Advance(4, time.Second)
+		search, _, err := log.Answer("search", kt.SearchRequest{Label: alice}.Encode(), false)
+		check(t, err)
+		onlooker := must(must(kt.NewVerifier(log.Config, nil)).NewOnlooker(log.Size(), alice, search))
+		q := kt.OwnerCloseRequest{Last: log.Size(), Label: alice}
+		page, _, err := log.Answer("owner-close", q.Encode(), true)
+		check(t, err)
+		if err := onlooker.OwnerClose(q, page); (err != nil) != (erased > 0) {
+			t.Errorf("a page with %d erased values got %v", erased, err)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package relay
 import (
 	"bytes"
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -146,7 +145,7 @@ func (k *kept) isClosing(q *query.Query) bool {
 }
 
 // remember keeps a server's reply if it is such a closing, and verifies. Any token can make up requests for closings,
-// so the edge verifies only some in a second.
+// so the edge verifies only some in a second. A phone checks more than an edge can, so none is kept for longer than a lease.
 func (k *kept) remember(l *log, q *query.Query, reply *api.Reply) {
 	onlooker := k.onlooker.Load()
 	if onlooker == nil || !k.isClosing(q) || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
@@ -156,11 +155,7 @@ func (k *kept) remember(l *log, q *query.Query, reply *api.Reply) {
 	if held, _ := k.closings.Peek(string(q.Body)); now < int64(held.until) || now < due || !k.nextCheck.CompareAndSwap(due, now+int64(checkGap)) {
 		return
 	}
-	until := time.Duration(math.MaxInt64)
-	if q.OwnerClose.Replayed { // the edge cannot verify the auditor's signature
-		until = time.Duration(now) + Lease
-	}
 	if onlooker.OwnerClose(q.OwnerClose, reply.Body) == nil {
-		k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), until})
+		k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), time.Duration(now) + Lease})
 	}
 }

@@ -290,6 +290,21 @@ func TestADamagedClosingIsNotKeptThoughAllServersGiveIt(t *testing.T) {
 	}
 }
 
+func TestAVerifiedClosingIsAskedForAgainAfterALease(t *testing.T) {
+	w := start(t)
+	w.seal()
+	body := kt.OwnerCloseRequest{Last: w.logs["old"].Size(), Label: w.label(chain.TopicSuccessor)}.Encode()
+	for _, step := range []struct {
+		pause time.Duration
+		calls int
+	}{{0, 1}, {0, 0}, {relay.Lease, 1}, {0, 0}} {
+		w.Sleep(step.pause)
+		if calls, _, err := w.ask(&api.Request{Op: api.OpOwnerClose, Body: body, Closing: true}, phone); err != nil || len(calls) != step.calls {
+			t.Fatalf("after %v the edge made %d calls, or gave %v", step.pause, len(calls), err)
+		}
+	}
+}
+
 func TestOneServersDamagedClosingIsNotKept(t *testing.T) {
 	for server := range 4 {
 		t.Run(fmt.Sprint(server), func(t *testing.T) {
