@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -54,6 +56,17 @@ func (d *ownDisk) watch(ctx context.Context) {
 
 // ownDisks are those of one log.
 type ownDisks []*ownDisk
+
+// findOwnDisks returns the disks that are mounted at an instance's folders, given its server's data and mirror_data.
+func findOwnDisks(self *layout.Node, data, mirrorData string) (all ownDisks) {
+	if folder := deploy.InstanceData(data, self.Log); onOwnDisk(folder, data) {
+		all = append(all, &ownDisk{Disk: host.Dir(folder)})
+	}
+	if folder := MirrorFolder(mirrorData, self); onOwnDisk(folder, mirrorData) {
+		all = append(all, &ownDisk{Disk: host.Dir(folder)})
+	}
+	return all
+}
 
 func (all ownDisks) hung() bool {
 	return slices.ContainsFunc(all, func(d *ownDisk) bool { return d.hung.Load() })

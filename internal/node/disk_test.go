@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"io/fs"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,19 @@ func TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused(t *testing.T) {
 			t.Errorf("another log's request got %v", err)
 		}
 	})
+}
+
+// A link to another file system stands in for a mount, which would need root.
+func TestADiskAtALogsFolderInMirrorDataIsWatched(t *testing.T) {
+	data, mirror, self := t.TempDir(), t.TempDir(), &layout.Node{Identity: layout.Identity{Name: "lookup.old", Log: "old"}}
+	if disks := findOwnDisks(self, data, mirror); len(disks) > 0 {
+		t.Errorf("%d disks are watched before any is mounted", len(disks))
+	}
+	folder := MirrorFolder(mirror, self)
+	if err := os.Symlink("/dev", folder); err != nil {
+		t.Fatal(err)
+	}
+	if disks := findOwnDisks(self, data, mirror); len(disks) != 1 || disks[0].Disk != host.Dir(folder) {
+		t.Errorf("the watched disks are %v", disks)
+	}
 }

@@ -77,12 +77,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	if i.service, err = lookupService(n.folder, env, keys); err != nil {
 		return nil, err
 	}
-	if onOwnDisk(deploy.InstanceData(n.Data, self.Log), n.Data) {
-		i.disks = append(i.disks, &ownDisk{Disk: env.Disk})
-	}
-	if onOwnDisk(n.mirrorOf(self), n.mirror) {
-		i.disks = append(i.disks, &ownDisk{Disk: env.Mirror})
-	}
+	i.disks = findOwnDisks(self, n.Data, n.mirror)
 	i.mux.Refusal = i.disks.refusal
 	i.mount = &gateway.Mount{Backend: i.disks.guard(i.backend), Log: self.Log, Meters: gateway.NewMeters(i.ops, env.Metrics), Loading: i.loading}
 	sealed := func() bool { return i.follower.State().Sealed }
