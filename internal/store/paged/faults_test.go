@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // guardedDisk can make its views unreadable, so that a read of a page that has not been fetched shows as damage.
@@ -59,14 +60,19 @@ func (d *guardedDisk) fetch(piece []byte) {
 	}
 }
 
-func TestSearchesAndScrubsFetchEveryPageThatTheyRead(t *testing.T) {
+func openGuarded(t *testing.T) (*model, *Store, *guardedDisk) {
 	m := newModel(t, 1, 0).grow(100, 100)
 	c, disk := m.config(), &guardedDisk{Disk: host.Dir(t.TempDir())}
 	c.Disk, c.Mirror = disk.Disk, nil
 	must(0, Load(t.Context(), m.host, c, m.donors()))
 	c.Disk = disk
 	s := must(Open(m.host, c))
-	defer s.Close()
+	t.Cleanup(func() { s.Close() })
+	return m, s, disk
+}
+
+func TestSearchesAndScrubsFetchEveryPageThatTheyRead(t *testing.T) {
+	m, s, disk := openGuarded(t)
 	host.AvoidFaults(disk.fetch)
 	defer host.AvoidFaults(nil)
 	for range 100 {
@@ -76,5 +82,17 @@ func TestSearchesAndScrubsFetchEveryPageThatTheyRead(t *testing.T) {
 	disk.guard()
 	if err := s.tree.Check(0, checked.Unpaced); err != nil {
 		t.Error(err)
+	}
+}
+
+// The kernel may drop a page as soon as it has been fetched. A fault on a hung disk then stops the whole process.
+func TestAPageThatIsEvictedAfterItsFetchCausesNoFault(t *testing.T) {
+	const symptom = "the store touched a page that was no longer in memory"
+	knownbug.Expect(t, symptom)
+	_, s, disk := openGuarded(t)
+	host.AvoidFaults(func(piece []byte) { disk.fetch(piece); disk.guard() })
+	defer host.AvoidFaults(nil)
+	if err := s.tree.Check(0, checked.Unpaced); err != nil {
+		t.Errorf("%s: %v", symptom, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
@@ -178,5 +179,50 @@ func TestUsualLookupsGoBeforeUsualUpdatesInABurst(t *testing.T) {
 	usualWork(calm, lookup)
 	if lookups, updates := usualWork(d, lookup*3/2); lookups.refused > 0 || updates.answered == 0 {
 		t.Errorf("%s: they came to %+v, and the updates to %+v", missedBystanders, lookups, updates)
+	}
+}
+
+// A server must choose among new connections before it knows anything of their callers.
+func TestTheUsualHandshakesGoOnBesideACrowdOfNewPhones(t *testing.T) {
+	knownbug.Expect(t, missedBystanders)
+	const calm, d, handshake = 2 * time.Second, 6 * time.Second, 8 * slowness * lookupCost
+	c, capacity := newCore(t), int(time.Second/handshake)
+	connect := func() error { return c.serve(admission.Handshake, nil, 1, handshake) }
+	var bystanders, crowd outcome
+	c.run(t,
+		c.offer(capacity/10, calm+d, &bystanders, connect),
+		func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(3*capacity, d, &crowd, connect)(ctx)
+		})
+	if bystanders.refused > 0 {
+		t.Errorf("%s: they came to %+v, and the crowd to %+v", missedBystanders, bystanders, crowd)
+	}
+}
+
+// A request must be read before it can be refused. Here that takes a quarter of a lookup's time, and
+// another edge releases four seconds' lookups in one, each of which its phone repeats once.
+func TestASteadyEdgeServerKeepsItsLookupsWhileABurstIsRefused(t *testing.T) {
+	knownbug.Expect(t, missedBystanders)
+	const calm, lookup = 2 * time.Second, slowness * lookupCost
+	c, edge, stranger, usual := newCore(t), edgeToken(), edgeToken(), int(time.Second/lookup)*7/10
+	ask := func(account *admission.Account) error {
+		const phonesPatience = 750 * time.Millisecond
+		began := c.Uptime()
+		c.compute(lookup / 4)
+		if err := c.serve(admission.Lookup, account, 1, lookup*3/4); err != nil || c.Uptime()-began <= phonesPatience {
+			return err
+		}
+		return context.DeadlineExceeded
+	}
+	var bystanders, burst outcome
+	c.run(t,
+		c.offer(usual, 3*calm, &bystanders, func() error { return ask(edge) }),
+		func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(2*4*usual, time.Second, &burst, func() error { return ask(stranger) })(ctx)
+		})
+	if bystanders.refused > 0 {
+		t.Errorf("%s: they came to %+v, and the burst to %+v", missedBystanders, bystanders, burst)
 	}
 }
