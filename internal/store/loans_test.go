@@ -24,10 +24,7 @@ func TestADonorsLoansTakeABoundedShareOfItsMemory(t *testing.T) {
 	}
 	s := open(t, sim.NewDisk(1), m.config(0))
 	must(t, errors.Join(m.feed(s, m.size()), saveWith(s, tree.SweepDue)))
-	s.config.Budget = 0
-	for _, c := range s.partitions {
-		s.config.Budget += c.tree.Memory()
-	}
+	s.config.Budget = heapOf(s)
 	var waiting []epoch.Partition
 	for p := range m.bits.All().End {
 		if _, err := s.page(&pageRequest{partition: p}); isBusy(err) {
