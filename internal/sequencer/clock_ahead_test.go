@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -97,6 +98,18 @@ func TestALeaderWhoseTwoClocksGainDatesNoHeadAhead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTwoFastSequencersOfFiveDateNoHeadAhead(t *testing.T) {
+	knownbug.Expect(t, "the head seems -59m")
+	c := newCluster(t, 1, 5)
+	c.awaitHeads(3)
+	leader, followers := c.leader(), c.followers()
+	followers[0].Kill()
+	leader.Gain(time.Hour)
+	leader.Skew, followers[1].Skew = time.Hour, time.Hour
+	c.awaitHeads(5)
+	c.expectHeadAge(0, 2*time.Second)
 }
 
 // Each of three machines has a sequencer and a voter, so the voters that are left are split as the sequencers are.

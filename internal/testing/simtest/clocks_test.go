@@ -72,31 +72,56 @@ func thawAfterATombstone(t *testing.T, server, sound string) {
 	}
 }
 
-// In each seed a sequencer and a replica are cut off, and the leader's wall clock and uptime gain together, at once or steadily.
+// withASequencerAway returns a cluster with one label and a lease of 40 s, whose old log is down to its leader and one follower.
+func withASequencerAway(t *testing.T, seed uint64) (c *cluster, leader *sim.Machine, label string) {
+	c = start(t, seed, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+	label = c.accounts(1)[0]
+	c.changeOld(func(l *layout.Log) { l.IdleLease = 40 * time.Second })
+	c.Sleep(5 * time.Second)
+	leader = c.leader("old")
+	c.Net.Isolate(pick(c, slices.DeleteFunc(c.machines(c.Layout.Log("old").Sequencers), func(m *sim.Machine) bool { return m == leader })))
+	return c, leader, label
+}
+
+// drift has a machine's wall clock and uptime gain together, in equal steps.
+func (c *cluster) drift(m *sim.Machine, steps, gain, during time.Duration) {
+	for range steps {
+		c.Sleep(during / steps)
+		m.Gain(gain / steps)
+		m.Skew += gain / steps
+	}
+}
+
+// moveWithoutAReplica moves a label amid some trouble while a replica is cut off. A phone whose clock is slow by some time then asks that replica.
+func (c *cluster) moveWithoutAReplica(label string, slow time.Duration, trouble func()) {
+	c.Net.Isolate(c.Machine("old-c-1"))
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	trouble()
+	c.eventually(3*time.Minute, "all have moved", func() bool { return c.progress().Done })
+	phone := c.phoneWithClock(func(now time.Time) string { return api.TimeNonce(now.Add(-slow)) }, "old-c-1")
+	if a, err := phone.Lookup(ctx, []byte(label)); err == nil {
+		c.t.Errorf("log %d gave the moved label's old value", a.Log.Index)
+	}
+}
+
 func TestFastLeaderSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c := start(t, seed, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
-			label := c.accounts(1)[0]
-			c.changeOld(func(l *layout.Log) { l.IdleLease = 40 * time.Second })
-			c.Sleep(5 * time.Second)
-			leader := c.leader("old")
-			followers := slices.DeleteFunc(c.machines(c.Layout.Log("old").Sequencers), func(m *sim.Machine) bool { return m == leader })
-			c.Net.Isolate(pick(c, followers))
-			c.Net.Isolate(c.Machine("old-c-1"))
-			c.must(c.operator.Start(ctx, "old", move.Pace{}))
-			steps := pick(c, []time.Duration{1, 5, 100})
-			gain, during := c.Between(10*time.Second, 2*time.Minute), c.Between(2*time.Second, 20*time.Second)
-			for range steps {
-				c.Sleep(during / steps)
-				leader.Gain(gain / steps)
-				leader.Skew += gain / steps
-			}
-			c.eventually(3*time.Minute, "all have moved", func() bool { return c.progress().Done })
-			if a, err := c.newPhone("old-c-1").Lookup(ctx, []byte(label)); err == nil {
-				t.Errorf("log %d gave the moved label's old value", a.Log.Index)
-			}
+			c, leader, label := withASequencerAway(t, seed)
+			c.moveWithoutAReplica(label, 0, func() {
+				c.drift(leader, pick(c, []time.Duration{1, 5, 100}), c.Between(10*time.Second, 2*time.Minute), c.Between(2*time.Second, 20*time.Second))
+			})
 		})
 	}
+}
+
+func TestALeaderWhoseClocksCatchUpStillWaitsOutALease(t *testing.T) {
+	knownbug.Expect(t, "gave the moved label's old value")
+	c, leader, label := withASequencerAway(t, 1)
+	c.drift(leader, 400, -20*time.Second, 40*time.Second)
+	c.moveWithoutAReplica(label, 30*time.Second, func() {
+		c.Sleep(3 * time.Second)
+		c.drift(leader, 100, 20*time.Second, 10*time.Second)
+	})
 }
