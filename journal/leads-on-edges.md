@@ -15,7 +15,7 @@ Every lead of the testers, who were models, turned out to be a bug, and each is 
 | K64: labels of 3,550 versions missed 23% of lookups | That run had a load average of 290. On four reserved cores, with a quarter of the labels and a fifth of the base load's updates, none of 24,289 was missed, and the p99 was 6.5 ms. |
 | Clients that share a pipeline end each other's requests when the authorities change | Only read. `Forget` says so: a connection that a dropped authority certified must end, and the clients repeat their requests. |
 
-One was not examined: `lookup-servers stop` did not return within 30 s while that log's disk hung.
+`lookup-servers stop` did not return while that log's disk hung, which [is fixed](bugs/a-hung-instance-could-not-be-stopped.md).
 
 ## What one machine cannot show
 

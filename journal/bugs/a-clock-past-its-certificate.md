@@ -16,3 +16,5 @@ The risk above now covers a sequencer's certificate that expired up to two years
 `TestASequencerWithAWrongClockMeetsPeersOfAnyAge` failed before. It also requires a refusal of a foreign authority, another name, a long expired certificate and none.
 
 **Test.** `TestASequencerWhoseClockIsYearsAheadStillStarts`, which covers the handshakes. No whole cluster was run with such a clock.
+
+**Cost.** The risk above, and nothing for a node whose clock is right.

@@ -18,3 +18,6 @@ every other copy has been lost since, and the vouch rules that out. If no replic
 `TestStrayFilesGoOnlyOnceSomeKeeperVouchesForThem` has keepers that are behind, damaged or giving the partition up.
 
 **Cost.** One vouch by another cell. A keeper whose disk hangs delays the first gain by a minute.
+
+**Why there are two attempts.** We weighed one attempt with growing patience, and kept the two. Before the gains, a keeper that hangs would cost each partition up to 15 minutes, which is [pages/03](resharding-waited-on-a-hung-donor.md) again.
+After the gains, the erased value would stay until they end, which is this bug. One attempt that is skipped after a failure needs the same flag.

@@ -17,3 +17,6 @@ Such a journal is now read up to its last sound record. Nothing shows where it e
 `TestACopyWhoseLastRecordIsDamagedServesForANamedHead` and `TestASurvivorDoesWithoutItsDamagedListOfPartitions` fail without that. It costs nothing for a sound folder.
 
 **Seen on the way.** The search of other copies for an erased value read partitions that had not been verified, and damage there would have ended the use of that whole copy. It now verifies them first.
+
+**A young copy was still refused whole,** which was a tester's lead. A partition has no file until its first save, so nothing took the place of a damaged `store`. The range of the journal's last epoch now counts too, and the heads check each partition as before.
+`TestAYoungSurvivorDoesWithoutItsDamagedListOfPartitions` fails without that. It costs such a folder one more reading of its journal, and was not shown on real processes.

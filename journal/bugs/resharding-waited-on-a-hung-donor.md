@@ -12,3 +12,6 @@
 Having the donor report its own hung disk would need a new detector, and donors of 0.6.0 would not have it. `TestAReshardingLeavesAHungDonorWithinSeconds` fails without this.
 
 **Cost.** A copy from a donor that stalls for that long starts its partition again, from another donor. If all donors are slow, that happens twice more than before in a repair or a resharding.
+
+**The third fix.** Lookup servers still waited the whole minute, as we saw by reading. The patience now lives in `CallDonor`, for both roles, and grows only when it has run out. `TestALookupServerLeavesAHungDonorWithinSeconds` fails without that, and
+`TestALookupServerLoadsFromItsOnlyDonorThoughThatIsSlow` guards the other side. If every donor is slow, a load starts its unfinished partitions up to twice more. This was not shown on real processes.
