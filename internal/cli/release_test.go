@@ -124,6 +124,21 @@ func TestAnUnusedLogThatCannotStartGoesOnceItIsLost(t *testing.T) {
 	d.says(1, `takes log "new" out`, "migrate", "start", "--percent=50")
 }
 
+func TestADryRunForeseesWhetherAnUnusedLogCanGo(t *testing.T) {
+	d := startRecoveryDrill(t)
+	without := d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] })
+	d.run(0, "init", "--dry-run", without)
+	d.run(0, "migrate", "start", "--dry-run") // which a record of the removal would refuse
+	d.kill("new-")
+	d.says(3, "a recovery could still send phones to it", "init", "--dry-run", without)
+}
+
+func TestAnUnusedLogIsNotLostWhileOneOfItsNodesRuns(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.kill("new-seq-")
+	d.says(1, "is not lost", "init", "--lost=new", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))
+}
+
 func TestALogsLastCellGoesOnlyOnceItsArchiveIsPublished(t *testing.T) {
 	d, web := startRecoveryDrill(t), t.TempDir()
 	d.publishAt(web)

@@ -66,11 +66,11 @@ func errRemoved(log *layout.Log, revision uint64) error {
 		"bring this folder to that revision, as with `keyferry rotate certificates`, and run this again", revision, log.Name)
 }
 
-// ClaimForRemoval must succeed before a revision that lacks a log is written. It sends nothing to a log that
-// is not seen to save, where the record would wait, and so outlast the refusal.
+// KeepersOfRemoval returns the logs that are to record a log's removal, or refuses that removal. It writes nothing.
+// It leaves out a log that is not seen to save, where the record would wait, and so outlast a refusal.
 //
 // A recovery reads only the log's own records. So that log must save one, unless the operator says that it is lost, and can never run again.
-func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64, lost bool) error {
+func (o Operator) KeepersOfRemoval(ctx context.Context, log *layout.Log, lost bool) ([]*layout.Log, error) {
 	var (
 		outages []string
 		saving  []*layout.Log
@@ -86,13 +86,22 @@ func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision
 	}
 	switch {
 	case len(saving) == 0:
-		return api.Errorf(api.Unavailable, "log %q can go only once it or %q has saved a record of that (%s). Mend either, or keep both and add a new log after them",
+		return nil, api.Errorf(api.Unavailable, "log %q can go only once it or %q has saved a record of that (%s). Mend either, or keep both and add a new log after them",
 			log.Name, log.Predecessor, strings.Join(outages, "; "))
 	case !lost && !slices.Contains(saving, log):
-		return api.Errorf(api.Unavailable, "log %q cannot save a record of its removal (%s), so a recovery could still send phones to it. Start it, or keep it and add a new log after it. "+
+		return nil, api.Errorf(api.Unavailable, "log %q cannot save a record of its removal (%s), so a recovery could still send phones to it. Start it, or keep it and add a new log after it. "+
 			"If it cannot start and nobody has recovered into it, stop its nodes, delete their folders on their machines, and run `keyferry init --lost %[1]s`", log.Name, outages[0])
 	}
-	for _, keeper := range saving {
+	return saving, nil
+}
+
+// ClaimForRemoval must succeed before a revision that lacks a log is written.
+func (o Operator) ClaimForRemoval(ctx context.Context, log *layout.Log, revision uint64, lost bool) error {
+	keepers, err := o.KeepersOfRemoval(ctx, log, lost)
+	if err != nil {
+		return err
+	}
+	for _, keeper := range keepers {
 		rival, err := o.claim(ctx, keeper, log, revision, revision-1)
 		if err != nil {
 			return fmt.Errorf("log %q can go only once %q has saved a record of that, so run this again: %w", log.Name, keeper.Name, err)

@@ -30,6 +30,9 @@ Only the old log then had the claim, and a recovery cannot ask that log. We left
 **Argument.** Either the log has the record that a recovery reads, or it has no node left to recover into. Only a false `--lost` brings the race back, and a move is refused even then.
 
 **Tests.** `TestNoRecoveryEndsInALogThatWasDownWhenItWasRemoved` was an expected failure in which the removal passed. It now requires that removal to be refused, and fails without the fix. It still requires the refusal of the recovery.
-`TestAnUnusedLogThatCannotStartGoesOnceItIsLost` runs the way on. Both use real processes.
+`TestAnUnusedLogThatCannotStartGoesOnceItIsLost` runs the way on. Both use real processes. The fixer of disks, a model, read the changed test and found it as strict.
 
-**Cost.** A script that stops an unused log before it removes it, or never starts it, now gets exit code 3. The changelog has the step. `init --dry-run` does not foresee this refusal, since it leaves the claims out.
+**What failed.** The tester of this fix, a model, showed that `init --dry-run` passed what `init` then refused, and that `--lost` was believed while the log's nodes answered. Both are now refused.
+`TestADryRunForeseesWhetherAnUnusedLogCanGo` and `TestAnUnusedLogIsNotLostWhileOneOfItsNodesRuns` fail without that.
+
+**Cost.** A script that stops an unused log before it removes it, or never starts it, now gets exit code 3. The changelog has the step. A dry run of a removal now waits for a head of each log.

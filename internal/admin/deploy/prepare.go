@@ -136,12 +136,12 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	if err := d.refuseUnconfirmedRevision(before.Revision); err != nil {
 		return err
 	}
+	if err := d.recordRemoval(before.Layout); err != nil {
+		return err
+	}
 	if o.preview != nil {
 		*o.preview = Preview{before.Revision, d.manifest.Revision, changes(&before, d.manifest), RegionRisks(d.manifest.Layout, d.manifest.Edges)}
 		return nil
-	}
-	if err := d.recordRemoval(before.Layout); err != nil {
-		return err
 	}
 	return d.write()
 }

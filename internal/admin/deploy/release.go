@@ -96,7 +96,27 @@ func (d *deployment) recordRemoval(before *layout.Cluster) error {
 	if d.manifest.Layout.Log(last.Name) != nil {
 		return nil
 	}
-	return d.running.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision, slices.Contains(d.options.Lost, last.Name))
+	lost := slices.Contains(d.options.Lost, last.Name)
+	if lost {
+		if err := checkStopped(last); err != nil {
+			return err
+		}
+	}
+	if d.options.preview != nil {
+		_, err := d.running.operator().KeepersOfRemoval(context.Background(), last, lost)
+		return err
+	}
+	return d.running.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision, lost)
+}
+
+// checkStopped refuses the operator's word that an unused log is lost, if one of its nodes answers.
+func checkStopped(log *layout.Log) error {
+	return eachNode(slices.Concat(log.Sequencers, log.Witnesses, log.Replicas()), func(n *layout.Node) error {
+		if listening(n.Address) == n.Identity {
+			return api.Errorf(api.Invalid, "log %q is not lost, since %s is running. Leave --lost out, or first stop its nodes and delete their folders", log.Name, n.Name)
+		}
+		return nil
+	})
 }
 
 func (d *deployment) refuseDroppingNoticed(before *layout.Cluster) error {
