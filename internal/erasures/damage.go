@@ -31,10 +31,11 @@ func Check(disk host.Disk) error {
 }
 
 // blankSpoilt turns the lines that held no record into empty ones, so that Check passes again. The set must have been refilled.
+// It leaves them while a record that the set once held is missing, since one of them may be its last copy.
 func (s *Set) blankSpoilt() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for ; len(s.spoilt) > 0; s.spoilt = s.spoilt[1:] {
+	for ; len(s.spoilt) > 0 && len(s.lost) == 0; s.spoilt = s.spoilt[1:] {
 		if err := durable.WriteAt(s.file, bytes.Repeat([]byte{'\n'}, int(s.spoilt[0].length)), s.spoilt[0].offset); err != nil {
 			return err
 		}

@@ -45,7 +45,14 @@ func Keep(ctx context.Context, env *role.Env, serving func() bool) error {
 	gauge := promauto.With(env.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "keyferry_erasures_refilled", Help: "1 once this replica or witness has copied every record of an erasure since it started.",
 	})
+	scrubbed := env.Host.Uptime()
 	for round, pause := 0, firstPause; ; round, pause = round+1, min(2*pause, lastPause) {
+		if env.Host.Uptime()-scrubbed >= set.restAfterScrub() {
+			if lost, err := set.scrub(); lost > 0 || err != nil {
+				env.Logger.Warn("records of erasures cannot be read, and will be copied from peers", "file", FileName, "records", lost, "error", err)
+			}
+			scrubbed = env.Host.Uptime()
+		}
 		if k.pull(ctx, round); k.refilled.Load() {
 			gauge.Set(1)
 			_ = set.blankSpoilt() // those lines do no harm until the next round tries again

@@ -48,9 +48,10 @@ type place struct {
 // Set is a set of records. Its zero value is an empty one in memory. Its methods are safe for concurrent use.
 type Set struct {
 	mu      sync.Mutex
-	file    host.File // nil for a set in memory
-	end     int64     // of the file
-	spoilt  []place   // the lines that held no record when the file was opened
+	file    host.File       // nil for a set in memory
+	end     int64           // of the file
+	spoilt  []place         // the lines that held no record when the file was opened, or last scrubbed
+	lost    map[digest]bool // the records that were forgotten, and have not come back
 	places  map[digest]place
 	buckets [len(summary{})][]digest
 	sums    summary
@@ -124,6 +125,7 @@ func (s *Set) index(d digest, at place) {
 	if _, held := s.places[d]; !held {
 		s.places[d], s.buckets[d.bucket()] = at, append(s.buckets[d.bucket()], d)
 		s.sums.toggle(d)
+		delete(s.lost, d)
 		s.bytes += int64(len(at.record)) + at.length + indexBytes
 	}
 }
@@ -190,11 +192,10 @@ func (s *Set) page(digests []digest) (records [][]byte, _ error) {
 			return nil, errNotHeld
 		}
 		if s.file != nil {
-			line := make([]byte, at.length)
-			if _, err := (durable.Remains{File: s.file}).ReadAt(line, at.offset); err != nil {
+			var err error
+			if at.record, whole, err = s.read(at); err != nil {
 				return nil, err
 			}
-			at.record, whole = parseLine(line)
 		}
 		if !whole {
 			s.forget(d)
@@ -205,12 +206,25 @@ func (s *Set) page(digests []digest) (records [][]byte, _ error) {
 	return records, nil
 }
 
+func (s *Set) read(at place) (record []byte, whole bool, _ error) {
+	line := make([]byte, at.length)
+	if _, err := (durable.Remains{File: s.file}).ReadAt(line, at.offset); err != nil {
+		return nil, false, err
+	}
+	record, whole = parseLine(line)
+	return record, whole, nil
+}
+
 var errNotHeld = errors.New("this node does not hold that record of an erasure")
 
 func (s *Set) forget(d digest) {
 	if s.onLoss != nil {
 		s.onLoss()
 	}
+	if s.lost == nil {
+		s.lost = map[digest]bool{}
+	}
+	s.lost[d] = true
 	delete(s.places, d)
 	s.buckets[d.bucket()] = slices.DeleteFunc(s.buckets[d.bucket()], func(other digest) bool { return other == d })
 	s.sums.toggle(d)
