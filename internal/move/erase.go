@@ -210,10 +210,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 	defer stop(nil)
 	batches := slices.Collect(slices.Chunk(labels, protocol.MaxErasures))
 	results := make([]*protocol.PutResults, len(batches))
-	_ = host.Each(o.Host, len(batches), erasuresAtOnce, func(i int) (err error) { // the first failure is the cause
-		if ctx.Err() != nil {
-			return nil
-		}
+	put := func(i int) (err error) {
 		items := make([]protocol.Item, len(batches[i]))
 		for k, label := range batches[i] {
 			items[k].Label = label
@@ -226,7 +223,15 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 			stop(err)
 		}
 		return nil
-	})
+	}
+	awaited := erasersOf(log)
+	for first := 0; first < len(batches) && ctx.Err() == nil; first += erasuresAtOnce {
+		if first > 0 {
+			awaited = o.awaitApplied(ctx, awaited, results[first-erasuresAtOnce:first])
+		}
+		round := min(erasuresAtOnce, len(batches)-first)
+		_ = host.Each(o.Host, round, erasuresAtOnce, func(i int) error { return put(first + i) }) // the first failure is the cause
+	}
 	if ctx.Err() != nil {
 		return all, context.Cause(ctx)
 	}
@@ -346,9 +351,14 @@ func (o Operator) countErasures(ctx context.Context, log *layout.Log, sealed kt.
 	return count, failure
 }
 
+// erasersOf names the servers that must apply and confirm an erasure.
+func erasersOf(log *layout.Log) []string {
+	return layout.Names(slices.Concat(log.Replicas(), log.Lookups))
+}
+
 // confirmErasure asks every replica and lookup server of a log, and notes what each said.
 func (o Operator) confirmErasure(ctx context.Context, log *layout.Log, report *LogErasure) error {
-	replicas := layout.Names(slices.Concat(log.Replicas(), log.Lookups))
+	replicas := erasersOf(log)
 	errs := make([]error, len(replicas))
 	_ = host.Each(o.Host, len(replicas), confirmsAtOnce, func(i int) error { // each has its own error
 		errs[i] = o.confirmAt(ctx, replicas[i], report.Size)

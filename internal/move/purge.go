@@ -47,7 +47,7 @@ func (o Operator) Purge(ctx context.Context, erasure *Erasure) error {
 }
 
 func (o Operator) purgeLog(ctx context.Context, log *layout.Log, report *LogErasure) (first error) {
-	servers := slices.DeleteFunc(layout.Names(slices.Concat(log.Replicas(), log.Lookups)), func(name string) bool { return slices.Contains(report.Unconfirmed, name) })
+	servers := slices.DeleteFunc(erasersOf(log), func(name string) bool { return slices.Contains(report.Unconfirmed, name) })
 	errs := make([]error, len(servers))
 	_ = host.Each(o.Host, len(servers), confirmsAtOnce, func(i int) error { // each has its own error
 		errs[i] = o.purgeAt(ctx, servers[i], report.Size)
