@@ -8,6 +8,7 @@ Testers and reviewers, all models, had left these as seen once or only read. Ano
 | --- | --- |
 | An unreadable last page of a journal passes for a torn tail | [The first page was the one that lost data](bugs/an-unreadable-header-hid-a-segment.md) |
 | An unreadable page of `erasures-1` spoils later lines | [Fixed](bugs/an-unreadable-page-spoiled-later-erasures.md) |
+| Damage to a running node's `erasures-1` is never mended | [Fixed](bugs/records-of-erasures-rotted-unnoticed.md) |
 | Reshardings stick with the least room that `init` accepts | [Fixed](bugs/init-understated-the-room-for-uneven-partitions.md) |
 | The scrub restarts from partition 0, and a start resets the segments' age | [Both fixed](bugs/restarts-starved-the-scrub-and-the-trim.md) |
 | A repair that has run out of inodes waits for bytes | [Fixed](bugs/a-repair-waited-for-bytes-that-it-had.md) |
