@@ -26,3 +26,13 @@ Every lead of the testers, who were models, turned out to be a bug, and each is 
 | K10, a grown log's voters | Nothing new was run. Its fix has [earlier figures](voters-short-of-cache.md) from one machine. | Two billion versions, which do not fit this machine's disk, and the waits of a network's disks |
 
 The four cases under collapse/ and five of the six under load/ passed, once each. [load/03](bugs/a-hint-of-the-seal-doubled-lookups.md) fails.
+
+## Tests that had not been seen to fail
+
+The fourth part took out the fixes behind these, and each failed: `TestAnEndlessBlockOfHeadersEndsItsConnection`, `TestTrailersOnlyEndTheirStream`, `TestACapitalInAHeadersNameCostsNoOtherRequest`,
+`TestAnAuditorsSignatureIsKeptOnlyForALease`, and the draining server of `TestALongUpdateIsGivenUpOnlyAtASilentServer`.
+
+## A loading server may read from a voter
+
+**Unsettled.** `TestLookupServersChangeSharesInServiceWithNoReadAtAVoter` failed once, going from three servers to eight, on a draft whose further task had shifted the simulation's schedule. It passed again after a rebase, with nothing mended, and on 25 seeds without that task.
+The new server asked a voter for shards 15 ms into a second. By reading, its peers had yet to get the head that the voter had named, and `paged.ServePeers` refuses at once then. That costs the voter a copy, and no answer is wrong.

@@ -17,4 +17,6 @@ The last row's misses include timeouts, and the crowd may have filled the four c
 **Cause.** The old phones' quick repeats make the pipeline wait four times as long. But either crowd shuts most new connections out, since it needs more handshakes than the server can make.
 A server must choose before the handshake, when it knows only the caller's address, and behind a balancer not even that.
 
-**No fix was built.** Giving handshakes less would spare the pipeline, and refuse still more new phones. An edge takes the handshakes off the server. No test shows this, since it depends on the speed of real handshakes.
+**No fix was built.** Giving handshakes less would spare the pipeline, and refuse still more new phones. An edge takes the handshakes off the server.
+
+**Test.** `TestTheUsualHandshakesGoOnBesideACrowdOfNewPhones` is expected to fail. On a modelled processor, a crowd of three times the capacity gets 23 of 48 usual connections refused. It does not model the old client's repeats, or the pipeline's misses.

@@ -14,3 +14,13 @@ The request does not say whether the record was in its starting entry, so the on
 
 **Cost, and what is left.** One search for each sealed log, and at most 50 verifications a second. The edge lacks a closing auditor's key, so it may keep a page with a damaged signature of that auditor. Our first form kept it for good, as a tester, a model, noticed. It now expires after 30 s, and `TestAnAuditorsSignatureIsKeptOnlyForALease` fails without that. A phone then closes that record without the auditor's word.
 A record of over two versions may have closings that the edge cannot verify, and servers then answer those.
+
+## A closing that showed the record as erased
+
+**Found** in the fourth part by the clients' tester, a model. After one such reply, an edge gave it to every phone of that window until its restart, and none could close the log.
+
+**Cause.** No signature covers an erasure, so the page is a sound proof. Phones reject it afterwards, in a check that the onlooker lacked. The expiry covered only requests for an auditor's signature, which phones never make for this record.
+
+**Fix.** The onlooker rejects an erased value, and every kept closing expires after 30 s. That costs one request for each closing in that time.
+
+**Tests.** `TestAnOnlookerRejectsAClosingThatShowsAValueAsErased` and `TestAVerifiedClosingIsAskedForAgainAfterALease` each fail without their half.

@@ -32,3 +32,22 @@ While lookups are in arrears, we gave a token that is behind its usual rate 64 t
 | `slow-lookup+release` | 4,032; 3,080; 5.1 | 2,262; 3,605; 6.0 |
 
 Both still fail, and a new edge would get almost nothing from a full server, so we dropped it.
+
+## In the fourth part
+
+We ran three of the move's strikes alone on 78147ef2, with `--scale 0.0075`. `pause-range+owners` passed, with a p99 of 123 ms. `one-label+slow-lookup` missed 13 bystanders, ten of them on new connections, with a p99 of 438 ms.
+
+In `release` the servers refused 33,700 searches, for a burst of 8,000, since edges and phones both try again. A server must read each request that it refuses, and no order at the gate gives that time back.
+`TestASteadyEdgeServerKeepsItsLookupsWhileABurstIsRefused` shows this on a modelled processor, and is expected to fail. Its cost of a refusal, a quarter of a lookup, is assumed and was not measured.
+
+**Tried: a throttle at the edge.** While a server refused most of an edge's lookups, that edge sent it only twice as many as it had lately answered, and at least an eighth.
+
+| Strike, in the move | Throttle | Gauged share, cores | Bystanders missed | Their p99, ms | Recovery, s | Lookups refused by admission |
+| --- | --- | ---: | ---: | ---: | --- | ---: |
+| `release` | No | 0.31 | 160 | 2,130 | 13.5 | 15,692 |
+| `release` | Yes | 0.33 | 6, all on new connections | 3,244 | 25.1 | 7,492 |
+| `release` | Yes | 0.22 | 38,561 | 4,129 | None in 75 | 74,030 |
+| `slow-lookup+release` | Yes | | 359 | 1,245 | 3.6 | 12,133 |
+
+Our own tests shared the nine cores in the throttle's runs, which probably lowered the third row's share. We cannot tell whether that or the throttle caused its collapse.
+No run passed, so we dropped the throttle. The second row makes it worth repeating on quiet cores, with a control at the same share.
