@@ -25,7 +25,7 @@ Every lead of the testers, who were models, turned out to be a bug, and each is 
 | K9, the move that stalled | In [the overload drill](bugs/the-overload-drill-still-fails.md) labels went on moving while the lookup servers were full: 13,862 in one such strike, and 14,139 in another. | Whether 40 million labels move under 200,000 lookups a second |
 | K10, a grown log's voters | Nothing new was run. Its fix has [earlier figures](voters-short-of-cache.md) from one machine. | Two billion versions, which do not fit this machine's disk, and the waits of a network's disks |
 
-The four cases under collapse/ and five of the six under load/ passed, once each. [load/03](bugs/a-hint-of-the-seal-doubled-lookups.md) fails.
+The four cases under collapse/ and five of the six under load/ passed, once each. [load/03](bugs/a-hint-of-the-seal-doubled-lookups.md) failed until the fourth part.
 
 ## Tests that had not been seen to fail
 
