@@ -19,8 +19,10 @@ If there is none, and the root is then unchanged, it removes the rest and starts
 A claim goes only once the root has changed, or once its own run has given up before sending a commit. The second reading of the root covers the first case. The last backup's objects are never candidates, and no step rests on the lock or a clock.
 A run that is killed while it makes room leaves a span with no permit and no claim, which the next treats alike. Runs of 0.6.0 check no permit, so their objects stay. Their numbers tell them apart.
 
-An upload that was repeated could arrive twice, and bring a permit back. So a run also checks that all its objects are listed. That leaves one order open:
+An upload that was repeated could arrive twice, and bring a permit back. So a run also checks that all its objects are listed. That left one order open:
 the duplicate is over a minute late, and both it and the woken run's claim are accepted by the bucket that has just refused a write, between the other run's look for the claim and its first removal.
+It would destroy the backup, which is worse than the bug. So each attempt at the permit now has a span of its own, and a late one belongs to no run. `TestAnUploadThatIsRenamedGoesOnceToEachName` fails without that.
+The same order is still possible behind a proxy that repeats an upload by itself.
 
 **What still needs the operator.** The objects of a run of 0.6.0, and of one that ended between its claim and its commit, cannot safely go unasked. The refusal names them, and says to end every backup first.
 

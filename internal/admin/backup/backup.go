@@ -141,7 +141,7 @@ func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 }
 
 func (b *Backup) copyAndCommit(ctx context.Context, r *run, next *manifest) error {
-	if err := r.putMark(ctx, permitNumber); err != nil {
+	if err := r.putPermit(ctx); err != nil {
 		return err
 	}
 	// An erasure is on record before any log takes it, so the record is read after the logs.

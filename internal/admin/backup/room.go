@@ -33,6 +33,15 @@ func (r *run) putMark(ctx context.Context, number uint64) error {
 	return r.place.Put(ctx, objectName(r.root.Run, r.span+number), []byte("keyferry backup mark 1\n"))
 }
 
+// putPermit gives each attempt a span of its own. One that seemed to fail could otherwise arrive late, and bring back a permit
+// that has been removed.
+func (r *run) putPermit(ctx context.Context) error {
+	return r.putMark(WithRenaming(ctx, func() string {
+		r.span = drawSpan()
+		return objectName(r.root.Run, r.span+permitNumber)
+	}), permitNumber)
+}
+
 func (r *run) hasMark(ctx context.Context, span, number uint64) (bool, error) {
 	_, err := r.place.Get(ctx, objectName(r.root.Run, span+number))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -55,7 +64,7 @@ func (r *run) claim(ctx context.Context, named []object) error {
 	if permitted, err := r.hasMark(ctx, r.span, permitNumber); !permitted {
 		return cmp.Or[error](err, ErrBusy)
 	}
-	// An upload that was repeated may arrive twice, and so bring the permit back after the other objects have gone.
+	// A proxy may send an upload twice, and so bring the permit back after the other objects have gone.
 	listed, err := r.place.List(ctx)
 	if err == nil && slices.ContainsFunc(named, func(o object) bool { _, found := listed[o.Name]; return !found && r.wrote(o.Name) }) {
 		return ErrBusy
