@@ -21,8 +21,9 @@ A run that is killed while it makes room leaves a span with no permit and no cla
 
 An upload that was repeated could arrive twice, and bring a permit back. So a run also checks that all its objects are listed. That left one order open:
 the duplicate is over a minute late, and both it and the woken run's claim are accepted by the bucket that has just refused a write, between the other run's look for the claim and its first removal.
-It would destroy the backup, which is worse than the bug. So each attempt at the permit now has a span of its own, and a late one belongs to no run. `TestAnUploadThatIsRenamedGoesOnceToEachName` fails without that.
-The same order is still possible behind a proxy that repeats an upload by itself.
+It would destroy the backup. So each attempt at the permit now has a span of its own, and a late one belongs to no run. `TestAnUploadThatIsRenamedGoesOnceToEachName` fails without that.
+The same order is still possible behind a proxy that repeats an upload by itself, and has an expected failure. A second, conditional write of the permit would only narrow it again.
+We kept the fix: the old bug needed just one kill near the quota, and then stopped every backup and kept erased values. A model that had not written the renaming reviewed it.
 
 **What still needs the operator.** The objects of a run of 0.6.0, and of one that ended between its claim and its commit, cannot safely go unasked. The refusal names them, and says to end every backup first.
 

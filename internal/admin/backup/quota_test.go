@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 var errQuota = errors.New("the bucket is over its quota")
@@ -180,18 +181,56 @@ func TestMakingRoomTakesNothingFromARunThatCommits(t *testing.T) {
 	}
 }
 
-func TestAPermitThatArrivesTwiceLetsNoEmptiedRunCommit(t *testing.T) {
-	r, ctx, place := &rig{T: t}, t.Context(), Folder(t.TempDir())
+// pausedRun returns a run that has written one chunk, and a function that brings its permit back and has it commit.
+func (r *rig) pausedRun(place Place) (chunk object, resume func() error) {
+	ctx := r.Context()
 	paused, err := openRun(ctx, place)
 	r.must(errors.Join(err, paused.begin(ctx), paused.putMark(ctx, permitNumber)))
-	chunk, err := paused.putAndCheck(ctx, []byte("a chunk"))
+	chunk, err = paused.putAndCheck(ctx, []byte("a chunk"))
 	r.must(err)
-	later, err := openRun(ctx, place)
-	if r.must(err); !errors.Is(later.makeRoom(ctx, errQuota), errRoomMade) {
-		t.Fatal("no room was made")
+	return chunk, func() error {
+		r.must(paused.putMark(ctx, permitNumber))
+		return paused.commit(ctx, &manifest{erasures: chunk})
 	}
-	r.must(paused.putMark(ctx, permitNumber))
-	if err := paused.commit(ctx, &manifest{erasures: chunk}); !errors.Is(err, ErrBusy) {
+}
+
+func (r *rig) makeRoomIn(place Place) {
+	later, err := openRun(r.Context(), place)
+	if r.must(err); !errors.Is(later.makeRoom(r.Context(), errQuota), errRoomMade) {
+		r.Fatal("no room was made")
+	}
+}
+
+func TestAPermitThatArrivesTwiceLetsNoEmptiedRunCommit(t *testing.T) {
+	r, place := &rig{T: t}, Folder(t.TempDir())
+	_, resume := r.pausedRun(place)
+	r.makeRoomIn(place)
+	if err := resume(); !errors.Is(err, ErrBusy) {
 		t.Errorf("the commit gave %v", err)
+	}
+}
+
+// warningPlace makes a call just before it removes one object.
+type warningPlace struct {
+	Place
+	name string
+	warn func()
+}
+
+func (p warningPlace) Remove(ctx context.Context, names ...string) error {
+	if slices.Contains(names, p.name) {
+		p.warn()
+	}
+	return p.Place.Remove(ctx, names...)
+}
+
+func TestAPermitThatAProxyRepeatsWhileRoomIsMadeCostsNoBackup(t *testing.T) {
+	knownbug.Expect(t, "the committed backup lacks its chunk")
+	r, place := &rig{T: t}, Folder(t.TempDir())
+	chunk, resume := r.pausedRun(place)
+	var refusal error
+	r.makeRoomIn(warningPlace{place, chunk.Name, func() { refusal = resume() }})
+	if _, err := place.Get(t.Context(), chunk.Name); refusal == nil && err != nil {
+		t.Errorf("the committed backup lacks its chunk: %v", err)
 	}
 }

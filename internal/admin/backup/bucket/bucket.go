@@ -122,7 +122,7 @@ func (p *Place) Put(ctx context.Context, name string, content []byte) error {
 	if rename == nil {
 		return p.put(upload, name, content, s3.PutObjectInput{})
 	}
-	policy := retry.Policy{Pause: time.Second, Attempts: attempts, If: p.client.Options().Retryer.IsErrorRetryable}
+	policy := retry.Policy{Pause: 4 * time.Second, Attempts: attempts, If: p.client.Options().Retryer.IsErrorRetryable}
 	return retry.Run(ctx, host.OS{}, policy, func(attempt int) error {
 		if attempt > 0 {
 			name = rename()
