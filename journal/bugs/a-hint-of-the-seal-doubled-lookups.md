@@ -36,7 +36,7 @@ No check of a phone's has changed. It takes the seal only with the record, and o
 | 78147ef2 | The case | 0.63 | 0, though the servers refused 235 |
 | 78147ef2 | A copy that samples twice a second, and starts from a saved cluster | 0.55 | 2,267 |
 | Both fixes | That copy | 0.53; 0.52 | 0; 0 |
-| aa52fee3 | The case | 0.72; 0.80 | 0; 0 |
+| aa52fee3 | The case | 0.72; 0.80; 0.71 | 0; 0; 0. The last run replaced the void one below. |
 | aa52fee3 | The case | 0.69 | **No verdict.** It missed 1,455 before the seal, which voids a run, and 8,403 around it. |
 
 The case gauges the servers' share afresh in each run, and the machine's other cores were busy. Since the old code also passed once, the copy's runs are the better evidence. We did not run either fix alone, or on separate machines.

@@ -51,3 +51,6 @@ In `release` the servers refused 33,700 searches, for a burst of 8,000, since ed
 
 Our own tests shared the nine cores in the throttle's runs, which probably lowered the third row's share. We cannot tell whether that or the throttle caused its collapse.
 No run passed, so we dropped the throttle. The second row makes it worth repeating on quiet cores, with a control at the same share.
+
+Two more strikes ran alone on aa52fee3, and both failed. `pause-range+lookups` missed 1,628 bystanders before the move, 705 of them for memory, with a p99 of 1,008 ms. That is far more than its 11 above, and we do not know why; the generator ran 51 ms late.
+`slow-lookup+release` missed 66 after the seal, with a p99 of 860 ms. `restart-lookups` was not run again.
