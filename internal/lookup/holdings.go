@@ -28,6 +28,7 @@ type holdings struct {
 	reserved    map[epoch.LabelHash]kt.Step
 	commonPaths *pathCache
 	shares      atomic.Pointer[shares]
+	surveyed    chan struct{} // closed once the other servers have been asked for their shares
 
 	follower *follow.Follower
 	cell     *cell.Cell
@@ -37,7 +38,7 @@ type holdings struct {
 }
 
 func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {
-	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}, commonPaths: newPathCache()}
+	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}, commonPaths: newPathCache(), surveyed: make(chan struct{})}
 	h.shares.Store(new(shares))
 	place := locator.Place()
 	for _, log := range place.Cluster.Logs[:slices.Index(place.Cluster.Logs, place.Log)+1] {

@@ -85,7 +85,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	protocol.ConfirmErasures.Handle(env.Mux, held.serveConfirmErasures)
 	protocol.ReadEffort.Handle(env.Mux, storage.serveEffort)
 	shareCall.Handle(env.Mux, held.serveShare)
-	paged.ServePeers(env.Mux, env.Scheduler, held.serving)
+	paged.ServePeers(env.Mux, env.Scheduler, held.serving, held.awaitSize)
 	return s, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -106,6 +107,7 @@ func (h *holdings) given() []epoch.Partition {
 func (h *holdings) watchShares(ctx context.Context) error {
 	var asked *shares
 	served := map[string][]epoch.Partition{}
+	surveyed := sync.OnceFunc(func() { close(h.surveyed) })
 	return cell.Watcher[servedShare]{
 		Call: shareCall,
 		Peers: func(place *cell.Place) []*layout.Node {
@@ -126,9 +128,15 @@ func (h *holdings) watchShares(ctx context.Context) error {
 			}
 			return shareCall.Unknown(err) || err == nil && slices.Equal(answer.Serves, given)
 		},
-		Publish: func(place *cell.Place) { h.shares.Store(newShares(place, asked.holders, maps.Clone(served))) },
+		Publish: func(place *cell.Place) {
+			h.shares.Store(newShares(place, asked.holders, maps.Clone(served)))
+			surveyed()
+		},
 	}.Run(ctx, h.cell)
 }
+
+// surveyLimit is how long a new server waits to learn who has what. The layout may name only servers that are loading too.
+const surveyLimit = time.Second
 
 func (h *holdings) serveShare(context.Context, *rpc.None) (*servedShare, error) {
 	answer := new(servedShare)

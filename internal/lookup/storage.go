@@ -125,6 +125,7 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) error {
 			return cause
 		}
 	}
+	_ = s.env.Host.Wait(ctx, s.holdings.surveyed, surveyLimit) // failing that, the voters have it all
 	s.chooseShare()
 	began := s.env.Host.Uptime()
 	err := s.attempts.Load(ctx, s.env.Host, s.config, s.donors(from))

@@ -111,3 +111,8 @@ func (h *holdings) history(ctx context.Context, _ epoch.Range, size kt.Size) (ce
 	}
 	return storeOf(v), nil
 }
+
+// awaitSize waits a moment for a head that a peer has already seen.
+func (h *holdings) awaitSize(ctx context.Context, size kt.Size) {
+	_, _ = h.follower.Await(ctx, size, follow.LagLimit) // the caller looks at the store
+}

@@ -2,6 +2,7 @@ package paged
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -162,7 +163,7 @@ func TestALongHistoryIsBackfilledInPages(t *testing.T) {
 		done()
 		defer s.close()
 		if lender := s.store; donor == "replica" {
-			ServePeers(&s.peer, admission.New(host.OS{}, 2, admission.Unlimited), func() *Store { return lender })
+			ServePeers(&s.peer, admission.New(host.OS{}, 2, admission.Unlimited), func() *Store { return lender }, func(context.Context, kt.Size) {})
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 // A lookup server that loads while others run copies from them, which spares the voters.
@@ -16,9 +17,11 @@ import (
 var errNotLent = api.Errorf(api.Unavailable, "this lookup server does not have those shards")
 
 // ServePeers lets other lookup servers load from whichever store current returns. That may be nil.
-func ServePeers(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *Store) {
+// They may have heard of a head first, and a refusal sends them to the voters. So await gives the store a moment to reach a size.
+func ServePeers(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *Store, await func(context.Context, kt.Size)) {
 	lendVersions(mux, scheduler, current)
-	shardsCall.Handle(mux, func(_ context.Context, q *shardsRequest) (*shardCopies, error) {
+	shardsCall.Handle(mux, func(ctx context.Context, q *shardsRequest) (*shardCopies, error) {
+		await(ctx, q.size)
 		s := current()
 		if s == nil || s.Head().Size() < max(q.size, s.recordsFrom) || q.first >= shardBits(s.config.Bits).All().End {
 			return nil, errNotLent

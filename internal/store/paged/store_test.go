@@ -2,6 +2,7 @@ package paged
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -176,7 +177,7 @@ func TestACopyFromAPeerCatchesUpWithIt(t *testing.T) {
 	m := newModel(t, 8, 1).grow(30, 40)
 	peer, config := must(m.load(m.config())), m.config()
 	config.Loaders, config.Share.Partitions = 0, []epoch.Partition{0, 1} // the peer lacks the second
-	ServePeers(&m.peer, admission.New(host.OS{}, 2, admission.Unlimited), func() *Store { return peer })
+	ServePeers(&m.peer, admission.New(host.OS{}, 2, admission.Unlimited), func() *Store { return peer }, func(context.Context, kt.Size) {})
 	var feed epoch.Feed
 	m.tamper = func(method string, _ []byte) {
 		for i := 0; i < 3 && method != headCall.Name; i++ {

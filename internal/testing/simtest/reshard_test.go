@@ -154,6 +154,36 @@ func searchFirst(label string) api.Request {
 	return api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Version: kt.Optional[kt.Version]{Set: true}}.Encode()}
 }
 
+func (c *cluster) forbidReadsAtVoters() {
+	c.Net.Intercept = func(m sim.Message) bool {
+		if reads := []string{"ask", "present-shards", "earlier-versions"}; m.From.Role == layout.Lookup && m.To.Role == layout.Replica && slices.Contains(reads, m.Method) && !c.t.Failed() {
+			c.fail("%s made the call %s on %s", m.From.Name, m.Method, m.To.Name)
+		}
+		return true
+	}
+}
+
+// The new servers start just after a head, before they know who has which partition.
+func TestNewLookupServersSpareTheVotersThoughTheirPeersAreALittleLate(t *testing.T) {
+	for _, method := range []string{"lookup-share", "pull"} {
+		t.Run(method, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 3, cells: []int{1}, bits: 4})
+			c.accounts(60)
+			c.Sleep(20 * time.Second)
+			c.forbidReadsAtVoters()
+			c.Net.Delay = func(m sim.Message) time.Duration {
+				if m.Method == method && m.Answer && m.To.Role == layout.Lookup {
+					return 100 * time.Millisecond
+				}
+				return 0
+			}
+			c.must(second(c.save(c.newPhone("old-a-1"), "latest")))
+			c.haveLookups(8)
+			c.awaitResharded()
+		})
+	}
+}
+
 func TestLookupServersChangeSharesInServiceWithNoReadAtAVoter(t *testing.T) {
 	for _, change := range [][2]int{{3, 4}, {3, 8}, {4, 3}, {3, 2}} {
 		t.Run(fmt.Sprint(change), func(t *testing.T) {
@@ -161,12 +191,7 @@ func TestLookupServersChangeSharesInServiceWithNoReadAtAVoter(t *testing.T) {
 			labels, load, phone := c.accounts(60), &crowd{cluster: c}, c.newPhone("old-a-1")
 			load.every(200*time.Millisecond, func() { c.save(phone, pick(c, labels)) })
 			c.Sleep(20 * time.Second)
-			c.Net.Intercept = func(m sim.Message) bool {
-				if reads := []string{"ask", "present-shards", "earlier-versions"}; m.From.Role == layout.Lookup && m.To.Role == layout.Replica && slices.Contains(reads, m.Method) && !t.Failed() {
-					c.fail("%s made the call %s on %s", m.From.Name, m.Method, m.To.Name)
-				}
-				return true
-			}
+			c.forbidReadsAtVoters()
 			load.demandService(layout.Names(c.Layout.Log("old").Lookups[:min(change[0], change[1])]), labels, searchLatest, searchFirst)
 			c.haveLookups(change[1])
 			c.awaitResharded()
