@@ -40,12 +40,14 @@ const BEHIND = `
   WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
-// An erased account has no keys to edit, unless a restore has brought them back.
+// An edit may carry such keys, and a move makes an erased label look written. So an edit overrides nobody's change:
+// it only makes up for a recovery. An account that has an error waits for the operator.
 const RESOLVE = `
   UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
-    WHERE label = $4 AND started = pg_postmaster_start_time() AND ($5 <> 'erased' OR base IS NULL)
+    WHERE label = $4 AND started = pg_postmaster_start_time() AND (base IS NULL OR $5 = 'recovered')
+      AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;
 
@@ -153,7 +155,7 @@ async function relayBatch() {
   const done = having("saved", "unchanged", "stale");
   await forget(done);
   for (const { ids, label, replaces, reason } of having("conflict")) {
-    const doubt = `the label was ${reason}, and this database may have lost a later change to the account`;
+    const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then release them`;
     await database.query(RESOLVE, [ids, replaces, doubt, label, reason]);
   }
   for (const { ids, error } of having("invalid")) {

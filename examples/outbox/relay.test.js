@@ -259,6 +259,46 @@ test("an edit of keys that a restore has brought back is held with an error", { 
   assert.deepEqual(await failed(), []);
 });
 
+test("an edit revives no erased keys once a move has hidden the erasure", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, set, lookUp, failed } = await startService(t);
+  const labels = ["checked", "unchecked"];
+  await sql("INSERT INTO accounts SELECT unnest($1::text[]), 'first'", labels);
+  await relay();
+  await sql.backUp();
+  for (const label of labels) {
+    await set(label, null);
+    await keyferry("erase", label);
+    await keyferry("update", "--device", label, label, "by a phone");
+  }
+  await keyferry("migrate", "start");
+  await keyferry("migrate", "wait");
+
+  await sql.restore();
+  await sql("INSERT INTO outbox (label) VALUES ('checked')");
+  await relay();
+  await sql("UPDATE accounts SET keys = keys || ', watch'::bytea");
+  await relay();
+  for (const label of labels) assert.match(await lookUp(label), /by a phone/);
+  assert.deepEqual(await failed(), labels);
+});
+
+test("the README's step after a recovery publishes every account that is not held", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts SELECT unnest('{held,returned}'::text[]), 'first'");
+  await relay();
+  // A recovery leaves a label erased if its name was registered again after the backup.
+  for (const label of ["held", "returned"]) await keyferry("erase", label);
+  await sql("INSERT INTO outbox (label) VALUES ('held')");
+  await relay();
+
+  const [, step] = (await readFile(here("README.md"), "utf8")).match(/If only the directory.*?```sql([^`]*)/s);
+  await sql(step);
+  await relay();
+  assert.match(await lookUp("returned"), /first/);
+  assert.match(await lookUp("held"), /was erased/);
+  assert.deepEqual(await failed(), ["held"]);
+});
+
 test("the outbox reaches the directory through a move, however it is killed", { timeout: 900_000 }, async (t) => {
   const undo = undoer(t);
   const sql = await startPostgres(undo);
