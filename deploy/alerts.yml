@@ -258,6 +258,12 @@ groups:
         annotations:
           summary: "An enrolled device signed for a final head that is not the recorded one."
 
+      - alert: KeyferryRosterMissing
+        expr: keyferry_registrar_missing_rosters > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The registrar lacks a cohort's roster, so its devices cannot check the receipt."
+
       - alert: KeyferryEdgeCutOff
         expr: keyferry_edge_routes_age_seconds > 30 or keyferry_edge_ready == 0
         for: 5m

@@ -498,6 +498,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryOtherFinalHead", instance="r"}', value: 1}
 
+  - name: the registrar loses two rosters
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="new"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_registrar_missing_rosters{instance="r"}', values: 0x9 2x9}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryRosterMissing", instance="r"}', value: 1}
+
   - name: the auditor keeps up, refuses an entry, and falls ever further behind
     interval: 1m
     input_series:

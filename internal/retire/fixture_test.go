@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -31,6 +33,7 @@ type cluster struct {
 	machine   *sim.Machine
 	registrar *retire.Registrar // nil while it is down
 	exit      error
+	metrics   *prometheus.Registry
 	lost      lostCall // of each write to a log
 	// delay, unless it is nil, runs before a log takes each write and again before it replies.
 	delay func(host.Host) error
@@ -137,6 +140,8 @@ func put(log *kttest.Log, item protocol.Item) protocol.Outcome {
 func (c *cluster) start() {
 	c.registrar, c.exit = nil, nil
 	c.machine.Start(func(ctx context.Context, env *role.Env) error {
+		c.metrics = prometheus.NewRegistry()
+		env.Metrics = c.metrics
 		r, err := retire.NewRegistrar(env)
 		if err != nil {
 			return err
@@ -229,4 +234,16 @@ func (c *cluster) must(err error) {
 	if c.t.Helper(); err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+func (c *cluster) wantMissingRosters(want float64) {
+	c.t.Helper()
+	families, err := c.metrics.Gather()
+	c.must(err)
+	for _, family := range families {
+		if family.GetName() == "keyferry_registrar_missing_rosters" && family.Metric[0].GetGauge().GetValue() == want {
+			return
+		}
+	}
+	c.t.Errorf("no metric counts %v missing rosters", want)
 }

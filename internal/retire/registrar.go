@@ -198,8 +198,19 @@ func (r *Registrar) publishMetrics() {
 	if r.env.Metrics != nil {
 		r.env.Metrics.MustRegister(r.outcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keyferry_registrar_awaited_devices", Help: "Devices without a statement, in cohorts without an exception.",
-		}, r.awaited))
+		}, r.awaited), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "keyferry_registrar_missing_rosters", Help: "Frozen cohorts whose rosters neither the registrar nor a log has.",
+		}, r.missingRosters))
 	}
+}
+
+func (r *Registrar) missingRosters() (cohorts float64) {
+	for _, e := range r.manifest.Load().Entries {
+		if e.progress().Missing {
+			cohorts++
+		}
+	}
+	return cohorts
 }
 
 func (r *Registrar) awaited() (devices float64) {

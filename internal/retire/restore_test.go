@@ -156,6 +156,7 @@ func TestAFrozenListWithoutItsRostersCannotBeShortened(t *testing.T) {
 	c.recordList(list)
 	c.restore(nil)
 	c.must(c.enrol("phones", 3))
+	c.wantMissingRosters(1)
 	c.refused(c.enrol("drawer", 2), api.Invalid, "another roster")
 	c.refused(c.send(c.statement("drawer", 0)), api.Unavailable, "lacks a roster")
 	_, err := c.ask(api.OpStanding, receipt.Inquiry{Log: c.logs["old"].Config.Hash()}.Encode())

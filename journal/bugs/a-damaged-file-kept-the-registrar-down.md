@@ -12,4 +12,7 @@ Nothing is deleted, since a roster may be in no log.
 **Tests.** `TestTheRegistrarReadsAnUnreadableFileAgainFromTheLogs` fails without the fix. `TestFlippedBitIsNoticedAndNeverCounts` required the exit, and now requires the repair. A second reader, a model, found it stricter.
 A real registrar with a flipped bit in its manifest, and no cohort, became ready.
 
+**A fault of this fix.** Its tester, a model, flipped a bit after a retirement, when no log has the rosters. The registrar became ready without any, refused every `cohort check`, and nothing told the operator. Before, it had refused them by staying down, which did.
+A gauge and an alert now say so, and `TestAFrozenListWithoutItsRostersCannotBeShortened` fails without the gauge. `status` still does not, and the sound cohorts' rosters must be enrolled again too.
+
 **Cost.** The renamed files take room until the operator deletes them. A sector that fails while the registrar runs still fails the requests that need it, until a restart.
