@@ -40,13 +40,13 @@ const BEHIND = `
   WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
-// An edit may carry such keys, and a move makes an erased label look written. So an edit overrides nobody's change:
-// it only makes up for a recovery. An account that has an error waits for the operator.
+// An erased account has no keys to edit, unless a restore has brought them back. A move can hide that erasure,
+// so an account that has an error waits for the operator whatever the reason.
 const RESOLVE = `
   UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
-    WHERE label = $4 AND started = pg_postmaster_start_time() AND (base IS NULL OR $5 = 'recovered')
+    WHERE label = $4 AND started = pg_postmaster_start_time() AND ($5 <> 'erased' OR base IS NULL)
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;

@@ -8,7 +8,7 @@ An edit of an erased account did the same.
 **Cause.** Revisions follow the clock, so the edit outranked the change that was lost. Nothing said which revision it had been made from. Our first answer was a warning, to change no account until all are checked, which no failover can obey.
 
 **Fix.** Each row of the outbox has the revision that its change replaced, and the one that it made. Before it publishes an edit, the relay reads the label's revision. If that lies between the two, the database has lost it, and the row gets an error.
-The row stays, so later edits are held too, until the operator has set the keys and released them. An `erased` or `written` conflict is resolved only by keys that were set from none, since an account is emptied before its label is erased.
+The row stays, so later edits are held too, until the operator has set the keys and released them. An `erased` conflict is resolved only by keys that were set from none, since an account is emptied before its label is erased.
 
 **Argument.** The database made no revision between those two, so its own rows never match, however many relays run and wherever they are killed. A lost change came after the restored revision, and by the clock before the edit, so it always does.
 One that is later by the clock makes the edit stale, which was an error already. Nothing needs to know that a restore has happened.
@@ -18,16 +18,16 @@ One that is later by the clock makes the edit stale, which was an error already.
 **Two faults of the first fix,** both found by a tester, a model.
 
 - It let an edit resolve a `written` conflict. An erased label that a phone writes and that then moves has that reason, so the edit revived the erased keys.
-  Now an edit overrides nobody's change, and resolves only `recovered`. An account that has an error resolves nothing.
-  The cost is that an edit over a phone's write, or over an import without revisions, waits for the operator even if nothing was restored.
+  Now an account that has an error resolves nothing. **An edit that comes before the restore's check still revives them,** and has an expected failure.
 - After a recovery, the README's `SET keys = keys` left a name erased that had been registered again, and the error blamed the database. The relay cannot tell that from a restore, and now says so.
   The operator can, so the README's step releases the accounts too.
 
-Each has a test that failed before: "an edit revives no erased keys once a move has hidden the erasure", and one that runs the README's own statements.
+Each has a test that failed before: "an edit after the check of a restore revives no erased keys that a move hides", and one that runs the README's own statements.
 
 **Rejected.**
 
-- Holding a `written` conflict only if the account has an error. After a failover, an edit can come before the check that gives it one.
+- Holding every edit that meets a `written` conflict. That closed the gap, and we had landed it. But with nothing restored, it held the revocation of a stolen phone's write,
+  and each account's first edit after an import without revisions. That is worse than the bug, so we took it back, and added a test of such a revocation.
 - Refusing every change after a restart until its account is checked. That would hold up revocations after each restart of PostgreSQL.
 - Reading the revision from the result of a row with revision 0. Such a row is saved if the label has none, and its value then has a revision that hides its loss.
   So the publisher now serves the comparison that `diff` already made, as `/v1/compare`.
