@@ -112,7 +112,10 @@ func (h *holdings) history(ctx context.Context, _ epoch.Range, size kt.Size) (ce
 	return storeOf(v), nil
 }
 
-// awaitSize waits a moment for a head that a peer has already seen.
+// awaitSize waits a moment for a head that a peer has already seen, unless this server is too far behind for that to help.
 func (h *holdings) awaitSize(ctx context.Context, size kt.Size) {
-	_, _ = h.follower.Await(ctx, size, follow.LagLimit) // the caller looks at the store
+	const headsOnTheirWay = 2
+	if store := h.serving(); store != nil && size <= store.Head().Size()+headsOnTheirWay {
+		_, _ = h.follower.Await(ctx, size, follow.LagLimit) // the caller looks at the store
+	}
 }

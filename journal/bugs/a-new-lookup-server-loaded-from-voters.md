@@ -11,4 +11,7 @@ And a peer that had yet to receive the newest head refused at once. Reading the 
 
 **Test.** `TestNewLookupServersSpareTheVotersThoughTheirPeersAreALittleLate` has a case for each race, and each fails without its fix. The failing schedule passes too.
 
+**A fault of this fix.** Its tester, a model, cut one peer off for 20 s. That peer then waited 300 ms at each partition, so a load took 10.5 s and not 1.2 s.
+A peer now waits only if it is within two heads. `TestALookupServerDoesNotWaitForAPeerThatIsFarBehind` fails without that. One that is stuck within two heads still slows a load.
+
 **Cost.** A new server starts to load one round trip later, or up to a second if a peer is silent.

@@ -184,6 +184,21 @@ func TestNewLookupServersSpareTheVotersThoughTheirPeersAreALittleLate(t *testing
 	}
 }
 
+func TestALookupServerDoesNotWaitForAPeerThatIsFarBehind(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 2, cells: []int{1}, bits: 8})
+	c.accounts(20)
+	c.Net.Partition([]*sim.Machine{c.Machine("old-lookup-2")}, c.nodesOf("old"))
+	c.Sleep(20 * time.Second)
+	emptied := c.Machine("old-lookup-1")
+	emptied.Kill()
+	emptied.Disk.Wipe()
+	emptied.Restart()
+	c.Sleep(4 * time.Second)
+	if state := status(c, protocol.ReplicaStatus, emptied.Name); state.Phase != protocol.Serving {
+		t.Errorf("it is still %v", state.Phase)
+	}
+}
+
 func TestLookupServersChangeSharesInServiceWithNoReadAtAVoter(t *testing.T) {
 	for _, change := range [][2]int{{3, 4}, {3, 8}, {4, 3}, {3, 2}} {
 		t.Run(fmt.Sprint(change), func(t *testing.T) {
