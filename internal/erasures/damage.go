@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"keyferry.example/keyferry/internal/host"
@@ -51,7 +52,9 @@ func (s *Set) leaveUnreadablePage() error {
 		return nil
 	}
 	page, start := make([]byte, durable.PageSize), s.end-used
-	if err := durable.ReadAt(s.file, FileName, page[:used], start); !errors.Is(err, durable.ErrDamaged) {
+	if err := durable.ReadAt(s.file, FileName, page[:used], start); errors.Is(err, io.EOF) {
+		return nil // the file has been shortened, and a scrub takes the gap for a damaged line
+	} else if !errors.Is(err, durable.ErrDamaged) {
 		return err
 	}
 	for d, at := range s.places {

@@ -26,7 +26,7 @@ func (s *Set) scrub() (lost int, _ error) {
 	s.file.Evict(0, end+durable.PageSize) // so that the disk is read, and not the system's cache
 	var whole []int64
 	var unlisted []place
-	_, spoilt, err := scan(s.file, func(record []byte, at place) {
+	size, spoilt, err := scan(s.file, func(record []byte, at place) {
 		if whole = append(whole, at.offset); len(s.lacking([]digest{digestOf(record)})) > 0 {
 			unlisted = append(unlisted, at)
 		}
@@ -37,7 +37,7 @@ func (s *Set) scrub() (lost int, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.spoilt = nil
-	for _, at := range spoilt {
+	for _, at := range append(spoilt, place{offset: size, length: end - size}) { // with any part that has been cut off
 		if at.length = min(at.length, end-at.offset); at.length > 0 { // what is beyond may have been half written
 			s.spoilt = append(s.spoilt, at)
 		}

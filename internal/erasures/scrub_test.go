@@ -14,6 +14,11 @@ func TestARecordOutlivesDamageToEachCopyInTurn(t *testing.T) {
 		"its line":            func(d *sim.Disk) { d.FlipBit(FileName, 80) },
 		"the line feed ahead": func(d *sim.Disk) { d.FlipBit(FileName, 6) },
 		"an unreadable page":  func(d *sim.Disk) { d.Rot(FileName, 5) },
+		"a shortened file": func(d *sim.Disk) {
+			if file, err := d.Open(FileName); err != nil || file.Truncate(20) != nil {
+				t.Error("the file was not shortened")
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := startKeepers(t)

@@ -16,3 +16,6 @@ A restart still forgets what was missing, and overwrites bad lines once it is re
 **Tests.** `TestARecordOutlivesDamageToEachCopyInTurn` and `TestAScrubOverwritesNoLineThatItCannotReplace` fail without the fix. The case ends with three sound copies, and three passes of `fsck`.
 
 **Cost.** The file is read at one go, and the keeper copies nothing from its peers meanwhile. That was not measured. No format changes.
+
+**A shortened file was never mended,** as this fix's tester, a model, found. Each addition first reads the file's last page, and failed there, so every `erase` exited with 3 until that node restarted.
+An addition now goes on past the gap, which overwrites nothing and costs nothing. `TestARecordOutlivesDamageToEachCopyInTurn/a_shortened_file` fails without that.
