@@ -10,6 +10,9 @@ The tools' tester, a model, compared the manual at ab689a6d with a list of what 
 | A limited token reveals nothing of other labels. | Some guesses, unless it has the scope `tickets` | Wrong guesses are charged. Phones of 0.6.0 send no ticket. |
 | A pause causes no wrong answer. | A frozen server whose clocks both stood still | One defence was built, measured and rejected. |
 | Updates resume if some sequencer could lead. | Some patterns of cuts among five | [Three changes](bugs/the-fit-sequencer-was-out-of-the-leaders-reach.md) closed the rest. |
+| One wrong clock, or a minority, moves no log's time. | A leader whose two clocks go wrong together, in two cases | One such case is mended. These had no attempt. |
+| No backup deletes the last copy. | A proxy's late repeat while a full bucket is freed, and a thief's erasures | Our own repeats are safe. The thief's case is only argued. |
+| An erased value does not come back by publishing. | In the outbox example, one kind of edit before a restore is checked | Holding such edits also held revocations. |
 | A late expected key raises an alarm. | A log that retired unread | Argued: the archive cannot show when the key came. |
 
 ## The price of a fix

@@ -1,37 +1,36 @@
 # The round of correctness
 
-This round began at 0.6.0 (3c32d5c0), and has four parts. **Three count so far.** An attempt before them was cut off before it handed anything in, and by the round's rules does not count.
+This round began at 0.6.0 (3c32d5c0), and has four parts. **All four are done.** An attempt before them was cut off before it handed anything in, and by the round's rules does not count.
 CI refused the first part for [one flaky test](bugs/tests-asked-the-real-name-server.md), so its commits landed with the second.
 [bugs/](bugs/) has each bug's entry, and [the known issues](../README.md#known-issues) describe those that are open.
 
 ## The 181 cases
 
-One run of 165 scripts, late in the third part, passed 162. It used the [adapted](#tests) script wherever there is one. A few cases have no script.
+One run of 283 scripts on 08d834b1, late in the fourth part, passed 281. It had the earlier releases' cases, left out `load` and `collapse`, and used 27 [adapted](#tests) scripts. A few cases have no script.
 
 | Case | State |
 | --- | --- |
-| load/03 | Fails, 3 runs of 3. We had [taken one pass for a fix](bugs/a-hint-of-the-seal-doubled-lookups.md). The other six under `load` passed once each. |
-| load/01 | Passes. A copy that erases a million labels, not 100,000, failed its one run: 110 of 1,657 other updates were refused as `behind`, and no lookup. The machine was busy, and no control ran. |
+| load/03 | [Mended](bugs/a-hint-of-the-seal-doubled-lookups.md), and passed three runs. The old code passed one of two that day. The other six under `load` passed in the third part. |
+| load/01 | Passes, and [so does a million](bugs/a-million-erasures-outran-the-lookup-servers.md). Publishing a million rows still gets others refused. |
 | upgrade/01 | Fails. It mixes in servers of 0.5.0, and is now a step in the changelog. |
 | quorum/11 | Fails. The fix let a closed log confirm updates, and was undone. `init` can now take the witnesses back. |
-| edge/11 | Its stricter copy failed in its set-up, since `init` now checks the archive. A copy that serves the archive passes, and nobody has checked that. |
+| rescue/05 | Its `recover` once exited with 3 and wrote no notice, on a very busy machine. The message was lost, and 32 later runs passed. |
 | edge/15 | Passes. It is closed only for tokens with the new scope `tickets`, which phones of 0.6.0 cannot use. |
 | vault/11 | Failed once, [by a race in our fix](bugs/a-failed-backup-left-its-objects.md), which is mended. |
 | serving/05 | Passes, at [six times a search's cost](bugs/one-logs-hung-disk-froze-the-server.md) on a server that gives a log its own disk. |
 
-The earlier releases' 117 scripts pass, 13 of them as adapted. All but one ran on d317b5fd, half way through the third part. The four under `collapse` passed once each.
+The four under `collapse` passed once each in the third part.
 
 ## The K numbers
 
 | State | Numbers |
 | --- | --- |
-| Fixed | K2 to K6, K12 to K18, K20, K21, K25, K28 to K32, K35, K39, K44, K45, K49, K52, K56, K61, K66, K74 |
-| Fixed, but not shown on real processes | K36's unconfirmed seal, and K37 |
-| Partly fixed | K1, K7, K9, K19, K22, K34, K38, K40, K43, K58, K59, K63, K67, K69 to K73, K76 |
+| Fixed | K2 to K7, K12 to K17, K20, K21, K25, K28 to K32, K35 to K37, K39, K44, K45, K49, K52, K56, K61, K66, K74 |
+| Partly fixed | K1, K9, K18, K19, K22, K34, K38, K40, K43, K58, K59, K63, K65, K67, K69 to K73, K76 |
 | Did not reproduce | K24, K62 and K64, in few runs, and K33's slow update. K68 is explained only by reading. |
-| Tried, and given up | K8, K27 and K41 |
+| Tried, and given up | K8, K27, K33, K41, and the questions for scripts (W10 and W17) |
 | Argued to have no fix | K42 and K55, which have expected failures, and [K26 and K60](leads-about-consensus.md) |
-| Open, with no attempt | K10, K11, K33 and K65 |
+| Open, with no attempt | K10 and K11 |
 
 K58's fix leaves out an app that dies before `Update` has stored its call. The manual says so, which narrows a promise, and sends such apps to `Replace`. [Other promises are narrower too](promises-that-became-narrower.md).
 
@@ -50,7 +49,7 @@ In the first part ten testers made 37 finds, and in the second eight made 35. Al
 | Clients, edges and the second part's last fixes | 5 | None |
 | The operator's tools | 5 | None |
 | The fixes to voting, witnesses and disks, by two testers | 5 | None. One was a fork, found before that change had landed. |
-| The fixes to phones and publishing | 6 | An old dump after a recovery. An edit of keys that the source's own restore brought back. A false `invalid` for two rows in different batches. |
+| The fixes to phones and publishing | 6 | One case of [an edit of restored keys](bugs/an-edit-revived-restored-keys.md) |
 | The fixes to guards and recovery | 4 | None |
 | The fixes to edges and stores | 5 | None |
 | The repairs of those fixes, and then their repairs | 6 | None |
@@ -61,16 +60,36 @@ The second part's recorded history had 530,000 calls. The third's had over 460,0
 Neither showed a fork, a lost update or a wrong value. Each ran on the code with which its part began, and neither had wrong clocks.
 Three short runs were repeated unchanged on 2ed230e7, the third part's final code. They passed, with 82,139 calls in the roll from 0.6.0.
 
-**`TestReshardSeeds/53000148` failed on b7f88528, and nothing has been changed for it.** A power cut that the test had armed at a lookup server fired during the final check, since the test mends only the other nodes' disks.
-One read of the sealed log was refused in that second, and the check then lists the versions that it did not read as lost. We have not found why another server did not answer that read in time.
+In the fourth part seven testers made 15 finds. Eleven are mended, one of them by a new step in the outbox example's manual. Two are half mended: that edit, and [a registrar's lost rosters](bugs/a-damaged-file-kept-the-registrar-down.md).
+**[Two faults of a leader's clocks](bugs/one-machine-voted-twice-on-the-time.md) had no attempt, and one gives a wrong answer.** They came just before the last moment for a risky fix, but we had told the fixers to stop twelve minutes sooner.
+The tester suggests counting most peers' clocks and not the latest, and dating the fence's notes by a peer's time too.
+
+Its recorded histories had 1.25 million calls, with wrong clocks, clones and a roll from 0.6.0 in a move. They ran on 78147ef2, and **were not repeated after the fourth part's fixes.**
+
+| Last check | Commit | Result |
+| --- | --- | --- |
+| `.ci/run`, with its roll from 0.6.0 | 08d834b1 | Passed |
+| 1,000 fresh seeds with every fault | 08d834b1 | **Two failed** |
+| 15,000 plain seeds | 08d834b1 | 4,677 ran, and passed |
+| 100,000 fresh dishonest logs | 8021e961 | Passed. Of the client and `kt`, only the edge's `Onlooker` changed later. |
+| `make test` on two cores | f74ac346 | Failed only because the README then lacked three rows. It took an hour. |
+| `drill overload --seed 60311` | 08d834b1 | **8 of 54 strikes failed,** and 2,608 bystanders were missed. Their p99 was 62 ms in the median strike, and up to 1.9 s in a release. The machine's other cores were busy. |
+
+Nothing was changed for the two seeds, whose causes are unknown:
+
+- `TestReshardSeeds/63000646`: one lookup server had not finished resharding after three minutes.
+- `TestRecoverySeeds/63000748`: a second recovery refused a value whose age no earlier log shows, and the simulated operator does not take the way on that it names.
+
+The third part's failing seed was [a real bug](bugs/a-read-by-version-gave-up-before-the-servers.md).
+
+Two leads are ruled out by reading. `Pull` drops a witness whose records it has not fetched, in its second loop. The trail's "complete" says only that no running replica served the values, and `erase` still fails if its second purge does.
 
 These leads are unsettled:
 
-- **Guards:** if a witness missed a cancellation, its next closure is no news to the sequencers. A closed log may grant leases for a second after its leader dies. `fsck` passes a damaged `entries-closure`. A sealed log's superseded replica keeps running (K34).
-- **Disks:** the registrar exits on an unreadable table. A lookup server gives a hung donor a minute. A young copy with a damaged file `store` is still refused whole.
-- **Erasure:** the trail says "complete" before the second purge, and a disk that goes back within a second misses that purge. Sparing may stay refused if a cancellation can never be finished. With no mover after a cancellation, a frozen label's erasure fails with an unclear message.
-- **Publishing:** a relay that is killed loses its check of the last batch, which the simulated service always makes.
-- **Edges:** `lookup-servers stop` did not return on a hung disk. A page can be evicted between its fetch and its use.
+- **Guards:** a restarted sequencer's first poll uses no relay, and a peer with old files could relay a replaced witness.
+- **Disks:** a slow copy may starve others under the new limit on loans. Unreadable disks of witnesses are untested.
+- **Phones:** after a recovery, a repeated first update conflicts although its base survived. Four random loads showed a missed expectation that resembles a known issue, and were not traced.
+- **Erasure:** `erase` does not guard against a cancellation that runs beside it.
 - **Upgrades:** one roll on three starved cores failed eight lookups, and another failed nine after a retirement.
 
 ## Tests
@@ -84,12 +103,15 @@ Of the three tests that the second part weakened, two are as strict again. The s
 
 A second reader found no limit or seed eased in the third part, and four narrower tests:
 
-- The recoveries of `TestBackupSeeds` and of the faults drill set `KeepUntraced`. They check what they did, but never reach the new refusal, and `recover` has no such mode by itself.
+- The recoveries of `TestBackupSeeds` and of the faults drill set `KeepUntraced`. The fourth part took that out again.
 - The test of a fill that another folder cancels now covers only replicas of 0.6.0. Its successor does not check the message.
 - The test of values that cannot be spared lost its seal, which can now be spared.
 - The simulated account service queues lost rows again, as the example's relay now does.
 
-Several tests again changed in the commits of their fixes. `make test` passed on two cores in a fresh clone of 6ad85d24, in 59 minutes.
+In the fourth part, refusals replaced four tests of sparing, and two stories of a save during an erasure went with them. The outbox's operator got a further step.
+One new test of the outbox became an expected failure when its fix was taken back, and that had no second reader.
+
+In both parts several tests again changed in the commits of their fixes. `make test` passed on two cores in a fresh clone of 6ad85d24, in 59 minutes.
 
 | Adapted script | Change | A second reader |
 | --- | --- | --- |
@@ -102,6 +124,8 @@ Several tests again changed in the commits of their fixes. `make test` passed on
 | rescue/01, 08 and 09, leads/15, vault/13 and 18 | They get past a new refusal, to their real check. | As strict. One pass of vault/18 may miss its race. |
 | vault/14 | The original passes because its forged root is malformed. The copy reaches the real check. | Wrote it |
 | edge/11, serving/01 | The originals passed too early. | Stricter |
+
+The fourth part wrote these copies again, and another reader checked them. It ran the originals of vault/13, vault/18 and serving/01.
 
 ## What the fixes cost together
 
@@ -119,10 +143,9 @@ That was in the second part, and the third's fixes have not been timed. The firs
 
 ## Still to do
 
-- Find the cause of the failing seed, of load/03 and of the million erasures' refusals. The overload drill [fails 6 of 54 strikes](bugs/the-overload-drill-still-fails.md) on seed 97833, and has not run on the other two.
-- Make a real attempt at a bucket's quota, K33, K65, and the two questions that scripts are not asked (W10 and W17).
-- Give a tester the last repairs, which were only read and checked by their finders' scripts: a half cancelled recovery, a closed log's heir, and a read between two moves. The edges' last two have had no reader.
-- Run the large counts of fresh seeds, `drill wave` against 0.6.0, and the other last checks on the final code.
+- Mend the two faults of clocks, and find the causes of the two failing seeds and of [the overload drill's failures](bugs/the-overload-drill-still-fails.md).
+- Give a tester the last repairs: the outbox's rule, the roster's alert, the wait for a peer, and a shortened record of erasures.
+- Record a history on the final code, and run the rest of the plain seeds.
 
 ## What we would do differently
 
