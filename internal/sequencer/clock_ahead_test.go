@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -101,7 +100,6 @@ func TestALeaderWhoseTwoClocksGainDatesNoHeadAhead(t *testing.T) {
 }
 
 func TestTwoFastSequencersOfFiveDateNoHeadAhead(t *testing.T) {
-	knownbug.Expect(t, "the head seems -59m")
 	c := newCluster(t, 1, 5)
 	c.awaitHeads(3)
 	leader, followers := c.leader(), c.followers()

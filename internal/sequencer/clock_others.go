@@ -35,19 +35,25 @@ func (l *leader) limitLeap(ctx context.Context, agreed, expected time.Time) (tim
 // harmlessLag is how much of its own time the leader gives up, rather than ask more nodes for theirs.
 const harmlessLag = 500 * time.Millisecond
 
-// limitToOthers returns as much of a time as some node other than the leader has reached. Between two wall clocks the leader's
-// uptime decides, but that may have gained together with its wall clock.
+// limitToOthers returns as much of a time as most sequencers, or half the voters and witnesses, have reached. Between two wall
+// clocks the leader's uptime decides, but that may have gained together with its wall clock.
 func (l *leader) limitToOthers(ctx context.Context, agreed time.Time, peers []time.Time) (time.Time, error) {
-	if len(peers) == 0 { // it is the only sequencer
+	if len(l.env.Log().Sequencers) == 1 {
 		return agreed, nil
 	}
-	lag := agreed.Sub(slices.MaxFunc(peers, time.Time.Compare))
+	// lagOf returns how far behind the slowest peer is, of the fewest that make a majority with the leader.
+	lagOf := func(times []time.Time) time.Duration {
+		needed := len(l.env.Log().Sequencers) / 2
+		if len(times) < needed {
+			return math.MaxInt64
+		}
+		return agreed.Sub(slices.SortedFunc(slices.Values(times), time.Time.Compare)[len(times)-needed])
+	}
+	lag := lagOf(peers)
 	if lag > harmlessLag { // a peer whose wall clock was set back still has its uptime
 		heard := l.node.PeersNear(agreed, math.MaxInt64)
 		asked := slices.DeleteFunc(slices.Clone(l.peers()), func(n *layout.Node) bool { return !slices.Contains(heard, n.Name) })
-		for _, confirmed := range l.askTimes(ctx, timeCall, asked) {
-			lag = min(lag, agreed.Sub(confirmed))
-		}
+		lag = min(lag, lagOf(l.askTimes(ctx, timeCall, asked)))
 	}
 	if lag > harmlessLag {
 		seconded, err := l.seconded(ctx, agreed, 0)
