@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
@@ -55,6 +56,7 @@ type cluster struct {
 	oracle   *oracle
 	memo     *kt.Memo
 	secrets  map[string][32]byte
+	bases    map[phoneLabel]client.Answer
 
 	vouchesFrom func() *deploy.Folder // nil if the operator has no folder
 	vouchedFor  []string              // each log and head that the operator has vouched for from that folder, as a recovery names them

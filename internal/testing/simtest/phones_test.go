@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -84,9 +85,50 @@ func (c *cluster) save(phone *client.Client, label string) (client.Answer, error
 	return a, nil
 }
 
+// phoneLabel is a label on one phone.
+type phoneLabel struct {
+	phone *client.Client
+	label string
+}
+
+// firstBase looks a label up, for as long as an update would wait for its own search.
+func (c *cluster) firstBase(at phoneLabel) (client.Answer, error) {
+	for deadline := c.Elapsed() + 15*time.Second; ; {
+		base, err := at.phone.Lookup(ctx, []byte(at.label))
+		refusal, refused := errors.AsType[*client.RefusedError](err)
+		if !refused || c.Elapsed()+refusal.RetryAfter >= deadline {
+			return base, err
+		}
+		if err := host.Sleep(ctx, c.Operator.Host, refusal.RetryAfter); err != nil {
+			return client.Answer{}, err
+		}
+	}
+}
+
+// replace writes over the last version that the phone saved or lost to, as an app does that stores its base.
+func (c *cluster) replace(at phoneLabel, value string) (answer client.Answer, err error) {
+	if c.bases == nil {
+		c.bases = map[phoneLabel]client.Answer{}
+	}
+	base, known := c.bases[at]
+	if !known {
+		if base, err = c.firstBase(at); err != nil {
+			return client.Answer{}, err
+		}
+		c.bases[at] = base
+	}
+	answer, err = at.phone.Replace(ctx, base, []byte(value))
+	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+		c.bases[at] = conflict.Winner
+	} else if err == nil {
+		c.bases[at] = answer
+	}
+	return answer, err
+}
+
 func (c *cluster) update(phone *client.Client, label, value string) (client.Answer, error) {
 	began := c.Elapsed()
-	a, err := phone.Update(ctx, []byte(label), []byte(value))
+	a, err := c.replace(phoneLabel{phone, label}, value)
 	c.oracle.record(check.Record{Op: check.Update, Client: fmt.Sprintf("%p", phone), Label: label, Value: []byte(value)}, began, a, err)
 	return a, err
 }

@@ -133,10 +133,10 @@ func (b *bench) consistencies(ctx context.Context) ([]Cost, error) {
 // updates times only the update. Each device has owned its label beforehand.
 func (b *bench) updates(ctx context.Context) ([]Cost, error) {
 	devices := make([]*client.Client, min(b.scaled(10), b.plain.count))
-	label := func(i int) []byte { return b.people.Label(b.plain.account(i)) }
-	err := host.Each(host.OS{}, len(devices), connections, func(i int) error {
+	bases := make([]client.Answer, len(devices))
+	err := host.Each(host.OS{}, len(devices), connections, func(i int) (err error) {
 		devices[i] = b.phone.Clone()
-		_, err := devices[i].Own(ctx, label(i))
+		bases[i], err = devices[i].Own(ctx, b.people.Label(b.plain.account(i)))
 		return err
 	})
 	if err != nil {
@@ -144,7 +144,7 @@ func (b *bench) updates(ctx context.Context) ([]Cost, error) {
 	}
 	const perEpoch = 500
 	return b.calls(ctx, "update", len(devices), perEpoch, func(ctx context.Context, i int) error {
-		_, err := devices[i].Update(ctx, label(i), b.value(b.plain.account(i), 1))
+		_, err := devices[i].Replace(ctx, bases[i], b.value(b.plain.account(i), 1))
 		return err
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/testing/apptest"
 )
 
 // Shards share nothing but the directory, so that is where each says that it is still playing: it
@@ -34,7 +35,7 @@ func (d *Drill) together(ctx, interrupt context.Context, play func() error) erro
 	announce := func(ctx context.Context, until time.Time) {
 		// After a failure, either the next renewal or the time that was saved last sets things right.
 		for conflict := true; conflict; {
-			_, err := phone.Update(ctx, playingLabel(d.Shard.Index), until.AppendFormat(nil, time.RFC3339))
+			_, err := apptest.Save(ctx, phone, playingLabel(d.Shard.Index), until.AppendFormat(nil, time.RFC3339))
 			conflict = is[*client.ConflictError](err)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -87,7 +88,7 @@ func (as *accounts) signUp(ctx context.Context, label []byte) (*account, error) 
 		r := as.begin(check.Update, string(label), label)
 		r.Value = fmt.Appendf(nil, "value %d of %s", v, label)
 		var answer client.Answer
-		answer, err = device.Update(ctx, label, r.Value)
+		answer, err = apptest.Save(ctx, device, label, r.Value)
 		as.answered(r, &answer, err)
 	}
 	return &account{label, as.Site.Rank(label), phone.Phone{Client: device}, ed25519.NewKeyFromSeed(seed[:])}, err

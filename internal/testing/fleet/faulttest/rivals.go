@@ -32,7 +32,7 @@ type rival struct {
 	*accounts
 	name     string
 	label    []byte
-	replaces bool // it calls Replace, and the other Update
+	owns     bool // it takes its base from Own after it has monitored, and the other from the report
 	viaEdges bool
 	random   *rand.Rand
 	network  flaky
@@ -53,7 +53,7 @@ func (as *accounts) newRivals(ctx context.Context) ([]*rival, error) {
 	return rivals, host.Each(host.OS{}, len(rivals), len(rivals), func(i int) (err error) {
 		r := &rival{
 			accounts: as, name: fmt.Sprintf("rival-%d-%d", as.Seed, i), label: contestedLabel(as.Seed, i/2),
-			replaces: i%2 == 0, viaEdges: i%3 == 0, random: rand.New(rand.NewPCG(as.Seed, 1<<59+uint64(i))),
+			owns: i%2 == 1, viaEdges: i%3 == 0, random: rand.New(rand.NewPCG(as.Seed, 1<<59+uint64(i))),
 		}
 		rivals[i], r.network.Transport = r, as.options.Transport
 		if err = r.restart(); err == nil {
@@ -130,17 +130,11 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 		r.network.plan(mishap{kind: r.random.IntN(2 * mishaps), delay: r.within(lateness), giveUp: giveUp})
 		record := r.begin(check.Update, r.name, r.label)
 		record.Value, record.Base = value, r.base.Value
-		var answer client.Answer
-		if r.replaces {
-			answer, err = r.device.Replace(call, r.base, value)
-		} else {
-			answer, err = r.device.Update(call, r.label, value)
-		}
+		answer, err := r.device.Replace(call, r.base, value)
 		conflict, lost := errors.AsType[*client.ConflictError](err)
-		// A recovery may have lost versions. After one, a repeat and a Replace conflict even with a plain copy
-		// of their base, and so does any update if the copy is listed as replaced.
+		// A recovery may have lost versions. After one, an update conflicts even with a plain copy of its base.
 		plainCopy := lost && conflict.Winner.Version == 0 && conflict.Winner.Log.ID != r.base.Log.ID && bytes.Equal(conflict.Winner.Value, r.base.Value)
-		excused := plainCopy && r.recovered.Load() && (conflict.MaybeSaved || r.replaces || conflict.Winner.Reverted)
+		excused := plainCopy && r.recovered.Load()
 		if lost && !excused {
 			record.Winner = conflict.Winner.Value
 		}
@@ -156,15 +150,15 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 	})
 }
 
-// adopt makes an answer the base. The device keeps it through a restart only once it is acknowledged.
+// adopt makes an answer the base.
 func (r *rival) adopt(ctx context.Context, answer client.Answer) error {
 	r.base = answer
 	return r.device.Acknowledge(context.WithoutCancel(ctx), answer)
 }
 
-// catchUp monitors, and then takes the current version for the base. Only Own does that for Update.
+// catchUp monitors, and then takes the current version for the base.
 func (r *rival) catchUp(ctx context.Context) error {
-	if err := r.monitor(ctx); err != nil || r.replaces {
+	if err := r.monitor(ctx); err != nil || !r.owns {
 		return err
 	}
 	return r.retry(ctx, func() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/kt"
@@ -85,9 +86,9 @@ const conflictRetries = 5
 func (o *Observer) Update(ctx context.Context, p Phone, label, value []byte, scheduled time.Time) {
 	ctx, c := o.begin(ctx, p, measure.Update, scheduled)
 	unswept, write := o.Moves.Unswept(label), o.Ledger.Send(label, value)
-	answer, err := p.Update(ctx, label, value)
+	answer, err := apptest.Save(ctx, p, label, value)
 	for i := 0; i < conflictRetries && is[*client.ConflictError](err); i++ {
-		answer, err = p.Update(ctx, label, value)
+		answer, err = apptest.Save(ctx, p, label, value)
 	}
 	c.end(err)
 	switch outcome(&answer, err) {
