@@ -186,10 +186,10 @@ func (d *recoveryDrill) awaitReplicas(folder *deploy.Folder, head client.Head) {
 func (p *drillPhone) update(value string) *drillPhone {
 	p.d.Helper()
 	p.use(func(ctx context.Context, c *client.Client) error {
-		if _, err := c.Own(ctx, []byte(p.label)); err != nil {
-			return err
+		current, err := c.Own(ctx, []byte(p.label))
+		if err == nil {
+			_, err = c.Replace(ctx, current, []byte(value))
 		}
-		_, err := c.Update(ctx, []byte(p.label), []byte(value))
 		return err
 	})
 	return p

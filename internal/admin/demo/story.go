@@ -57,7 +57,7 @@ func (s *stage) open(ctx context.Context) error {
 }
 
 func (s *stage) publish(ctx context.Context) error {
-	saved, err := s.alice.Update(ctx, aliceLabel, []byte(firstKey))
+	saved, err := save(ctx, s.alice.Client, aliceLabel, []byte(firstKey))
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (s *stage) drawer(ctx context.Context) error {
 		return err
 	}
 	s.say("The tablet watches Alice's account too, so that nobody can slip in a key unnoticed. It has checked up to head %d, and has never heard of a new log. Now it is switched off.", held.Size)
-	if _, err := s.alice.Update(ctx, aliceLabel, []byte(secondKey)); err != nil {
+	if _, err := save(ctx, s.alice.Client, aliceLabel, []byte(secondKey)); err != nil {
 		return err
 	}
 	s.say("While it sleeps, Alice changes her key to %q.", secondKey)

@@ -115,11 +115,20 @@ func (t *traffic) judge(account int, value []byte, least int64) error {
 
 func (t *traffic) write(ctx context.Context, phone *client.Client, account int) error {
 	serial := t.sent[account].Add(1)
-	_, err := phone.Update(ctx, label(account), key(account, serial))
+	_, err := save(ctx, phone, label(account), key(account, serial))
 	if err == nil {
 		t.saved[account].Store(serial)
 	}
 	return err
+}
+
+// save writes a value over the label's current one.
+func save(ctx context.Context, phone *client.Client, label, value []byte) (client.Answer, error) {
+	current, err := phone.Own(ctx, label)
+	if err != nil {
+		return client.Answer{}, err
+	}
+	return phone.Replace(ctx, current, value)
 }
 
 func (t *traffic) stop() error {
@@ -130,7 +139,7 @@ func (t *traffic) stop() error {
 // audit checks that no account went back before its last saved key.
 func (t *traffic) audit(ctx context.Context, phone *client.Client) error {
 	// Having saved something, this phone accepts no head from before it.
-	if _, err := phone.Update(ctx, []byte("auditor"), nil); err != nil {
+	if _, err := save(ctx, phone, []byte("auditor"), nil); err != nil {
 		return err
 	}
 	for account := range writers {

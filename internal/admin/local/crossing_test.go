@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/pipeline"
 )
@@ -47,7 +48,7 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 	var labels [][]byte
 	for i := range 6 { // so that each replica holds some, and passes others on
 		labels = append(labels, fmt.Append(nil, "user ", i))
-		must(r.phone().Update(ctx, labels[i], labels[i]))
+		must(apptest.Save(ctx, r.phone(), labels[i], labels[i]))
 	}
 	r.must(r.Change(func(s *deploy.Spec) {
 		next := local.Shape{Sequencers: 1, Cells: 1, Replicas: 2, Cores: 2, PartitionBits: 2, Period: 100 * time.Millisecond}

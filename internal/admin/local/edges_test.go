@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -61,7 +62,7 @@ func TestPhonesGoThroughEdgesIntoALogThatIsAddedLater(t *testing.T) {
 	}
 	labels, sleepers, stranger := [][]byte{[]byte("bea"), []byte("cem")}, []*client.Client{r.app(), r.app()}, r.app()
 	for i, sleeper := range sleepers {
-		must(sleeper.Update(ctx, labels[i], labels[i]))
+		must(apptest.Save(ctx, sleeper, labels[i], labels[i]))
 	}
 	r.must(r.Kill("edges/2"))
 	r.must(r.Change(func(s *deploy.Spec) {

@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/pipeline"
@@ -54,7 +55,7 @@ func (r *rig) expectOnly(phone *client.Client, shown string, labels [][]byte) {
 func (r *rig) users(n int) (labels [][]byte) {
 	for i := range n { // enough for each replica to hold some, and to pass others on
 		labels = append(labels, fmt.Append(nil, "user ", i))
-		_, err := r.phone().Update(r.Context(), labels[i], []byte("key"))
+		_, err := apptest.Save(r.Context(), r.phone(), labels[i], []byte("key"))
 		r.must(err)
 	}
 	return labels
@@ -95,8 +96,8 @@ func TestATokenForLatestValuesIsShownNoEarlierOne(t *testing.T) {
 	must := func(_ any, err error) { r.Helper(); r.must(err) }
 	for _, label := range [][]byte{alice, bea} {
 		owner := r.phone()
-		must(owner.Update(t.Context(), label, []byte("earlier")))
-		must(owner.Update(t.Context(), label, []byte("latest")))
+		must(apptest.Save(t.Context(), owner, label, []byte("earlier")))
+		must(apptest.Save(t.Context(), owner, label, []byte("latest")))
 	}
 	log := r.Layout().Logs[0]
 	var phone *client.Client
@@ -224,8 +225,8 @@ func TestALimitedTokenCannotCountAnotherLabelsVersions(t *testing.T) {
 		return said
 	}
 	phone := r.phone()
-	must(phone.Update(t.Context(), []byte("bob"), []byte("first")))
-	size := must(phone.Update(t.Context(), []byte("bob"), []byte("second"))).Size
+	must(apptest.Save(t.Context(), phone, []byte("bob"), []byte("first")))
+	size := must(apptest.Save(t.Context(), phone, []byte("bob"), []byte("second"))).Size
 	r.eventually("the root of the search tree has both", func() bool {
 		before := size
 		if now := must(phone.Lookup(t.Context(), []byte("bob"))).Size; bits.Len64(uint64(now)) > bits.Len64(uint64(before)) {

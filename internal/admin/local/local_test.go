@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -80,7 +81,7 @@ func (r *rig) phone() *client.Client {
 func (r *rig) update() client.Answer {
 	r.Helper()
 	r.updates++
-	saved, err := r.alice.Update(r.Context(), []byte("alice"), fmt.Append(nil, r.updates))
+	saved, err := apptest.Save(r.Context(), r.alice, []byte("alice"), fmt.Append(nil, r.updates))
 	if r.must(err); saved.Log.Index == 0 && int(saved.Version) != r.updates-1 {
 		r.Fatalf("update %d was saved as version %d", r.updates, saved.Version)
 	}

@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -264,7 +265,7 @@ func (r *rig) keepBusy(owners int) (stop func()) {
 			var last client.Answer
 			for n := 0; ctx.Err() == nil; n++ {
 				value, began := fmt.Append(nil, n), time.Now()
-				saved, err := owner.Update(r.Context(), label, value)
+				saved, err := apptest.Save(r.Context(), owner, label, value)
 				if err != nil || n > 0 && saved.Log.Index == last.Log.Index && saved.Version != last.Version+1 {
 					r.Errorf("update %d of %s followed version %d with %d (%v)", n, label, last.Version, saved.Version, err)
 					return

@@ -23,6 +23,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -62,7 +63,7 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	options.Locate = func(log client.Log) []string { return c.Layout().Logs[log.Index].PhoneURLs() } // the edge's
 	phone, err := client.New(options)
 	if err == nil {
-		_, err = phone.Update(t.Context(), []byte(label), []byte(value))
+		_, err = apptest.Save(t.Context(), phone, []byte(label), []byte(value))
 	}
 	if err != nil {
 		t.Fatal(err)

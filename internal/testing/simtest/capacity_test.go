@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -24,14 +25,14 @@ func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
 	phone, saved := c.newPhone(), 0
 	var err error
 	for ; err == nil && saved < 10; saved++ {
-		_, err = phone.Update(ctx, []byte("writer"), []byte(fmt.Sprint(saved)))
+		_, err = apptest.Save(ctx, phone, []byte("writer"), []byte(fmt.Sprint(saved)))
 	}
 	// Four partitions take 20 versions.
 	if saved != 3+1 || !errors.Is(err, client.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "is full") {
 		t.Fatalf("update %d ended with %v", saved, err)
 	}
 	c.eventually(3*time.Minute, "the refusal is plain", func() bool {
-		_, err := c.newPhone().Update(ctx, []byte("late"), []byte("key"))
+		_, err := apptest.Save(ctx, c.newPhone(), []byte("late"), []byte("key"))
 		return api.Is(err, api.TooLarge) && !errors.Is(err, client.ErrOutcomeUnknown)
 	})
 	c.eventually(3*time.Minute, "an import is refused too", func() bool {

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -16,11 +17,11 @@ import (
 // sleepThrough returns an owner that asks only lookup servers, and has missed some versions with a pause after each.
 func (c *cluster) sleepThrough(label string, pause time.Duration, values ...string) *client.Client {
 	owner, tablet := c.newPhone("old-lookup-1", "new-lookup-1"), c.newPhone()
-	c.must(second(owner.Update(ctx, []byte(label), []byte("first"))))
+	c.must(second(apptest.Save(ctx, owner, []byte(label), []byte("first"))))
 	c.Sleep(20 * time.Second)
 	c.must(second(owner.Monitor(ctx)))
 	for _, value := range values {
-		c.must(second(tablet.Update(ctx, []byte(label), []byte(value))))
+		c.must(second(apptest.Save(ctx, tablet, []byte(label), []byte(value))))
 		c.Sleep(pause)
 	}
 	return owner

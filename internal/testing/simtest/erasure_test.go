@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -32,8 +33,8 @@ func (c *cluster) confide(n int) (labels []string) {
 	}
 	c.must(host.Each(c.Operator.Host, n, n, func(i int) error {
 		phone := c.newPhone()
-		_, first := phone.Update(ctx, []byte(labels[i]), []byte(secretOf(labels[i])))
-		_, second := phone.Update(ctx, []byte(labels[i]), []byte(secretOf(labels[i])+" Again."))
+		_, first := apptest.Save(ctx, phone, []byte(labels[i]), []byte(secretOf(labels[i])))
+		_, second := apptest.Save(ctx, phone, []byte(labels[i]), []byte(secretOf(labels[i])+" Again."))
 		return errors.Join(first, second)
 	}))
 	return labels

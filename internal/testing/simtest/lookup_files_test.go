@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -99,7 +100,7 @@ func TestAnErasureReachesALookupServerThatWasDown(t *testing.T) {
 	for name, sealed := range map[string]bool{"a running log": false, "a sealed log": true} {
 		t.Run(name, func(t *testing.T) {
 			c, secret := start(t, 1, withLookups), []byte("a value that is to be erased")
-			c.must(second(c.newPhone().Update(ctx, []byte("leaver"), secret)))
+			c.must(second(apptest.Save(ctx, c.newPhone(), []byte("leaver"), secret)))
 			c.Sleep(40 * time.Second)
 			holders := func() (names []string) {
 				for _, m := range c.machines(append(c.Layout.Logs[0].Lookups[:3:3], c.Layout.Logs[1].Lookups...)) {

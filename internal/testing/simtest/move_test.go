@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 )
 
 func (c *cluster) progress() move.Progress {
@@ -206,7 +207,7 @@ func TestErasureReachesEveryDisk(t *testing.T) {
 	c := start(t, 8, usual)
 	unmoved, moved := c.moveHalf(c.accounts(12))
 	for _, label := range []string{unmoved[0], moved[0]} {
-		_, err := c.newPhone().Update(ctx, []byte(label), []byte("to be forgotten"))
+		_, err := apptest.Save(ctx, c.newPhone(), []byte(label), []byte("to be forgotten"))
 		c.must(err)
 	}
 	if len(c.disksWith("to be forgotten")) == 0 {

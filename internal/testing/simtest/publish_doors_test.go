@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/publish"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
@@ -103,7 +104,7 @@ func TestAWriteAndAMoveDoNotConfirmABackupsRevision(t *testing.T) {
 	r.stop("old")
 	r.recover(r.job("new", earlier))
 	r.expectRows("bob A 1 new:0 = stale", "bob B 2 new:0 = unchanged new:0") // but another row of the batch does
-	r.need(second(r.device().Update(ctx, []byte("alice"), []byte("a phone's"))))
+	r.need(second(apptest.Save(ctx, r.device(), []byte("alice"), []byte("a phone's"))))
 	r.addLog()
 	r.moveAll("new")
 	r.expectRows("alice next 2 = conflict written third:0", "alice next 2 third:0 = invalid")
@@ -121,7 +122,7 @@ func TestALateRowIsStaleThoughItsLabelsCurrentRowGoesInAnotherCall(t *testing.T)
 
 func TestAPhonesWriteHidesNoErasureFromARow(t *testing.T) {
 	r := startRescue(t, 1)
-	write := func(label string) { r.need(second(r.device().Update(ctx, []byte(label), []byte("a phone's")))) }
+	write := func(label string) { r.need(second(apptest.Save(ctx, r.device(), []byte(label), []byte("a phone's")))) }
 	r.expectRows("alice A 1 = saved old:0", "bob A 1 = saved old:0")
 	r.mustErase("alice")
 	r.mustErase("bob")

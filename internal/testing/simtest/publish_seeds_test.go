@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 )
 
 func idle(ctx context.Context, env *role.Env) error { return host.Sleep(ctx, env.Host, host.Forever) }
@@ -159,7 +160,7 @@ func (c *accountService) interfere() {
 	case 0:
 		phone, label := c.newPhone(), []byte(c.all[i].label)
 		if _, err := phone.Own(ctx, label); err == nil {
-			_, _ = phone.Update(ctx, label, []byte(phonesValue)) // it may lose to a row
+			_, _ = apptest.Save(ctx, phone, label, []byte(phonesValue)) // it may lose to a row
 		}
 	default:
 		account := c.all[i]

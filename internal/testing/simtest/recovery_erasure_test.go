@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -330,7 +331,7 @@ func TestAValueSavedDuringAnErasureFaresTheSameInARecovery(t *testing.T) {
 					r.Operator.Host.Go(func() {
 						r.must(host.Sleep(ctx, r.Operator.Host, time.Duration(i)*150*time.Millisecond))
 						for range 2 { // the erasure may make it conflict
-							if _, err := phone.Update(ctx, []byte(label), []byte("meanwhile")); err == nil {
+							if _, err := apptest.Save(ctx, phone, []byte(label), []byte("meanwhile")); err == nil {
 								break
 							}
 						}

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -31,7 +32,7 @@ func TestUpdateThatTheNetworkRepeatsIsSavedOnce(t *testing.T) {
 	c := start(t, 1, lone)
 	label, tablet := []byte("alice"), c.newPhone("old-c-1")
 	replace := func() {
-		_, err := tablet.Update(ctx, label, []byte("tablet"))
+		_, err := apptest.Save(ctx, tablet, label, []byte("tablet"))
 		c.must(err)
 	}
 	phone, err := client.New(client.Options{
@@ -39,7 +40,7 @@ func TestUpdateThatTheNetworkRepeatsIsSavedOnce(t *testing.T) {
 		Storage: client.NoStorage,
 	})
 	c.must(err)
-	if saved, err := phone.Update(ctx, label, []byte("phone")); err != nil || saved.Version != 0 {
+	if saved, err := apptest.Save(ctx, phone, label, []byte("phone")); err != nil || saved.Version != 0 {
 		t.Errorf("the update gave version %d, %v", saved.Version, err)
 	}
 	c.Sleep(3 * time.Second) // a lookup may be a head behind, and a second saving would come in a later one
@@ -65,7 +66,7 @@ func (n *tally) RoundTrip(ctx context.Context, url string, request *api.Request)
 func TestAnUpdateIsASearchAndAWriteOfWhichTheVoterProvesNothing(t *testing.T) {
 	c := start(t, 1, withLookups)
 	network, label := &tally{cluster: c}, []byte("alice")
-	_, err := c.newPhone().Update(ctx, label, []byte("tablet"))
+	base, err := apptest.Save(ctx, c.newPhone(), label, []byte("tablet"))
 	c.must(err)
 	c.Sleep(3 * time.Second)
 	phone, err := client.New(client.Options{
@@ -73,7 +74,7 @@ func TestAnUpdateIsASearchAndAWriteOfWhichTheVoterProvesNothing(t *testing.T) {
 		Storage: client.NoStorage,
 	})
 	c.must(err)
-	saved, err := phone.Update(ctx, label, []byte("phone"))
+	saved, err := phone.Replace(ctx, base, []byte("phone"))
 	if err != nil || saved.Version != 1 || !slices.Equal(network.ops, []api.Op{api.OpSearch, api.OpUpdate}) {
 		t.Fatalf("the update gave version %d and %v, by way of %v", saved.Version, err, network.ops)
 	}

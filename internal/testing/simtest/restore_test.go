@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -210,8 +211,11 @@ func (c *cluster) loseHeadOf(phone *client.Client) kt.SignedRoot {
 
 func TestAPhonesLaterHeadHaltsALogRestoredWithItsWitness(t *testing.T) {
 	for name, call := range map[string]func(*client.Client) error{
-		"lookup":  func(p *client.Client) error { _, err := p.Lookup(ctx, []byte("user-0")); return err },
-		"update":  func(p *client.Client) error { _, err := p.Update(ctx, []byte("lost"), []byte("again")); return err },
+		"lookup": func(p *client.Client) error { _, err := p.Lookup(ctx, []byte("user-0")); return err },
+		"update": func(p *client.Client) error {
+			_, err := apptest.Save(ctx, p, []byte("lost"), []byte("again"))
+			return err
+		},
 		"monitor": func(p *client.Client) error { _, err := p.Monitor(ctx); return err },
 	} {
 		for _, outgrown := range []bool{false, true} {

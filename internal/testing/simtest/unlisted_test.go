@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -32,7 +33,9 @@ func TestWorldsThatDifferInAnUnlistedLabelGiveTheSameRefusals(t *testing.T) {
 
 func probeWorld(t *testing.T, world string) (told []string) {
 	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{2, 1, 1}, bits: 2})
-	save := func(label string, value []byte) { c.must(second(c.newPhone().Update(ctx, []byte(label), value))) }
+	save := func(label string, value []byte) {
+		c.must(second(apptest.Save(ctx, c.newPhone(), []byte(label), value)))
+	}
 	save("mallory", bytes.Repeat([]byte("m"), 65_000))
 	seen := kt.Hash{1}
 	if world != "absent" {

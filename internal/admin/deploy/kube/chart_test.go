@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -109,7 +110,7 @@ func (r *release) uids() (uids []string) {
 }
 
 func (r *release) saveKey() {
-	_, err := r.alice.Update(r.Context(), []byte("alice"), fmt.Append(nil, time.Now()))
+	_, err := apptest.Save(r.Context(), r.alice, []byte("alice"), fmt.Append(nil, time.Now()))
 	r.must(err)
 }
 
@@ -223,7 +224,7 @@ func (r *release) roll() {
 	defer stop()
 	phone.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
-			if _, err := r.alice.Update(context.WithoutCancel(ctx), []byte("alice"), fmt.Append(nil, i)); err != nil {
+			if _, err := apptest.Save(context.WithoutCancel(ctx), r.alice, []byte("alice"), fmt.Append(nil, i)); err != nil {
 				r.Errorf("an update during the roll: %v", err)
 				return
 			}
