@@ -175,9 +175,7 @@ func (v *vault) recoverFrom(summary *backups.Summary, copies map[string][]recove
 	job := v.job(v.addLog())
 	job.Copies, job.Erasures, job.Stolen, job.Gathered = copies, []string{recovery.AllErasures}, v.Chance(0.3), len(v.vouchedFor) > 0
 	for _, log := range summary.Logs {
-		if job.Stolen {
-			job.Heads[log.Name] = recovery.Head{Size: log.Size}
-		}
+		job.Heads[log.Name] = recovery.Head{Size: log.Size}
 	}
 	v.settleUntraced(job)
 	v.recover(job)

@@ -53,8 +53,8 @@ func TestCopiesOfSomePartitionsAreNotALogsLatest(t *testing.T) {
 	r.reopenByForce("old")
 	r.set("alice", "third")
 	r.stop("old")
-	r.refuses(r.job("new", stale), "latest copies of every partition")
-	r.refuses(both(stale), "latest copies of every partition")
+	r.refuses(unnamed(r.job("new", stale)), "latest copies of every partition")
+	r.refuses(unnamed(both(stale)), "latest copies of every partition")
 }
 
 func TestAFillThatLostNothingIsVoidOnceItsLogHasSignedAgain(t *testing.T) {

@@ -59,7 +59,8 @@ func TestABackupOfAnEarlierReleaseNeedsTheWaiverInATrialCluster(t *testing.T) {
 func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 1)
 	r.set("alice", "personal")
-	disk := r.copyOf(r.backUp("old")).Disk.(*sim.Disk)
+	early := r.backUp("old")
+	disk := r.copyOf(early).Disk.(*sim.Disk)
 	r.need(disk.Remove(erasures.FileName))
 	r.need(disk.Sync())
 	r.eraseUnshared(r.colleague(), "alice")
@@ -68,7 +69,7 @@ func TestABackupOfAnEarlierReleaseNeedsTheWaiverThoughANodeHasStartedOnIt(t *tes
 	restore(r.Machine("old-a-1"), disk.Snapshot())
 	r.Sleep(refillTime)
 	r.stop("old")
-	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old"))), running: true}), "made by release 0.5.0 or earlier")
+	r.refuses(r.job("new", backup{log: "old", disks: snapshots(r.machines(r.nodesOf("old"))), head: early.head, running: true}), "made by release 0.5.0 or earlier")
 }
 
 func TestAnUpgradedReplicaThatHasCaughtUpNeedsNoWaiver(t *testing.T) {

@@ -200,6 +200,7 @@ func TestLaterSignaturesReachTheArchive(t *testing.T) {
 func TestAFullTargetIsCheckedAgainBeforeItsNotice(t *testing.T) {
 	r := startRescue(t, 1)
 	stale, latest := r.supersede("revoked", "current")
+	stale.running, latest.running = false, false // as copies, and so with no --head
 	r.fill(r.job("new", stale))
 	r.refuses(r.job("new", latest), "To keep what they add")
 	found := r.job("new", latest)

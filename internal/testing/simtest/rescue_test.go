@@ -214,6 +214,30 @@ func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
 	for _, b := range copies {
 		job.Copies[b.log] = append(job.Copies[b.log], r.copyOf(b))
 	}
+	r.nameBackupsHeads(job, copies)
+	return job
+}
+
+// nameBackupsHeads gives up the later updates of each log that has only backups, unless a published notice ends that log.
+func (r *rescue) nameBackupsHeads(job *recovery.Recovery, copies []backup) {
+	notice, _ := chain.ParseNotice(r.shipped)
+	for _, b := range copies {
+		if notice != nil {
+			if _, told := notice.End(r.Layout.Log(b.log).ID()); told {
+				continue
+			}
+		}
+		if !slices.ContainsFunc(copies, func(other backup) bool {
+			return other.log == b.log && (!other.running || other.head.Size > b.head.Size)
+		}) {
+			job.Heads[b.log] = b.head
+		}
+	}
+}
+
+// unnamed leaves out every --head.
+func unnamed(job *recovery.Recovery) *recovery.Recovery {
+	clear(job.Heads)
 	return job
 }
 

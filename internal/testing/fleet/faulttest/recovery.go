@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/client"
@@ -87,6 +89,13 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		job.Copies[t.old.Name] = append(job.Copies[t.old.Name], recovery.Copy{Name: n.Name, Disk: host.Dir(t.data(n.Name)), Backup: true})
 	}
 	outcome, err := job.Fill(t.ctx)
+	if _, offer, asked := strings.Cut(fmt.Sprint(err), "To give those updates up, say --head "+t.old.Name+"="); asked {
+		var head recovery.Head
+		if _, err = fmt.Sscanf(offer, "%d:", &head.Size); err == nil {
+			job.Heads = map[string]recovery.Head{t.old.Name: head}
+			outcome, err = job.Fill(t.ctx)
+		}
+	}
 	if err == nil {
 		err = outcome.Notice.Sign(recoveryKey)
 	}
