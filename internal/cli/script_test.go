@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata", RequireExplicitExec: true,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"abreast": abreast, "age": age, "addresses": addresses, "crash": crash, "deaf": deaf, "mute": mute, "exits": exits, "front": front, "dismiss": dismiss, "dump": dump, "strand": strand, "repeat": repeat},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"abreast": abreast, "age": age, "addresses": addresses, "crash": crash, "deaf": deaf, "mute": mute, "exits": exits, "front": front, "dismiss": dismiss, "dump": dump, "offered": offered, "strand": strand, "repeat": repeat},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Setenv("TMPDIR", os.TempDir()) // where all clusters reserve their ports
@@ -68,6 +68,15 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	if slices.Contains(args, "--json") {
 		ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), new(map[string]any)))
 	}
+}
+
+// offered is "offered VARIABLE": it sets a variable to the head that the last command's refusal offered.
+func offered(ts *testscript.TestScript, _ bool, args []string) {
+	_, head, found := strings.Cut(ts.ReadFile("stderr"), "To give those updates up, say --head ")
+	if !found {
+		ts.Fatalf("the command offered no head")
+	}
+	ts.Setenv(args[0], strings.Fields(head)[0])
 }
 
 // dump is "dump FILE LABEL...": it writes a row for each label, as a database would now.

@@ -74,10 +74,18 @@ func (s *source) keepEnd(recorded chain.End) {
 }
 
 // checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it.
-// To give only a backup is to choose its head. An operator who gives a copy too may believe that to be the latest.
+// A backup is older than its log, so unless a witness can say that nothing followed, the operator must name its head.
 func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	s.beyond = r.lookBeyond(ctx, s)
-	if s.chosen || !s.beyond.updates || !slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.backup }) {
+	onlyBackups := !slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.backup })
+	switch {
+	case s.chosen || s.sealed():
+		return nil
+	case s.beyond.updates:
+	case onlyBackups && lackingMajority(s.log, r.witnessed(ctx, s.log)) != nil, onlyBackups && len(s.log.Witnesses) == 0:
+		return api.Errorf(api.Invalid, "the backup has log %q only up to head %d, and too few witnesses can say whether the log went on. "+
+			"Updates that were confirmed after that head would be lost. Give later copies with --copy. To give those updates up, say %s", s.log.Name, s.end.Size, r.describe(s.end))
+	default:
 		return nil
 	}
 	return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness, a copy or this folder knows of a head that they lack (%d later heads are known). "+
