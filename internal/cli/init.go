@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,7 @@ import (
 
 func (a *app) initCommand() *cobra.Command {
 	o := deploy.Options{AskNodes: true}
-	var dry bool
+	var dry, trial bool
 	cmd := &cobra.Command{
 		Use: "init --dir D CLUSTER.toml", Short: "Make keys, certificates and each node's bundle from a cluster file", Args: cobra.ExactArgs(1),
 		Long: `Make keys, certificates and each node's bundle from a cluster file, and create its logs.
@@ -31,11 +30,8 @@ A retired log's archive must also verify at the URL where phones read it.`,
 			if err != nil {
 				return err
 			}
-			if o.NodesDown = a.nodesDown; dry {
+			if o.NodesDown, o.NeedWitnesses = a.nodesDown, !trial; dry {
 				return a.previewInit(spec, o)
-			}
-			if err := a.confirmUnwitnessed(cmd.Context(), spec); err != nil {
-				return err
 			}
 			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
 Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
@@ -58,6 +54,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 		},
 	}
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "make every check, print what would change, and write nothing")
+	cmd.Flags().BoolVar(&trial, "trial", false, "allow a log with no witnesses, which a restore from a backup could fork")
 	cmd.Flags().StringVar(&o.ArchiveAt, "archive-at", "", "another URL or `folder` of the published archive, if this machine cannot reach the one that phones use")
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed or unused `log` whose data is lost, so that it may go although it cannot retire or record its removal")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
@@ -74,24 +71,6 @@ func edgeSeeds(dir string) []string {
 		return nil
 	}
 	return f.EdgeSeeds()
-}
-
-// confirmUnwitnessed asks about each log that is to be created with no witness.
-func (a *app) confirmUnwitnessed(ctx context.Context, spec *deploy.Spec) error {
-	existing := new(layout.Cluster)
-	if f, err := deploy.Open(a.dir); err == nil { // there may be no deployment yet
-		defer f.Close()
-		existing = f.Layout()
-	}
-	for _, log := range spec.Logs {
-		if len(log.Witnesses) > 0 || log.Sealed || existing.Log(log.Name) != nil {
-			continue
-		}
-		if err := a.confirm(ctx, "Log %s would have no witnesses. Every cold start would then need your word, and one wrong word would fork it.", log.Name); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {

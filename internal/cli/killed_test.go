@@ -97,7 +97,7 @@ func TestTheSmallCommandsAreStoppedAtEachFile(t *testing.T) {
 name = "old"
 sequencers = [{ name = "seq", address = "127.0.0.1:1" }]
 cell = [{ name = "a", replicas = [{ name = "a-1", address = "127.0.0.1:2", public = "127.0.0.1:3" }] }]`), 0o600)
-	w.run("init --dir ops cluster.toml")
+	w.run("init --trial --dir ops cluster.toml")
 	public, err := deploy.ReadPublic(filepath.Join(w.dir, "ops", deploy.PublicFile))
 	if err == nil {
 		successor := chain.Successor{Configuration: public.Logs[0].Configuration}

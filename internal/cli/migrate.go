@@ -113,9 +113,6 @@ func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace 
 	if err == nil && (!p.Declared || pace.Percent > p.Until+rounding) {
 		_, err = rehearse(ctx, f, log, pace)
 	}
-	if err == nil && !p.Declared && pace.Percent == 0 {
-		err = a.confirm(ctx, "With no --percent, all %d labels move to the next log for good, with no trial.", p.Total)
-	}
 	if err != nil {
 		return err
 	}

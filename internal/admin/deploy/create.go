@@ -29,6 +29,20 @@ func (d *deployment) uncreated() (logs []*layout.Log) {
 	return logs
 }
 
+// refuseUnwitnessed implements Options.NeedWitnesses. A log that already had none passes, so that its operator can make other changes.
+func (d *deployment) refuseUnwitnessed(before *layout.Cluster) error {
+	for _, log := range d.manifest.Layout.Logs {
+		if !d.options.NeedWitnesses || len(log.Witnesses) > 0 || len(log.Sequencers) == 0 {
+			continue
+		}
+		if before == nil || before.Log(log.Name) == nil || len(before.Log(log.Name).Witnesses) > 0 {
+			return fmt.Errorf("log %q would have no witnesses, so nothing could tell that it was restored from a backup, and a restore could fork it. "+
+				"Give it three, or say --trial if no real phone will use it", log.Name)
+		}
+	}
+	return nil
+}
+
 // refuseUsedFolders keeps a log whose keys are new out of a folder that holds another.
 func (d *deployment) refuseUsedFolders(log *layout.Log) error {
 	for _, n := range log.Sequencers {

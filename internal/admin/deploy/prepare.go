@@ -26,6 +26,9 @@ type Options struct {
 	AskLogs bool
 	// NodesDown is the operator's word that the nodes which do not answer are not running, and that the folder is the latest.
 	NodesDown bool
+	// NeedWitnesses refuses a revision that leaves a log without witnesses, unless that log already had none.
+	// A local cluster does without, since it is a trial.
+	NeedWitnesses bool
 	// ArchiveAt, if set, is a URL or a folder at which to read the published archive, for a machine that cannot reach the one that phones are given.
 	ArchiveAt string
 	// Lost names sealed logs of which no copy is left, so that their cells may go although they cannot retire.
@@ -64,7 +67,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseLossOfVotes(before), d.refuseEarlySharing(before)); err != nil {
+		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseLossOfVotes(before), d.refuseEarlySharing(before), d.refuseUnwitnessed(before)); err != nil {
 			return err
 		}
 		d.carryRetirements(before)

@@ -62,6 +62,9 @@ type Log struct {
 	// Unreachable has a line for each URL at which phones cannot use the log. See ProbeURLs.
 	Unreachable []string `json:"unreachable,omitempty"`
 
+	// OneVotingCell says that an update counts as saved once a single replica's disk has it.
+	OneVotingCell bool `json:"one_voting_cell,omitempty"`
+
 	// Reserving says that the log asks its witnesses before it signs. The rest is also its leader's word.
 	Reserving     bool                       `json:"reserving"`
 	Witnesses     []protocol.WitnessStanding `json:"witnesses,omitempty"`
@@ -364,6 +367,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 // noteReplicas returns the state of the one that is furthest on, or nil.
 func (l *Log) noteReplicas(of *layout.Log, nodes map[string]*Node) (freshest *protocol.ReplicaState) {
 	var answered []*Node
+	l.OneVotingCell = len(of.VotingCells()) == 1
 	for _, cell := range of.Cells {
 		for _, name := range layout.Names(cell.Replicas) {
 			n := nodes[name]

@@ -225,5 +225,6 @@ func (l *Log) Notes() (notes []string) {
 	}
 	add("WAITING", l.Waiting)
 	add("Witnesses", l.WitnessAdvice...)
+	add("Cells", onlyIf(l.OneVotingCell && !l.Sealed, "Give it three voting cells. With one, losing a single disk can lose saved updates."))
 	return notes
 }
