@@ -1,4 +1,4 @@
-# Build from the repository's root: docker build -f deploy/Dockerfile -t keyferry:0.6.0 .
+# Build from the repository's root: docker build -f deploy/Dockerfile -t keyferry:0.7.0 .
 
 FROM golang:1.26-trixie AS build
 WORKDIR /src

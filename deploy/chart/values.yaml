@@ -3,7 +3,7 @@
 # Written by `keyferry kubernetes values`, from the cluster file.
 nodes: []
 
-# Built from deploy/Dockerfile, such as registry.example/keyferry:0.6.0.
+# Built from deploy/Dockerfile, such as registry.example/keyferry:0.7.0.
 image: ""
 imagePullSecrets: []
 

@@ -10,8 +10,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// release is raised by the commit that gives it a heading in the changelog.
-const release = "0.6.0"
+// release is the changelog's first heading. It ends in "-dev" in every build between two releases.
+const release = "0.7.0-dev"
 
 // build is what `keyferry version` reports.
 type build struct {
