@@ -135,8 +135,10 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 		})
 		c.Sleep(10 * time.Millisecond)
 	}
-	ask := func() error { // as a lookup server of 0.5.0 does
-		return second(protocol.ReadExcerpt.Call(ctx, c.Machine("old-lookup-1").Env().Net, "old-a-1", excerptOf("label"), 2*time.Second))
+	monitoring := kt.OwnerMonitorRequest{Label: []byte("label"), Start: kt.Some[kt.Position](0)}.Encode()
+	ask := func() error { // as a lookup server does that passes a sleeper's monitoring on
+		question := &protocol.Question{Request: api.Request{Op: api.OpOwnerMonitor, Body: monitoring}}
+		return second(protocol.Ask.Call(ctx, c.Machine("old-lookup-1").Env().Net, "old-a-1", question, 2*time.Second))
 	}
 
 	// A sleeper's values are asked for first, then the jam is prolonged, and they must wait for that too.
@@ -151,9 +153,9 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 
 	var longest, sent time.Duration
 	c.Net.Intercept = func(m sim.Message) bool {
-		if m.Method == protocol.ReadExcerpt.Name && m.Answer {
+		if m.Method == protocol.Ask.Name && m.Answer {
 			longest = max(longest, c.Elapsed()-sent)
-		} else if m.Method == protocol.ReadExcerpt.Name {
+		} else if m.Method == protocol.Ask.Name {
 			sent = c.Elapsed()
 		}
 		return true
