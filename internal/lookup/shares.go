@@ -123,10 +123,10 @@ func (h *holdings) watchShares(ctx context.Context) error {
 			given := asked.givenTo(n)
 			if err == nil {
 				served[n.Name] = answer.Serves
-			} else if _, heard := served[n.Name]; !heard || shareCall.Unknown(err) {
+			} else if _, heard := served[n.Name]; !heard {
 				served[n.Name] = given
 			}
-			return shareCall.Unknown(err) || err == nil && slices.Equal(answer.Serves, given)
+			return err == nil && slices.Equal(answer.Serves, given)
 		},
 		Publish: func(place *cell.Place) {
 			h.shares.Store(newShares(place, asked.holders, maps.Clone(served)))

@@ -30,7 +30,7 @@ func (m *mover) probe(ctx context.Context, log *layout.Log, survey Survey) (trou
 	replicas := slices.DeleteFunc(inTurn(log.VotingCells(), draw()), func(name string) bool { return survey[name].State == nil })
 	_, err := race(ctx, m.Host, replicas[:min(len(replicas), probedReplicas)], raceStagger, func(ctx context.Context, replica string) (*[]byte, error) {
 		echo, err := protocol.Echo.Call(ctx, m.Net, replica, new(make([]byte, probeBytes)), readLimit)
-		if protocol.Echo.Unknown(err) || api.Is(err, api.Overloaded) { // the call arrived
+		if api.Is(err, api.Overloaded) { // the call arrived
 			return nil, nil
 		}
 		return echo, err

@@ -110,7 +110,6 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	r.follower.Relay(mux)
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
 	protocol.ProveEnding.Handle(mux, r.router.ProveEnding)
-	r.serveLookupServers(mux)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -16,12 +15,10 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/legacy"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -285,43 +282,7 @@ func (f earlierFolder) startDonor(t *testing.T, w *sim.World, config Config) (*S
 	return s, []*layout.Node{donor}
 }
 
-// earlierDonors is a network on which donors know only the calls of release 0.5.0, and lend some files of that release.
-type earlierDonors struct {
-	rpc.Network
-	files sim.Snapshot
-	ids   map[epoch.Partition][]legacy.LayerID
-}
-
-func (n earlierDonors) Call(ctx context.Context, to, method string, request []byte, limit time.Duration) ([]byte, error) {
-	var q layerRequest
-	switch method {
-	case stockCall.Name, offerCall.Name, entriesCall.Name, feedCall.Name:
-		return n.Network.Call(ctx, to, method, request, limit)
-	case layerCall.Name:
-		err := wire.Parse(request, &q)
-		ids, data := n.ids[q.partition], n.files[legacy.File(q.partition, q.depth)]
-		data = data[min(q.offset, int64(len(data))):]
-		part := layerPart{id: ids[q.depth], above: uint8(len(ids) - 1 - q.depth), data: data[:min(len(data), 10_000)]}
-		if q.depth > 0 {
-			part.below = ids[q.depth-1]
-		}
-		return wire.Append(nil, &part), err
-	}
-	return n.Network.Call(ctx, to, "unknown to "+method, request, limit)
-}
-
-func (f earlierFolder) asEarlierDonor(t *testing.T, net rpc.Network, bits epoch.Bits) earlierDonors {
-	n := earlierDonors{net, readFixture(t, f.name), map[epoch.Partition][]legacy.LayerID{}}
-	for p := range bits.All().End {
-		old, err := legacy.Open(f.disk(t, 1), bits, p, slices.Sorted(maps.Keys(n.files)))
-		must(t, err)
-		n.ids[p] = old.Layers()
-		old.Close()
-	}
-	return n
-}
-
-func TestARepairMixesBothReleases(t *testing.T) {
+func TestAnUnconvertedFolderIsRepairedFromAConvertedOne(t *testing.T) {
 	f := stackedFolder
 	for name, spoil := range map[string]func(*sim.Disk){
 		"an empty folder":   (*sim.Disk).Wipe,
@@ -330,32 +291,15 @@ func TestARepairMixesBothReleases(t *testing.T) {
 		"a missing delta":   func(d *sim.Disk) { must(t, remove(d, legacy.File(0, 2))) },
 		"no store manifest": func(d *sim.Disk) { must(t, remove(d, manifestFile)) },
 	} {
-		for _, earlier := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", from an earlier release: ", earlier), func(t *testing.T) {
-				m, w, disk := f.model(), sim.New(t, 1), f.disk(t, 1)
-				_, donors := f.startDonor(t, w, m.config(0))
-				net := w.Operator.Net
-				if spoil(disk); earlier {
-					net = f.asEarlierDonor(t, net, m.bits)
-				}
-				must(t, clone(t, w, net, disk, m.config(0), donors))
-				repaired := f
-				repaired.end.Epochs = f.end.Heads
-				repaired.endsConverted(t, m, disk)
-			})
-		}
-	}
-}
-
-func TestDamagedFilesFromAnEarlierReleaseAreNotTaken(t *testing.T) {
-	f := sealedFolder
-	m, w, disk := f.model(), sim.New(t, 1), sim.NewDisk(1)
-	_, donors := f.startDonor(t, w, m.config(0))
-	net, digest := f.asEarlierDonor(t, w.Operator.Net, m.bits), m.heads[m.size()-1].States[0].Digest
-	editFooter(net.files[legacy.File(0, 0)], func(footer []byte) { footer[bytes.Index(footer, digest[:])]++ })
-	err := clone(t, w, net, disk, m.config(0), donors)
-	if names := slices.Sorted(maps.Keys(disk.Snapshot())); err == nil || errors.Is(err, ErrUnusable) || len(PartitionFiles(0, names)) > 0 || slices.ContainsFunc(names, isUnfinished) {
-		t.Errorf("the repair gave %v, and left %v", err, names)
+		t.Run(name, func(t *testing.T) {
+			m, w, disk := f.model(), sim.New(t, 1), f.disk(t, 1)
+			_, donors := f.startDonor(t, w, m.config(0))
+			spoil(disk)
+			must(t, clone(t, w, w.Operator.Net, disk, m.config(0), donors))
+			repaired := f
+			repaired.end.Epochs = f.end.Heads
+			repaired.endsConverted(t, m, disk)
+		})
 	}
 }
 

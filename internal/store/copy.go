@@ -162,9 +162,7 @@ type download struct {
 func (r *copier) download(ctx context.Context, donor string, to *shelf) error {
 	q := pageRequest{partition: to.config.Range.First}
 	first, err := CallDonor(ctx, r.donors, pageCall, donor, &q)
-	if pageCall.Unknown(err) {
-		return r.downloadOld(ctx, donor, to)
-	} else if err != nil || first.size == 0 {
+	if err != nil || first.size == 0 {
 		return err
 	}
 	d := &download{first, func(from bookmark) (*page, error) {

@@ -112,7 +112,6 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
 	give(mux, either, pageCall, donor.page)
 	give(mux, either, lengthCall, donor.length)
-	refuseOldCopies(mux)
 	give(mux, either, vouchCall, vouch)
 	give(mux, either, entriesCall, donor.entries)
 	give(mux, either, feedCall, donor.feed)

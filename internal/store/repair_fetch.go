@@ -103,10 +103,10 @@ func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors
 	if err != nil {
 		return 0, err
 	}
-	theirs, own, converts := make([]int64, len(missing)), make([]int64, len(missing)), make([]bool, len(missing))
+	theirs, own := make([]int64, len(missing)), make([]int64, len(missing))
 	err = host.Each(r.host, len(missing), r.config.Workers+1, func(i int) (err error) {
 		if own[i], err = lengthOf(r.disk, PartitionFiles(missing[i], names)); err == nil {
-			theirs[i], converts[i], err = r.lengthAt(ctx, donors[i], missing[i])
+			theirs[i], err = r.lengthAt(ctx, donors[i], missing[i])
 		}
 		return err
 	})
@@ -117,9 +117,6 @@ func (r *repair) planRoom(ctx context.Context, missing []epoch.Partition, donors
 	for i := range missing {
 		if growth += max(theirs[i]-own[i], 0); own[i] > 0 {
 			passing = max(passing, theirs[i]+own[i])
-		}
-		if converts[i] {
-			growth, passing = growth+partitionOverhead, max(passing, roomToConvert(theirs[i])+own[i])
 		}
 	}
 	if err := r.needRoom(growth + passing); err != nil {
@@ -145,18 +142,15 @@ func lengthOf(disk host.Disk, names []string) (total int64, err error) {
 	return total, nil
 }
 
-// lengthAt returns the length of a partition's files at a donor, and whether they must be converted.
-func (r *copier) lengthAt(ctx context.Context, donor string, p epoch.Partition) (_ int64, converts bool, _ error) {
+// lengthAt returns the length of a partition's files at a donor.
+func (r *copier) lengthAt(ctx context.Context, donor string, p epoch.Partition) (int64, error) {
 	switch length, err := CallDonor(ctx, r.donors, lengthCall, donor, &p); {
 	case err == nil:
-		return *length, false, nil
-	case lengthCall.Unknown(err):
-		total, err := r.oldLengthAt(ctx, donor, p)
-		return total, true, err
+		return *length, nil
 	case rpc.Answered(err): // its files are damaged, as the copy will find
-		return 0, false, nil
+		return 0, nil
 	default:
-		return 0, false, err
+		return 0, err
 	}
 }
 

@@ -92,10 +92,7 @@ func (r *Resharding) resume(ctx context.Context, from *copier, p epoch.Partition
 
 // fetch installs a donor's copy of a partition, as of the store's head.
 func (r *Resharding) fetch(ctx context.Context, from *copier, donor string, p epoch.Partition) error {
-	length, converts, err := from.lengthAt(ctx, donor, p)
-	if converts {
-		length += roomToConvert(length)
-	}
+	length, err := from.lengthAt(ctx, donor, p)
 	if err = cmp.Or(err, r.needRoom(length)); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ type Shape struct {
 	Movers     int // 1 for each log that has a successor
 	Witnesses  int // 1
 	Edges      int // 0, in all
-	// Unshared gives each log that many lookup servers of its own, as release 0.5.0 needs. A crash then costs only one log a server.
+	// Unshared gives each log that many lookup servers of its own. A crash then costs only one log a server.
 	// It is off because each log's processors idle while the other has the load. Set it to run that release. See journal/shared-lookup-servers.md.
 	Unshared bool
 	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch. It saves a process a log, which was

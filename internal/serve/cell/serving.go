@@ -91,8 +91,6 @@ func (c *Cell) Watch(ctx context.Context) error {
 			case err != nil: // it may only be slow, and readers pass over one that is down
 			case state.Serves != nil:
 				served[n.Name] = *state.Serves
-			case state.Phase == protocol.Serving: // it runs release 0.5.0
-				served[n.Name] = n.Partitions
 			default:
 				delete(served, n.Name)
 			}

@@ -109,7 +109,6 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Lease.Handle(mux, f.Leases.Relay)
 	protocol.SealedLease.Handle(mux, f.Leases.Relay)
 	protocol.ReadTip.Handle(mux, f.serveTip)
-	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Extend.Handle(mux, f.serveExtension)
 	protocol.Retract.Handle(mux, f.serveRetract)
 	protocol.WithdrawVote.Handle(mux, f.withdrawVote)

@@ -34,16 +34,6 @@ func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
 	return tip, err
 }
 
-// serveTimeAt implements protocol.TimeAt.
-func (f *Follower) serveTimeAt(_ context.Context, size *kt.Size) (*kt.Timestamp, error) {
-	st := f.open.Load()
-	if st == nil || *size == 0 || *size > st.Cursor().Heads {
-		return nil, api.Errorf(api.Unavailable, "it has no head of size %d", *size)
-	}
-	at := st.Log().Entry(size.Last()).Timestamp
-	return &at, st.Err()
-}
-
 // serveExtension implements protocol.Extend.
 func (f *Follower) serveExtension(_ context.Context, size *kt.Size) (*protocol.Extension, error) {
 	st, state := f.open.Load(), f.State()

@@ -122,14 +122,6 @@ func (p *Partition) stack(disk host.Disk, l *layer) error {
 	return nil
 }
 
-// Layers identifies the files that count, from the base up.
-func (p *Partition) Layers() (ids []LayerID) {
-	for _, l := range p.layers {
-		ids = append(ids, l.id)
-	}
-	return ids
-}
-
 // Scrub verifies every byte of the files. Reading the leaves and the labels verifies only theirs.
 func (p *Partition) Scrub() error {
 	for _, l := range p.layers {

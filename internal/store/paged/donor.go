@@ -21,9 +21,8 @@ import (
 var (
 	lookups    = []layout.Role{layout.Lookup}
 	headCall   = rpc.Method[rpc.None, epoch.Head]{Name: "present-head", Callers: lookups}
-	edgeCall   = rpc.Method[kt.Size, logEdge]{Name: "present-edge", Callers: lookups}
 	shardsCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-shards", Callers: lookups}
-	// pieceCall is for a shard that is too large for one answer. Its request numbers a piece. Release 0.6.0 does not know it.
+	// pieceCall is for a shard that is too large for one answer. Its request numbers a piece.
 	pieceCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-piece", Callers: lookups}
 )
 
@@ -90,13 +89,6 @@ func (c *shardCopy) addRecord(hash epoch.LabelHash, record []byte) {
 func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *store.Store) {
 	donateVersions(mux, scheduler, current)
 	store.Donate(mux, current, headCall, func(s *store.Store, _ *rpc.None) (*epoch.Head, error) { return s.Head(), nil })
-	store.Donate(mux, current, edgeCall, func(s *store.Store, size *kt.Size) (*logEdge, error) {
-		if *size > s.Cursor().Heads {
-			return nil, ErrPassed
-		}
-		edge := readEdge(s.Log(), *size)
-		return edge, s.Err()
-	})
 	store.Donate(mux, current, shardsCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
 		copies, err := q.answer(scheduler, s.Bits(), func(shard epoch.Partition) (shardCopy, error) {
 			return copyShard(s, shardBits(s.Bits()), shard, q)

@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
-	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -28,7 +27,7 @@ func isGathering(m sim.Message) bool {
 func takesAReadToAVoter(m sim.Message) bool {
 	var question protocol.Question
 	if !isReadOfAVoter(m) || wire.Parse(m.Body, &question) != nil {
-		return m.To.Role == layout.Replica && (isGathering(m) || m.Method == protocol.ReadExcerpt.Name || m.Method == cell.WholePaths.Name)
+		return m.To.Role == layout.Replica && isGathering(m)
 	}
 	update, _ := kt.ParseUpdateRequest(question.Request.Body)
 	return question.Request.Op != api.OpUpdate || len(update.Values) == 0
@@ -186,22 +185,6 @@ func TestARestoredLookupServerShowsNoErasedValueOfASealedLog(t *testing.T) {
 	if c.checkWithheld(labels[0]); !slices.Contains(c.revealers(labels[1]), "old-lookup-1") {
 		t.Error("a value that was not erased has gone")
 	}
-}
-
-// Lookup servers of 0.5.0 make these calls.
-func TestAReplicaStillGivesExcerptsAndWholePaths(t *testing.T) {
-	c := start(t, 1, withLookups)
-	label, net := c.confide(1)[0], c.Machine("old-lookup-1").Env().Net
-	c.Sleep(time.Second)
-	excerpt, err := protocol.ReadExcerpt.Call(ctx, net, "old-b-1", excerptOf(label), time.Second)
-	if c.must(err); !strings.Contains(string(wire.Append(nil, excerpt)), secretOf(label)) {
-		t.Error("the excerpt lacks the values")
-	}
-	c.must(second(cell.WholePaths.Call(ctx, net, "old-a-1", &cell.PathQueries{{Entry: 1}}, time.Second)))
-}
-
-func excerptOf(label string) *protocol.ExcerptRequest {
-	return &protocol.ExcerptRequest{Closing: kt.OwnerCloseRequest{Label: []byte(label), Start: kt.Some[kt.Position](0)}.Encode(), Monitoring: true}
 }
 
 func TestAGatheredLandmarkIsAReplicas(t *testing.T) {

@@ -26,10 +26,6 @@ var SetClosure = rpc.Method[Closure, WitnessState]{Name: "set-closure"}
 // has halted the log.
 var ReportFork = rpc.Method[WitnessState, rpc.None]{Name: "report-fork", Callers: []layout.Role{layout.Witness}}
 
-// TimeAt returns the timestamp of the head at a size that a replica has reached. It needs no lease.
-// Only a leader of 0.5.0 calls it.
-var TimeAt = rpc.Method[kt.Size, kt.Timestamp]{Name: "time-at", Callers: []layout.Role{layout.Sequencer}}
-
 // Extend proves that a replica's latest head extends the log of a size. Unlike a phone's proof,
 // it needs no auditor and no lease, so a witness can catch up with a log that is waiting for it.
 var Extend = rpc.Method[kt.Size, Extension]{Name: "extend", Callers: []layout.Role{layout.Witness}}

@@ -2,11 +2,8 @@ package site
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"runtime/pprof"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,11 +11,8 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/edge"
-	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/node"
 	"keyferry.example/keyferry/internal/relay"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/pipeline"
 )
 
@@ -57,29 +51,10 @@ func (s *Site) startEdge(region string, carry link) (e *Edge, err error) {
 			if count := e.tops.Load(); request.Op == api.OpTop && count != nil && pipeline.FetchesTop(ctx) {
 				request.Received = *count
 			}
-			reply, err := carry(ctx, url, request, next)
-			if request.Op == api.OpRoutes && api.ReasonOf(err) == api.UnknownPath {
-				return s.routesOf(ctx, url, next)
-			}
-			return reply, err
+			return carry(ctx, url, request, next)
 		},
 	})
 	return e, err
-}
-
-// routesOf stands in for a server of release 0.5.0, which gives no routes, so that the same load can be run on that release.
-func (s *Site) routesOf(ctx context.Context, url string, server api.Transport) (*api.Reply, error) {
-	logs := s.Layout().Logs
-	index := slices.IndexFunc(logs, func(l *layout.Log) bool { return slices.Contains(layout.URLs(l.Entrances()), url) })
-	head, err := server.RoundTrip(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
-	if err != nil || index < 0 || index >= len(s.placements) {
-		return nil, fmt.Errorf("%s gives no routes: %w", url, err)
-	}
-	body, err := json.Marshal(relay.Routes{
-		Format: relay.RoutesFormat, Log: logs[index].Name, Placement: s.placements[index][:],
-		Size: kt.UnverifiedSize(head.Body), Cluster: node.DescribeForEdges(s.Folder),
-	})
-	return &api.Reply{Body: body}, err
 }
 
 // RoundTrip implements api.Transport. Like the program's listener, it keeps a request waiting until the edge is first ready.

@@ -59,7 +59,6 @@ type Site struct {
 
 // Launch makes a cluster in dir, gives its first log a past unless plan is nil, and starts it.
 func Launch(ctx context.Context, dir string, shape local.Shape, plan *past.Plan, progress io.Writer) (*local.Cluster, error) {
-	shape.Unshared = shape.Unshared || shape.Program != "" // which may be release 0.5.0
 	if plan != nil {
 		prepared, err := local.Prepare(dir, shape)
 		if err != nil {
@@ -71,7 +70,7 @@ func Launch(ctx context.Context, dir string, shape local.Shape, plan *past.Plan,
 				return nil, err
 			}
 		}
-		if err := Found(ctx, prepared.Folder, *plan, past.Options{Progress: progress, Unreserving: shape.Program != ""}); err != nil {
+		if err := Found(ctx, prepared.Folder, *plan, past.Options{Progress: progress}); err != nil {
 			return nil, err
 		}
 	}
