@@ -27,7 +27,6 @@ type registrarKeys struct {
 }
 
 func (k *registrarKeys) check(ctx context.Context, key tokenkey.Use) error {
-	excused := false // by a replica of 0.6.0, which gives the registrar no lease
 	for _, log := range slices.Backward(k.env.Layout().Logs) {
 		if k.heard.Load() || len(log.Cells) == 0 {
 			continue
@@ -39,10 +38,9 @@ func (k *registrarKeys) check(ctx context.Context, key tokenkey.Use) error {
 		if err == nil && promise.Fenced < epoch.EndRank {
 			k.heard.Store(true)
 		}
-		excused = excused || api.Is(err, api.Forbidden)
 	}
 	switch {
-	case !k.heard.Load() && !excused:
+	case !k.heard.Load():
 		return api.Errorf(api.Unavailable, "the registrar has yet to hear from a running log which token keys are trusted")
 	case k.env.TokenKeys.Drops(key):
 		return tokenkey.ErrDropped

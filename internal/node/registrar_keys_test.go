@@ -34,12 +34,6 @@ func TestARegistrarWithOldFilesHonoursNoDroppedKey(t *testing.T) {
 	}
 	keys := &registrarKeys{env: env, replicas: env.Peers()}
 	check := func(key tokenkey.ID) error { return keys.check(t.Context(), tokenkey.Use{Revision: 1, Key: key}) }
-	// A replica of 0.6.0 gives the registrar no lease, which must not end the check for good.
-	leaderless := outage
-	if outage = api.Errorf(api.Forbidden, "not a caller"); check("kept") != nil {
-		t.Error("it refuses phones during an upgrade")
-	}
-	outage = leaderless
 	if err := check("leaked"); !api.Is(err, api.Unavailable) {
 		t.Errorf("before any lease: %v", err)
 	}

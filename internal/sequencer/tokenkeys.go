@@ -36,7 +36,7 @@ func (s *sequencer) watchTokenKeys(ctx context.Context) error {
 			if err == nil {
 				s.env.TokenKeys.Learn(tokenkey.Set(*keys))
 			}
-			if (err == nil || api.Is(err, api.Forbidden)) && pause != tokenKeysPoll { // 0.5.0 refuses
+			if err == nil && pause != tokenKeysPoll {
 				s.tokenKeyPolls.answered.Add(1)
 				pause = tokenKeysPoll
 			}

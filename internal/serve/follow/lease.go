@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -44,16 +43,7 @@ func (f *Follower) RequestLease() (*protocol.Promise, error) {
 			return promise, nil
 		}
 	}
-	promise, err := ToLeader(ctx, f, protocol.Lease, &rpc.None{}, callLimit)
-	// A leader of 0.5.0 gives its token keys only when asked. Once will do, since it is a start that brings old files back.
-	if err == nil && promise.TokenKeys.Revision == 0 && f.env.TokenKeys != nil && f.Leases.LogSize() == 0 {
-		keys, err := ToLeader(ctx, f, protocol.TokenKeys, &rpc.None{}, callLimit)
-		if err != nil {
-			return nil, err
-		}
-		promise.TokenKeys = tokenkey.Set(*keys)
-	}
-	return promise, err
+	return ToLeader(ctx, f, protocol.Lease, &rpc.None{}, callLimit)
 }
 
 // Incoming implements lease.Server.

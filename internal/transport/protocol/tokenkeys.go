@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	// TokenKeys returns the latest token keys that a sequencer knows of. One of 0.5.0 refuses other sequencers.
+	// TokenKeys returns the latest token keys that a sequencer knows of.
 	TokenKeys = rpc.Method[rpc.None, TokenKeysAnswer]{Name: "token-keys", Callers: []layout.Role{layout.Sequencer, layout.Replica, layout.Lookup}}
 	// SealedLease is Lease for the servers of an earlier log, and for the registrar. Replicas answer it.
 	SealedLease = rpc.Method[rpc.None, Promise]{Name: "sealed-lease", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Registrar}, Foreign: true}
@@ -17,7 +17,7 @@ var (
 	SubmitUpdates = rpc.Method[Submission, Verdicts]{Name: Submit.Name, Callers: Submit.Callers}
 )
 
-// TokenKeysAnswer is a tokenkey.Set without its wire format, so that it travels as JSON, as it does in 0.5.0.
+// TokenKeysAnswer is a tokenkey.Set without its wire format, so that it travels as JSON.
 type TokenKeysAnswer tokenkey.Set
 
 // Submission is some writes, with the keys of the tokens that authorised them.
