@@ -233,11 +233,11 @@ groups:
           summary: "{{ $labels.instance }} keeps refusing lookups, updates or connections."
 
       - alert: KeyferryTokenKeysStale
-        expr: keyferry_tokens_keys_age_seconds > 1800
+        expr: keyferry_tokens_keys_age_seconds > 900
         for: 2m
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot fetch the identity provider's keys."
+          summary: "{{ $labels.instance }} cannot fetch the identity provider's keys, and refuses phones' tokens once they are an hour old."
 
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400

@@ -547,10 +547,10 @@ tests:
       - {series: 'keyferry_tokens_keys_age_seconds{instance="a"}', values: 0+60x60}
       - {series: 'keyferry_tokens_keys_age_seconds{instance="b"}', values: 200x60}
     promql_expr_test:
-      - eval_time: 30m
+      - eval_time: 15m
         expr: *firing
         exp_samples: []
-      - eval_time: 35m
+      - eval_time: 20m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="KeyferryTokenKeysStale", instance="a"}', value: 1}

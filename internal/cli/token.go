@@ -18,22 +18,25 @@ func (a *app) tokenCommand() *cobra.Command {
 	life := cmd.Flags().Duration("life", 10*time.Minute, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", 0, "a lookup token's requests a second at each replica (default the cluster file's)")
 	only := cmd.Flags().StringArray("only", nil, "let it look up this `label`, and no other but its own; repeat for more")
-	latest := cmd.Flags().Bool("latest", false, "let it read no earlier value, except those of its own label")
-	tickets := cmd.Flags().Bool("tickets", false, "with --only, also stop it guessing which other labels exist; apps of 0.6.0 cannot then monitor former contacts")
+	history := cmd.Flags().Bool("history", false, "let it read other labels' earlier values too")
+	for _, name := range []string{"latest", "tickets"} { // every token is now what these asked for
+		cmd.Flags().Bool(name, false, "")
+		cmd.Flags().Lookup(name).Hidden = true
+	}
 	bytesOf := base64Flag(cmd)
 	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate >= 0) || math.IsInf(*rate, 0) || *rate > 0 && len(args) > 0 {
 			return usagef("--life and --rate must be positive, and --rate is only for a lookup token")
 		}
+		if *life > token.MaxOwnerLife && len(args) > 0 {
+			return usagef("servers refuse an owner's token that lasts over %v, so give a shorter --life", token.MaxOwnerLife)
+		}
 		minter, err := limitedTo(f.Minter(), *only, bytesOf)
 		if err != nil {
 			return err
 		}
-		if *latest {
+		if !*history {
 			minter = minter.LatestOnly()
-		}
-		if *tickets {
-			minter = minter.Ticketed()
 		}
 		token := minter.Lookup(*life, *rate)
 		if len(args) > 0 {

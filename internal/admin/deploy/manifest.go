@@ -107,15 +107,16 @@ func (r *review) tokenPolicy() token.Policy {
 		valid := err == nil && u.Scheme == "https" && u.Hostname() != "" && u.User == nil && u.Fragment == ""
 		r.require(valid, "tokens.keys", `keys must be a file or an https URL with no password, such as "https://login.example/jwks.json"`)
 		policy.KeysURL = t.Keys
-		return policy
+	} else {
+		err := readKeySet(t.Keys, &policy)
+		if err == nil {
+			_, err = token.NewVerifier(policy)
+		}
+		if r.require(err == nil, "tokens.keys", "the key set %s: %v", t.Keys, err) {
+			r.require(len(policy.Keys.Keys) > 0, "tokens.keys", `%s holds no key: it must be a JSON Web Key Set, {"keys": [...]}`, t.Keys)
+		}
 	}
-	err := readKeySet(t.Keys, &policy)
-	if err == nil {
-		_, err = token.NewVerifier(policy)
-	}
-	if r.require(err == nil, "tokens.keys", "the key set %s: %v", t.Keys, err) {
-		r.require(len(policy.Keys.Keys) > 0, "tokens.keys", `%s holds no key: it must be a JSON Web Key Set, {"keys": [...]}`, t.Keys)
-	}
+	r.require(t.Issuer != "", "tokens.keys", `[tokens] needs an issuer beside its keys, since a provider may sign other tenants' tokens with the same keys: set it to the "iss" of your tokens`)
 	return policy
 }
 

@@ -63,7 +63,9 @@ func TestMistakenURLsAreNamed(t *testing.T) {
 }
 
 func TestTokenKeysMayBeAnHTTPSURL(t *testing.T) {
-	tokens := func(keys string) []string { return []string{"[[log]]", "[tokens]\nkeys = \"" + keys + "\"\n[[log]]"} }
+	tokens := func(keys string) []string {
+		return []string{"[[log]]", "[tokens]\nkeys = \"" + keys + "\"\nissuer = \"login\"\n[[log]]"}
+	}
 	const address = "https://login.example/keys?p=phones"
 	node := must(Open(Bundle(deployed(t, tokens(address)...), "a-1")))
 	defer node.Close()
@@ -71,4 +73,8 @@ func TestTokenKeysMayBeAnHTTPSURL(t *testing.T) {
 		t.Errorf("the node would fetch %q", got)
 	}
 	wantError(t, initText(t.TempDir(), Options{}, tokens("http://login.example/keys")...), "c.toml:2: keys must be a file or an https URL")
+}
+
+func TestTokenKeysNeedAnIssuer(t *testing.T) {
+	wantError(t, initText(t.TempDir(), Options{}, "[[log]]", "[tokens]\nkeys = \"https://login.example/keys\"\n[[log]]"), "c.toml:2: [tokens] needs an issuer")
 }

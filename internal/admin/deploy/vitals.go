@@ -33,7 +33,7 @@ type Usage struct {
 	HasMirrorData bool `json:"has_mirror_data,omitempty"`
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
-	// LacksTokenKeys says that it serves phones, and has not fetched the account service's keys for a day, or ever.
+	// LacksTokenKeys says that it serves phones, and has not fetched the account service's keys for an hour, or ever.
 	LacksTokenKeys bool `json:"lacks_token_keys,omitempty"`
 	// KnowsSharing says that its release can read a revision that has shared lookup servers.
 	KnowsSharing bool `json:"knows_sharing,omitempty"`

@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -40,9 +39,9 @@ func TestATokenThatGuessesCommitmentsIsSoonToldNothing(t *testing.T) {
 	label, server := r.users(1)[0], r.Layout().Logs[0].Replicas()[0].URL()
 	guesses := make([]api.Request, 100)
 	for i := range guesses {
-		body := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Hash{1, byte(i)}}.Encode()
+		body := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Hash{1, byte(i)}, Ticket: kt.Ticket{1}}.Encode()
 		if guesses[i] = (api.Request{Op: api.OpContactMonitor, Body: body}); i%2 == 1 {
-			guesses[i] = api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: label, Seen: kt.Hash{1, byte(i)}}.Encode()}
+			guesses[i] = api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: label, Seen: kt.Hash{1, byte(i)}, Ticket: kt.Ticket{1}}.Encode()}
 		}
 	}
 	ask := func(request api.Request, with string) (*api.Reply, error) {
@@ -68,15 +67,7 @@ func TestATokenThatGuessesCommitmentsIsSoonToldNothing(t *testing.T) {
 }
 
 // A proof of absence can show such a commitment to a token that never looked its label up.
-func TestABareCommitmentDoesNotConfirmAnUnlistedLabel(t *testing.T) { guessACommitment(t, true) }
-
-// A phone of 0.6.0 sends the same bytes honestly: see journal/bugs/absences-gave-out-commitments.md.
-func TestABareCommitmentConfirmsNothingWithoutTheScopeForTickets(t *testing.T) {
-	knownbug.Expect(t, "the ticket 00000000000000000000000000000000 gave")
-	guessACommitment(t, false)
-}
-
-func guessACommitment(t *testing.T, ticketed bool) {
+func TestABareCommitmentDoesNotConfirmAnUnlistedLabel(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
 	label, server, value := r.users(1)[0], r.Layout().Logs[0].Replicas()[0].URL(), []byte("\x00key")
 	found := must(r.ClientOptions().Transport.RoundTrip(r.Context(), server, &api.Request{
@@ -86,9 +77,6 @@ func guessACommitment(t *testing.T, ticketed bool) {
 	guess := kt.ContactMonitorRequest{Label: label, Entries: []kt.MapEntry{{}}, Seen: kt.Commit(kt.Opening(before[len(before)-len(kt.Opening{}):]), label, 0, value)}
 	shown := must(must(kt.NewVerifier(r.Layout().Logs[0].Config(), nil)).Search(kt.Basis{AnyAge: true}, kt.SearchRequest{Label: label}, found.Body, false))
 	minter := r.Minter().Limited(token.Only())
-	if ticketed {
-		minter = minter.Ticketed()
-	}
 	for _, guess.Ticket = range []kt.Ticket{{}, {1}, kt.TicketOf(shown.Opening[:]), shown.Ticket} { // the third would work only until the key changes
 		request := &api.Request{Op: api.OpContactMonitor, Body: guess.Encode(), Token: minter.Lookup(time.Hour, 0)}
 		if _, err := r.ClientOptions().Transport.RoundTrip(r.Context(), server, request); api.Is(err, api.Forbidden) == (guess.Ticket == shown.Ticket) {

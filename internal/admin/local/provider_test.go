@@ -18,7 +18,7 @@ import (
 )
 
 func TestNodeFetchesTokenKeysAndRestartsWithoutTheProvider(t *testing.T) {
-	minter := token.NewMinter([32]byte{7}, token.Policy{Audience: "keyferry"})
+	minter := token.NewMinter([32]byte{7}, token.Policy{Issuer: "login", Audience: "keyferry"})
 	provider := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(token.KeySet{Keys: []token.Key{minter.Key()}})
 	}))
@@ -31,7 +31,7 @@ func TestNodeFetchesTokenKeysAndRestartsWithoutTheProvider(t *testing.T) {
 	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, PartitionBits: 2, Cores: 2, Period: 100 * time.Millisecond}
 	r := &rig{T: t, Cluster: must(local.Up(t.Context(), t.TempDir(), shape))}
 	t.Cleanup(r.close)
-	r.must(r.Change(func(s *deploy.Spec) { s.Tokens.Keys = provider.URL }))
+	r.must(r.Change(func(s *deploy.Spec) { s.Tokens.Keys, s.Tokens.Issuer = provider.URL, "login" }))
 	r.settle()
 
 	o := r.ClientOptions()

@@ -51,11 +51,12 @@ func (q *Query) authorise(grant *Grant) error {
 }
 
 // authoriseUnlisted lets a token monitor what an earlier search has shown its holder, or a log could hide a forgery by
-// taking the label off the victim's list. The prover checks the proof of that search. Monitoring also repeats the
-// searches that met a tombstone.
+// taking the label off the victim's list. The label's ticket and a commitment prove that search, and the prover checks
+// both. A commitment alone would not do, since proofs of absence show other labels' commitments. Monitoring also repeats
+// the searches that met a tombstone.
 func (q *Query) authoriseUnlisted(listed token.Labels) error {
 	switch {
-	case listed.NeedsTickets() && q.Contact.Ticket == kt.Ticket{} && q.Search.Ticket == kt.Ticket{}:
+	case q.Contact.Ticket == kt.Ticket{} && q.Search.Ticket == kt.Ticket{}:
 		return errUnlisted
 	case q.Contact.Seen != kt.Hash{}:
 	case q.Search.Seen != kt.Hash{} && !q.Search.Version.Set:

@@ -353,16 +353,6 @@ func TestAnUpdateCanAskForASearch(t *testing.T) {
 	}
 }
 
-func TestAnUnwritablePassOnlyReads(t *testing.T) {
-	r := newRig(t, 1<<30, mirror)
-	owner := r.minter.Owner([]byte("alice"), time.Hour)
-	must(r.config.Verifier().Verify([]byte(owner), time.Now())).Unwritable = api.Errorf(api.Unavailable, "stale keys")
-	must(r.send(api.Request{Op: api.OpSearch, Token: owner}))
-	if _, err := r.send(api.Request{Op: api.OpUpdate, Token: owner}); !api.Is(err, api.Unavailable) || r.calls.Load() != 1 {
-		t.Errorf("an update gave %v, and %d requests reached the backend", err, r.calls.Load())
-	}
-}
-
 func TestOnlyAnOldAndBusyConnectionIsRenewed(t *testing.T) {
 	if !dueForRenewal(640, time.Minute) || dueForRenewal(640, time.Second) || dueForRenewal(20, time.Hour) {
 		t.Error("the wrong connections are renewed")

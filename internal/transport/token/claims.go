@@ -16,11 +16,8 @@ const (
 	scopeLookup = "lookup"
 	scopeOwner  = "owner"
 	scopeEdge   = "edge"
-	// scopeLatest allows lookups of latest values only, whatever other scopes the token has. It is a scope and
-	// not a claim so that release 0.5.0 refuses a token that has no other, where it would ignore a claim.
+	// scopeLatest allows lookups of latest values only, whatever other scopes the token has.
 	scopeLatest = "lookup-latest"
-	// scopeTickets grants nothing. It makes each request about an unlisted label need a kt.Ticket, which apps of 0.6.0 do not send.
-	scopeTickets = "tickets"
 )
 
 type claims struct {

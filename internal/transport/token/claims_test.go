@@ -16,7 +16,7 @@ func TestOnlyAClaimsExactNameCounts(t *testing.T) {
 		signed := encode([]byte(`{"alg":"EdDSA"}`)) + "." + encode(fmt.Appendf(nil, `{"iss":"accounts",%s}`, claims))
 		return v.Verify([]byte(signed+"."+encode(must(jwt.SigningMethodEdDSA.Sign(signed, m.private)))), time.Now())
 	}
-	const current = `"aud":"keyferry","exp":9999999999,`
+	current := fmt.Sprintf(`"aud":"keyferry","exp":%d,`, time.Now().Add(time.Hour).Unix())
 	pass, err := verify(current + `"scope":"owner","label":"bWU","lookup_labels":[],"Label":"Ym9i","Lookup_Labels":["Ym9i"],"loo\u212aup_labels":["Ym9i"],"Rate":"gold"`)
 	if err != nil || string(pass.Label) != "me" || pass.Lookups.Allow([]byte("bob")) {
 		t.Errorf("got %+v, %v", pass, err)

@@ -7,8 +7,8 @@ import (
 	"keyferry.example/keyferry/api"
 )
 
-// A request about an unlisted label proves its right by a commitment. Proofs of absence show other labels' commitments, so a
-// token could try each of those on any label. An honest phone sends only commitments that it has verified, and is never wrong.
+// A request about an unlisted label needs the label's ticket and a commitment. A token's holder has the tickets of its former
+// contacts, and could try other labels' commitments on those. An honest phone sends only what it has verified, and is never wrong.
 const (
 	mostWrongGuesses = 16
 	guessInterval    = time.Minute // after which one more is allowed

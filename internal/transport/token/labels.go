@@ -10,7 +10,6 @@ import (
 type Labels struct {
 	limited    bool
 	latestOnly bool // which the scope says, and not the claim
-	ticketed   bool // likewise
 	sorted     []Base64URL
 	guesses    *guesses // nil unless limited, and shared by every copy
 }
@@ -31,9 +30,6 @@ func (l Labels) Limited() bool { return l.limited }
 
 // AllowVersions reports whether the token may ask for a version by its number.
 func (l Labels) AllowVersions() bool { return !l.latestOnly }
-
-// NeedsTickets reports whether a commitment alone is not enough for a request about an unlisted label.
-func (l Labels) NeedsTickets() bool { return l.ticketed }
 
 func compareLabels(a, b Base64URL) int { return bytes.Compare(a, b) }
 

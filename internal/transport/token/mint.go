@@ -32,7 +32,6 @@ type Minter struct {
 	policy     Policy
 	lookups    Labels
 	latestOnly bool
-	ticketed   bool
 }
 
 // NewMinter returns a minter whose tokens suit the policy, once that lists its key.
@@ -40,7 +39,7 @@ func NewMinter(seed [32]byte, policy Policy) *Minter {
 	private := ed25519.NewKeyFromSeed(seed[:])
 	x := Base64URL(private.Public().(ed25519.PublicKey))
 	id := sha256.Sum256(x)
-	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy, Labels{}, false, false}
+	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy, Labels{}, false}
 }
 
 // Key returns the public key that checks the minter's tokens.
@@ -55,12 +54,6 @@ func (m Minter) Limited(lookups Labels) *Minter {
 // LatestOnly returns a minter whose tokens may read no earlier value, except an owner's of its own label.
 func (m Minter) LatestOnly() *Minter {
 	m.latestOnly = true
-	return &m
-}
-
-// Ticketed returns a minter whose tokens need a kt.Ticket in each request about an unlisted label.
-func (m Minter) Ticketed() *Minter {
-	m.ticketed = true
 	return &m
 }
 
@@ -93,9 +86,6 @@ func (m *Minter) mint(c claims, life time.Duration) string {
 	c.Lookups, c.ExpiresAt = m.lookups, jwt.NewNumericDate(time.Now().Add(life))
 	if m.latestOnly {
 		c.Scope = append(slices.DeleteFunc(c.Scope, func(scope string) bool { return scope == scopeLookup }), scopeLatest)
-	}
-	if m.ticketed {
-		c.Scope = append(c.Scope, scopeTickets)
 	}
 	t := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
 	t.Header["kid"] = m.public.ID

@@ -26,9 +26,9 @@ const (
 	demandInterval = 10 * time.Second
 	// demandWait is how long after such a fetch begins a request may wait for it. A pipeline waits with it.
 	demandWait = 400 * time.Millisecond
-	// writeTrust is how long after their last fetch the provider's keys may authorise an update. A lookup by a
-	// withdrawn key does no lasting harm, so those outlast any outage of the provider.
-	writeTrust = 24 * time.Hour
+	// keysLife is how long after their last fetch the provider's keys stay in force. It bounds the use of a withdrawn key
+	// at a server that cannot reach the provider.
+	keysLife = time.Hour
 
 	savedFormat = "keyferry provider keys 1"
 )
@@ -37,11 +37,7 @@ const (
 const ProviderKeysFile = "provider-keys.json"
 
 var errKeysAwaited = &api.Error{
-	Code: api.Unavailable, Message: "this server has yet to get the identity provider's keys", RetryAfter: 100 * time.Millisecond,
-}
-
-var errKeysStale = &api.Error{
-	Code: api.Unavailable, Message: "this server could not fetch the identity provider's keys for a day, so it takes no update on their word", RetryAfter: time.Second,
+	Code: api.Unavailable, Message: "this server has yet to get the identity provider's current keys", RetryAfter: 100 * time.Millisecond,
 }
 
 // SourceOptions are the surroundings of a Source.
@@ -114,7 +110,7 @@ func (s *Source) age() float64 {
 	return time.Since(s.provider.fetchedAt).Seconds()
 }
 
-// LacksKeys reports whether the source refuses updates by the provider's tokens, because it has never fetched the keys or not for a day.
+// LacksKeys reports whether the source refuses the provider's tokens, because it has not fetched the keys within keysLife.
 func (s *Source) LacksKeys() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -189,7 +185,7 @@ func (s *Source) refetch(ctx context.Context, p *provider) {
 	}
 	if err != nil && ctx.Err() == nil {
 		s.failures.Inc()
-		s.options.Logger.Warn("cannot refresh the identity provider's keys, so the last good ones stay in force", "error", err)
+		s.options.Logger.Warn("cannot refresh the identity provider's keys, so the last good ones stay in force until they are an hour old", "error", err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -199,7 +195,7 @@ func (s *Source) refetch(ctx context.Context, p *provider) {
 }
 
 // stale goes by the wall clock, which also counts the time that a machine was suspended.
-func (p *provider) stale() bool { return time.Since(p.fetchedAt.Round(0)).Abs() > writeTrust }
+func (p *provider) stale() bool { return time.Since(p.fetchedAt.Round(0)).Abs() > keysLife }
 
 func (s *Source) load() (saved savedKeys, err error) {
 	content, err := s.options.Load()
@@ -228,7 +224,9 @@ func (p *provider) idle() bool {
 func (s *Source) rebuild() error {
 	policy, p := s.policy, s.provider
 	if p != nil {
-		policy.Keys.Keys = slices.Concat(policy.Keys.Keys, p.keys.Keys)
+		if p.wasStale = p.stale(); !p.wasStale {
+			policy.Keys.Keys = slices.Concat(policy.Keys.Keys, p.keys.Keys)
+		}
 	}
 	v, err := NewVerifier(policy)
 	if err != nil {
@@ -238,9 +236,6 @@ func (s *Source) rebuild() error {
 	if p != nil {
 		v.named = s.policy.KeysAt(0)
 		v.renew = func() (*Verifier, error) { return s.renew(p) }
-		if p.wasStale = p.stale(); p.wasStale {
-			v.writers = v.keys[:len(s.policy.Keys.Keys)]
-		}
 	}
 	s.verifier.Store(v)
 	return nil
@@ -287,7 +282,7 @@ func (s *Source) renew(p *provider) (*Verifier, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !p.idle() || p.fetchedAt.IsZero() { // the token may be good, so the phone must not be told otherwise
+	if !p.idle() || p.wasStale { // the token may be good, so the phone must not be told otherwise
 		return nil, errKeysAwaited
 	}
 	return s.Verifier(), nil

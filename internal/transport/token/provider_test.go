@@ -364,35 +364,37 @@ func TestAProviderCanWithdrawItsOnlyKey(t *testing.T) {
 	}
 }
 
-func TestKeysThatAreADayOldAuthoriseNoUpdate(t *testing.T) {
+func TestAServerThatCannotFetchHonoursAWithdrawnKeyForAnHourAtMost(t *testing.T) {
 	policy := Policy{Audience: "keyferry"}
 	provider, operator := NewMinter([32]byte{1}, policy), NewMinter([32]byte{2}, policy)
 	_, stranger := signer(3)
 	i := newIssuer(t, provider.Key())
 	i.policy.Keys.Keys = []Key{operator.Key()}
-	tokens := map[*Minter]string{provider: provider.Owner([]byte("alice"), time.Hour), operator: operator.Owner([]byte("alice"), time.Hour)}
-	expect := func(s *Source, signer *Minter, writes bool) {
+	tokens := []string{provider.Lookup(time.Hour, 0), provider.Owner([]byte("alice"), time.Hour)}
+	expect := func(s *Source, honoured bool) {
 		t.Helper()
-		i.refuses(s, stranger, api.Unauthenticated) // which makes it fetch
-		if pass, err := s.Verifier().Verify([]byte(tokens[signer]), time.Now()); err != nil || !pass.Owner || (pass.Unwritable == nil) != writes {
-			t.Fatalf("got %+v, %v", pass, err)
+		_ = verdict(s, stranger) // which makes it fetch
+		i.check(verdict(s, operator.Owner([]byte("alice"), time.Hour)))
+		for _, token := range tokens {
+			if err := verdict(s, token); honoured && err != nil || !honoured && !api.Is(err, api.Unavailable) || s.LacksKeys() == honoured {
+				t.Fatalf("got %v, and LacksKeys is %t", err, s.LacksKeys())
+			}
 		}
 	}
 	running := i.node(time.Hour, 0)
 	i.serve(http.NotFound)
-	expect(running, provider, true)
+	expect(running, true)
 
 	saved := must(running.load())
-	saved.Fetched = saved.Fetched.Add(-writeTrust - time.Minute)
+	saved.Fetched = saved.Fetched.Add(-time.Hour - time.Minute)
 	i.disk.Store(new(must(json.Marshal(saved))))
 	running.mu.Lock()
 	running.provider.fetchedAt = saved.Fetched
 	running.mu.Unlock()
 	for _, s := range []*Source{running, i.node(time.Hour, 0)} {
 		i.serve(http.NotFound)
-		expect(s, provider, false)
-		expect(s, operator, true)
+		expect(s, false)
 		i.publish(provider.Key())
-		expect(s, provider, true)
+		expect(s, true)
 	}
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// leeway allows for the difference between the account service's clock and a node's.
 	leeway = 30 * time.Second
+	// MaxOwnerLife is the most time that an owner's token may have left. No token can be revoked, and this one can replace a key.
+	MaxOwnerLife = 24 * time.Hour
 	// MostMemory is the most that the verified tokens need: enough for tens of thousands of short ones.
 	MostMemory = 64 << 20
 	// burst lets any token send a few full batches at once.
@@ -33,8 +35,6 @@ type Pass struct {
 	Label   []byte // if Owner
 	Lookups Labels
 	Signer  tokenkey.ID
-	// Unwritable, if set, is why this server takes no update with the token.
-	Unwritable error
 	// signature is the one with which the token was first verified.
 	signature []byte
 	expires   time.Time
@@ -61,14 +61,11 @@ func (p *Pass) Spend(now time.Time, n int) error {
 	return refusal
 }
 
-// Charge counts a request against the token's rate, and a batch once for each item. It refuses an update that
-// the token cannot vouch for. A nil Pass is charged nothing.
+// Charge counts a request against the token's rate, and a batch once for each item. A nil Pass is charged nothing.
 func (p *Pass) Charge(request *api.Request, now time.Time) error {
 	switch {
 	case p == nil:
 		return nil
-	case request.Op == api.OpUpdate && p.Unwritable != nil:
-		return p.Unwritable
 	case request.Op != api.OpBatch:
 		return p.Spend(now, 1)
 	}
@@ -86,8 +83,6 @@ func (p *Pass) Charge(request *api.Request, now time.Time) error {
 type Verifier struct {
 	policy Policy
 	keys   keyring
-	// writers are the first of the keys, whose tokens may update.
-	writers keyring
 	// named are the keys and the provider that the cluster's files name.
 	named *tokenkey.Set
 	// renew, if set, returns a verifier with later keys, if there are any.
@@ -98,7 +93,7 @@ type Verifier struct {
 // NewVerifier fails if the policy has keys, but none that it can use.
 func NewVerifier(policy Policy) (*Verifier, error) {
 	keys, err := policy.Keys.parse()
-	return &Verifier{policy: policy, keys: keys, writers: keys, named: policy.KeysAt(0), passes: newPasses(MostMemory)}, err
+	return &Verifier{policy: policy, keys: keys, named: policy.KeysAt(0), passes: newPasses(MostMemory)}, err
 }
 
 // Recall returns what Verify would if that needs no cryptography, and otherwise nil.
@@ -150,12 +145,12 @@ func split(token []byte) (signed, signature []byte) {
 	return token[:dot], token[dot:]
 }
 
-func (v *Verifier) authenticate(token string, keys keyring, now time.Time) (*claims, *jwt.Token, error) {
+func (v *Verifier) authenticate(token string, now time.Time) (*claims, *jwt.Token, error) {
 	var c claims
 	checks := []jwt.ParserOption{jwt.WithStrictDecoding(), jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now })}
-	parsed, err := jwt.ParseWithClaims(token, &c, keys.candidates, append(checks, jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer))...)
+	parsed, err := jwt.ParseWithClaims(token, &c, v.keys.candidates, append(checks, jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer))...)
 	if errors.Is(err, jwt.ErrTokenInvalidClaims) && c.grants(scopeEdge) && !c.grants(scopeOwner) {
-		if parsed, err := jwt.ParseWithClaims(token, new(claims), keys.candidates, checks...); err == nil && slices.Contains(v.policy.Own, v.signerOf(parsed)) {
+		if parsed, err := jwt.ParseWithClaims(token, new(claims), v.keys.candidates, checks...); err == nil && slices.Contains(v.policy.Own, v.signerOf(parsed)) {
 			return &c, parsed, nil
 		}
 	}
@@ -166,7 +161,7 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	if strings.ContainsAny(token, "\r\n") { // which Go's base64 skips, even when strict
 		return nil, api.Errorf(api.Unauthenticated, "the token has a line break in it")
 	}
-	c, parsed, err := v.authenticate(token, v.keys, now)
+	c, parsed, err := v.authenticate(token, now)
 	if err != nil {
 		return nil, err
 	}
@@ -174,17 +169,14 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	switch {
 	case pass.Owner && c.Label == nil:
 		return nil, api.Errorf(api.Forbidden, "a token with the scope %s needs a label claim", scopeOwner)
+	case pass.Owner && c.ExpiresAt.After(now.Add(MaxOwnerLife+leeway)):
+		return nil, api.Errorf(api.Unauthenticated, "a token with the scope %s must expire within %v", scopeOwner, MaxOwnerLife)
 	case pass.Owner:
 		pass.Label = *c.Label
-		if len(v.writers) < len(v.keys) {
-			if _, _, err := v.authenticate(token, v.writers, now); err != nil {
-				pass.Unwritable = errKeysStale
-			}
-		}
 	case !c.grants(scopeLookup) && !c.grants(scopeLatest):
 		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s, %s or %s", scopeLookup, scopeLatest, scopeOwner)
 	}
-	pass.Lookups.latestOnly, pass.Lookups.ticketed = c.grants(scopeLatest), c.grants(scopeTickets)
+	pass.Lookups.latestOnly = c.grants(scopeLatest)
 	pass.Edge = c.grants(scopeEdge) && !pass.Lookups.limited && !pass.Lookups.latestOnly
 	pass.verified, pass.account = now, admission.NewAccount(cmp.Or(max(c.Rate, 0), v.policy.Rate), burst)
 	return pass, nil

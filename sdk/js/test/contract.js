@@ -11,7 +11,7 @@ const stories = text.split(/^== /m).slice(1);
  * a label, a call, its argument, a lookup token and the owner's token. It returns one line for each.
  */
 export async function checkContract(cluster, language, take) {
-  const [steps, lines, lookupToken] = [[], [], await cluster.keyferry("token")];
+  const [steps, lines, lookupToken] = [[], [], await cluster.keyferry("token", "--history")];
   for (const [i, story] of stories.entries()) {
     const [title, ...rest] = story.trim().split("\n");
     const label = `${language}-story-${i}`;
