@@ -92,14 +92,6 @@ func (m *manifest) log(log *layout.Log) *logCopy {
 // To brings the backup in a place up to date. Wherever it fails or is killed, the place holds the last backup or this one, whole.
 // If a head may be old, a log has lost its cells, or an operator's file is lost, To saves all the rest and then fails.
 func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
-	summary, err := b.attempt(ctx, place)
-	if errors.Is(err, errRoomMade) {
-		return b.attempt(ctx, place)
-	}
-	return summary, err
-}
-
-func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	unlock, refusal := place.Lock(ctx, func() { stop(ErrBusy) })
@@ -122,12 +114,12 @@ func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 		refusal = r.begin(ctx)
 	}
 	if errors.Is(refusal, errUnwritable) {
-		return nil, r.makeRoom(ctx, refusal)
+		return nil, r.adviseOnRoom(ctx, refusal)
 	} else if refusal != nil {
 		return nil, refusal
 	}
 	if err := b.copyAndCommit(ctx, r, next); err != nil {
-		if errors.Is(context.Cause(ctx), ErrBusy) || errors.Is(err, ErrDamaged) && r.isRevoked(ctx) {
+		if errors.Is(context.Cause(ctx), ErrBusy) || errors.Is(err, ErrDamaged) && r.isOvertaken(ctx) {
 			err = ErrBusy
 		}
 		return nil, errors.Join(err, r.abandon(ctx))
@@ -141,9 +133,6 @@ func (b *Backup) attempt(ctx context.Context, place Place) (*Summary, error) {
 }
 
 func (b *Backup) copyAndCommit(ctx context.Context, r *run, next *manifest) error {
-	if err := r.putPermit(ctx); err != nil {
-		return err
-	}
 	// An erasure is on record before any log takes it, so the record is read after the logs.
 	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles, b.keepDeparted} {
 		if err := step(ctx, r, next); err != nil {

@@ -416,7 +416,7 @@ func eraseMeanwhile(r *rig, place Folder) {
 
 func offerAnotherHistory(r *rig, place Folder) {
 	forger, err := openRun(r.Context(), place)
-	r.must(errors.Join(err, forger.begin(r.Context()), forger.putMark(r.Context(), permitNumber)))
+	r.must(errors.Join(err, forger.begin(r.Context())))
 	forger.last.logs[0].head.Root[0] ^= 1
 	forger.last.logs[0].frontier[0][0] ^= 1
 	r.must(forger.commit(r.Context(), &forger.last))

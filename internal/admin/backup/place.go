@@ -20,7 +20,7 @@ import (
 type Place interface {
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
-	// Put returns once the object is durable. If it makes further attempts, it heeds [Renaming].
+	// Put returns once the object is durable.
 	Put(ctx context.Context, name string, content []byte) error
 	// Swap atomically and durably replaces an object, if it holds old, or if old is nil and there is none. Otherwise it fails with ErrBusy.
 	// The caller must hold the lock.
@@ -38,22 +38,9 @@ type Place interface {
 // ErrBusy reports that two backups have met.
 var ErrBusy = api.Errorf(api.Unfinished, "another backup is writing to that place")
 
-type renamingKey struct{}
-
-// WithRenaming has a Put take a new name for each attempt after its first.
-func WithRenaming(ctx context.Context, rename func() string) context.Context {
-	return context.WithValue(ctx, renamingKey{}, rename)
-}
-
-// Renaming returns what [WithRenaming] was given, or nil.
-func Renaming(ctx context.Context) func() string {
-	rename, _ := ctx.Value(renamingKey{}).(func() string)
-	return rename
-}
-
 var errUnwritable = errors.New("the place refuses a write")
 
-// Unwritable marks the failure of a write that comes before a run's objects, so that the run tries to make room.
+// Unwritable marks the failure of a write that comes before a run's objects, so that the run advises on room.
 func Unwritable(failure error) error {
 	if errors.Is(failure, ErrBusy) || errors.Is(failure, context.Canceled) {
 		return failure

@@ -124,10 +124,14 @@ func inheritAFullPlace(r *rig, place Folder) {
 	r.must(errors.Join(err, failed.begin(r.Context())))
 	filler, err := failed.putAndCheck(r.Context(), []byte("filler"))
 	r.must(err)
-	r.backUp(r.job(), fullPlace{place, filler.Name})
+	full := fullPlace{place, filler.Name}
+	if _, err := r.job().To(r.Context(), full); !slices.Contains(r.names(full), filler.Name) || !r.followAdvice(err, full) {
+		r.Fatalf("the run got %v, or removed what a paused run could still commit", err)
+	}
+	r.backUp(r.job(), full)
 
 	needed := fullPlace{place, r.open(place).root.Manifest.Name}
-	if _, err := r.job().To(r.Context(), needed); !errors.Is(err, syscall.ENOSPC) || !maps.Equal(r.accounts(place), r.want) {
+	if _, err := r.job().To(r.Context(), needed); !errors.Is(err, syscall.ENOSPC) || r.followAdvice(err, needed) || !maps.Equal(r.accounts(place), r.want) {
 		r.Errorf("in a place that the backup itself fills, the run got %v, or spoilt that backup", err)
 	}
 }
@@ -274,7 +278,6 @@ func inheritAStrayFile(r *rig, place Folder) {
 	earlier, err := openRun(r.Context(), place)
 	r.must(err)
 	r.must(earlier.begin(r.Context()))
-	r.must(earlier.putMark(r.Context(), permitNumber))
 	piece, err := earlier.putAndCheck(r.Context(), []byte("<a leaver>"))
 	r.must(err)
 	earlier.last.files = append(earlier.last.files, file{stray, piece})

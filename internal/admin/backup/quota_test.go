@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 var errQuota = errors.New("the bucket is over its quota")
@@ -31,19 +30,6 @@ func (p quotaPlace) Lock(ctx context.Context, _ func()) (func(), error) {
 		return nil, Unwritable(errQuota)
 	}
 	return func() {}, err
-}
-
-// overQuotaPlace replaces no object while it holds a killed run's, as a bucket may once that has used up its quota.
-type overQuotaPlace struct {
-	Place
-	left string
-}
-
-func (p overQuotaPlace) Swap(ctx context.Context, name string, old, content []byte) error {
-	if _, err := p.Get(ctx, p.left); err == nil {
-		return errQuota
-	}
-	return p.Place.Swap(ctx, name, old, content)
 }
 
 func (r *rig) copyOf(place Folder) Folder {
@@ -67,45 +53,43 @@ func (r *rig) followAdvice(refusal error, place Place) bool {
 	return prefix != nil
 }
 
-func TestARunFreesABucketWhoseQuotaAKilledRunHasFilled(t *testing.T) {
+// A run is killed at each write, and has then filled the quota. The next run's advice must free it, and cost no backup.
+func TestARefusalSaysHowToFreeAQuotaThatAKilledRunHasFilled(t *testing.T) {
 	t.Parallel()
 	r, start := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
 	r.backUp(r.job(), start)
-	r.must(start.Put(t.Context(), objectName(1, 1), []byte("garbage")))
-	r.backUp(r.job(), overQuotaPlace{start, objectName(1, 1)})
-
-	asked := 0
 	for changes, killed := int64(0), true; killed; changes++ {
 		mortal := &mortalPlace{Place: r.copyOf(start)}
 		mortal.changes.Store(changes)
 		killed = errors.Is(second(r.fullJob().To(t.Context(), mortal)), errKilled)
 		full := quotaPlace{mortal.Place, len(r.names(start))}
 		_, err := r.job().To(t.Context(), full)
-		if r.followAdvice(err, full) {
-			asked++
+		if err != nil {
+			r.followAdvice(err, full)
+			r.must(join(t.Context(), full, r.open(full).manifest.objects(), io.Discard))
 			_, err = r.job().To(t.Context(), full)
 		}
 		if err != nil || !maps.Equal(r.accounts(full), r.want) {
 			t.Fatalf("after %d changes the next run got %v, or spoilt the backup", changes, err)
 		}
 	}
-	if asked != 1 {
-		t.Errorf("the operator was asked %d times, and only one run was killed between its claim and its commit", asked)
-	}
 }
 
-func TestOnlyTheOperatorFreesWhatAnUnfinishedRunOfRelease060Left(t *testing.T) {
-	t.Parallel()
-	r, folder := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
-	r.backUp(r.job(), folder)
-	full, begun := quotaPlace{folder, len(r.names(folder))}, r.open(folder).root
-	begun.Run++
-	left := objectName(begun.Run, permitNumber)
-	r.must(errors.Join(folder.Put(t.Context(), rootName, begun.encode()), folder.Put(t.Context(), left, []byte("a chunk"))))
-	if _, err := r.job().To(t.Context(), full); !slices.Contains(r.names(full), left) || !r.followAdvice(err, full) {
-		t.Fatalf("the run got %v, or removed what a paused run could still commit", err)
+// A run that seems killed may only be paused.
+func TestARunAtAQuotaRemovesNothingThatAPausedRunCanCommit(t *testing.T) {
+	r, ctx, place := &rig{T: t}, t.Context(), Folder(t.TempDir())
+	paused, err := openRun(ctx, place)
+	r.must(errors.Join(err, paused.begin(ctx)))
+	chunk, err := paused.putAndCheck(ctx, []byte("a chunk"))
+	r.must(err)
+	refused, err := openRun(ctx, place)
+	if r.must(err); !errors.Is(refused.adviseOnRoom(ctx, errQuota), errQuota) {
+		t.Error("the refusal was lost")
 	}
-	r.backUp(r.job(), full)
+	r.must(paused.commit(ctx, &manifest{erasures: chunk}))
+	if _, err := place.Get(ctx, chunk.Name); err != nil {
+		t.Errorf("the committed backup lacks its chunk: %v", err)
+	}
 }
 
 // haltingPlace has its process paused just before one of its calls.
@@ -114,7 +98,8 @@ type haltingPlace struct {
 	pause func()
 
 	mu    sync.Mutex
-	calls int // that come before the pause
+	calls int      // that come before the pause
+	sent  []func() // each repeats one of its uploads, as a proxy may
 }
 
 func (p *haltingPlace) enter() (leave func()) {
@@ -132,12 +117,19 @@ func (p *haltingPlace) Get(ctx context.Context, name string) ([]byte, error) {
 
 func (p *haltingPlace) Put(ctx context.Context, name string, content []byte) error {
 	defer p.enter()()
+	p.sent = append(p.sent, func() { _ = p.Place.Put(context.WithoutCancel(ctx), name, content) })
 	return p.Place.Put(ctx, name, content)
 }
 
 func (p *haltingPlace) Swap(ctx context.Context, name string, old, content []byte) error {
 	defer p.enter()()
+	p.sent = append(p.sent, func() { _ = p.Place.Swap(context.WithoutCancel(ctx), name, old, content) })
 	return p.Place.Swap(ctx, name, old, content)
+}
+
+func (p *haltingPlace) List(ctx context.Context) (map[string]int64, error) {
+	defer p.enter()()
+	return p.Place.List(ctx)
 }
 
 func (p *haltingPlace) Remove(ctx context.Context, names ...string) error {
@@ -145,92 +137,49 @@ func (p *haltingPlace) Remove(ctx context.Context, names ...string) error {
 	return p.Place.Remove(ctx, names...)
 }
 
-// runUntil starts a backup, and returns once it has ended or is paused. Finish lets it end.
+// runUntil starts a backup, and returns once it has ended or is paused. Finish repeats its uploads, and lets it end.
 func (r *rig) runUntil(calls int, place Place) (paused bool, finish func() error) {
 	halted, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	go func() {
-		ended <- second(r.fullJob().To(r.Context(), &haltingPlace{Place: place, calls: calls, pause: func() { close(halted); <-resume }}))
-	}()
+	halting := &haltingPlace{Place: place, calls: calls, pause: func() { close(halted); <-resume }}
+	go func() { ended <- second(r.fullJob().To(r.Context(), halting)) }()
 	select {
 	case <-halted:
-		return true, func() error { close(resume); return <-ended }
+		return true, func() error {
+			for _, repeat := range halting.sent {
+				repeat()
+			}
+			close(resume)
+			return <-ended
+		}
 	case err := <-ended:
 		return false, func() error { return err }
 	}
 }
 
-// A run is paused at each call. Another, whose writes are refused, is then paused at each of its own, and the first goes on.
-func TestMakingRoomTakesNothingFromARunThatCommits(t *testing.T) {
+// A run is paused at each call. Another is then paused at each of its own, and the first goes on, with its uploads repeated.
+func TestTwoRunsThatPauseAtAnyCallsLeaveAWholeBackup(t *testing.T) {
 	t.Parallel()
 	r, start := startRig(t, local.Shape{Logs: 1, PartitionBits: 1}), Folder(t.TempDir())
 	r.backUp(r.job(), start)
-	for first, firstPaused := 0, true; firstPaused; first++ {
-		for other, otherPaused := 0, true; otherPaused; other++ {
-			var finishFirst, finishOther func() error
-			place := r.copyOf(start)
-			firstPaused, finishFirst = r.runUntil(first, unlockedPlace{place})
-			otherPaused, finishOther = r.runUntil(other, quotaPlace{Place: place})
-			errFirst, errOther := finishFirst(), finishOther()
-			if errFirst != nil && !errors.Is(errFirst, ErrBusy) {
-				t.Fatalf("paused after %d and %d calls, the first run got %v", first, other, errFirst)
-			}
-			if err := join(t.Context(), place, r.open(place).manifest.objects(), io.Discard); err != nil {
-				t.Fatalf("paused after %d and %d calls, the runs got %v and %v, and then: %v", first, other, errFirst, errOther, err)
+	for name, viewOf := range map[string]func(Place) Place{
+		"is at a quota": func(p Place) Place { return quotaPlace{Place: p} },
+		"overtakes it":  func(p Place) Place { return unlockedPlace{p} },
+	} {
+		for first, firstPaused := 0, true; firstPaused; first++ {
+			for other, otherPaused := 0, true; otherPaused; other++ {
+				var finishFirst, finishOther func() error
+				place := r.copyOf(start)
+				firstPaused, finishFirst = r.runUntil(first, unlockedPlace{place})
+				otherPaused, finishOther = r.runUntil(other, viewOf(place))
+				errFirst, errOther := finishFirst(), finishOther()
+				if errFirst != nil && !errors.Is(errFirst, ErrBusy) {
+					t.Fatalf("paused after %d calls, and one that %s after %d, the first run got %v", first, name, other, errFirst)
+				}
+				if err := join(t.Context(), place, r.open(place).manifest.objects(), io.Discard); err != nil {
+					t.Fatalf("paused after %d calls, and one that %s after %d, the runs got %v and %v, and then: %v", first, name, other, errFirst, errOther, err)
+				}
+				r.must(os.RemoveAll(string(place)))
 			}
 		}
-	}
-}
-
-// pausedRun returns a run that has written one chunk, and a function that brings its permit back and has it commit.
-func (r *rig) pausedRun(place Place) (chunk object, resume func() error) {
-	ctx := r.Context()
-	paused, err := openRun(ctx, place)
-	r.must(errors.Join(err, paused.begin(ctx), paused.putMark(ctx, permitNumber)))
-	chunk, err = paused.putAndCheck(ctx, []byte("a chunk"))
-	r.must(err)
-	return chunk, func() error {
-		r.must(paused.putMark(ctx, permitNumber))
-		return paused.commit(ctx, &manifest{erasures: chunk})
-	}
-}
-
-func (r *rig) makeRoomIn(place Place) {
-	later, err := openRun(r.Context(), place)
-	if r.must(err); !errors.Is(later.makeRoom(r.Context(), errQuota), errRoomMade) {
-		r.Fatal("no room was made")
-	}
-}
-
-func TestAPermitThatArrivesTwiceLetsNoEmptiedRunCommit(t *testing.T) {
-	r, place := &rig{T: t}, Folder(t.TempDir())
-	_, resume := r.pausedRun(place)
-	r.makeRoomIn(place)
-	if err := resume(); !errors.Is(err, ErrBusy) {
-		t.Errorf("the commit gave %v", err)
-	}
-}
-
-// warningPlace makes a call just before it removes one object.
-type warningPlace struct {
-	Place
-	name string
-	warn func()
-}
-
-func (p warningPlace) Remove(ctx context.Context, names ...string) error {
-	if slices.Contains(names, p.name) {
-		p.warn()
-	}
-	return p.Place.Remove(ctx, names...)
-}
-
-func TestAPermitThatAProxyRepeatsWhileRoomIsMadeCostsNoBackup(t *testing.T) {
-	knownbug.Expect(t, "the committed backup lacks its chunk")
-	r, place := &rig{T: t}, Folder(t.TempDir())
-	chunk, resume := r.pausedRun(place)
-	var refusal error
-	r.makeRoomIn(warningPlace{place, chunk.Name, func() { refusal = resume() }})
-	if _, err := place.Get(t.Context(), chunk.Name); refusal == nil && err != nil {
-		t.Errorf("the committed backup lacks its chunk: %v", err)
 	}
 }

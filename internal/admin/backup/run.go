@@ -1,15 +1,16 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -22,6 +23,8 @@ type run struct {
 	root    root
 	encoded []byte   // the root, as the place has it
 	last    manifest // of the backup that the root names, or zero
+	// found is the place's listing from just before the run first read the root.
+	found map[string]int64
 	// committing says that the run has sent a root that names its own manifest. That may take effect even if the call failed.
 	committing bool
 	// flaws are what the run reports once it has committed, since a backup with them is still better than the last.
@@ -34,13 +37,22 @@ type run struct {
 	unreadable atomic.Int64 // how often mayKeep has refused
 }
 
+// The numbers of a run's objects lie in a span of its own. Release 0.6.0 used the numbers below firstSpan.
+const spanLength, firstSpan = 1 << 32, 1 << 62
+
+// wrote reports whether an object is this run's own.
+func (r *run) wrote(name string) bool {
+	_, number, _ := parseObjectName(name)
+	return number-number%spanLength == r.span
+}
+
 // openRun reads the last backup, and changes nothing.
 func openRun(ctx context.Context, place Place) (*run, error) {
-	r := &run{place: place, span: drawSpan()}
 	listed, err := place.List(ctx)
 	if err != nil {
 		return nil, err
 	}
+	r := &run{place: place, found: listed, span: firstSpan + rand.Uint64N(firstSpan/spanLength)*spanLength}
 	if r.root, r.encoded, err = readRoot(ctx, place); err != nil {
 		return nil, err
 	}
@@ -52,33 +64,47 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 	if r.root.Manifest.Name != "" {
 		err = r.root.Manifest.parse(ctx, place, &r.last)
 	}
+	if errors.Is(err, ErrDamaged) && r.isOvertaken(ctx) {
+		return nil, ErrBusy
+	}
 	return r, err
 }
 
 // begin takes the next number, after which no earlier run can commit. It removes what killed runs have left.
 func (r *run) begin(ctx context.Context) error {
-	next := root{r.root.Format, r.root.Run + 1, r.root.Manifest}
-	err := r.advance(ctx, next, &r.last)
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || r.encoded == nil {
-		return err
+	return r.advance(ctx, root{r.root.Format, r.root.Run + 1, r.root.Manifest}, &r.last)
+}
+
+// isOvertaken reports whether the root has changed since this run saw it, which explains any object that this one finds missing.
+func (r *run) isOvertaken(ctx context.Context) bool {
+	_, encoded, err := readRoot(ctx, r.place)
+	return err == nil && !bytes.Equal(encoded, r.encoded)
+}
+
+// adviseOnRoom returns the refusal of a run that could not begin, with the way on. It removes the objects that earlier replacements
+// of the root have made garbage. It leaves those of an unfinished run, since that may only be paused, and can still commit.
+func (r *run) adviseOnRoom(ctx context.Context, refusal error) error {
+	needed, settled := append(r.last.objects(), r.root.Manifest), r.root.Run
+	if committed, _, _ := parseObjectName(r.root.Manifest.Name); committed < settled {
+		settled--
 	}
-	// A run of release 0.6.0 may have filled a Folder, and kept no block for the root. A Folder's lock cannot lapse, so no earlier
-	// run can still commit, and the garbage may go first. The empty removal makes the root that was read durable.
-	if err := r.place.Remove(ctx); err != nil {
-		return err
+	names := garbage(r.found, settled, needed)
+	if err := r.place.Remove(ctx); err != nil { // which makes the root that was read durable
+		return errors.Join(refusal, err)
 	}
-	if err := r.sweep(ctx, &r.last); err != nil {
-		return err
+	if err := r.place.Remove(ctx, names...); err != nil {
+		return fmt.Errorf("%w, and what earlier runs left could not be removed: %w", refusal, err)
 	}
-	return r.advance(ctx, next, &r.last)
+	if len(garbage(r.found, r.root.Run, needed)) > len(names) {
+		return fmt.Errorf("%w\nIf it is full, raise its quota. Or free what an unfinished run has left, which could still commit if it is only paused: "+
+			"end every backup to this place and run this again. If you then get this same message, delete the objects whose names begin with %08d-", refusal, r.root.Run)
+	}
+	return fmt.Errorf("%w\nWhatever earlier runs had left there has been removed. A store can take minutes to count freed room, so run this again later. If it stays full, raise its quota", refusal)
 }
 
 // commit makes a manifest the place's backup, and then removes what only the last one needed.
 func (r *run) commit(ctx context.Context, m *manifest) error {
 	written, err := r.putAndCheck(ctx, wire.Append(nil, m))
-	if err == nil {
-		err = r.claim(ctx, append(m.objects(), written))
-	}
 	if err != nil {
 		return err
 	}
@@ -179,7 +205,7 @@ func (r *run) mayKeep(ctx context.Context, objects ...object) bool {
 // putAndCheck writes an object, and reads it back.
 func (r *run) putAndCheck(ctx context.Context, content []byte) (object, error) {
 	sum := sha256.Sum256(content)
-	o := object{objectName(r.root.Run, r.span+claimNumber+r.objects.Add(1)), int64(len(content)), sum[:]}
+	o := object{objectName(r.root.Run, r.span+r.objects.Add(1)), int64(len(content)), sum[:]}
 	if err := r.place.Put(ctx, o.Name, content); err != nil {
 		return o, fmt.Errorf("writing %s: %w", o.Name, err)
 	}

@@ -136,7 +136,7 @@ func (v *vault) runUnluckily() {
 	if v.Chance(0.4) {
 		place.writes, place.survives = v.Rand.IntN(20), v.Chance(0.5)
 	}
-	if v.Chance(0.2) { // first comes a run that can only make room
+	if v.Chance(0.2) { // first comes a run that can only remove garbage
 		full := v.soundPlace()
 		if full.full = true; v.run(full) == nil {
 			v.fail("a run has succeeded in a place that takes no write")

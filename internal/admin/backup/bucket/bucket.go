@@ -118,27 +118,17 @@ func (p *Place) Put(ctx context.Context, name string, content []byte) error {
 	upload, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(settleLimit, abandon) })()
-	rename := backup.Renaming(ctx)
-	if rename == nil {
-		return p.put(upload, name, content, s3.PutObjectInput{})
-	}
-	policy := retry.Policy{Pause: 4 * time.Second, Attempts: attempts, If: p.client.Options().Retryer.IsErrorRetryable}
-	return retry.Run(ctx, host.OS{}, policy, func(attempt int) error {
-		if attempt > 0 {
-			name = rename()
-		}
-		return p.put(upload, name, content, s3.PutObjectInput{}, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
-	})
+	return p.put(upload, name, content, s3.PutObjectInput{})
 }
 
 // ErrVersioned reports a bucket in which a removed object would remain as an earlier version.
 var ErrVersioned = errors.New("that bucket keeps versions, so erased values would never leave it. Suspending that is not enough: use a bucket that has never had versioning")
 
 // put fails with backup.ErrBusy if a condition in the request does not hold.
-func (p *Place) put(ctx context.Context, name string, content []byte, request s3.PutObjectInput, options ...func(*s3.Options)) error {
+func (p *Place) put(ctx context.Context, name string, content []byte, request s3.PutObjectInput) error {
 	request.Bucket, request.Key, request.Body = &p.bucket, new(p.prefix+name), bytes.NewReader(content)
 	request.Metadata = map[string]string{writerKey: p.writer}
-	switch out, err := p.client.PutObject(ctx, &request, options...); {
+	switch out, err := p.client.PutObject(ctx, &request); {
 	case statusOf(err) == http.StatusPreconditionFailed, statusOf(err) == http.StatusConflict:
 		return backup.ErrBusy
 	case err == nil && cmp.Or(aws.ToString(out.VersionId), "null") != "null":

@@ -208,24 +208,3 @@ func TestACancelledUploadEndsOnlyOnceTheStoreHasAnswered(t *testing.T) {
 		t.Errorf("an upload after the cancellation gave %v", err)
 	}
 }
-
-func TestAnUploadThatIsRenamedGoesOnceToEachName(t *testing.T) {
-	paths := make(chan string, 2*attempts*attempts)
-	place, _ := openTwice(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
-		io.Copy(io.Discard, q.Body)
-		switch paths <- q.URL.Path; len(paths) {
-		case 2: // on a connection that has been used
-			panic(http.ErrAbortHandler)
-		case 3:
-			w.WriteHeader(http.StatusGatewayTimeout)
-		}
-	}))
-	name := "p"
-	renaming := backup.WithRenaming(t.Context(), func() string { name += "p"; return name })
-	if err := errors.Join(place.Put(t.Context(), "first", nil), place.Put(renaming, name, []byte("mark"))); err != nil || len(paths) != 4 {
-		t.Fatalf("%d uploads ended with %v", len(paths), err)
-	}
-	if got := <-paths + <-paths + <-paths + <-paths; got != "/vault/first/vault/p/vault/pp/vault/ppp" {
-		t.Errorf("they went to %s", got)
-	}
-}
