@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -37,9 +36,6 @@ type Intake struct {
 	begun    atomic.Bool  // some batch has been saved
 	underWay atomic.Int64 // versions that no survey can have counted
 
-	askedUpgrade sync.Once
-	outdated     string // from UnfinishedUpgrade
-
 	mu      sync.Mutex // held while waiting, so that every batch does
 	room    int64      // in versions
 	logs    []*layout.Log
@@ -54,7 +50,7 @@ func (in *Intake) Import(ctx context.Context, items []protocol.Item) (all []prot
 		if err != nil {
 			return nil, err
 		}
-		outcomes, err := in.importInto(ctx, logs, items[:n])
+		outcomes, err := in.Operator.importInto(ctx, logs, items[:n])
 		in.underWay.Add(-versions)
 		if err != nil {
 			return nil, err
@@ -63,26 +59,6 @@ func (in *Intake) Import(ctx context.Context, items []protocol.Item) (all []prot
 		all, items = append(all, outcomes...), items[n:]
 	}
 	return all, nil
-}
-
-// importInto leaves the items' publications out while some log could not take them, unless one has a revision.
-// The first row that is published for such a label is then in conflict, as after an import by release 0.5.0.
-func (in *Intake) importInto(ctx context.Context, logs []*layout.Log, items []protocol.Item) ([]protocol.Outcome, error) {
-	in.askedUpgrade.Do(func() {
-		for _, log := range logs {
-			in.outdated = cmp.Or(in.outdated, in.Operator.UnfinishedUpgrade(ctx, log, in.Operator.Survey(ctx, log)))
-		}
-	})
-	if in.outdated != "" {
-		items = slices.Clone(items)
-		for i := range items {
-			if items[i].Published.Next > 0 {
-				return nil, api.Errorf(api.Unfinished, "%s", in.outdated)
-			}
-			items[i].Published = epoch.Publication{}
-		}
-	}
-	return in.Operator.importInto(ctx, logs, items)
 }
 
 // admit returns the logs to write to, and how many of the items there is room for, once there is for any.

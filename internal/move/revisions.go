@@ -3,13 +3,9 @@ package move
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -26,29 +22,4 @@ func (o Operator) carryRowsLost(ctx context.Context, logs pair) error {
 		return nil
 	}
 	return err
-}
-
-// UnfinishedUpgrade says what keeps a log from taking revisions, which release 0.5.0 cannot read.
-// It goes by the nodes that answer. The leader refuses revisions by itself until no sequencer or voter can be of that
-// release, and any other server that returns with it stops at the first revision, as one that is cut off does.
-func (o Operator) UnfinishedUpgrade(ctx context.Context, log *layout.Log, servers Survey) string {
-	if servers.latest(log).Sealed {
-		return ""
-	}
-	for _, n := range surveyed(log) {
-		if state := servers[n.Name].State; state != nil && !state.ReadsRevisions {
-			return inLog(log, n.Name+" runs an earlier release, which cannot read revisions: upgrade it")
-		}
-	}
-	// Only the leader is sure to have the latest commands.
-	unreserving := make([]bool, len(log.Sequencers))
-	_ = host.Each(o.Host, len(unreserving), len(unreserving), func(i int) error { // no job fails
-		state, err := protocol.SequencerStatus.Call(ctx, o.Net, log.Sequencers[i].Name, &rpc.None{}, readLimit)
-		unreserving[i] = err == nil && state.Leader == log.Sequencers[i].Name && !state.Reserving || api.Is(err, api.Forbidden)
-		return nil
-	})
-	if slices.Contains(unreserving, true) {
-		return inLog(log, protocol.NoRevisionsYet)
-	}
-	return ""
 }

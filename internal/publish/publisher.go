@@ -78,7 +78,7 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 			continue
 		}
 		if call.Name == protocol.Publish.Name {
-			s.obstacle = cmp.Or(s.outdated, s.obstacle, s.full)
+			s.obstacle = cmp.Or(s.obstacle, s.full)
 		}
 		calls := cut(pending)
 		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.callIn(ctx, call, log, s, calls[i]) }))
@@ -165,8 +165,6 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 	size, unverified := p.verify(ctx, log, replicas, rows.Each, answer)
 	for i, a := range attempts {
 		switch *a.result = resultOf(log, answer, i); {
-		case a.result.Outcome != "" && rows.Each[i].Overrules(answer.Each[i].Versions, answer.Each[i].Next):
-			postpone(attempts[i:i+1], inLog(log, "a replica runs release 0.6.0, which cannot overrule a revision: upgrade it"))
 		case a.result.Outcome == Conflict && rows.Each[i].Replaces && rows.Each[i].Versions == answer.Each[i].Versions:
 			a.result.outrank(answer.Each[i].Next, a.greatest+1 >= answer.Each[i].Next)
 		case !answer.Each[i].Outcome.Current():

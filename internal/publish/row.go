@@ -109,8 +109,8 @@ const (
 )
 
 var explanations = map[Reason]string{
-	Erased:    "the label was erased",
-	Written:   "the label's last version was not published, but written by a phone or by an earlier release",
+	Erased:    "the label was erased since its last row, or release 0.6.1 moved it and left that unknown",
+	Written:   "the label's last version was not published, but written by a phone or imported without a revision",
 	Recovered: "a recovery may have lost the label's latest value",
 }
 

@@ -21,7 +21,6 @@ type standing struct {
 	ended     bool     // a later log has taken over every label
 	obstacle  string   // why it cannot be asked anything now
 	full      string   // why it should be given no new value now
-	outdated  string   // why no row should be published in any log, since a move could not bring its revision to this one
 	successor kt.Hash  // the log that its labels move to, or zero
 	replicas  []string // those to call, unless it has ended or has an obstacle
 }
@@ -32,9 +31,6 @@ func (p *Publisher) standingOf(log *layout.Log) standing {
 	s, surveyed := p.standings[log.ID()]
 	if !surveyed {
 		return standing{obstacle: inLog(log, "it has only just been added")}
-	}
-	for _, other := range p.Operator.Layout().Logs {
-		s.outdated = cmp.Or(s.outdated, p.standings[other.ID()].outdated)
 	}
 	return s
 }
@@ -85,8 +81,7 @@ func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.En
 	if sealed { // it takes nothing, and only sends the rows on
 		return s
 	}
-	_, full := servers.LookupRoom(log)
-	if s.outdated, s.full = o.UnfinishedUpgrade(ctx, log, servers), full; len(s.replicas) == 0 {
+	if _, s.full = servers.LookupRoom(log); len(s.replicas) == 0 {
 		s.obstacle = inLog(log, "none of its replicas is ready")
 	}
 	return s

@@ -135,20 +135,8 @@ func (s *standing) state(loss protocol.Loss) (label labelState, signed bool) {
 	if label.versions > 0 {
 		_, label.value, opens = s.Value(label.versions - 1)
 	}
-	label.erased = label.versions > 1 && published.Versions != label.versions && s.erasedSince(published)
+	label.erased = s.ErasedSince(published)
 	return label, opens && since <= s.head.Size()
-}
-
-// erasedSince reports whether the label was erased in this log after a publication. An erasure wipes every earlier
-// version, so it is enough to look at the published one, or at the first if this log has none that is.
-func (s *standing) erasedSince(published epoch.Publication) bool {
-	var version kt.Version
-	if published.Versions > 0 && published.Versions <= kt.Version(s.Count()) {
-		version = published.Versions - 1
-	}
-	_, stored, opens := s.Value(version)
-	value, _ := chain.ParseValue(stored)
-	return !opens || value.Kind == chain.KindErased
 }
 
 // rule writes a revision in the same write as its value. The sequencers admit that write only if the label has had no

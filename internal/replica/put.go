@@ -288,8 +288,11 @@ func (p put) mark(s *standing) *write.Draft {
 	case s.frozen || s.head.Final:
 	case p.intent == protocol.Doubt && s.Count() == 1 && bytes.Equal(value, p.value):
 		marked.Versions = epoch.Doubted
-	case p.intent == protocol.Distrust && !had.IsZero() && since == s.Position(0).Size() && had.Next != p.published.Next:
+	case p.intent == protocol.Distrust && !had.IsZero() && since == s.Position(0).Size() && (had.Next != p.published.Next || p.published.Versions == epoch.ErasedSince):
 		marked = epoch.Publication{Next: p.published.Next, Versions: epoch.Recovered}
+	}
+	if marked != had && (had.Versions == epoch.ErasedSince || p.published.Versions == epoch.ErasedSince) {
+		marked.Versions = epoch.ErasedSince
 	}
 	if marked != had {
 		return s.publish(nil, marked)

@@ -35,6 +35,10 @@ func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome
 	next, same := row.Revision+1, bytes.Equal(row.Value, label.value)
 	// A label is in step while nothing but rows can have changed it.
 	inStep := label.published.Versions == label.versions && (label.versions > 0 || label.loss == protocol.NoLoss)
+	// Nothing orders a row and an import that had no revision, so only a row with the imported value may follow that unasked.
+	if inStep && label.versions > 0 && label.published.Next == 0 {
+		inStep = same
+	}
 	overrules := row.Overrules(label.versions, label.published.Next)
 	switch {
 	case label.left:
@@ -55,7 +59,7 @@ func judgeRow(row *protocol.Row, label labelState) (rowStep, protocol.RowOutcome
 		return awaitTombstone, protocol.RowUnsettled
 	case !inStep && (!row.Replaces || row.Versions != label.versions):
 		return answerRow, label.conflict()
-	case same && (label.versions > 1 || label.published.Versions != epoch.Doubted):
+	case same && !label.mayBeFlagged():
 		return reviseOnly, protocol.RowUnsettled
 	default:
 		return addVersion, protocol.RowUnsettled
@@ -81,7 +85,13 @@ func judgeImport(value []byte, next uint64, label labelState) (rowStep, protocol
 // recovered reports whether the label's revision came from a recovery that may have lost rows, and no row has confirmed it.
 // A copy of any other write loses the mark, so after such a recovery each of those counts too.
 func (l labelState) recovered() bool {
-	return l.published.Marked() || l.loss != protocol.NoLoss && l.published.Versions == 0
+	_, confirmed := l.published.Version()
+	return l.published.Marked() || l.loss != protocol.NoLoss && !confirmed
+}
+
+// mayBeFlagged reports whether phones may flag the label's value as revived, which only a new version ends.
+func (l labelState) mayBeFlagged() bool {
+	return l.versions == 1 && (l.published.Versions == epoch.Doubted || l.published.Versions == epoch.ErasedSince)
 }
 
 // conflict says why a label is out of step. A recovery's copy is always version 0.
@@ -91,6 +101,8 @@ func (l labelState) conflict() protocol.RowOutcome {
 		return protocol.RowErased
 	case l.versions == 0, l.versions == 1 && (l.published.Marked() || l.loss == protocol.UnmarkedLoss):
 		return protocol.RowRecovered
+	case l.published.Unexplained(): // an erasure cannot be ruled out
+		return protocol.RowErased
 	default:
 		return protocol.RowWritten
 	}

@@ -12,6 +12,7 @@ func TestJudgeRow(t *testing.T) {
 	a, b, erased := []byte("\x00a"), []byte("\x00b"), []byte{2}
 	five := epoch.Publication{Next: 6, Versions: 1}
 	current := labelState{versions: 1, value: a, published: five}
+	imported := labelState{versions: 1, value: a, published: epoch.Publication{Versions: 1}}
 	row := func(value []byte, revision uint64) protocol.Row {
 		return protocol.Row{Value: value, Revision: revision}
 	}
@@ -25,7 +26,11 @@ func TestJudgeRow(t *testing.T) {
 		outcome protocol.RowOutcome
 	}{
 		"a sign-up":                       {row: row(a, 0), step: addVersion},
-		"after an import":                 {row: row(b, 0), label: labelState{versions: 1, value: a, published: epoch.Publication{Versions: 1}}, step: addVersion},
+		"another value than an import's":  {row: row(b, 9), label: imported, outcome: protocol.RowWritten},
+		"an import's value":               {row: row(a, 0), label: imported, step: reviseOnly},
+		"an import, named":                {row: naming(b, 0, 1), label: imported, step: addVersion},
+		"moved with no mark":              {row: row(a, 6), label: labelState{versions: 1, value: a, published: five.WithoutValue()}, outcome: protocol.RowErased},
+		"moved after a phone's write":     {row: row(a, 6), label: labelState{versions: 1, value: a, published: five.OfCopy(1, false)}, outcome: protocol.RowWritten},
 		"a change":                        {row: row(b, 6), label: current, step: addVersion},
 		"a change that names a version":   {row: naming(b, 6, 7), label: current, step: addVersion},
 		"the same value":                  {row: row(a, 6), label: current, step: reviseOnly},

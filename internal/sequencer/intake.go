@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -117,9 +115,6 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 	now := l.machine.view()
 	if now.Last().Final {
 		return now.AfterSeal(len(*writes)), nil // a sealed log is never trimmed, so it must not grow
-	}
-	if !now.Panel.Reserving && slices.ContainsFunc(*writes, func(w epoch.Write) bool { return !w.Published.IsZero() }) {
-		return nil, api.Errorf(api.Unfinished, protocol.NoRevisionsYet)
 	}
 	if !l.intake.reserve(now.openBytes, len(command), bulk) {
 		return nil, l.shed(writes, "the open epoch is full")

@@ -5,6 +5,7 @@ import (
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // Record is one label as of one size. Its zero value has no versions. The slices that it returns
@@ -90,4 +91,22 @@ func (r *Record) StoredStep(v kt.Version) (step kt.Step, ok bool) {
 // Published returns the label's latest publication, and the first size that shows it. That may be beyond the record's own size.
 func (r *Record) Published() (epoch.Publication, kt.Size) {
 	return r.record.Published, r.record.PublishedAt
+}
+
+// ErasedSince reports whether the label has been erased since a publication, and has had another version after that.
+// An erasure wipes every earlier version, so it is enough to look at the published one, or at the first if this log has none that is.
+func (r *Record) ErasedSince(published epoch.Publication) bool {
+	version, _ := published.Version()
+	last := r.Count() - 1
+	if int(version) > last { // the row is later than the record's size
+		version = 0
+	}
+	return published.Versions == epoch.ErasedSince || int(version) < last && r.lacksValue(version) && !r.lacksValue(kt.Version(last))
+}
+
+// lacksValue reports whether an existing version was erased, or is a mark of erasure.
+func (r *Record) lacksValue(v kt.Version) bool {
+	_, stored, opens := r.Value(v)
+	value, _ := chain.ParseValue(stored)
+	return !opens || value.Kind == chain.KindErased
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -85,14 +86,15 @@ func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, v
 		return err
 	}
 	first, last := hashesOf(s.config.Bits, p, from, to)
-	return s.scan(p, first, last, size, func(_ epoch.LabelHash, found *Record) bool {
+	err := s.scan(p, first, last, size, func(_ epoch.LabelHash, found *Record) bool {
 		r := &found.record
 		if r.Tombstoned || chain.IsReserved(r.Label()) {
 			return true
 		}
 		opening, value, _ := r.Value(r.Count - 1)
-		return visit(r.Label(), value, opening, r.Published.OfCopy(r.Count-1))
+		return visit(r.Label(), value, opening, r.Published.OfCopy(r.Count-1, found.ErasedSince(r.Published)))
 	})
+	return cmp.Or(err, s.Err())
 }
 
 func (s *Store) scan(p epoch.Partition, first, last epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {

@@ -93,7 +93,7 @@ func Load(ctx context.Context, in io.Reader, create Create, progress func(done i
 	return l.result, err
 }
 
-// item returns the record as version 0 of its label. The account service's rows can follow that with no conflict.
+// item returns the record as version 0 of its label. Without a revision, only a row with the same value follows that with no conflict.
 func (r *record) item() protocol.Item {
 	item := protocol.Item{Label: r.label, Value: chain.Value{Bytes: r.value}.Encode(), Published: epoch.Publication{Versions: 1}}
 	if r.revision != nil {

@@ -156,7 +156,7 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 		if intact {
 			item.Opening = opening
 		}
-		item.Published = f.source.publicationOfCopy(v, record, last, intact)
+		item.Published = f.publicationOfCopy(f.source, v, label, record, intact)
 		f.add(ctx, &f.copies, item, record.Tombstoned())
 	default:
 		f.mu.Lock()

@@ -7,7 +7,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/kt"
 )
 
 // A recovery that loses entries may lose a label's greatest revision, or the whole label. A late row could then pass for
@@ -18,33 +17,43 @@ func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
 	if len(r.Lost) == 0 && !r.Stolen && !slices.ContainsFunc(p.abandoned, func(log string) bool { return !r.isComplete(ctx, p.source(log)) }) {
 		return r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Lossless: true})
 	}
-	loss := protocol.MarkedLoss
-	if r.UnfinishedUpgrade(ctx, r.Target, r.Survey(ctx, r.Target)) != "" { // it would refuse a mark
-		loss = protocol.UnmarkedLoss
-	}
 	for _, s := range p.sources {
-		s.loss = loss
+		s.losesRows = true
 	}
-	_, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RowsLost(loss)})
+	_, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RowsLost(protocol.MarkedLoss)})
 	return err
 }
 
-// publicationOfCopy returns the publication for the copy of a version. The copy is intact unless a mark of erasure takes its place.
+// publicationOfCopy returns the publication for the copy of a label's last value. The copy is intact unless a mark of erasure takes its place.
 // A revision from after the source's end still outranks the earlier ones, unless a thief may have written it.
-func (s *source) publicationOfCopy(v survivor, record *store.Record, copied kt.Version, intact bool) epoch.Publication {
+func (r *Recovery) publicationOfCopy(s *source, v survivor, label []byte, record *store.Record, intact bool) epoch.Publication {
 	published, since := record.Published()
 	if s.stolen && since > s.end.Size {
 		published = epoch.Publication{}
-	} else if s.loss == protocol.NoLoss { // so no later row was saved
+	} else if !s.losesRows { // so no later row was saved
 		published = v.PublishedAtHead(record)
 	}
-	switch {
-	case s.loss == protocol.MarkedLoss:
+	last, _ := lastBeforeTombstone(record)
+	switch erased := intact && r.erasedSince(s, v, label, record, published); {
+	case s.losesRows && !erased:
 		return epoch.Publication{Next: published.Next, Versions: epoch.Recovered}
-	case s.loss == protocol.UnmarkedLoss || !intact:
+	case !intact:
 		return published.WithoutValue()
 	default:
-		return published.OfCopy(copied)
+		return published.OfCopy(last, erased)
+	}
+}
+
+// erasedSince is store.Record.ErasedSince, but it also counts the erasures that only the trail shows.
+func (r *Recovery) erasedSince(s *source, v survivor, label []byte, record *store.Record, published epoch.Publication) bool {
+	version, _ := published.Version()
+	switch {
+	case record.ErasedSince(published):
+		return true
+	case published.Versions == 0 && s.log.Predecessor != "": // an earlier release's move or a thief's row may have dropped a mark
+		return r.Trail.Names(label)
+	default:
+		return int(version) < record.Count()-1 && r.Trail.Names(label) && r.erased(s, v, label, record, version)
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -72,7 +71,7 @@ type source struct {
 
 	coveredCopies map[string]bool // the labels whose first version is a mover's copy of a value that an erasure covers
 
-	loss       protocol.Loss   // whether the recovery may lose entries, of this log or another
+	losesRows  bool            // the recovery may lose entries, of this log or another
 	stolen     bool            // its key may have been, so nothing after its end is trusted
 	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value
 

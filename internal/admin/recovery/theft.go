@@ -65,7 +65,8 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 			return
 		}
 		if value := r.lastValue(s, v, label, record); v.Err() == nil {
-			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Published: s.publicationOfCopy(v, record, 0, false)})
+			published := r.publicationOfCopy(s, v, label, record, !bytes.Equal(value, erasedMark))
+			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Published: published})
 		}
 		if len(copies) == batchItems {
 			compare()

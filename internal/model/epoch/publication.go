@@ -17,9 +17,13 @@ type Publication struct {
 	Versions kt.Version
 }
 
-// A recovery marks a label's version 0 by giving Publication.Versions one of these, which no label reaches.
-// Release 0.6.0 stores them, and rightly takes such a label to be out of step.
+// A move or a recovery marks a copy whose value no row is known to hold by giving Publication.Versions one of these, which
+// no label reaches. An earlier release that does not know a mark stores it, and rightly takes the label to be out of step.
 const (
+	// WrittenSince says that a phone has written the label since its last row, and that no erasure came in that time.
+	WrittenSince kt.Version = math.MaxUint32 - 3
+	// ErasedSince says that the label has been erased since its last row. It stands in for the next two, which never replace it.
+	ErasedSince kt.Version = math.MaxUint32 - 2
 	// Recovered says that a recovery may have lost the label's later rows.
 	Recovered kt.Version = math.MaxUint32 - 1
 	// Doubted says too that phones flag that version, so a row must add another even for the same value.
@@ -38,14 +42,33 @@ func (p Publication) IsZero() bool { return p == Publication{} }
 // Marked reports whether a recovery has marked the label.
 func (p Publication) Marked() bool { return p.Versions >= Recovered }
 
-// OfCopy returns the publication for another log, whose version 0 is a copy of the given version.
-func (p Publication) OfCopy(copied kt.Version) Publication {
-	if p.Versions == copied+1 {
-		return Publication{Next: p.Next, Versions: 1}
-	} else if copied == 0 && p.Marked() {
-		return p
+// Version returns the version in this log that holds the revision's value, if there is one.
+func (p Publication) Version() (_ kt.Version, known bool) {
+	if p.Versions == 0 || p.Versions >= WrittenSince {
+		return 0, false
 	}
-	return p.WithoutValue()
+	return p.Versions - 1, true
+}
+
+// Unexplained reports whether the label has had a row, and was copied out of step with no mark that says why.
+// Release 0.6.1 and earlier made such copies, whether or not the label had been erased.
+func (p Publication) Unexplained() bool { return p.Next > 0 && p.Versions == 0 }
+
+// OfCopy returns the publication for another log, whose version 0 is a copy of the given version.
+// erased says that the label has been erased since p, and that the copied value does not show that.
+func (p Publication) OfCopy(copied kt.Version, erased bool) Publication {
+	switch {
+	case erased:
+		return Publication{Next: p.Next, Versions: ErasedSince}
+	case p.Versions == copied+1:
+		return Publication{Next: p.Next, Versions: 1}
+	case copied == 0 && p.Marked(), p.Unexplained():
+		return p
+	case p.Next > 0:
+		return Publication{Next: p.Next, Versions: WrittenSince}
+	default:
+		return Publication{}
+	}
 }
 
 // WithoutValue keeps the greatest revision, and says that no version is known to hold its value.

@@ -13,8 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/publish"
-	"keyferry.example/keyferry/internal/sequencer"
-	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -278,26 +276,6 @@ func TestRowsAreSavedWhileAnIdleSuccessorIsDown(t *testing.T) {
 	r := startRescue(t, 1)
 	r.stop("new")
 	r.expectRows("alice A 1 = saved old:0")
-}
-
-func TestALogTakesNoRevisionUntilItsUpgradeIsFinished(t *testing.T) {
-	c := newCluster(t, sim.New(t, 1), lean)
-	old := c.Machine("old-seq-1")
-	old.Kill()
-	old.Disk.Restore(nil)
-	c.must(sequencer.Init(old.Disk, sequencer.Genesis{Log: c.Layout.Log("old"), Unreserving: true}))
-	old.Restart()
-	c.awaitServing()
-	c.Sleep(3 * time.Second)
-	results, _ := newPublisher(c.operator).Publish(ctx, []publish.Row{{Label: []byte("alice")}})
-	rows := protocol.RowBatch{Each: []protocol.Row{{Label: []byte("alice"), Value: []byte{0}}}}
-	for _, said := range []string{results[0].Error, fmt.Sprint(second(protocol.Publish.Call(ctx, c.Operator.Net, "old-a-1", &rows, time.Minute)))} {
-		if !strings.Contains(said, "keyferry reserve") {
-			t.Errorf("a row got %q", said)
-		}
-	}
-	c.must(second(protocol.StartReserving.Call(ctx, c.Operator.Net, old.Name, &rpc.None{}, time.Minute)))
-	c.expectRows("alice A 1 = saved old:0")
 }
 
 // boasting is a network on which replicas say that every row's value is saved as version 0 of its label.

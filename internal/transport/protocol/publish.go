@@ -32,7 +32,7 @@ type Loss byte
 const (
 	NoLoss       Loss = iota // the log has no such record
 	UnmarkedLoss             // any version 0 may be a recovery's copy, as in release 0.6.0
-	MarkedLoss               // the copies have epoch.Recovered or epoch.Doubted
+	MarkedLoss               // the copies have epoch.Recovered, epoch.Doubted or epoch.ErasedSince
 )
 
 // RowsLostLabel returns that record's label, which is the same in every log.
@@ -153,6 +153,3 @@ func codePublications(c *wire.Codec, items []Item) {
 	}
 	c.Require(anyPublished(items))
 }
-
-// NoRevisionsYet is why a log refuses revisions while a sequencer or a voter may still run release 0.5.0.
-const NoRevisionsYet = "it takes no revisions until its upgrade is finished: upgrade every node, and then run `keyferry reserve`"
