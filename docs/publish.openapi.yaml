@@ -32,17 +32,17 @@ paths:
                 - {label: alice, value: YWxpY2UncyBrZXlz, revision: 7}
       responses:
         "200":
-          description: Every row is `saved`, `unchanged` or `stale`.
+          description: Every row is `saved` or `unchanged`, or is `stale` in a batch with `allow_stale`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Report"}
         "422":
-          description: Some row is `invalid`, and none is `conflict` or `retry`.
+          description: Some row is `invalid`, and none calls for 409 or 503.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Report"}
         "409":
-          description: Some row is `conflict`, and none is `retry`.
+          description: Some row is `conflict`, or is `stale` in a batch without `allow_stale`. None is `retry`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Report"}
@@ -117,6 +117,10 @@ components:
           maxItems: 10000
           description: In any order. A label may appear more than once.
           items: {$ref: "#/components/schemas/Row"}
+        allow_stale:
+          type: boolean
+          default: false
+          description: A `stale` row does not change the status. Set it only if you check each such result against the source, which may have been restored.
     Row:
       type: object
       description: It has exactly one of the three `label` fields, and one of the three `value` fields. Names match in any case, and other fields are ignored.
@@ -189,7 +193,7 @@ components:
         reason:
           type: string
           enum: [erased, written, recovered]
-          description: Why there is a `conflict`. The label was erased, a phone wrote it, or a recovery may have lost its latest value.
+          description: Why there is a `conflict`. The label was erased, a phone wrote it or an import gave it no revision, or a recovery may have lost its latest value.
         replaces: {type: string, description: "With `conflict`, the name of the label's version, such as `new:3` or `new:none`."}
         overrule: {type: string, description: "With `stale`, or with an `invalid` that is due to the label's revision, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
         error: {type: string, description: "With `conflict`, `invalid` and `retry`. It holds neither the label nor the value."}

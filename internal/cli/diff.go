@@ -21,10 +21,10 @@ lives. FILE may be one for publish or import, or "-" for standard input. Nothing
 Each row is the same, different or absent. An erased label is absent. Revisions are not compared, and labels
 that FILE lacks are not looked for.
 
-It exits with 0 once it has compared every row, unless you say --exit-code.`,
+It exits with 1 if any row is different or absent, unless you say --exit-code=false.`,
 	}
 	list := cmd.Flags().String("list", "", "write the rows that are not the same to this `file`")
-	strict := cmd.Flags().Bool("exit-code", false, "exit with 1 if any row is different or absent")
+	strict := cmd.Flags().Bool("exit-code", true, "exit with 1 if any row is different or absent")
 	feed := &importer.Feed{Parse: importer.ParseValue}
 	waitFlag(cmd, feed)
 	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {

@@ -25,7 +25,7 @@ For a label that is not text, write "label_base64" or "label_hex". For a value i
 The whole file is checked first, so a bad record changes nothing. Each record becomes its label's
 first version. A label's value is never changed, so an interrupted import can be run again.
 A "revision" is kept, even if the label has that value already, so that "keyferry publish" takes
-only later rows for the label.
+only later rows for the label. Without one, a row with another value is in conflict.
 
 It exits with 1 if it skips a record: the label has another value, or "keyferry publish" would find
 it in conflict. After a recovery that may have lost data, that holds for every new label. Give such

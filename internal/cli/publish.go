@@ -31,10 +31,12 @@ values, list the conflicts with --refused, read the rows from your database agai
 them with --replacing and that list. Each of those rows needs "dumped_at", the time at which your database began that
 dump, such as "2027-01-09T16:30:34.567Z". An erased label stays in conflict until its row has a "replaces" of its own.
 
-It exits with 1 if any row is invalid or in conflict. The other rows are saved all the same.`,
+It exits with 1 if any row is invalid, in conflict or stale, since that row's value is not current. The other rows
+are saved all the same. Say --allow-stale if you expect late rows, and check by other means that your database has not gone back.`,
 	}
 	refused := cmd.Flags().String("refused", "", "write the rows that are stale, invalid or in conflict to this `file`")
 	replacing := cmd.Flags().String("replacing", "", "replace the versions that this `file` from --refused names, with rows that were dumped after it")
+	allowStale := cmd.Flags().Bool("allow-stale", false, "do not fail for a row whose label has had a greater revision")
 	feed := &importer.Feed{Parse: importer.ParseRow}
 	waitFlag(cmd, feed)
 	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) (err error) {
@@ -45,7 +47,7 @@ It exits with 1 if any row is invalid or in conflict. The other rows are saved a
 			return err
 		}
 		job := rowsJob{feed: feed, file: args[0], list: *refused, doing: "publishing", done: "published", send: (*publish.Publisher).Publish}
-		return a.feedRows(ctx, f, job, a.reportPublished)
+		return a.feedRows(ctx, f, job, func(total int, report importer.Report) error { return a.reportPublished(total, report, *allowStale) })
 	})
 	return a.describedDirFlag(cmd, publishersDir)
 }
@@ -96,7 +98,7 @@ func readConflicts(path string) (map[string]importer.Conflict, error) {
 	return conflicts, nil
 }
 
-func (a *app) reportPublished(total int, report importer.Report) error {
+func (a *app) reportPublished(total int, report importer.Report, allowStale bool) error {
 	n, first := report.Counts, report.FirstRefused
 	fields := n.Of(publish.Publishing)
 	if first != nil {
@@ -110,12 +112,14 @@ func (a *app) reportPublished(total int, report importer.Report) error {
 	}
 	err := a.print(fields, "Of %d rows, %d saved, %d unchanged, %d stale, %d in conflict and %d invalid.%s",
 		total, n[publish.Saved], n[publish.Unchanged], n[publish.Stale], n[publish.Conflict], n[publish.Invalid], note)
-	switch refused := n[publish.Conflict] + n[publish.Invalid]; refused {
-	case 0:
-		return err
-	case 1:
+	switch refused := n[publish.Conflict] + n[publish.Invalid]; {
+	case refused == 1:
 		return fmt.Errorf("line %d: %s", first.Line, first.Error)
-	default:
+	case refused > 1:
 		return fmt.Errorf("line %d: %s (%d rows were refused; --refused lists them)", first.Line, first.Error, refused)
+	case report.FirstStale != nil && !allowStale:
+		return fmt.Errorf("line %d: the row is stale, and was not saved (--refused lists such rows, and --allow-stale accepts them if they are only late)", report.FirstStale.Line)
+	default:
+		return err
 	}
 }

@@ -101,7 +101,7 @@ func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 	case !body.charge(r.ContentLength):
 		return tooBusy
 	}
-	texts, err := readBatch(w, body)
+	texts, allowStale, err := readBatch(w, body)
 	switch _, long := errors.AsType[*http.MaxBytesError](err); {
 	case long || len(texts) > maxRequestRows:
 		return tooLarge
@@ -113,7 +113,7 @@ func (s *service) answer(w http.ResponseWriter, r *http.Request) reply {
 		return tooBusy
 	}
 	defer s.rows.Release(int64(len(texts)))
-	return op.run(r.Context(), texts)
+	return op.run(r.Context(), texts, allowStale)
 }
 
 var errNoRoom = errors.New("too many bytes are waiting")
@@ -153,25 +153,26 @@ func (l *rowList) UnmarshalJSON(text []byte) error {
 	return json.Unmarshal(text, &l.texts)
 }
 
-// readBatch returns the text of each row.
-func readBatch(w http.ResponseWriter, from io.ReadCloser) ([]json.RawMessage, error) {
+// readBatch returns the text of each row, and whether the caller counts a stale row as done.
+func readBatch(w http.ResponseWriter, from io.ReadCloser) (_ []json.RawMessage, allowStale bool, _ error) {
 	deadlines := http.NewResponseController(w)
 	_ = deadlines.SetReadDeadline(time.Now().Add(transitLimit)) // any real connection has deadlines
 	body, err := io.ReadAll(asText(http.MaxBytesReader(w, from, maxRequestBytes)))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	_ = deadlines.SetReadDeadline(time.Time{}) // or its passing would end the request's context
 	var batch struct {
-		Rows rowList `json:"rows"`
+		Rows       rowList `json:"rows"`
+		AllowStale bool    `json:"allow_stale"`
 	}
 	if json.Unmarshal(body, &batch) != nil || batch.Rows.texts == nil { // the decoder's own error could quote a label
-		return nil, errors.New(`the body must be one JSON object of the form {"rows": [` + rowForm + `]}`)
+		return nil, false, errors.New(`the body must be one JSON object of the form {"rows": [` + rowForm + `]}`)
 	}
-	return slices.DeleteFunc(batch.Rows.texts[:], func(text json.RawMessage) bool { return text == nil }), nil
+	return slices.DeleteFunc(batch.Rows.texts[:], func(text json.RawMessage) bool { return text == nil }), batch.AllowStale, nil
 }
 
-func (op operation) run(ctx context.Context, texts []json.RawMessage) reply {
+func (op operation) run(ctx context.Context, texts []json.RawMessage, allowStale bool) reply {
 	var (
 		rows   []publish.Row
 		places []int
@@ -195,7 +196,7 @@ func (op operation) run(ctx context.Context, texts []json.RawMessage) reply {
 	}
 	report := counts.Of(op.outcomes)
 	report["results"] = results
-	return reply{statusOf(counts), report}
+	return reply{statusOf(counts, allowStale), report}
 }
 
 // valuesInHex judges a request's values together, as a file's are. If they look like hex, it returns the rows that name no encoding.
@@ -215,11 +216,12 @@ func valuesInHex(texts []json.RawMessage) map[int]bool {
 }
 
 // statusOf gives 200 only if every row is done, so that a caller which looks no further loses nothing.
-func statusOf(c publish.Counts) int {
+// A stale row may be a revocation from a source that was restored, which only the caller can rule out.
+func statusOf(c publish.Counts, allowStale bool) int {
 	switch {
 	case c[publish.Retry] > 0:
 		return http.StatusServiceUnavailable
-	case c[publish.Conflict] > 0:
+	case c[publish.Conflict] > 0, c[publish.Stale] > 0 && !allowStale:
 		return http.StatusConflict
 	case c[publish.Invalid] > 0:
 		return http.StatusUnprocessableEntity

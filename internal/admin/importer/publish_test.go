@@ -150,7 +150,11 @@ func TestTheStatusIs200OnlyIfEveryRowIsDone(t *testing.T) {
 		outcomes    string
 	}{
 		{"secret", batchOf(), 200, ""},
-		{"secret", "\ufeff" + batchOf("saved", "unchanged", "stale"), 200, "saved unchanged stale "},
+		{"secret", "\ufeff" + batchOf("saved", "unchanged"), 200, "saved unchanged "},
+		{"secret", batchOf("saved", "stale"), 409, "saved stale "},
+		{"secret", `{"allow_stale": true, "rows": [` + rowsOf(",", "saved", "stale") + `]}`, 200, "saved stale "},
+		{"secret", `{"allow_stale": true, "rows": [` + rowsOf(",", "conflict", "stale") + `]}`, 409, "conflict stale "},
+		{"secret", `{"allow_stale": "false", "rows": [` + rowsOf(",", "stale") + `]}`, 400, ""},
 		{"secret", `{"rows": [null, 7, {}, ` + rowsOf("", "saved") + `]}`, 422, "invalid invalid invalid saved "},
 		{"secret", batchOf("", "conflict", "saved"), 409, "invalid conflict saved "},
 		{"secret", `{"rows": [` + shortHex + `, {"label": "saved", "value_hex": "00", "revision": 1}]}`, 422, "invalid saved "},

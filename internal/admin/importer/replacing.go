@@ -11,7 +11,7 @@ import (
 )
 
 // A row may resolve a conflict only if it was read from its source afterwards. An older row may hold the very value that was
-// erased or revoked, whatever the conflict's reason, since a move or a recovery can hide an erasure. A file's time says nothing
+// erased or revoked, whatever the conflict's reason, since a recovery can lose an erasure. A file's time says nothing
 // of a dump that was copied or piped, so each row must say when it was read.
 
 // clockSlack is how far the source's clock may be ahead of this machine's.
