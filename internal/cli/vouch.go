@@ -21,7 +21,7 @@ func (a *app) vouchCommand() *cobra.Command {
 
 When most of its sequencers have restarted together, a log cannot tell whether it was restored from
 a backup. Witnesses that kept running can. If most of those restarted too, the log waits for this command.
-So does a running log, if one witness is down and most of the others' processes are new.
+So does a running log, once half or more of its witnesses have restarted together.
 
 "keyferry status" gives the size that the sequencers have. Compare it with the last size in your monitoring
 first: if the log has gone back, or another copy of it runs, vouching for it forks it and loses updates.

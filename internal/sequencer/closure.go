@@ -59,7 +59,8 @@ func (s *sequencer) watchClosure(ctx context.Context) error {
 // closure adds a poll to what was known before. Silence opens nothing.
 //
 // Most witnesses outvote the others, which have then missed a cancellation. No cancellation explains a closure for good, and a witness
-// that has restarted may have lost one with its disk. So the open witnesses outvote that only if the log could sign with their help alone.
+// that has restarted may have lost one with its disk. So the open witnesses outvote that only if they are a quorum of the panel, or no witness
+// is left out. In the second case the log still signs nothing until the operator vouches.
 func (p poll) closure(before closure, panel state.Panel) closure {
 	open := p.seats(func(a answer) bool { return a.state != nil && a.state.Closure == protocol.Open })
 	handOver := &state.Appoint{Seats: panel.Seating(p.names(func(answer) bool { return true }), open)}
@@ -85,7 +86,7 @@ func (p poll) closure(before closure, panel state.Panel) closure {
 		}
 	}
 	now.final = isMajority(len(now.forGood), len(p.answers))
-	outvote := isMajority(len(open), len(p.answers)) && (len(now.forGood) == 0 || panel.After(handOver).Consents(open))
+	outvote := isMajority(len(open), len(p.answers)) && (len(now.forGood) == 0 || len(open) == len(p.answers) || panel.After(handOver).Quorum(open))
 	if !now.final && (outvote || !news) {
 		return closure{outvoted: held, stamps: now.stamps}
 	}

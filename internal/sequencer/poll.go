@@ -94,13 +94,13 @@ func (p poll) decide(now *state.Snapshot, vouched bool) (consent bool, change *s
 	}
 	handOver, succeed := &state.Appoint{Seats: seats}, &state.Appoint{Seats: seats, Vouched: true}
 	// A first panel waits for the slower witnesses. One that it left out could be seated only with all the others' help.
-	switch possible := panel.After(handOver).Consents(willing); {
+	switch possible := panel.After(handOver).Quorum(willing); {
 	case possible && !slices.Equal(seats, panel.Seats) && (p.complete || len(panel.Seats) > 0):
 		return false, handOver
-	case !possible && vouched && p.complete && p.objection(now) == nil && panel.After(succeed).Consents(willing):
+	case !possible && vouched && p.complete && p.objection(now) == nil && panel.After(succeed).Quorum(willing):
 		return false, succeed
 	}
-	return panel.Consents(p.seats(func(a answer) bool { return a.holds(p.wanted) })), nil
+	return panel.Quorum(p.seats(func(a answer) bool { return a.holds(p.wanted) })), nil
 }
 
 // obstacle says why the wanted head may not be signed, and what would help.

@@ -52,8 +52,12 @@ func TestWhatTheWitnessesAllow(t *testing.T) {
 		{"h--", true, "wait", "<nil>"},
 		{"hr-", false, "wait", "start 2"},
 		{"hr-", true, "hand over on that word", "<nil>"},
-		{"hrr", false, "hand over", "keyferry vouch log 0"},
-		{"rrr", true, "hand over", "<nil>"},
+		{"hrr", false, "wait", "keyferry vouch log 0"},
+		{"hrr", true, "hand over on that word", "<nil>"},
+		{"rrr", false, "wait", "keyferry vouch log 0"},
+		{"rrr", true, "hand over on that word", "<nil>"},
+		{"r", false, "wait", "keyferry vouch log 0"},
+		{"r", true, "hand over on that word", "<nil>"},
 		{"rr-", false, "wait", "keyferry vouch log 0"},
 		{"rrl", true, "wait", "is reserved at 2"},
 		{"hrc", true, "wait", "closed the log at 2"},
@@ -81,7 +85,7 @@ func TestAWitnessIsSeatedOnlyOnceTheNextMayStop(t *testing.T) {
 	_, change := p.decide(now, false)
 	for _, panel := range []state.Panel{now.Panel, now.Panel.After(change), {Reserving: true, Seats: change.Seats}} {
 		now.Panel = panel
-		if got := restarted.standing(now); (got == protocol.Seated) != panel.Consents(left) {
+		if got := restarted.standing(now); (got == protocol.Seated) != panel.Quorum(left) {
 			t.Errorf("it is %s in %+v", got, panel)
 		}
 	}

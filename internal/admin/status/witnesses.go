@@ -17,7 +17,7 @@ func witnessAdvice(of *layout.Log, leader *protocol.SequencerState, nodes map[st
 	if n := len(of.Witnesses); n == 0 {
 		advice = append(advice, "Give it three witnesses. With none, each cold start needs `keyferry vouch`.")
 	} else if n < layout.EnoughWitnesses {
-		advice = append(advice, fmt.Sprintf("Give it three witnesses. With %d, a log that reserves its heads takes no update while one is down.", n))
+		advice = append(advice, fmt.Sprintf("Give it three witnesses. With %d, it takes no update while one is down, and needs `keyferry vouch` after one restarts.", n))
 	}
 	if !leader.Reserving {
 		var earlier []string

@@ -31,16 +31,11 @@ type Panel struct {
 	Until    kt.Size
 }
 
-// Quorum reports whether some witnesses are a majority of the seats, and of any outgoing ones.
+// Quorum reports whether some witnesses are a majority of the seats, and of any outgoing ones. A head may be signed
+// once a quorum has reserved it. A restarted witness never stands in for its old seat, except by the operator's word,
+// since it may have lost the heads that another copy of the log has signed.
 func (p Panel) Quorum(witnesses []Seat) bool {
 	return mostOf(p.Seats, witnesses) && (len(p.Outgoing) == 0 || mostOf(p.Outgoing, witnesses))
-}
-
-// Consents reports whether a head that some witnesses have reserved may be signed. If most outgoing witnesses
-// have restarted, their seats can never answer. A witness of every name must then answer in their place.
-func (p Panel) Consents(witnesses []Seat) bool {
-	absent := func(s Seat) bool { return find(witnesses, s.Name).Incarnation == 0 }
-	return p.Quorum(witnesses) || mostOf(p.Seats, witnesses) && !slices.ContainsFunc(p.Outgoing, absent)
 }
 
 // Counts reports whether a witness counts in every majority that the next head needs.

@@ -56,7 +56,7 @@ func TestNoEarlierStateIsClearedOnceTheLogHasSignedPastIt(t *testing.T) {
 				for _, seat := range reached {
 					reserved[seat] = s.Horizon()
 				}
-				if s.Panel.Consents(reached) {
+				if s.Panel.Quorum(reached) {
 					s.Apply(&state.Roots{Chain: s.Pending.Chain(), States: make([]epoch.State, 1)})
 				}
 			}

@@ -55,9 +55,8 @@ func TestOneStaleSequencerDoesNotMakeAWitnessUnready(t *testing.T) {
 	}
 }
 
-// The first copy stands for nodes that were restored with their memory. See journal/bugs/what-no-guard-can-tell.md.
+// The first copy stands for nodes that were restored with their memory.
 func TestEmptiedWitnessesLetNoSecondCopyOfALogSign(t *testing.T) {
-	knownbug.Expect(t, "signed two roots")
 	c, label, witnesses := startWitnessed(t, 1, 3)
 	first := c.keepersOf("old")
 	c.Net.Partition(first, append(witnesses, c.Machine(c.Operator.Self.Name)))
@@ -72,6 +71,7 @@ func TestEmptiedWitnessesLetNoSecondCopyOfALogSign(t *testing.T) {
 	}
 	c.Net.Heal()
 	c.Sleep(30 * time.Second)
+	c.expectNoHead("unless another copy of it runs")
 }
 
 func TestAnAbandonedLogThatReachesNoWitnessGrantsNoLease(t *testing.T) {
