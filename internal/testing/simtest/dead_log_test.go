@@ -58,6 +58,8 @@ func TestOneWitnessCannotEndALog(t *testing.T) {
 	c.Sleep(5 * time.Second)
 	c.must(second(protocol.Lease.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, time.Second)))
 	restore(witnesses[0], sound)
+	c.expectNoHead("keyferry vouch old") // two of the three have now restarted
+	c.vouchFor("old")
 	c.saveAndWait(label, 0)
 }
 

@@ -254,7 +254,10 @@ func TestLostWitnessesAreReplacedByEmptyOnes(t *testing.T) {
 			if lost > 1 {
 				c.expectNoHead("bring back old-witness-1, old-witness-2")
 			}
-			c.reviveAll()
+			if c.reviveAll(); lost > 1 {
+				c.expectNoHead("keyferry vouch old")
+				c.vouchFor("old")
+			}
 			c.saveAndWait(label, 4*time.Second)
 			c.Net.Isolate(witnesses[2])
 			c.coldStart("old")

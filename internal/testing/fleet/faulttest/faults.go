@@ -48,7 +48,7 @@ var faults = []fault{
 	{"blackout", sudden, (*trial).blackout},
 	{"site-blackout", sudden, (*trial).siteBlackout},
 	{"kill-witnesses", sudden, func(t *trial) { t.kill(t.anyOf(t.old.Witnesses), t.anyOf(t.new.Witnesses)); t.sleep(outage) }},
-	{"empty-witnesses", sudden, func(t *trial) { t.wipe(layout.Names(t.old.Witnesses[1:])...); t.sleep(outage) }},
+	{"empty-witnesses", sudden, (*trial).emptyWitnesses},
 	{"empty-sequencer", sudden, (*trial).emptySequencer},
 	{"empty-replica", sudden, (*trial).emptyReplica},
 	{"old-sequencer", prepared, (*trial).oldSequencer},
@@ -104,8 +104,15 @@ func (t *trial) blackout() {
 	t.startVouched()
 }
 
+// emptyWitnesses takes the disks of most of the old log's witnesses. The log then signs only on the operator's word.
+func (t *trial) emptyWitnesses() {
+	t.wipe(layout.Names(t.old.Witnesses[1:])...)
+	t.sleep(outage)
+	t.startVouched()
+}
+
 // startVouched starts every node after a fault that took the witnesses too, and gives the operator's word
-// to each log that asks. Every node must have its latest disk, so that the word is true.
+// to each log that asks. Every sequencer and replica must have its latest disk, so that the word is true.
 func (t *trial) startVouched() {
 	t.start()
 	for _, log := range []*layout.Log{t.old, t.new} {
