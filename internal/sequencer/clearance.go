@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -80,20 +80,22 @@ func (l *leader) seekClearance(ctx context.Context) error {
 		l.clearance.await(l.env.Logger, err)
 		return err
 	}
+	// A log of release 0.5.0 starts without reserving, and so does one that was reseeded beside empty witnesses.
+	if now := l.machine.view(); !now.Panel.Reserving && !now.Sealed() {
+		if _, err := l.propose(ctx, &state.StartReserving{}); err != nil {
+			return err
+		}
+	}
 	l.clearance.granted.Store(true)
 	l.clearance.pending.Store(nil)
 	return nil
 }
 
 func (l *leader) ruleOutLaterHead(ctx context.Context) error {
-	if now := l.machine.view(); now.Sealed() || l.warm(ctx) { // nothing follows a final head
-		if now.Panel.Reserving {
-			return nil
-		}
-		_, err := l.hearWitnesses(ctx, askLimit) // their only chance to object before the next signature
-		return err
+	if l.machine.view().Sealed() || l.warm(ctx) { // nothing follows a final head
+		return nil
 	}
-	heard, err := l.hearWitnesses(ctx, witnessLimit)
+	heard, err := l.hearWitnesses(ctx)
 	if err != nil {
 		return err
 	}
@@ -112,8 +114,8 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 }
 
 // hearWitnesses asks each witness what it holds, and halts the log if that is a signed head which it lacks.
-func (l *leader) hearWitnesses(ctx context.Context, limit time.Duration) (poll, error) {
-	heard := l.pollWitnesses(ctx, limit)
+func (l *leader) hearWitnesses(ctx context.Context) (poll, error) {
+	heard := l.pollWitnesses(ctx, witnessLimit)
 	for _, a := range heard.answers {
 		if err := l.hear(ctx, a.name, a.state); err != nil {
 			return heard, err

@@ -30,8 +30,6 @@ type Genesis struct {
 	// at that head. Both are zero for an empty log.
 	Head     *epoch.Head
 	Frontier kt.LogFrontier
-	// Unreserving makes the log as release 0.5.0 did, so that a drill can run that release on it.
-	Unreserving bool
 }
 
 // Init creates a log, which nothing else ever does.
@@ -43,7 +41,7 @@ func Init(disk host.Disk, g Genesis) error {
 	// The index grows with the past, so a folder that was left without it is merely behind.
 	first := wal.ID{Term: 1, Index: 1 + uint64(g.Frontier.Size)}
 	snapshot := state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier)
-	snapshot.Panel.Reserving = !g.Unreserving
+	snapshot.Panel.Reserving = true
 	return create(disk, first, snapshot)
 }
 

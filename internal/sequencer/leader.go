@@ -128,7 +128,7 @@ func (l *leader) endEpoch(ctx context.Context) error {
 // withPadding adds to the end of an epoch the padding that its reservation is to cover.
 func (l *leader) withPadding(now *view, end *state.End) state.Command {
 	target := kt.Size(l.padTo.Load())
-	if !now.Panel.Reserving || now.Padding() || target <= end.Position.Size() {
+	if now.Padding() || target <= end.Position.Size() {
 		return end
 	}
 	epochs := kt.Size(min(paddingPerWait*l.reserveWait, longestPadding) / max(l.epochTime, paddingInterval))
@@ -146,11 +146,9 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 		return err
 	}
 	voted := l.env.Host.Uptime()
-	if now.Panel.Reserving {
-		head, _ := now.NextHead(roots.States)
-		if err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}); err != nil {
-			return err
-		}
+	head, _ := now.NextHead(roots.States)
+	if err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}); err != nil {
+		return err
 	}
 	waited := l.env.Host.Uptime() - voted
 	if _, err := l.propose(ctx, roots); err != nil {

@@ -3,15 +3,9 @@ package sequencer
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
-	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/sequencer/state"
-	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -108,49 +102,4 @@ func (l *leader) yieldIfCutFromWitnesses(ctx context.Context, own poll) {
 			_ = l.node.HandOverTo(ctx, fit) // the next review tries again
 		}
 	})
-}
-
-// startReserving implements protocol.StartReserving.
-func (l *leader) startReserving(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
-	if err := l.serving(); err != nil || l.machine.view().Panel.Reserving {
-		return &rpc.None{}, err
-	}
-	sequencers := l.env.Log().Sequencers
-	states, _ := askAll(ctx, l.env.Host, l.env.Net, protocol.SequencerStatus, sequencers, witnessLimit) // a silent one is named below
-	var unready []string
-	for i, state := range states {
-		if state == nil || !state.CanReserve {
-			unready = append(unready, sequencers[i].Name)
-		}
-	}
-	for _, a := range l.pollWitnesses(ctx, witnessLimit).answers {
-		if a.seat().Incarnation == 0 {
-			unready = append(unready, a.name)
-		}
-	}
-	if unready = append(unready, l.unheardVoters(ctx)...); len(unready) > 0 {
-		return nil, api.Errorf(api.Unfinished, "every sequencer, witness and voting replica of log %q must first run this release: upgrade or start %s",
-			l.env.Self.Log, strings.Join(unready, ", "))
-	}
-	_, err := l.propose(ctx, &state.StartReserving{})
-	return &rpc.None{}, err
-}
-
-// voterLimit is longer than any period, so every working voter casts a ballot within it.
-const voterLimit = 5 * time.Second
-
-// unheardVoters names the voting replicas that show no incarnation now. They may have gone back
-// to release 0.5.0, whose ballots a log that reserves refuses. A sealed log takes no ballots.
-func (l *leader) unheardVoters(ctx context.Context) []string {
-	if l.machine.view().Sealed() {
-		return nil
-	}
-	names := layout.Names(votingReplicas(l.env.Log()))
-	_ = host.Each(l.env.Host, len(names), len(names), func(i int) error { // never fails
-		if l.node.Roster().Hears(ctx, names[i], incarnation.ID{}, voterLimit) {
-			names[i] = ""
-		}
-		return nil
-	})
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }

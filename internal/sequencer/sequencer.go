@@ -90,7 +90,6 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Report, (*leader).report)
 	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
 	whileLeading(s, protocol.Vouch, (*leader).vouch)
-	whileLeading(s, protocol.StartReserving, (*leader).startReserving)
 	whileLeading(s, protocol.Steer, (*leader).steer)
 	whileLeading(s, protocol.Amend, (*leader).amend)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)

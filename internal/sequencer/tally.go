@@ -92,12 +92,10 @@ func (s *sequencer) admitVote(ctx context.Context, caller layout.Identity, b *pr
 	if !slices.ContainsFunc(cell.Replicas, func(n *layout.Node) bool { return n.Identity == caller && n.Partitions.Covers(b.Range) }) {
 		return nil, api.Errorf(api.Forbidden, "%s does not hold those partitions for cell %q in this sequencer's layout", caller.Name, b.Cell)
 	}
-	// Until the log reserves, a ballot with no ID may be from a replica that has gone back to release 0.5.0.
-	if roster := s.node.Roster(); !b.Incarnation.Legacy() || s.machine.view().Panel.Reserving {
-		roster.Learn(incarnation.Table{caller.Name: b.Incarnation})
-		if err := roster.Admit(caller.Name, b.Incarnation); err != nil {
-			return nil, err
-		}
+	roster := s.node.Roster()
+	roster.Learn(incarnation.Table{caller.Name: b.Incarnation})
+	if err := roster.Admit(caller.Name, b.Incarnation); err != nil {
+		return nil, err
 	}
 	s.contacts.note(caller, s.env.Host.Uptime())
 	return asLeader(ctx, s, (*leader).vote, b)

@@ -167,8 +167,6 @@ func (w *witness) doubtsSeat() bool {
 	return !held.Joined || held.Warm && held.Head.Size > held.Reserved.Size+missedHeads
 }
 
-const turnsPerWarning = 20
-
 // awaitsSeat asks one sequencer. A log reserves no heads if it has no sequencers.
 func (w *witness) awaitsSeat(ctx context.Context, turn int) (bool, error) {
 	sequencers := w.env.Log().Sequencers
@@ -176,9 +174,6 @@ func (w *witness) awaitsSeat(ctx context.Context, turn int) (bool, error) {
 		return false, nil
 	}
 	awaits, err := protocol.AwaitsSeat.Call(ctx, w.env.Net, sequencers[turn%len(sequencers)].Name, &w.seen.Load().Incarnation, callLimit)
-	if protocol.AwaitsSeat.Unknown(err) && turn%turnsPerWarning == turnsPerWarning-1 {
-		w.env.Logger.Warn("not joining, since a sequencer seems to run release 0.5.0 or earlier: upgrade every node to 0.6.0 first")
-	}
 	return err == nil && *awaits, err
 }
 

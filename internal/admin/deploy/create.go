@@ -89,7 +89,7 @@ func (d *deployment) createLogs() error {
 			if !d.options.selects(n.Name) {
 				continue
 			}
-			if err := create(d.dir, log, n, sequencer.Genesis{}); err != nil && !errors.Is(err, sequencer.ErrExists) {
+			if err := create(d.dir, log, n); err != nil && !errors.Is(err, sequencer.ErrExists) {
 				return err
 			}
 		}
@@ -126,10 +126,7 @@ func (d *deployment) dropEmptyLogs() error {
 }
 
 // Create puts an empty log in the bundle of each of its sequencers that has one under dir.
-func Create(dir, log string) error { return CreateAs(dir, log, sequencer.Genesis{}) }
-
-// CreateAs is Create from a genesis, of which it sets the log.
-func CreateAs(dir, log string, g sequencer.Genesis) error {
+func Create(dir, log string) error {
 	var m manifest
 	if err := load(filepath.Join(dir, manifestFile), &m); err != nil {
 		return err
@@ -140,7 +137,7 @@ func CreateAs(dir, log string, g sequencer.Genesis) error {
 	}
 	for _, n := range l.Sequencers {
 		if Exists(Bundle(dir, n.Name)) {
-			if err := create(dir, l, n, g); err != nil {
+			if err := create(dir, l, n); err != nil {
 				return err
 			}
 		}
@@ -148,13 +145,12 @@ func CreateAs(dir, log string, g sequencer.Genesis) error {
 	return nil
 }
 
-func create(dir string, log *layout.Log, n *layout.Node, g sequencer.Genesis) error {
-	g.Log = log
+func create(dir string, log *layout.Log, n *layout.Node) error {
 	data := Data(Bundle(dir, n.Name))
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return err
 	}
-	if err := sequencer.Init(host.Dir(data), g); err != nil {
+	if err := sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log}); err != nil {
 		return fmt.Errorf("creating log %q for %s: %w", log.Name, n.Name, err)
 	}
 	return errors.Join(Flush(Bundle(dir, n.Name)), Flush(dir)) // the folders that lead to it are new too

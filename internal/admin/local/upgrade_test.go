@@ -121,7 +121,6 @@ func TestRollingUpgrade(t *testing.T) {
 
 	// The later build must also run what the earlier one has retired.
 	r.roll(later, earlier, sequencersLast)
-	r.command(later, "reserve", "new")
 	r.command(later, "update", "--device=newcomer", "signed-up-after-the-upgrade", "key")
 	r.shareLookups(later)
 
@@ -196,7 +195,7 @@ const idleAccounts = 24_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
-	shape := local.Shape{Followers: 1, Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
+	shape := local.Shape{Witnesses: 3, Followers: 1, Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
 	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
 	defer draft.Close()
 	for _, m := range spec.Members() {

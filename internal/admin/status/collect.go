@@ -108,8 +108,6 @@ type Node struct {
 	Memory    *protocol.Room           `json:"memory,omitempty"` // of a lookup server
 	Replica   *protocol.ReplicaState   `json:"-"`
 	Sequencer *protocol.SequencerState `json:"-"`
-
-	canReserve bool // whether a sequencer or witness runs a release that can
 }
 
 // Collect asks every node at once. One that does not answer is reported as down.
@@ -190,9 +188,6 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 	if outage := r.outageOfEither(from, to); outage != "" {
 		return outage
 	}
-	if next := r.Log(to.Name); r.Log(from.Name).Reserving && next.Leader != "" && !next.Reserving {
-		return fmt.Sprintf("the %s log can take no label that has a published revision until you run `keyferry reserve %[1]s`", to.Name)
-	}
 	if r.Log(to.Name).cutOff {
 		return fmt.Sprintf("log %s: %s", to.Name, cutOff)
 	}
@@ -249,10 +244,6 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 		n.note(server)
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
-		n.canReserve = n.Sequencer != nil && n.Sequencer.CanReserve
-	case layout.Witness:
-		held, err := protocol.WitnessStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
-		n.canReserve = err == nil && held.Incarnation != 0
 	}
 	n.State = n.state()
 	return n
@@ -358,7 +349,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 	}
 	if leader != nil {
 		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
-		l.Reserving, l.Witnesses, l.WitnessAdvice = leader.Sequencer.Reserving, leader.Sequencer.Witnesses, witnessAdvice(of, leader.Sequencer, nodes)
+		l.Reserving, l.Witnesses, l.WitnessAdvice = leader.Sequencer.Reserving, leader.Sequencer.Witnesses, witnessAdvice(of, leader.Sequencer)
 		l.moversTrouble = leader.Sequencer.MoversTrouble
 	}
 	return plan

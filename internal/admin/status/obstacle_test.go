@@ -20,10 +20,3 @@ func TestAMoverOfAnEarlierReleaseIsNamedOnceItsLogTakesRevisions(t *testing.T) {
 		}
 	}
 }
-
-func TestNoLabelMovesFromALogThatTakesRevisionsToOneThatDoesNot(t *testing.T) {
-	r := &Report{Logs: []*Log{{Name: "old", Leader: "a", Reserving: true}, {Name: "new", Leader: "b"}}}
-	if obstacle := r.Obstacle(&layout.Log{Name: "old"}, &layout.Log{Name: "new"}); !strings.Contains(obstacle, "keyferry reserve new") {
-		t.Errorf("the obstacle is %q", obstacle)
-	}
-}

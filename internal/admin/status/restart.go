@@ -19,8 +19,6 @@ func (r *Report) RestartRisks(cluster *layout.Cluster) func(processes ...string)
 		of := *cluster.Log(l.Name)
 		if l.Sealed {
 			of.Sequencers = nil
-		} else if l.Leader != "" && !l.Reserving {
-			of.Witnesses = nil
 		}
 		shortages[l.Name] = of.Shortages()
 	}

@@ -52,7 +52,7 @@ func TestARestartIsSafeOnlyIfTheOthersAreEnough(t *testing.T) {
 		{restart: "b1", change: func(r *Report) { r.byName()["a1"].Lag = 50 }, want: "1 of its 3 voting cells"},
 		{restart: "w1 w2", want: "1 of its 3 witnesses"},
 		{restart: "w2", change: func(r *Report) { r.Logs[0].Witnesses[0].Standing = protocol.Unseated }, want: "1 of its 3 witnesses"},
-		{restart: "w1 w2", change: func(r *Report) { r.Logs[0].Reserving = false }},
+		{restart: "w1 w2", change: func(r *Report) { r.Logs[0].Reserving = false }, want: "1 of its 3 witnesses"}, // its next leader will reserve
 		{down: "l1.old", restart: "l2", want: "no ready lookup server"},
 		{down: "s1 s2 a1", restart: "s3 b1", change: func(r *Report) { r.Logs[0].Sealed = true }},
 		{down: "a1 b1", restart: "c1", change: func(r *Report) { r.Logs[0].Sealed = true }, want: "no ready replica"},

@@ -22,7 +22,7 @@ type Seat struct {
 // seats that hold nothing beyond that state are not a Quorum of that state's panel. So a backup's
 // own panel exposes it, however the witnesses have changed since.
 type Panel struct {
-	// Reserving is false in a log of an earlier release, until the operator has taken the step.
+	// Reserving is false in a log of an earlier release, until a leader has committed StartReserving.
 	Reserving bool
 	Seats     []Seat
 	// Outgoing is the seats before the last change. They reserve too, up to the head of size Until,

@@ -351,7 +351,7 @@ func TestALogThatIsClosedAtMostWitnessesSignsNothing(t *testing.T) {
 	c.saveAndWait(label, 0)
 }
 
-// startUnreserved returns a log in the format of release 0.5.0.
+// startUnreserved returns a log that has started from sequencers' folders in the format of release 0.5.0.
 func startUnreserved(t *testing.T) *cluster {
 	c := newCluster(t, sim.New(t, 1), witnessed)
 	sequencers := c.machines(c.Layout.Log("old").Sequencers)
@@ -373,29 +373,23 @@ func startUnreserved(t *testing.T) *cluster {
 	return c
 }
 
-func TestAnEarlierLogReservesOnlyAfterTheOperatorsStep(t *testing.T) {
+func TestALogOfAnEarlierReleaseSignsNothingWithoutItsWitnesses(t *testing.T) {
 	c := startUnreserved(t)
 	label, witness := c.accounts(3)[0], c.Machine("old-witness-1")
-	step := func() error {
-		_, err := protocol.StartReserving.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, 10*time.Second)
-		return err
-	}
-	c.coldStart("old")
-	c.expectNoHead("keyferry vouch old")
-	c.vouchFor("old")
-	witness.Kill()
-	c.saveAndWait(label, 0)
-	if err := step(); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), witness.Name) {
-		t.Errorf("with the witness down, the step gave %v", err)
-	}
-	c.reviveAll()
-	c.Sleep(time.Second)
-	c.must(step())
-	c.saveAndWait(label, 30*time.Second) // until the step is in a snapshot
-	c.coldStart("old")
-	c.saveAndWait(label, 0)
-	witness.Kill()
+	c.Net.Isolate(witness)
 	c.expectNoHead("bring back " + witness.Name)
+	c.Net.Heal()
+	c.saveAndWait(label, 30*time.Second) // until the panel is in a snapshot
+	c.coldStart("old")
+	c.saveAndWait(label, 0) // with nobody's word
+}
+
+func TestABallotWithNoIncarnationIsRefused(t *testing.T) {
+	c := startUnreserved(t)
+	_, err := protocol.Vote.Call(ctx, c.Machine("old-a-1").Env().Net, c.leader("old").Name, &protocol.Ballot{Cell: "a"}, time.Second)
+	if !api.Is(err, api.Forbidden) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAWitnessKeepsUpBesideDarkCells(t *testing.T) {

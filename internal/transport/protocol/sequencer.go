@@ -36,9 +36,6 @@ var (
 	// Vouch gives the operator's word that the log has no head past a size, which must be that of its
 	// latest. It stands in for the witnesses that have restarted, and lasts until this leader's next head.
 	Vouch = rpc.Method[kt.Size, rpc.None]{Name: "vouch"}
-	// StartReserving has a log of an earlier release ask its witnesses before each signature, from now on.
-	// It is refused until all its sequencers and witnesses can take part.
-	StartReserving = rpc.Method[rpc.None, rpc.None]{Name: "start-reserving"}
 	// Steer declares a move, or changes its plan. A second successor is refused.
 	Steer = rpc.Method[Plan, rpc.None]{Name: "steer"}
 	// Sweep records a mover's progress, and returns the state of the move.
@@ -246,7 +243,7 @@ type SequencerState struct {
 	Unwitnessed bool   `json:"unwitnessed,omitempty"`
 	// Unused says that, as far as this sequencer knows, the log has signed nothing since it was created.
 	Unused bool `json:"unused,omitempty"`
-	// CanReserve is false in release 0.5.0. Reserving says that the log asks its witnesses before it signs.
+	// CanReserve is always true, and release 0.6.1 reads it. Reserving says that the log asks its witnesses before it signs.
 	CanReserve bool `json:"can_reserve,omitempty"`
 	Reserving  bool `json:"reserving,omitempty"`
 	// Seatless says that no witness has counted yet. Release 0.6.0 never says so.

@@ -35,8 +35,6 @@ import (
 
 // Options say what part of a build one process takes.
 type Options struct {
-	// Unreserving is that of a sequencer.Genesis.
-	Unreserving bool
 	// Nodes, unless it is nil, names the nodes whose folders are on this machine. Processes on the
 	// other machines must then build the same plan at the same time, and this one listens for them
 	// at its replicas' addresses. With an empty list, it only lends its cores.
@@ -194,7 +192,7 @@ func (b *build) takePart(ctx context.Context, h *holder) (*epoch.Head, error) {
 // finish seeds this machine's sequencers, and tells the foreman that its nodes are ready.
 func (b *build) finish(ctx context.Context, g *genesis) error {
 	for _, n := range b.sequencers {
-		if err := sequencer.Init(host.Dir(b.data(n)), sequencer.Genesis{Log: b.log, Head: &g.Head, Frontier: g.Frontier, Unreserving: b.Unreserving}); err != nil {
+		if err := sequencer.Init(host.Dir(b.data(n)), sequencer.Genesis{Log: b.log, Head: &g.Head, Frontier: g.Frontier}); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 	}

@@ -18,7 +18,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/kt"
@@ -96,7 +95,7 @@ func Reach(dir string, access Access) (*Site, error) {
 func Found(ctx context.Context, folder *deploy.Folder, plan past.Plan, o past.Options) error {
 	_, err := past.Build(ctx, folder, plan, o)
 	for _, log := range folder.Layout().Logs[1:] {
-		err = errors.Join(err, deploy.CreateAs(folder.Dir, log.Name, sequencer.Genesis{Unreserving: o.Unreserving}))
+		err = errors.Join(err, deploy.Create(folder.Dir, log.Name))
 	}
 	return err
 }
