@@ -108,6 +108,9 @@ func TestNoLeaderSignsWithoutTheWitness(t *testing.T) {
 	restart(c.leader())
 	c.expectSilence()
 	c.witness.Restart()
+	c.expectSilence() // it may have lost heads that another copy of the log has signed
+	c.unattended = false
+	c.Operator.Host.Go(c.keepVouching)
 	c.awaitHeads(2)
 }
 
