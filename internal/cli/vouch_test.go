@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -16,7 +17,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -218,13 +218,19 @@ func TestAnUnsignedNoticeEndsNoLog(t *testing.T) {
 	d.run(0, "vouch", "old", size)
 }
 
-// Nothing within reach has outlived the restore. See journal/bugs/what-no-guard-can-tell.md.
-func TestNoWordStartsARestoredLogOfWhichNothingKnowsMore(t *testing.T) {
-	knownbug.Expect(t, "exit code 0, want 1")
+// Nothing within reach has outlived the restore, so the word is taken. See "Restores and clones" in docs/security.md.
+func TestAFalseWordIsExposedByThePhoneThatHoldsALostHead(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.backUp()
 	d.run(0, "update", "--device=phone", "alice", "key")
 	d.restore(oldKeepers...)
 	d.must(os.RemoveAll(d.path("seen"))) // as in a colleague's folder
-	d.run(1, "vouch", "old", d.startCold("old"))
+	size := d.startCold("old")
+	d.run(3, "lookup", "--device=stranger", "account-1")
+	d.run(0, "vouch", "old", size)
+	d.run(0, "up")
+	if said, err := exec.CommandContext(d.Context(), "keyferry", "lookup", "--dir", d.dir, "--device=phone", "alice").CombinedOutput(); err == nil {
+		t.Errorf("the phone accepted an answer from the fork: %s", said)
+	}
+	d.eventually("HALTED", d.status)
 }
