@@ -38,7 +38,7 @@ func TestNoOtherCallEndsARepeat(t *testing.T) {
 				p.restart()
 				p.own("alice")
 				if err := p.try("mine"); !maybeSaved(err) {
-					t.Errorf("Update got %v", err)
+					t.Errorf("a repeat with a later base got %v", err)
 				}
 				d.expectWritten("alice", "first", "mine", "revoked")
 			})
@@ -52,7 +52,9 @@ func TestNoOtherCallStoresThatTheAppHadAConflict(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
 				p := d.phone()
 				p.update("alice", "first")
+				p.lose("mine", true)
 				d.set("alice", "theirs")
+				p.own("alice")
 				expectConflict(t, p.try("mine"), "theirs")
 				other(p)
 				p.restart()
@@ -111,6 +113,7 @@ func TestUnacknowledgedOutcomesDoNotCrowdOutAnUnknownOne(t *testing.T) {
 		p := d.phone()
 		p.update("alice", "first")
 		p.lose("mine", true)
+		p.own("alice")
 		for i := range 40 {
 			if p.update("alice", fmt.Sprint("key ", i)); i == 20 {
 				p.restart()
@@ -122,27 +125,18 @@ func TestUnacknowledgedOutcomesDoNotCrowdOutAnUnknownOne(t *testing.T) {
 
 // The call would otherwise report success while the thief's key is current.
 func TestAReplaceOfAnotherAnswerThanTheFirstCallsConflicts(t *testing.T) {
-	for name, first := range map[string]func(*phone, client.Answer){
-		"Update":  func(p *phone, _ client.Answer) { _ = p.try("phone") },
-		"Replace": func(p *phone, latest client.Answer) { _, _ = p.Replace(ctx, latest, []byte("phone")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			run(t, func(t *testing.T, d *directory) {
-				p := d.phone()
-				older := p.update("alice", "phone, tablet")
-				d.set("alice", "phone, tablet, laptop")
-				latest := p.own("alice")
-				p.loseReplies(-1, true)
-				first(p, latest)
-				p.network = nil
-				d.set("alice", "phone, thief")
-				err := second(p.Replace(ctx, older, []byte("phone")))
-				if expectConflict(t, err, "phone, thief"); !maybeSaved(err) {
-					t.Error("the conflict does not say that the first call saved the value")
-				}
-			})
-		})
-	}
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		older := p.update("alice", "phone, tablet")
+		d.set("alice", "phone, tablet, laptop")
+		p.own("alice")
+		p.lose("phone", true)
+		d.set("alice", "phone, thief")
+		err := second(p.Replace(ctx, older, []byte("phone")))
+		if expectConflict(t, err, "phone, thief"); !maybeSaved(err) {
+			t.Error("the conflict does not say that the first call saved the value")
+		}
+	})
 }
 
 // An app may pass a report through JSON on the way to its user interface. That must not make it the zero Report.

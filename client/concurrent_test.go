@@ -92,7 +92,14 @@ func busyPhone(t *testing.T, d *directory, h host.Host, delay func() time.Durati
 	repeat := func(times int, f func(i int) error) func(context.Context) error {
 		return func(context.Context) error { return host.Each(h, times, 1, f) }
 	}
-	write := func(i int) error { return second(p.Update(ctx, []byte("alice"), fmt.Append(nil, i))) }
+	write := func(i int) error {
+		for range 20 { // each conflict is with a save of the other writer's
+			if _, err := p.Update(ctx, []byte("alice"), fmt.Append(nil, i)); !errors.As(err, new(*client.ConflictError)) {
+				return err
+			}
+		}
+		return errors.New("an update keeps conflicting")
+	}
 	look := func(int) error { return second(p.Sync(ctx, [][]byte{[]byte("alice"), []byte("bob")})) }
 	events := []func(){d.declare, func() { d.logs[0].fenced = true }, func() { d.move("bob") }, d.finish}
 	check(t, host.All(ctx, h, repeat(10, write), repeat(10, func(i int) error { return write(10 + i) }),

@@ -63,11 +63,12 @@ func newTraceOwner() traceOwner {
 	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, untold: map[string]traceMoment{}, asked: map[string]int{}, offered: map[string]int{}}
 }
 
-// traceWrite is one call of Update or Replace.
+// traceWrite is one call of Replace.
 type traceWrite struct {
 	by       *tracePhone
 	value    string
-	previous *client.Answer // for Replace
+	previous *client.Answer // the answer that the value was derived from, if any
+	base     *client.Answer // that, or else the last that the app had from Own, a save or a conflict, if any
 	first    *traceWrite    // the call that it repeats, or itself
 	applied  *placedVersion // or nil
 	era      int            // in which it was applied
@@ -159,13 +160,12 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string) {
 		w.breaks("%s saved a value after saying that it had not", p.name)
 	case write.first.saved:
 		w.breaks("%s saved one update twice", p.name)
-	case write.previous != nil && over != valueIn(*write.previous):
+	case write.previous == nil && !own && !p.told[over]:
+		w.breaks("%s wrote over a version that it was never told of", p.name)
+	case write.base != nil && over != valueIn(*write.base):
 		w.breaks("%s replaced another value than it had read", p.name)
 	case w.isBlind(write):
 		w.breaks("%s wrote on top of a revived key unwarned, although it had verified a later one", p.name)
-	case own:
-	case write.previous == nil && !p.told[over]:
-		w.breaks("%s wrote over a version that it was never told of", p.name)
 	}
 }
 
@@ -212,6 +212,10 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	if write.previous != nil {
 		what += fmt.Sprintf(" in place of %q", valueIn(*write.previous))
 	}
+	write.base = write.previous
+	if kept, ok := p.bases.Load(tracedLabel); ok && write.base == nil {
+		write.base = new(kept.(client.Answer))
+	}
 	if write.first == nil {
 		write.first = write
 	}
@@ -234,8 +238,8 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 			w.judgeFailure(write, err, since)
 			return ""
 		}
-		replaced := write.previous != nil && !w.wasCurrent(write.value, since)
-		if replaced { // a repeat of Replace is told how the first call ended
+		replaced := !w.wasCurrent(write.value, since)
+		if replaced { // a repeat is told how the first call ended
 			since = began
 		}
 		earlier := write.applied != nil && write.applied.log == answer.Log.ID && answer.Version < write.applied.version
@@ -266,8 +270,8 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		return fmt.Sprint("saved in log ", answer.Log.Index)
 	}
 	return w.start(m, &traceCall{what: what, write: write, judge: judge}, func(ctx context.Context, p *tracePhone) (err error) {
-		if write.previous != nil {
-			answer, err = p.Replace(ctx, *write.previous, []byte(write.value))
+		if write.base != nil {
+			answer, err = p.Replace(ctx, *write.base, []byte(write.value))
 		} else {
 			answer, err = p.Update(ctx, []byte(tracedLabel), []byte(write.value))
 		}

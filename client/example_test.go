@@ -72,7 +72,8 @@ func ExampleClient_Replace() {
 func ExampleClient_Monitor() {
 	directory := newDirectory(nil)
 	phone := directory.phone()
-	phone.Update(ctx, []byte("alice"), []byte("[phone]"))
+	absent, _ := phone.Own(ctx, []byte("alice"))
+	phone.Replace(ctx, absent, []byte("[phone]"))
 
 	// The phone goes into a drawer.
 	directory.set("alice", "[phone][tablet]")

@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -66,6 +68,7 @@ func TestAnUnknownOutcomeOutlastsAnUpgrade(t *testing.T) {
 				restored, err = restored.Restore(restored.Export())
 				check(t, err)
 				p := &phone{Client: restored, t: t}
+				p.own("alice")
 				p.update("alice", "mine")
 				if written := d.written("alice"); slices.Index(written, "mine") != len(written)-1 {
 					t.Errorf("the logs hold %q", written)
@@ -74,6 +77,63 @@ func TestAnUnknownOutcomeOutlastsAnUpgrade(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each testdata/state-10-NAME is what release 0.6.1 exported while an Update from "first" to "mine" had no outcome. Its app
+// has no base for that value, so after the upgrade it takes one from Own.
+func TestAnUpdateInFlightOutlastsTheRemovalOfUpdate(t *testing.T) {
+	for _, story := range []struct {
+		state           string
+		landed, revoked bool
+		want            []string
+	}{
+		{"unowned", false, false, []string{"first", "mine"}},
+		{"unsent", false, false, []string{"first", "mine"}},
+		{"unsent", false, true, []string{"first", "revoked"}},
+		{"sent", false, false, []string{"first", "mine"}},
+		{"sent", false, true, []string{"first", "revoked"}},
+		{"sent", true, false, []string{"first", "mine"}},
+		{"sent", true, true, []string{"first", "mine", "revoked"}},
+	} {
+		t.Run(fmt.Sprint(story), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				if d.set("alice", "first"); story.landed {
+					offer, err := os.ReadFile("testdata/state-10-sent.request")
+					check(t, err)
+					check(t, second(d.RoundTrip(ctx, urls(0)[0], &api.Request{Op: api.OpUpdate, Body: offer, Token: "owner of alice"})))
+				}
+				if story.revoked {
+					d.set("alice", "revoked")
+				}
+				state, err := os.ReadFile("testdata/state-10-" + story.state)
+				check(t, err)
+				restored, err := d.phone().Restore(state)
+				check(t, err)
+				restored, err = restored.Restore(restored.Export())
+				check(t, err)
+				p := &phone{Client: restored, t: t}
+				if p.own("alice"); story.revoked {
+					expectConflict(t, p.try("mine"), "revoked")
+				} else {
+					p.update("alice", "mine")
+				}
+				d.expectWritten("alice", story.want...)
+			})
+		})
+	}
+}
+
+func TestTheRecordsThatOnlyUpdateNeededAreDeleted(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.expect("bob", "", 0)
+		p.disk.records["6alice"], p.disk.records["7\x01"] = []byte("a note"), make([]byte, 64)
+		p.restart()
+		p.own("alice")
+		if p.disk.records["6alice"] != nil || p.disk.records["7\x01"] != nil {
+			t.Error("the storage still has them")
+		}
+	})
 }
 
 // In each testdata/state-3-NAME, an earlier client's update has found the value missing, and has saved it again.

@@ -22,11 +22,14 @@ func TestAnOlderCopyOfTheStateRevivesNoKey(t *testing.T) {
 					p.lose("a stolen key", false)
 				}
 				older := maps.Clone(p.disk.records)
-				p.update("alice", "a stolen key")
+				queued := p.queue("a stolen key")
+				check(t, queued())
 				p.update("alice", "revoked")
 				p.disk.records = older
 				p.restart()
-				expectConflict(t, p.try("a stolen key"), "revoked")
+				if err := queued(); !sent { // which otherwise ends as the first call did
+					expectConflict(t, err, "revoked")
+				}
 				d.expectWritten("alice", "first", "a stolen key", "revoked")
 			})
 		})

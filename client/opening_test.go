@@ -85,7 +85,7 @@ func TestUpdateConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
 						d.set("alice", "keys")
 					}
 					gone(d)
-					if p.restart(); again {
+					if p.restart(); again || name == "recovered" { // a recovery may have lost later versions
 						expectConflict(t, p.try("edited"), "keys")
 					}
 					p.update("alice", "edited")
@@ -116,6 +116,7 @@ func TestAnEarlierValueThatArrivesLateInARetiredLogStopsNoRepeat(t *testing.T) {
 		arrive()
 		d.migrate()
 		d.retire(0)
+		p.own("alice")
 		p.update("alice", "later")
 		d.expectWritten("alice", "first", "earlier", "later")
 	})

@@ -68,7 +68,9 @@ func TestRepeatingWhileUnknownNeverUndoesARevocation(t *testing.T) {
 				p.lose("key", true)
 				d.set("alice", "revoked")
 				p.loseReplies(lost, false)
-				expectConflict(t, p.try("key"), "revoked")
+				if saved := p.update("alice", "key"); saved.Version != 1 {
+					t.Errorf("the repeat got version %d, and not the first call's", saved.Version)
+				}
 				d.expectWritten("alice", "first", "key", "revoked")
 			})
 		})

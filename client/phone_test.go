@@ -33,6 +33,7 @@ type phone struct {
 	disk    *disk
 	network network // may be nil
 	tune    []func(*client.Options)
+	app
 }
 
 // network stands between a phone and the directory.
@@ -78,6 +79,9 @@ type dated struct {
 func (r dated) Now() time.Time { return r.now() }
 
 func (p *phone) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	if request.Op == api.OpUpdate && isWrite(*request) {
+		p.offers.Add(1)
+	}
 	deliver := func() (*api.Reply, error) { return p.d.RoundTrip(ctx, url, request) }
 	if p.network != nil {
 		return p.network(url, request, deliver)

@@ -203,11 +203,12 @@ func TestCallsUnderWayStartAgainInTheNewLog(t *testing.T) {
 		started := time.Now()
 		p.expect("alice", "1", 0)
 		calls.Wait()
-		check(t, errors.Join(failures...))
+		expectConflict(t, failures[0], "1") // since the lost log may have had later versions
+		check(t, failures[1])
 		if waited := time.Since(started); waited > 3*time.Second {
 			t.Fatalf("the calls went on asking the dead log for %v", waited)
 		}
-		p.expect("bob", "2", 0)
+		p.update("bob", "2")
 	})
 }
 
@@ -245,6 +246,7 @@ func TestARecoveredPhoneFollowsLaterMovesAndApps(t *testing.T) {
 			p.restart()
 			p.expect("sam", "1", 2-shipped)
 			p.restart()
+			p.own("alice")
 			p.update("alice", "2")
 		}
 	})

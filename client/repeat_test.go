@@ -16,8 +16,8 @@ import (
 func TestARepeatAfterAnotherDevicesWriteConflictsOnce(t *testing.T) {
 	alice, mine := []byte("alice"), []byte("mine")
 	calls := map[string]func(p *phone) error{
-		"Update": func(p *phone) error { return second(p.Update(ctx, alice, mine)) },
-		"Replace of a lookup": func(p *phone) error {
+		"based on Own": func(p *phone) error { return second(p.Replace(ctx, p.own("alice"), mine)) },
+		"based on a lookup": func(p *phone) error {
 			latest, err := p.Lookup(ctx, alice)
 			check(p.t, err)
 			return second(p.Replace(ctx, latest, mine))
@@ -136,10 +136,11 @@ func TestARepeatDoesNotWriteOverAVersionThatOnlyAFailedCallMet(t *testing.T) {
 		d.move("alice")
 		d.logs[1].down = true
 		d.pass(2*time.Minute, 1)
-		if repeat() == nil || second(p.Update(ctx, []byte("alice"), []byte("other"))) == nil {
+		if second(p.Update(ctx, []byte("alice"), []byte("other"))) == nil {
 			t.Fatal("it succeeded while the label's log was down")
 		}
 		d.logs[1].down = false
+		p.own("alice")
 		expectConflict(t, repeat(), "theirs")
 		check(t, repeat())
 	})
@@ -174,18 +175,20 @@ func TestARepeatConflictsOnceIfItsSlotsLogIsGone(t *testing.T) {
 
 // The process dies at some save of a call, which may be its last, and another device's version follows or came before.
 func TestARepeatAfterACrashAtEverySaveUndoesNothing(t *testing.T) {
-	crashing := func(p *phone) error { return p.try("mine") }
 	t.Run("of a call that saves", func(t *testing.T) {
 		run(t, func(t *testing.T, d *directory) {
 			owner := d.phone()
-			owner.update("alice", "first")
+			base := owner.update("alice", "first")
+			crashing := func(p *phone) error { return second(p.Replace(ctx, base, []byte("mine"))) }
 			d.sleep(1)
 			atEverySave(t, owner, crashing, func(p *phone) {
 				sent := len(p.d.written("alice")) > 1
-				if p.d.set("alice", "revoked"); sent {
-					p.own("alice")
+				p.d.set("alice", "revoked")
+				repeated := base
+				if sent { // even a later base must not make the repeat a new update
+					repeated = p.own("alice")
 				}
-				expectConflict(t, p.try("mine"), "revoked")
+				expectConflict(t, second(p.Replace(ctx, repeated, []byte("mine"))), "revoked")
 			})
 		})
 	})
@@ -196,9 +199,12 @@ func TestARepeatAfterACrashAtEverySaveUndoesNothing(t *testing.T) {
 				if p.update("alice", "first"); sent {
 					p.lose("mine", true)
 				}
-				d.set("alice", "revoked")
+				if d.set("alice", "revoked"); sent {
+					p.own("alice")
+				}
+				repeat := p.queue("mine")
 				for range 3 { // a restart straight after a call is a crash at its last save
-					expectConflict(t, p.try("mine"), "revoked")
+					expectConflict(t, repeat(), "revoked")
 					p.restart()
 				}
 			})
@@ -209,10 +215,9 @@ func TestARepeatAfterACrashAtEverySaveUndoesNothing(t *testing.T) {
 // A restart straight after a call leaves what a death at its last save does, so the app may never have seen the winner.
 func TestAnotherValueConflictsAfterADeathJustAsAConflictWasStored(t *testing.T) {
 	calls := map[string]func(p *phone){
-		"a conflict":            func(p *phone) { _ = p.try("mine") },
-		"a repeat's conflict":   func(p *phone) { _ = p.try("lost") },
-		"a conflict of Replace": func(p *phone) { p.Replace(ctx, client.Answer{Label: []byte("alice")}, []byte("mine")) },
-		"Own":                   func(p *phone) { p.own("alice") },
+		"a conflict":          func(p *phone) { _ = p.try("mine") },
+		"a repeat's conflict": func(p *phone) { _ = p.try("lost") },
+		"Own":                 func(p *phone) { p.own("alice") },
 	}
 	for name, call := range calls {
 		t.Run(name, func(t *testing.T) {
@@ -221,9 +226,10 @@ func TestAnotherValueConflictsAfterADeathJustAsAConflictWasStored(t *testing.T) 
 				p.update("alice", "first")
 				p.lose("lost", false)
 				d.set("alice", "theirs")
+				another := p.queue("another")
 				call(p)
 				p.restart()
-				expectConflict(t, p.try("another"), "theirs")
+				expectConflict(t, another(), "theirs")
 				check(t, p.try("another"))
 			})
 		})
@@ -276,12 +282,6 @@ func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 			return second(p.Replace(ctx, winner, []byte("mine")))
 		},
 		"Own": func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); return p.try("merged") },
-		"Own, with the same value": func(p *phone, _ client.Answer) error {
-			p.restart()
-			p.own("alice")
-			expectConflict(p.t, p.try("mine"), "theirs") // since the app may have died before it had the first
-			return p.try("mine")
-		},
 		"Acknowledge": func(p *phone, winner client.Answer) error {
 			check(p.t, p.Acknowledge(ctx, winner))
 			p.restart()

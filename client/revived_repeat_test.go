@@ -161,6 +161,7 @@ func TestARepeatConflictsWithARevivedKeyThatAnotherUnansweredValueHadReplaced(t 
 				if oneSlot {
 					d.set("alice", "a good key")
 				} else {
+					p.own("alice")
 					p.lose("a good key", true)
 				}
 				p.expect("alice", "a good key", 0)

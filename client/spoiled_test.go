@@ -68,6 +68,8 @@ func TestAStateThatTookARepeatForTheLaterCallRevivesNoKey(t *testing.T) {
 		offer, err := os.ReadFile("testdata/state-8-late-revocation.request")
 		check(t, err)
 		check(t, second(d.RoundTrip(ctx, urls(0)[0], &api.Request{Op: api.OpUpdate, Body: offer, Token: "owner of alice"})))
-		expectConflict(t, d.spoiled("late-revocation").try("stolen, and another"), "revoked")
+		p := d.spoiled("late-revocation")
+		p.own("alice")
+		expectConflict(t, p.try("stolen, and another"), "revoked")
 	})
 }

@@ -166,7 +166,7 @@ func FuzzRestore(f *testing.F) {
 			t.Fatalf("the state does not survive another round: %v", err)
 		}
 		restored.Lookup(ctx, []byte("alice"))
-		restored.Update(ctx, []byte("alice"), nil)
+		restored.Replace(ctx, client.Answer{Label: []byte("alice")}, nil)
 		restored.Monitor(ctx)
 	})
 }

@@ -214,6 +214,7 @@ func TestADeviceKnowsItsOwnVersionsInALogThatComesBack(t *testing.T) {
 			d.retire(0)
 			d.retire(1)
 			p.monitor()
+			p.own("alice")
 			p.update("alice", "second")
 			p.monitor()
 			p.restart()

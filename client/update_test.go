@@ -290,6 +290,9 @@ func TestUpdateGoesOnInTheNewLog(t *testing.T) {
 					expectRefusal(t, second(newcomer.Update(ctx, []byte("newcomer"), []byte("first"))))
 					d.recordFinal()
 				}
+				if name == "after retiring" { // an unread log may have held a version, so an absence from it is no base
+					newcomer.own("newcomer")
+				}
 				expectAnswer(t, newcomer.update("newcomer", "first"), "first", 1)
 				expectAnswer(t, d.phone().update("alice", "from a fresh device"), "from a fresh device", 1)
 				d.expectWritten("alice", "old", "new", "from a fresh device")
@@ -305,7 +308,8 @@ func TestRoundTripsOfAnUpdate(t *testing.T) {
 		d.pass(0, 11)
 		p := d.phone()
 		d.set("alice", "tablet")
-		first, _ := d.cost(func() { p.update("alice", "one") })
+		base := d.phone().expect("alice", "tablet", 0)
+		first, _ := d.cost(func() { check(t, second(p.Replace(ctx, base, []byte("one")))) })
 		later, _ := d.cost(func() { p.update("alice", "two") })
 		d.draftOnly = true
 		plain, _ := d.cost(func() { p.update("alice", "three") })

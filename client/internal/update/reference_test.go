@@ -29,68 +29,39 @@ type memory struct {
 
 // standing is where an app stands with its updates.
 type standing struct {
-	base  Place                 // the last version that Own, a save or a conflict returned
-	first [2]firstCall          // for each value
-	begun [2]kt.Optional[Place] // for each value, the base of an Update that has sent nothing and has had no outcome
+	first [2]firstCall // for each value
 }
 
 // firstCall is a call that may have sent its value, and that the next call with that value repeats.
 type firstCall struct {
 	open     bool
-	previous kt.Optional[shown] // Replace's
-	slot     Place              // the last that it or a repeat offered the value for
-	outbid   bool               // the device may have offered the other value since the first call
+	previous shown
+	slot     Place // the last that it or a repeat offered the value for
+	outbid   bool  // the device may have offered the other value since the first call
 }
 
 type callMemory struct {
 	value    byte
-	previous kt.Optional[shown]
-	base     Place              // the app's, when the call began
+	previous shown
 	tip      Place              // the latest version that the device has been shown during the call
 	offered  kt.Optional[Place] // the slot of the call's last offer, unless that was refused
-	resumed  bool               // it repeats an Update that sent nothing
 	doubtful bool               // some request of the call was not refused
 }
 
 func (d *device) first() firstCall { return d.running.first[d.value-'x'] }
 
-// calling notes an Update. A repeat has the base of the first call, even if that sent nothing.
-func (w *world) calling(i int) {
-	d := &w.devices[i]
-	if d.previous.Set || d.first().open {
-		return
-	}
-	if first := d.running.begun[d.value-'x']; first.Set {
-		d.base, d.resumed = first.Value, true
-	} else { // a save that the device has seen by now cannot be a revocation of this call
-		d.base = trial{d, w, i, d.worldly(d.state.Latest.Place)}.lastOwn(later(d.base, d.joined.Value))
-	}
-	d.running.begun[d.value-'x'], d.lasting.begun[d.value-'x'] = kt.Some(d.base), kt.Some(d.base)
-}
-
-// observe notes a new device's first sight, and reports whether that has just been made.
-func (d *device) observe() bool {
-	first := !d.joined.Set && d.state.Joined.Set
-	if first {
+// observe notes a new device's first sight.
+func (d *device) observe() {
+	if !d.joined.Set && d.state.Joined.Set {
 		d.joined = kt.Some(d.worldly(d.state.Joined.Value))
 	}
-	return first
-}
-
-// deciding gives an Update the device's first sight for its base, unless it is a repeat and another call has made that sight.
-func (d *device) deciding(madeSight bool) {
-	if d.previous.Set || !d.running.begun[d.value-'x'].Set || !d.joined.Value.After(d.base) || d.resumed && !madeSight {
-		return
-	}
-	d.base = d.joined.Value
-	d.running.begun[d.value-'x'], d.lasting.begun[d.value-'x'] = kt.Some(d.base), kt.Some(d.base)
 }
 
 // offering notes an offer. A repeat, even after a restart, has the base of the first call.
 func (d *device) offering(slot Place, mayArrive bool) {
 	first := d.first()
 	if !first.open {
-		first = firstCall{open: mayArrive, previous: d.previous, outbid: d.resumed && d.running.first['y'-d.value].open}
+		first = firstCall{open: mayArrive, previous: d.previous}
 	}
 	if first.slot = slot; !first.open {
 		first = firstCall{}
@@ -98,12 +69,6 @@ func (d *device) offering(slot Place, mayArrive bool) {
 	for _, s := range []*standing{&d.running, &d.lasting} {
 		other := &s.first['y'-d.value]
 		s.first[d.value-'x'], other.outbid = first, other.outbid || other.open && first.open
-		if first.open || d.previous.Set {
-			s.begun[d.value-'x'] = kt.Optional[Place]{}
-		}
-	}
-	if !d.previous.Set {
-		d.lasting.base = later(d.lasting.base, d.base)
 	}
 	if d.offered = (kt.Optional[Place]{}); mayArrive {
 		d.offered, d.doubtful = kt.Some(slot), true
@@ -112,8 +77,7 @@ func (d *device) offering(slot Place, mayArrive bool) {
 
 // hear notes an outcome. It is not that of an earlier call whose slot is still empty.
 func (s *standing) hear(at Place, value byte) {
-	s.begun[value-'x'] = kt.Optional[Place]{}
-	if s.base = later(s.base, at); !s.first[value-'x'].slot.After(at) {
+	if !s.first[value-'x'].slot.After(at) {
 		s.first[value-'x'] = firstCall{}
 	}
 }
@@ -163,30 +127,11 @@ func (t trial) obscured(since Place) bool {
 	return erased || t.w.redraws && t.w.anyLog(since, t.latest, retired, abandoned)
 }
 
-// lastOwn returns the device's last version after a place, or else that place.
-func (t trial) lastOwn(since Place) Place {
-	last := since
-	t.w.anyWritten(since, t.latest, func(at Place, e entry) bool {
-		if int(e.writer) == t.self && t.binding(at, e) {
-			last = at
-		}
-		return false
-	})
-	return last
-}
-
-// byBase reports whether the call's base obliges it to conflict, and whether it allows that.
+// byBase reports whether the call's base obliges it to conflict, and whether it allows that. Even this device's own later version is a conflict.
 func (t trial) byBase() (must, may bool) {
-	w := t.w
-	if base := t.previous.Value.at; t.previous.Set { // even this device's own later version is a conflict
-		must = t.lost(base) || w.anyWritten(base, t.latest, anyone)
-		return must, must || t.obscured(base) || w.anyLog(base, t.latest, retired, abandoned)
-	}
-	base := t.lastOwn(later(t.base, t.joined.Value))
-	revoked := t.resumed && base != later(t.base, t.joined.Value)                         // its own later value may be a revocation
-	unwatched := t.resumed && t.joined.Value.After(t.base) && t.joined.Value.Versions > 0 // another call has found a version since
-	must = revoked || unwatched || t.lost(base) || w.anyWritten(base, t.latest, t.binding)
-	return must, must || t.obscured(base)
+	base := t.previous.at
+	must = t.lost(base) || t.w.anyWritten(base, t.latest, anyone)
+	return must, must || t.obscured(base) || t.w.anyLog(base, t.latest, retired, abandoned)
 }
 
 // firstSaved reports whether the call, or the one that it repeats, has saved the value.
@@ -214,13 +159,12 @@ func (t trial) success() (must, may bool) {
 	if !t.firstSaved() || t.first().slot.After(t.latest) {
 		return false, false
 	}
-	w, slot, same := t.w, t.first().slot, t.first().previous == t.previous
+	w, slot, replays := t.w, t.first().slot, t.first().previous == t.previous
 	current := !t.lost(slot) && !w.anyWritten(slot, t.latest, t.binding)
 	savedSince := w.anyWritten(slot, t.latest, func(at Place, e entry) bool { return int(e.writer) == t.self && t.binding(at, e) })
-	replays := t.previous.Set && same
 	readable := w.logs[slot.Log].status <= sealed && !w.at(slot).wiped
 	traced := readable && slot == t.latest || !t.obscured(slot)
-	must = current && traced && (same || !t.previous.Set) || readable && (t.offered.Set || replays && !savedSince)
+	must = current && traced && replays || readable && (t.offered.Set || replays && !savedSince)
 	return must, current || slot == t.latest || t.offered.Set || replays
 }
 

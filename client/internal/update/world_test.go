@@ -1,7 +1,7 @@
 package update
 
 // A small world around the real State and Call: one label, two devices, a contact whose lookups are handed to
-// Replace, an honest operator, and a network that loses and delays. reference_test.go says what must hold in it.
+// the devices, an honest operator, and a network that loses and delays. reference_test.go says what must hold in it.
 
 import (
 	"fmt"
@@ -67,7 +67,9 @@ type device struct {
 	state     State
 	forgotten int // how many logs
 	call      kt.Optional[Call]
-	read      Place // how far monitoring has come
+	read      Place                 // how far monitoring has come
+	held      kt.Optional[shown]    // the last answer from Own, a save or a conflict that the app has recorded
+	outbox    [2]kt.Optional[shown] // for each value, the base of a call whose outcome the app has not recorded
 	memory
 }
 
@@ -164,7 +166,7 @@ func (w *world) moves(try func(who, what string, move func(*world))) {
 	if w.left.lookups > 0 && w.left.calls > 0 {
 		try("the contact", "looks up", func(w *world) {
 			w.left.lookups--
-			w.contact = kt.Some(shown{w.current(), w.at(w.current()).value})
+			w.contact = kt.Some(w.shownAt(w.current()))
 		})
 	}
 	for i, r := range w.flying {
@@ -187,9 +189,8 @@ func (w *world) movesOf(i int, name string, try func(who, what string, move func
 	d := &w.devices[i]
 	if !d.call.Set {
 		for _, value := range []byte("xy")[:2*min(w.left.calls, 1)] {
-			try(name, "updates to "+string(value), func(w *world) { w.begin(i, value, kt.Optional[shown]{}) })
-			if w.contact.Set {
-				try(name, "replaces the contact's answer by "+string(value), func(w *world) { w.begin(i, value, w.contact) })
+			for _, base := range w.bases(d, value) {
+				try(name, fmt.Sprintf("replaces %v by %c", base.at, value), func(w *world) { w.begin(i, value, base) })
 			}
 		}
 		return
@@ -202,6 +203,23 @@ func (w *world) movesOf(i int, name string, try func(who, what string, move func
 		try(name, "loses a reply, or restarts", func(w *world) { w.left.faults--; w.fail(i) })
 	}
 }
+
+// bases returns the answers that an app may give a call: the last that it had as an owner or else a fresh lookup's,
+// the one that it stored beside a value with no outcome, and the contact's.
+func (w *world) bases(d *device, value byte) []shown {
+	bases := []shown{d.held.Value}
+	if !d.held.Set {
+		bases[0] = w.shownAt(w.current())
+	}
+	for _, base := range []kt.Optional[shown]{d.outbox[value-'x'], w.contact} {
+		if base.Set && !slices.Contains(bases, base.Value) {
+			bases = append(bases, base.Value)
+		}
+	}
+	return bases
+}
+
+func (w *world) shownAt(at Place) shown { return shown{at, w.at(at).value} }
 
 func (w *world) recovered() bool { return w.logs[0].status == abandoned }
 
@@ -281,20 +299,16 @@ func (w *world) deliver(r request) {
 	}
 }
 
-func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
+func (w *world) begin(i int, value byte, previous shown) {
 	w.left.calls--
 	d := &w.devices[i]
-	d.callMemory = callMemory{value: value, previous: previous, base: d.running.base}
-	d.call = kt.Some(d.state.Update(contentFor(d.value)))
-	if previous := d.previous.Value; d.previous.Set {
-		at := d.own(previous.at)
-		if at.Log < 0 {
-			at.Log = d.state.Recall(kt.Hash{byte(previous.at.Log)})
-		}
-		d.call.Value.Replace(Version{Place: at, Content: contentFor(previous.value)}, false)
+	d.callMemory, d.outbox[value-'x'] = callMemory{value: value, previous: previous}, kt.Some(previous)
+	d.call = kt.Some(NewCall(&d.state, contentFor(value)))
+	at := d.own(previous.at)
+	if at.Log < 0 {
+		at.Log = d.state.Recall(kt.Hash{byte(previous.at.Log)})
 	}
-	d.call.Value.Begin(&d.state, kt.Optional[Version]{})
-	w.calling(i)
+	d.call.Value.Follow(Version{Place: at, Content: contentFor(previous.value)}, false)
 }
 
 // mishap is what goes wrong with a step.
@@ -323,7 +337,7 @@ func (w *world) mishaps(d *device) []mishap {
 		return nil
 	}
 	// A stale search still shows a tombstone, a copy, and all that the device or its app has seen.
-	if tip := w.tip(at.Log); tip.Versions > state.Latest.Versions && tip.After(d.previous.Value.at) && w.at(tip).writer < somebody {
+	if tip := w.tip(at.Log); tip.Versions > state.Latest.Versions && tip.After(d.previous.at) && w.at(tip).writer < somebody {
 		return []mishap{stale}
 	}
 	return nil
@@ -334,9 +348,7 @@ func (w *world) step(i int, m mishap) {
 	d := &w.devices[i]
 	call := &d.call.Value
 	step := call.Next(&d.state)
-	if madeSight := d.observe(); step.Action != Search && step.Action != Read {
-		d.deciding(madeSight)
-	}
+	d.observe()
 	at := d.worldly(step.At)
 	require(len(call.sights) < 16, "the call does not end")
 	switch step.Action {
@@ -368,6 +380,7 @@ func (w *world) step(i int, m mishap) {
 			w.restart(i, false)
 			return
 		}
+		d.held, d.outbox[d.value-'x'] = kt.Some(w.shownAt(at)), kt.Optional[shown]{}
 		if d.running.hear(at, d.value); m != silent {
 			d.state.Acknowledge(step.At, call.value.Digest)
 			d.lasting.hear(at, d.value)
@@ -415,12 +428,11 @@ func (w *world) restart(i int, savedNothing bool) {
 	w.end(i, savedNothing)
 	var stored State
 	require(wire.Parse(wire.Append(nil, record{&d.state}), record{&stored}) == nil, "the state does not open")
-	d.state.told, d.state.Attempts = nowhere, d.state.Attempts.edited(func(a *Attempt) {
+	d.state.Attempts = d.state.Attempts.edited(func(a *Attempt) {
 		if a.Stage == Returned {
 			a.Stage = ReturnedEarlier
 		}
 	})
-	d.state.editBegun(func(b *Begun) { b.returned = false })
 	require(stored.Equal(&d.state), "a restart changes more than what this process has returned")
 	d.state, d.running = stored, d.lasting
 }
@@ -498,8 +510,7 @@ func (w *world) monitor(i int) {
 	require(!slices.ContainsFunc(d.state.Duties, func(duty Duty) bool { return duty.Log == d.own(tip).Log }), "a duty outlasts monitoring")
 	d.state.Join(d.own(tip))
 	d.observe()
-	d.state.Tell(d.own(tip))
-	d.running.base = later(d.running.base, tip)
+	d.held = kt.Some(w.shownAt(tip))
 	w.left.monitors--
 }
 
@@ -528,24 +539,22 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), record{&d.state})
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken, c.resumed, d.resumed)))
-		for _, b := range d.state.Begun {
-			out = append(out, bits(b.returned))
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.held.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.offered.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken)))
+		for _, base := range []kt.Optional[shown]{d.held, d.outbox[0], d.outbox[1]} {
+			if w.left.calls > 0 {
+				place(base.Value.at, bits(base.Set))
+			}
 		}
-		for _, p := range []Place{d.read, d.offered.Value, d.knew, d.tip, d.state.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.own, c.slot.Value, c.tip.Value.Place} {
+		for _, p := range []Place{d.read, d.offered.Value, d.knew, d.tip, d.joined.Value, d.previous.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
 		for _, sight := range c.sights {
 			place(sight.Place, byte(sight.Kind)<<1|bits(sight.Sealed))
 		}
 		for _, s := range []standing{d.running, d.lasting} {
-			place(s.base, c.write[3])
-			for _, base := range s.begun {
-				place(base.Value, bits(base.Set))
-			}
 			for _, first := range s.first {
 				place(first.slot, bits(first.open, first.outbid))
-				place(first.previous.Value.at, bits(first.previous.Set))
+				place(first.previous.at, c.write[3])
 			}
 		}
 	}

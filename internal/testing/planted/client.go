@@ -169,11 +169,11 @@ var ClientBugs = []ClientBug{
 			return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, &ConflictError{Winner: answer})
 		} else if outcome.Action == update.Conflict {`},
 	}}, overwrites},
-	{Bug{"restart-forgets-conflict", []Edit{
-		{"client/internal/update/code.go", "c.Require(s.Latest.Log >= 0)", "if c.Reading() {\ns.Base = later(s.Base, s.Foreign)\n}"},
+	{Bug{"base-is-ignored", []Edit{
+		{"client/internal/update/call.go", "s.overwritten(c.base) || c.outdated(s) || ", ""},
 	}}, overwrites},
-	{Bug{"recovery-forgets-conflict", []Edit{
-		{"client/internal/update/state.go", "&s.Base, ", ""},
+	{Bug{"recovery-renumbers-no-base", []Edit{
+		{"client/internal/update/call.go", "c.base.forget(logs)", ""},
 	}}, overwrites},
 	{Bug{"update-ignores-its-own-loss", []Edit{
 		{"client/internal/update/state.go", "s.Foreign = later(s.Foreign, Place{Log: log})", ""},

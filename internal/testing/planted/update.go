@@ -21,8 +21,8 @@ var UpdateBugs = []Bug{
 	{"outcome-ends-with-its-save", []Edit{
 		{updateCall, "\treturn Step{Saved, sight.Place}, sight", "\ts.release(c.value)\n\treturn Step{Saved, sight.Place}, sight"},
 	}},
-	{"base-moves-with-the-last-save", []Edit{
-		{updateCall, "case overtaken:", "case overtaken:\ns.Base = s.Latest.Place"},
+	{"own-version-is-no-conflict", []Edit{
+		{updateCall, " || c.outdated(s)", ""},
 	}},
 	{"put-back-passes-for-a-copy", []Edit{
 		{updateState, "case by == Another, s.Unseen.Set:", "case by == Another:"},
@@ -34,7 +34,7 @@ var UpdateBugs = []Bug{
 		{updateCall, "case len(s.Sent) > 0:", "case false:"},
 	}},
 	{"conflict-is-forgotten", []Edit{
-		{updateState, "s.Foreign = v.Place", "s.Foreign, s.Base = v.Place, v.Place"},
+		{updateState, "s.Foreign = v.Place", ""},
 	}},
 	{"intent-is-not-stored", []Edit{
 		{updateCode, "wire.Slice(c, &s.Sent, codeHash)", ""},
@@ -49,7 +49,7 @@ var UpdateBugs = []Bug{
 		{updateCall, "if c.first {", "if false {"},
 	}},
 	{"recovery-keeps-old-numbers", []Edit{
-		{updateState, "&s.Base, &s.Foreign,", "&s.Foreign,"},
+		{updateState, "&s.Own, &s.Foreign,", "&s.Own,"},
 	}},
 	{"unseen-base-is-trusted", []Edit{
 		{updateState, "s.Unseen = kt.Some(s.Latest.Place)", ""},
@@ -64,7 +64,7 @@ var UpdateBugs = []Bug{
 		{updateCall, "first.Value.Replaced == c.base.Place", "s.Landed.After(c.base.Place)"},
 	}},
 	{"returned-outcome-is-stored", []Edit{
-		{updateCall, "\ts.Tell(at)\n", "\ts.Tell(at)\n\ts.Acknowledge(at, c.value.Digest)\n"},
+		{updateCall, "Return(s *State, at Place) {\n", "Return(s *State, at Place) {\n\ts.Acknowledge(at, c.value.Digest)\n"},
 	}},
 	{"equal-bytes-pass-for-own", []Edit{
 		{updateState, " && v.mayBe(v.Content, s.Attempts.of(v.Content).Value.Write)", ""},
