@@ -16,9 +16,8 @@ type Acknowledgeable interface{ acknowledge(*state.State) error }
 // Given a [Report], it says that the user has been told of that report's changes, so they are not reported again.
 // It also lifts their alarms, which until then stop updates.
 //
-// Given the [Answer] of Update or Replace, or the Winner of their conflict, it says that the app will not repeat that
-// call. Until then, the first call with the same value after a restart counts as a repeat. That answer, or one from
-// Own, also becomes the base that Update follows after a restart.
+// Given the [Answer] of Replace, or the Winner of its conflict, it says that the app will not repeat that
+// call. Until then, the first call with the same value after a restart counts as a repeat. Any other answer changes nothing.
 //
 // A Report must be one that Monitor returned, or a copy of it. One that the app has rebuilt from its fields is refused.
 func (c *Client) Acknowledge(ctx context.Context, result Acknowledgeable) error {
@@ -51,10 +50,7 @@ func (r Report) acknowledge(s *state.State) error {
 
 func (a Answer) acknowledge(s *state.State) error {
 	s.Amend(a.Label, func(owned *state.Account) {
-		at := placed(s, &owned.Writes, a).Place
-		if owned.Writes.Acknowledge(at, a.Outcome); a.Reverted {
-			owned.Writes.Warn(at, true)
-		}
+		owned.Writes.Acknowledge(placed(s, &owned.Writes, a).Place, a.Outcome)
 	})
 	return nil
 }

@@ -55,7 +55,7 @@ type Answer struct {
 	//
 	// Deprecated: a call now fails with [ErrUnconfirmed] instead.
 	Unconfirmed bool
-	// Outcome names the call of Update or Replace that ended with this answer, for [Client.Acknowledge]. It is zero in any other answer.
+	// Outcome names the call of Replace that ended with this answer, for [Client.Acknowledge]. It is zero in any other answer.
 	Outcome kt.Hash
 }
 

@@ -15,7 +15,7 @@ import (
 
 var (
 	// ErrOutcomeUnknown reports an update that may or may not have been saved. Repeating it with
-	// the same value is safe. After any other error from Update, that call saved nothing.
+	// the same base and value is safe. After any other error from Replace, that call saved nothing.
 	ErrOutcomeUnknown = errors.New("the update may or may not be saved; repeat it to find out")
 	// ErrErased reports a version whose value the operator has erased.
 	ErrErased = lasting(api.Erased, "the value was erased")
@@ -64,13 +64,13 @@ func (e *RefusedError) Unwrap() error { return e.Err }
 
 // ConflictError reports a call that saved nothing, because a later version than its base has been written,
 // or may have been, in a log that is gone.
-// Replace of Winner writes over it, and so does a further Update by this Client.
+// Replace of Winner writes over it.
 type ConflictError struct {
 	Winner Answer
 	// MaybeSaved says that the call repeated one which saved the value, or may have, before Winner replaced it.
 	// Winner may be a revocation of that value, so do not make the same edit to it unless the user asks again.
 	MaybeSaved bool
-	// Repeat says that the call repeated one which had no outcome. Its value may then be older than Winner.
+	// Repeat says that the call repeated one which may have sent the value, and had no outcome. Its value may then be older than Winner.
 	Repeat bool
 }
 

@@ -12,13 +12,12 @@ import (
 
 // Own returns a label's current value as its owner, and learns what other devices have written.
 // From the first call on, Monitor watches the label, and reports each version that this device
-// did not write. The answer becomes the base of the next Update. It outlasts a restart
-// once it has been given to [Client.Acknowledge].
+// did not write. Pass the answer to [Client.Replace] to change the value.
 func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	answer, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
+	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		current, err := c.d.catchUp(fetch.During(ctx, fetch.Batch), label)
 		if err != nil {
 			return Answer{}, err
@@ -29,10 +28,6 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 		}
 		return answer, c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
 	})
-	if err == nil {
-		c.d.tell(answer, (*update.State).Tell)
-	}
-	return answer, err
 }
 
 // Disown stops monitoring a label, as when its user signs out of this device. An app with recovery keys keeps
@@ -43,18 +38,6 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	}
 	c.d.edit(func(s *state.State) { s.Disown(label) })
 	return c.d.flush(ctx)
-}
-
-// tell notes that the app is being given an answer, which becomes the base of the next update. It is a call's last step.
-func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
-	d.edit(func(s *state.State) {
-		s.Amend(answer.Label, func(a *state.Account) {
-			at := placed(s, &a.Writes, answer).Place
-			if note(&a.Writes, at); answer.Reverted {
-				a.Writes.Warn(at, false)
-			}
-		})
-	})
 }
 
 // placed returns an answer's version, which may be from before the logs were renumbered. One that the

@@ -15,28 +15,19 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Update saves a new value for a label, which it first owns if it does not yet. It returns once the
-// client holds a signed head that includes the value.
+// Replace saves a value in place of an earlier answer, its base. It first owns the label if the device does not yet,
+// and returns once the client holds a signed head that includes the value. The base may come from any call, and may be an absence.
 //
-// It returns a [*ConflictError] if another device has written since the last version that Own or an update
-// returned. After [ErrOutcomeUnknown] or a crash, call it again with the same value. Whatever the app has
-// called in between, the value is then saved once, or the call conflicts because a later version has been
-// written. Only after that outcome is the same value a new update. Once the app has recorded the
-// outcome, it should pass the answer or the conflict's Winner to [Client.Acknowledge]. Otherwise, after a restart,
-// the device takes the app to have died before it had the outcome.
+// It returns a [*ConflictError] if any version has been written since the base, even by this device, or may have been, in a log that is gone.
 //
-// The device knows of a call once it has stored it, which is the call's first step. A value that the app has only queued
-// has no base yet, so an app that keeps an outbox should store the answer beside the value, and use [Client.Replace].
-func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
-	return (&writer{Writer: monitor.Writer{Label: label}, d: c.d, value: value}).write(ctx)
-}
-
-// Replace is Update for a value that was derived from an earlier answer. It returns a
-// [*ConflictError] if any version has been written since that answer, even by this device, or may have been, in a log that is gone.
-// A repeat with the same answer and value succeeds if the first call saved the value and this device has saved nothing since,
-// whatever other devices have written. If that version can no longer be read, the repeat conflicts, with MaybeSaved set.
+// Store the base beside the value. After [ErrOutcomeUnknown] or a crash, make the same call again. That repeat never saves
+// the value twice. It succeeds if the first call saved the value and this device has saved nothing since, whatever other devices
+// have written. If that version can no longer be read, the repeat conflicts, with MaybeSaved set.
+//
+// Once the app has recorded the outcome, it should pass the answer or the conflict's Winner to [Client.Acknowledge].
+// Otherwise, after a restart, the device takes the next call with that value for a repeat.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
-	return (&writer{Writer: monitor.Writer{Label: previous.Label}, d: c.d, value: value, previous: &previous}).write(ctx)
+	return (&writer{Writer: monitor.Writer{Label: previous.Label}, d: c.d, value: value, previous: previous}).write(ctx)
 }
 
 // writer takes the steps of one update.Call: search, write, search. Package update decides what they mean.
@@ -44,7 +35,7 @@ type writer struct {
 	monitor.Writer
 	d        *device
 	value    []byte
-	previous *Answer // Replace's
+	previous Answer
 	stored   []byte
 	header   string // for api.Request.Nonce
 
@@ -71,9 +62,8 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	}
 	w.stored, w.header = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
 	rand.Read(w.Nonce[:])
-	if err := w.noteCall(ctx); err != nil {
-		return Answer{}, err
-	}
+	found := cmp.Or(w.d.account(w.Label), new(state.Account))
+	w.Call, w.forgotten = update.NewCall(&found.Writes, update.ContentOf(w.stored)), len(found.Writes.Forgotten)
 	leave, err := w.d.enter(ctx, gateLabel+string(w.Label))
 	if err != nil {
 		return Answer{}, err
@@ -89,11 +79,11 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		return answer, err
 	})
 	if conflict, ok := errors.AsType[*ConflictError](err); ok {
-		w.d.tell(conflict.Winner, w.Call.Return)
+		w.noteOutcome(conflict.Winner)
 		return Answer{}, err
 	}
 	if err == nil {
-		w.d.tell(answer, w.Call.Return)
+		w.noteOutcome(answer)
 		return answer, nil
 	}
 	switch a := w.d.account(w.Label); {
@@ -102,7 +92,7 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	case !owned: // or a wrong token would leave a label that cannot be monitored
 		w.d.edit(func(s *state.State) {
 			if a := s.Accounts[string(w.Label)]; a != nil && a.Untouched() {
-				state.Release(s, a)
+				s.Disown(a.Label)
 			}
 		})
 		return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
@@ -110,25 +100,11 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	return Answer{}, err
 }
 
-// noteCall fixes the call's base. For an Update it stores that before anything is waited for, so that a repeat has the same.
-func (w *writer) noteCall(ctx context.Context) error {
-	var inDoubt bool
+// noteOutcome notes that the app is being given the call's outcome. It is the call's last step.
+func (w *writer) noteOutcome(answer Answer) {
 	w.d.edit(func(s *state.State) {
-		writes := state.Writes(s, w.Label)
-		w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
-		inDoubt = w.Call.InDoubt(&writes)
-		if w.previous == nil {
-			state.Begin(s, w.Label, &w.Call)
-		}
+		s.Amend(w.Label, func(a *state.Account) { w.Call.Return(&a.Writes, placed(s, &a.Writes, answer).Place) })
 	})
-	if w.previous != nil {
-		return nil
-	}
-	err := w.d.flush(context.WithoutCancel(ctx))
-	if err != nil && inDoubt {
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	}
-	return err
 }
 
 // run starts from what is stored, as it does again after a recovery.
@@ -189,8 +165,8 @@ func (w *writer) begin(ctx context.Context) (err error) {
 	}
 	writes := &s.Accounts[string(w.Label)].Writes
 	w.Call.Forget(max(len(writes.Forgotten)-w.forgotten, 0)) // those that a recovery has ended since the call began, or last started
-	if w.previous != nil && w.Answers == nil {
-		w.Call.Replace(placed(s, writes, *w.previous), w.previous.Reverted)
+	if w.Answers == nil {
+		w.Call.Follow(placed(s, writes, w.previous), w.previous.Reverted)
 	}
 	w.forgotten, w.Answers, w.sending = len(writes.Forgotten), map[update.Place]monitor.Sighting{}, nil
 	return nil
@@ -258,8 +234,7 @@ func (w *writer) search(ctx context.Context, log int) error {
 			return err
 		}
 	}
-	previous := cmp.Or(w.previous, new(Answer))
-	return ignoreRetired(w.d.work(ctx, log, fetch.Lookup, w.Search(previous.Log.ID, previous.Size)))
+	return ignoreRetired(w.d.work(ctx, log, fetch.Lookup, w.Search(w.previous.Log.ID, w.previous.Size)))
 }
 
 // read finds one version. If it is erased or its log is gone, the call is told that it cannot be seen.

@@ -66,8 +66,12 @@ func (d *device) call(ctx context.Context, name string, label, argument []byte) 
 		return d.answered(d.LookupVersion(ctx, 0, label, kt.Version(version)))
 	case "own":
 		return d.answered(d.Own(ctx, label))
-	case "update":
-		return d.answered(d.Update(ctx, label, argument))
+	case "save":
+		current, err := d.Own(ctx, label)
+		if err != nil {
+			return "", err
+		}
+		return d.answered(d.Replace(ctx, current, argument))
 	case "replace":
 		return d.answered(d.Replace(ctx, d.kept, argument))
 	case "monitor":

@@ -166,12 +166,8 @@ func (c *Client) Unexpect(label, value []byte) error {
 // Disown stops watching a label.
 func (c *Client) Disown(label []byte) error { return c.client.Disown(context.Background(), own(label)) }
 
-// Update saves a value. It conflicts if another device has written since the last version that Own or an update returned.
-func (c *Client) Update(call *Call, label, value []byte) (*Answer, error) {
-	return answered(c.client.Update(call.context(), own(label), own(value)))
-}
-
-// Replace saves a value. It conflicts if any version has been written since previous, or may have been.
+// Replace saves a value in place of an answer from any call, and owns the label from then on.
+// It conflicts if any version has been written since previous, or may have been.
 func (c *Client) Replace(call *Call, previous *Answer, value []byte) (*Answer, error) {
 	replaced, err := previous.unwrapped()
 	if err != nil {
@@ -212,7 +208,7 @@ func (c *Client) Acknowledge(report *Report) error {
 	return c.client.Acknowledge(context.Background(), report.report)
 }
 
-// AcknowledgeAnswer says that the app has recorded the answer of Own, Update or Replace, or a conflict's winner, and
+// AcknowledgeAnswer says that the app has recorded the answer of Replace, or a conflict's winner, and
 // will not repeat that call. It is Acknowledge for an answer, since gomobile has no overloading.
 func (c *Client) AcknowledgeAnswer(answer *Answer) error {
 	recorded, err := answer.unwrapped()

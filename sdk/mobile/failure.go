@@ -4,7 +4,7 @@ import "keyferry.example/keyferry/sdk/internal/facade"
 
 // The kinds of Failure.
 const (
-	// KindOutcomeUnknown says that the update may be saved. Repeat it with the same value.
+	// KindOutcomeUnknown says that the update may be saved. Repeat it with the same answer and value.
 	KindOutcomeUnknown = facade.OutcomeUnknown
 	// KindMisbehavior says that the log broke the protocol. Tell the user, and do not use the keys.
 	KindMisbehavior = facade.Misbehavior

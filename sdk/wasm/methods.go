@@ -41,9 +41,6 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 	"disown": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		return nil, c.Disown(ctx, bytesOf(args.Get("label")))
 	},
-	"update": func(ctx context.Context, c *device, args js.Value) (any, error) {
-		return answered(c.Update(ctx, bytesOf(args.Get("label")), bytesOf(args.Get("value"))))
-	},
 	"replace": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		previous, err := answerOf(args.Get("previous"))
 		if err != nil {

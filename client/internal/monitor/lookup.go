@@ -120,11 +120,8 @@ func (q *lookup) judge(r *Round) error {
 	return nil
 }
 
-func (q *lookup) apply(device *state.State, l *state.Log) {
+func (q *lookup) apply(_ *state.State, l *state.Log) {
 	s, moved := q.found, q.found.Opened.Tombstone != chain.Tombstone{}
-	if s.Absent && !chain.IsReserved(q.label) {
-		state.NoteSighted(device, q.label)
-	}
 	if guesses := &l.Cache.Guesses; guesses.Set && !s.Absent {
 		guesses.Value = guessesAfter(guesses.Value, moved)
 	}
@@ -168,10 +165,7 @@ func (q *versionSearch) judge(r *Round) error {
 	return nil
 }
 
-func (q *versionSearch) apply(s *state.State, _ *state.Log) {
-	state.NoteSighted(s, q.label)
-	*q.into = q.found
-}
+func (q *versionSearch) apply(*state.State, *state.Log) { *q.into = q.found }
 
 // A device that cannot tell which labels have moved goes by the ones that it has met. A tombstone
 // earns it some searches ahead, and each label that is still in the old log uses one up. So it wastes

@@ -43,20 +43,13 @@ func (s Sighting) content() update.Content {
 	return update.ContentOf(s.Value)
 }
 
-// copyPrint returns the value's [state.CopyPrint]. It is zero for an absence or a tombstone.
-func (s Sighting) copyPrint() kt.Hash {
-	if s.Absent || s.Opened.Kind == chain.KindTombstone {
+// keptPrint returns the value's [state.CopyPrint], for a contact or an account to keep. It is zero for an absence
+// or a tombstone, and in an app that follows no recovery.
+func (s Sighting) keptPrint(trust *state.Trust) kt.Hash {
+	if !trust.Recoverable || s.Absent || s.Opened.Kind == chain.KindTombstone {
 		return kt.Hash{}
 	}
 	return state.CopyPrint(sha256.Sum256(s.Value), kt.Commit(s.Opening, s.Label, 0, s.Value))
-}
-
-// keptPrint is the copyPrint that a contact or an account keeps, which is none in an app that follows no recovery.
-func (s Sighting) keptPrint(trust *state.Trust) kt.Hash {
-	if !trust.Recoverable {
-		return kt.Hash{}
-	}
-	return s.copyPrint()
 }
 
 // Place returns where the version found is, or the absence.

@@ -107,7 +107,7 @@ func (q *look) sight() update.Sight {
 	s := q.found
 	return update.Sight{
 		Version:    update.Version{Place: s.Place(), Content: s.content(), Write: update.WriteOf(s.Opening)},
-		Commitment: s.Commitment, Copy: s.copyPrint(), Size: s.View.Size(), Sealed: s.Sealed, Tombstone: s.Opened.Tombstone,
+		Commitment: s.Commitment, Size: s.View.Size(), Sealed: s.Sealed, Tombstone: s.Opened.Tombstone,
 	}
 }
 

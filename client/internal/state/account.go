@@ -236,11 +236,6 @@ func beginsWithNews(s *State, a *Account, log int) bool {
 // SetAccount puts an account in place, and takes it past any logs that are retired. On the way it judges each absence
 // that an update has met in place of a copy, since the ownership may never see that: it is soon written over.
 func (s *State) SetAccount(a *Account) {
-	if unowned := s.Unowned[string(a.Label)]; unowned != nil {
-		a = a.Clone()
-		update.TakeCalls(&a.Writes, &unowned.Writes)
-		dropUnowned(s, a.Label)
-	}
 	for _, l := range s.Logs {
 		if a.lacksCopy(l.Index) {
 			if a = a.Clone(); a.TakeAbsence() {
@@ -294,10 +289,6 @@ func (s *State) Disown(label []byte) {
 			s.SetContact(l, string(label), known)
 		}
 	}
-	if a := s.Accounts[string(label)]; a != nil && a.Settled && !a.Reserved() {
-		NoteSighted(s, label)
-	}
-	dropUnowned(s, label)
 	delete(s.Accounts, string(label))
 	s.touch(kindAccount, 0, string(label))
 }

@@ -27,7 +27,9 @@ func OwnNew(s *State, label []byte) error {
 	a, absence := NewAccount(label, log), update.Absence(log)
 	a.Home().FromZero, a.Settled, a.Last, a.Writes.Latest = true, true, absence.Content, absence
 	a.Writes.Join(absence.Place)
-	update.TakeCalls(&a.Writes, new(Writes(s, label)))
+	if unsettled := s.Accounts[string(label)]; unsettled != nil {
+		update.TakeCalls(&a.Writes, &unsettled.Writes)
+	}
 	s.SetAccount(a)
 	return nil
 }

@@ -52,8 +52,7 @@ func (l *legacyAccount) Code(c *wire.Codec) {
 	codePlace(&l.joined)
 }
 
-// migrate gives the account the state of its updates. Those formats counted every version that
-// the device had learned of as known to the app.
+// migrate gives the account the state of its updates.
 func (l *legacyAccount) migrate() {
 	if l.Reserved() || len(l.Tracks) == 0 {
 		l.Writes = update.New(0)
@@ -66,7 +65,7 @@ func (l *legacyAccount) migrate() {
 		return
 	}
 	s.Join(l.joined)
-	s.Latest.Content, s.Sent, s.Foreign, s.Base = l.Last, l.pending, l.foreign, l.foreign
+	s.Latest.Content, s.Sent, s.Foreign = l.Last, l.pending, l.foreign
 	if l.landed.Digest != (kt.Hash{}) {
 		s.Landed, s.Landed.Kind = l.landed, update.Value
 	}

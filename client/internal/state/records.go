@@ -25,8 +25,8 @@ const (
 	kindAccount   = "3" // then the label
 	kindNotice    = "4" // then the serial
 	kindMark      = "5" // then the label
-	kindUnowned   = "6" // then the label
-	kindSighted   = "7" // then the block's number
+	kindUnowned   = "6" // no longer written
+	kindSighted   = "7" // no longer written
 	kindAddresses = "a"
 
 	serialLabel   = "n" // the last notice's serial, so that an old report never acknowledges a new notice
@@ -113,12 +113,6 @@ func (s *State) Keys() []string {
 	for label := range s.Accounts {
 		keys = append(keys, kindAccount+label)
 	}
-	for label := range s.Unowned {
-		keys = append(keys, kindUnowned+label)
-	}
-	for block := range s.sighted {
-		keys = append(keys, kindSighted+block)
-	}
 	for _, n := range s.Notices {
 		keys = append(keys, keyOf(kindNotice, n.Serial, ""))
 	}
@@ -152,11 +146,6 @@ func (s *State) Encode(key string) []byte {
 		}
 	case kind == kindAccount && s.Accounts[label] != nil:
 		return wire.Append(nil, s.Accounts[label])
-	case kind == kindUnowned && s.Unowned[label] != nil:
-		return wire.Append(nil, s.Unowned[label])
-	case kind == kindSighted:
-		block := s.sighted[label]
-		return block[:]
 	case kind == kindNotice:
 		if i, ok := slices.BinarySearchFunc(s.Notices, n, func(x Notice, n uint64) int { return cmp.Compare(x.Serial, n) }); ok {
 			return wire.Append(nil, &s.Notices[i])
@@ -240,12 +229,8 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 			a.Last = update.Content{}
 		}
 		return err == nil && s.plausible(a)
-	case kind == kindUnowned:
-		a := &Account{Label: []byte(label)}
-		put(&s.Unowned, label, a)
-		return wire.Parse(value, a) == nil && s.Accounts[label] == nil
-	case kind == kindSighted && len(label) == 1 && len(value) == len(sightedBlock{}):
-		put(&s.sighted, label, sightedBlock(value))
+	case kind == kindUnowned, kind == kindSighted: // releases up to 0.6.1 kept these to choose the base of a first Update
+		s.touch(kind, 0, label) // so the next save deletes it
 		return true
 	case kind == kindNotice && label == "":
 		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), max(s.lastNotice, n)

@@ -145,9 +145,6 @@ func (s *State) StartFrom(dropped int, first *Identity) error {
 	for label, a := range s.Accounts {
 		s.Accounts[label] = s.without(a, left)
 	}
-	for label, a := range s.Unowned {
-		s.Unowned[label] = s.without(a, left)
-	}
 	for i := range s.Notices {
 		s.Notices[i].Log.Index = max(s.Notices[i].Log.Index-dropped, 0)
 	}

@@ -18,14 +18,12 @@ type State struct {
 	Trust    *Trust
 	Logs     []*Log              // the chain as far as it is known; during a call it only grows
 	Accounts map[string]*Account // by label
-	Unowned  map[string]*Account // by label; nothing monitors these, and they hold only the notes of calls
 	Notices  []Notice            // oldest first
 	Reverted Reverted            // an index of those
 	Recovery Recovery
 	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
 	Addresses []byte
 
-	sighted    map[string]sightedBlock
 	lastNotice uint64
 	unsaved    map[string]struct{} // keys of the records that storage lacks; nil if there is no storage
 }
@@ -44,7 +42,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
-	clone.Reverted, clone.Unowned, clone.sighted = revertedIn(s.Notices), maps.Clone(s.Unowned), maps.Clone(s.sighted)
+	clone.Reverted = revertedIn(s.Notices)
 	clone.Recovery.Heads, clone.Recovery.Marks = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Marks)
 	for _, log := range s.Logs {
 		copied := *log

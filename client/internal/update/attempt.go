@@ -16,7 +16,7 @@ type Attempt struct {
 	Write WriteID
 	// Nonce gives the value that ID. It could rebuild an erased opening, so it is dropped as soon as the slot is seen filled.
 	Nonce kt.Hash
-	// Replaced is the place of the answer that the first call was given. It is nowhere if that call was an Update.
+	// Replaced is the place of the answer that the first call was given. It is nowhere if that call was the Update of a release up to 0.6.1.
 	Replaced Place
 	// Missed says that its slot was seen to hold something else.
 	Missed bool
@@ -95,14 +95,9 @@ func (as Attempts) with(latest Attempt) Attempts {
 }
 
 // Acknowledge takes the app's word that it has recorded an answer at some place, which was the outcome of a call with
-// some value unless the digest is zero. Only this lets a base or an outcome outlast the process that returned it.
+// some value unless the digest is zero. Only this lets an outcome outlast the process that returned it.
 func (s *State) Acknowledge(at Place, digest kt.Hash) {
-	if digest != (kt.Hash{}) || !at.After(s.told) {
-		s.Base = later(s.Base, at)
-	}
 	value := Content{Value, digest}
-	// A call that began with that answer for its base is a later one.
-	s.Begun = slices.DeleteFunc(slices.Clone(s.Begun), func(b Begun) bool { return b.Digest == digest && (b.returned || at.After(b.Base)) })
 	if a := s.Attempts.of(value); a.Set && !a.Value.Slot.After(at) { // or a later call has offered the value again
 		s.release(value)
 	}
@@ -110,8 +105,6 @@ func (s *State) Acknowledge(at Place, digest kt.Hash) {
 
 // AcknowledgeAll is Acknowledge for every answer that this process has returned.
 func (s *State) AcknowledgeAll() {
-	s.Base, s.Warned = s.base(), later(s.Warned, s.warned)
-	s.Begun = slices.DeleteFunc(slices.Clone(s.Begun), func(b Begun) bool { return b.returned })
 	for _, a := range s.Attempts {
 		if a.Stage == Returned {
 			s.release(Content{Value, a.Digest})
@@ -125,10 +118,10 @@ func (s *State) release(value Content) {
 	s.dropLanded(value)
 }
 
-// dropLanded forgets that a value has landed. Updates go on following that version.
+// dropLanded forgets that a value has landed.
 func (s *State) dropLanded(value Content) {
 	if s.Landed.Content == value {
-		s.Base, s.Landed = later(s.Base, s.Landed.Place), Version{}
+		s.Landed = Version{}
 	}
 }
 

@@ -36,18 +36,14 @@ type Step struct {
 	At     Place
 }
 
-// Call is one call to Update or Replace. It holds only its arguments and what it has been shown,
+// Call is one call to Replace. It holds only its arguments and what it has been shown,
 // so losing it loses nothing.
 type Call struct {
 	value     Content
 	base      Version
-	replaces  bool
 	began     kt.Optional[Attempt] // of its value, as the app called
-	warned    bool                 // the app was given the base with the flag of a recovery, or was given no base
+	warned    bool                 // the app was given the base with the flag of a recovery
 	overruled bool                 // the call must not write, although no other device may have: see [Call.Overrule]
-	resumed   bool                 // it repeats a call that sent nothing: see [Begun]
-	seen      Content              // see [Begun.Seen]
-	own       Place                // see [Begun.Own]
 
 	tip    kt.Optional[Sight] // the last search for the greatest version
 	sights []Sight            // of every search
@@ -57,19 +53,14 @@ type Call struct {
 	fresh  bool               // nor for any other, as far as an attempt remembers
 }
 
-// Update begins a call that follows the last version that the app was given. It must be made as the app calls,
-// since what another call tells the app while this one waits for its turn came too late for it.
-func (s *State) Update(value Content) Call {
-	c := Call{value: value, base: Version{Place: s.base()}, began: s.Attempts.repeatedBy(value), own: s.Own}
-	c.warned = !c.base.After(later(s.Warned, s.warned))
-	c.resume(s)
-	return c
+// NewCall must be made as the app calls, since an outcome that another call returns while this one waits for its turn
+// came too late for it. The call needs [Call.Follow] before its first step.
+func NewCall(s *State, value Content) Call {
+	return Call{value: value, began: s.Attempts.repeatedBy(value)}
 }
 
-// Replace makes the call follow a version of the app's choice. flagged says that the app's answer had the flag of a recovery.
-func (c *Call) Replace(previous Version, flagged bool) {
-	c.base, c.replaces, c.warned, c.resumed = previous, true, flagged, false
-}
+// Follow gives the call its base. flagged says that the app's answer had the flag of a recovery.
+func (c *Call) Follow(previous Version, flagged bool) { c.base, c.warned = previous, flagged }
 
 // Unwarned returns the version 0 that a step would write over, unless the app was given the call's base with the flag of a
 // recovery. A recovery can list a copy in a log that goes on, and so one that the app has read before the notice.
@@ -84,7 +75,6 @@ func (c *Call) Overrule() { c.overruled = true }
 // stands, whatever monitoring has told the app since, and a value that it offered may be among the copies.
 func (c *Call) Forget(logs int) {
 	c.base.forget(logs)
-	c.own.forget(logs)
 	c.slot.Value, c.first, c.tip, c.sights = nowhere, false, kt.Optional[Sight]{}, nil
 }
 
@@ -138,11 +128,11 @@ func (c *Call) Next(s *State) Step {
 	}
 }
 
-// landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed. So it does a Replace
-// that has the same answer as the first call. Any other call may be meant to put the value back, and must not pass for saved.
+// landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed. So it does a repeat
+// that has the same base as the first call. Any other call may be meant to put the value back, and must not pass for saved.
 func (c *Call) landing(s *State) (_ Step, ok bool) {
 	first := s.Attempts.repeatedBy(c.value)
-	repeat := c.replaces && first.Set && first.Value.Replaced == c.base.Place
+	repeat := first.Set && first.Value.Replaced == c.base.Place
 	if !c.slot.Set && !repeat || s.Landed.Content != c.value || s.Landed.Log < 0 {
 		return Step{}, false
 	}
@@ -198,12 +188,8 @@ func (s *State) take(sight Sight) {
 
 // decide is for a state whose latest version this call has seen to be the current one.
 func (c *Call) decide(s *State) Step {
-	c.join(s)
-	base := c.base
-	if !c.replaces && s.Landed.Kind == Value {
-		base.Place = later(base.Place, s.Landed.Place)
-	}
-	switch overtaken := s.overwritten(base) || c.outdated(s) || c.barred(s); {
+	s.Join(s.Latest.Place)
+	switch overtaken := s.overwritten(c.base) || c.outdated(s) || c.barred(s); {
 	case c.repeats(s):
 		if sight, seen := c.sight(s.Landed.Place); seen && sight.Content == c.value {
 			return Step{Saved, sight.Place}
@@ -239,15 +225,15 @@ func (c *Call) repeats(s *State) bool {
 	if s.unreturned().Content != c.value || s.Latest.Content != c.value || s.overwritten(s.Landed) {
 		return false
 	}
-	return !c.replaces || !s.overwritten(c.base)
+	return !s.overwritten(c.base)
 }
 
-// outdated reports whether anything but a copy follows Replace's base, or may, in a log that is gone. This device's own
+// outdated reports whether anything but a copy follows the call's base, or may, in a log that is gone. This device's own
 // version counts too, since the value was not made from it.
 func (c *Call) outdated(s *State) bool {
 	unread := slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.After(later(c.base.Place, s.Joined.Value)) })
 	copied := s.Latest.Log > c.base.Log && s.Latest.Versions <= 1 && s.Latest.Same(c.base.Content) && !unread && !s.Own.After(c.base.Place)
-	return c.replaces && s.Latest.After(c.base.Place) && !copied
+	return s.Latest.After(c.base.Place) && !copied
 }
 
 // RestsOn returns the copy, or its absence, on which a step rests, if it goes back to a log that
@@ -287,9 +273,8 @@ func (c *Call) HeedLoss(s *State, step Step, replaced bool) {
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.
 func (c *Call) barred(s *State) bool {
 	a := s.Attempts.repeatedBy(c.value)
-	disowned := c.slot.Set && !a.Set           // since the call's own offer, and owned again
-	revoked := c.resumed && s.Own.After(c.own) // perhaps, by a later call of this device
-	return disowned || revoked || c.overruled || a.Value.Overtaken || c.began.Value.Overtaken
+	disowned := c.slot.Set && !a.Set // since the call's own offer, and owned again
+	return disowned || c.overruled || a.Value.Overtaken || c.began.Value.Overtaken
 }
 
 // Nonce returns the nonce to offer the value with: the one that it already has for this slot, or else a fresh one.
@@ -304,27 +289,17 @@ func (c *Call) Nonce(s *State, fresh kt.Hash) kt.Hash {
 // [Call.Nonce] and the ID that follows from it, or zeros for a request with no nonce.
 func (c *Call) Offer(s *State, nonce kt.Hash, write WriteID) {
 	slot, sent := kt.Some(s.Latest.Next()), slices.Contains(s.Sent, c.value.Digest)
-	earlier, replaced := s.Attempts.repeatedBy(c.value), nowhere
+	earlier, replaced := s.Attempts.repeatedBy(c.value), c.base.Place
 	if earlier.Set {
 		replaced = earlier.Value.Replaced
-	} else if c.replaces {
-		replaced = c.base.Place
 	}
-	if !c.replaces { // so that a repeat in another process follows the same base
-		s.Base = later(s.Base, c.base.Place)
-		if c.base.Place == s.warned {
-			s.Warned = s.warned
-		}
-	}
-	dropBegun(s, c.value)
 	c.fresh = !earlier.Set || c.fresh && c.slot == slot
 	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
 	s.dropLanded(c.value)
 	// The intent drops its oldest value no later than the attempts do, so each of its values has an attempt.
 	others := slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 	s.Sent, c.write = append(others[max(len(others)+1-mostSent, 0):], c.value.Digest), write
-	outbid := earlier.Value.Outbid || c.resumed && len(others) > 0
-	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Write: write, Nonce: nonce, Replaced: replaced, Outbid: outbid})
+	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Write: write, Nonce: nonce, Replaced: replaced, Outbid: earlier.Value.Outbid})
 }
 
 // Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
@@ -335,13 +310,12 @@ func (c *Call) Withdraw(s *State) {
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 		if c.fresh {
 			s.release(c.value)
-			c.Begin(s, kt.Optional[Version]{})
 		}
 	}
 }
 
-// IsRepeat reports whether an earlier call with the value has had no outcome.
-func (c *Call) IsRepeat() bool { return c.resumed || c.began.Set }
+// IsRepeat reports whether an earlier call may have sent the value, and has had no outcome.
+func (c *Call) IsRepeat() bool { return c.began.Set }
 
 // MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
 func (c *Call) MaybeSaved(s *State) bool {
@@ -355,11 +329,9 @@ func (c *Call) MaybeSaved(s *State) bool {
 	return a.Set && !a.Value.Missed
 }
 
-// Return notes that the app is being given an outcome at some place. For the rest of the process, that place is the
-// base and the value is a new update. A later process knows so only after [State.Acknowledge].
+// Return notes that the app is being given an outcome at some place. For the rest of the process, the value
+// is a new update. A later process knows so only after [State.Acknowledge].
 func (c *Call) Return(s *State, at Place) {
-	s.Tell(at)
-	s.editBegun(func(b *Begun) { b.returned = b.returned || b.Digest == c.value.Digest })
 	// While the value may yet land, this call's conflict has not said how an earlier one ends.
 	s.Attempts = s.Attempts.edited(func(a *Attempt) {
 		if a.Digest == c.value.Digest && !a.Slot.After(at) {

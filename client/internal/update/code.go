@@ -1,6 +1,8 @@
 package update
 
 import (
+	"slices"
+
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -13,7 +15,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Uint(c, &s.Arrival.CopiedBy)
 	wire.Slice(c, &s.Sent, codeHash)
 	s.Landed.code(c)
-	s.Base.code(c)
+	codeUnusedPlace(c)
 	s.Foreign.code(c)
 	wire.Slice(c, &s.Seams, func(seam *Seam, c *wire.Codec) {
 		seam.code(c)
@@ -32,7 +34,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Slice(c, &s.Forgotten, codeHash)
 	c.Require(s.Latest.Log >= 0)
 	if c.Reading() {
-		s.told, s.Own, s.Warned, s.warned = nowhere, nowhere, nowhere, nowhere
+		s.Own = nowhere
 	}
 	if c.Reading() && c.Unread() == 0 { // from release 0.4.0
 		s.InferAttempts()
@@ -83,19 +85,40 @@ func (s *State) CodeFormat7(c *wire.Codec) {
 
 // CodeFormat9 codes the fields that format 9 added.
 func (s *State) CodeFormat9(c *wire.Codec) {
-	s.Warned.code(c)
-	wire.Slice(c, &s.Begun, func(b *Begun, c *wire.Codec) {
-		c.Fixed(b.Digest[:])
-		base := Version{Place: b.Base, Content: b.Seen}
-		if base.code(c); c.Reading() {
-			b.Base, b.Seen = base.Place, base.Content
-		}
-		c.Bool(&b.Warned)
-		b.Own.code(c)
-	})
+	var unsent []unsentUpdate
+	codeUnusedPlace(c)
+	wire.Slice(c, &unsent, (*unsentUpdate).code)
 	for i := range s.Attempts {
 		c.Bool(&s.Attempts[i].Outbid)
 	}
+	for _, u := range unsent {
+		// As an attempt, the value conflicts once if any version has followed its base, whichever base the app now gives it.
+		if !s.Attempts.of(Content{Value, u.digest}).Set {
+			guard := Attempt{Digest: u.digest, Slot: nowhere, Replaced: nowhere, Missed: true, Outbid: true}
+			guard.Overtaken = s.Own.After(u.own) || s.Joined.Set && s.Joined.Value.After(u.base.Place) || s.overwritten(u.base)
+			s.Attempts = slices.Insert(s.Attempts, 0, guard)
+		}
+	}
+}
+
+// unsentUpdate is what releases up to 0.6.1 stored of a call to Update that had sent nothing. No later release writes one.
+type unsentUpdate struct {
+	digest kt.Hash
+	base   Version
+	own    Place // State.Own as the app called
+}
+
+func (u *unsentUpdate) code(c *wire.Codec) {
+	c.Fixed(u.digest[:])
+	u.base.code(c)
+	c.Bool(new(bool))
+	u.own.code(c)
+}
+
+// codeUnusedPlace skips a field that only the Update of releases up to 0.6.1 needed.
+func codeUnusedPlace(c *wire.Codec) {
+	unused := nowhere
+	unused.code(c)
 }
 
 func (v *Version) code(c *wire.Codec) {

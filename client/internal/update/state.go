@@ -27,17 +27,7 @@ type State struct {
 	Landed Version
 	// Attempts outlast their slots.
 	Attempts Attempts
-	// Begun has the latest calls that have yet to offer their values, oldest first.
-	Begun []Begun
 
-	// Base is the last version from Own or an update that the app has acknowledged, or has built an update on.
-	// Update follows the latest of Base, told and Landed.
-	Base Place
-	// told is the last version that Own or an update has returned in this process. It is never stored, since the
-	// process may die before the app has taken that version in.
-	told Place
-	// Warned and warned are as Base and told, but only for versions that the app was given with the flag of a recovery.
-	Warned, warned Place
 	// Own is the latest version that this device wrote.
 	Own Place
 	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams. With no
@@ -72,7 +62,7 @@ type Duty struct {
 
 // New returns the state of a device that has yet to see the label, and will first ask the given log.
 func New(log int) State {
-	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, told: nowhere, Warned: nowhere, warned: nowhere, Own: nowhere, Foreign: nowhere}
+	return State{Latest: Version{Place: Place{Log: log}}, Own: nowhere, Foreign: nowhere}
 }
 
 // Skip returns the state of a new device whose first sight is of a sealed log, in which it has nothing to rely on.
@@ -83,34 +73,23 @@ func (s *State) Skip(last Sight) State {
 	return next
 }
 
+// TakeCalls gives a new state the attempts of the one that it replaces, and the forgotten logs by which calls number places.
+func TakeCalls(s, from *State) { s.Attempts, s.Forgotten = from.Attempts, from.Forgotten }
+
 // Equal reports whether two states are the same.
 func (s *State) Equal(other *State) bool {
-	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base && s.told == other.told && s.Own == other.Own &&
+	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Own == other.Own &&
 		s.Foreign == other.Foreign && s.Unseen == other.Unseen && slices.Equal(s.Seams, other.Seams) && s.Joined == other.Joined &&
-		s.Warned == other.Warned && s.warned == other.warned && slices.Equal(s.Begun, other.Begun) &&
 		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Attempts, other.Attempts) &&
 		slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
 }
 
-// Join takes a new device's first sight of the current version for its base.
+// Join notes a new device's first sight of the current version.
 func (s *State) Join(at Place) {
 	if !s.Joined.Set {
-		s.Joined, s.Base = kt.Some(at), at
+		s.Joined = kt.Some(at)
 	}
 }
-
-// Tell notes that the app has been given a version as the current one.
-func (s *State) Tell(at Place) { s.told = later(s.told, at) }
-
-// Warn notes that the app has been given a version with the flag of a recovery, and whether it has acknowledged that answer.
-func (s *State) Warn(at Place, acknowledged bool) {
-	if s.warned = later(s.warned, at); acknowledged {
-		s.Warned = later(s.Warned, at)
-	}
-}
-
-// base returns the last version that the app is known to have been given.
-func (s *State) base() Place { return later(s.Base, s.told) }
 
 // Idle reports whether the state holds nothing but a first sight.
 func (s *State) Idle() bool {
@@ -209,9 +188,7 @@ func (s *State) Forget(logs []kt.Hash) {
 	}
 	s.Forgotten, s.Seams = slices.Concat(s.Forgotten, logs), slices.Clone(s.Seams)
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log < len(logs) })
-	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.told, &s.Own, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
-	places = append(places, &s.Warned, &s.warned)
-	s.editBegun(func(b *Begun) { places = append(places, &b.Base, &b.Own) })
+	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.Own, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
 	for i := range s.Seams {
 		places = append(places, &s.Seams[i].Place, &s.Seams[i].Since)
 	}

@@ -4,7 +4,7 @@
 // The device stores the digest and the [WriteID] of each value before it sends it for that slot, and only a verified
 // look at the slot tells whether one was saved. If the slot's log is gone, the copy in the next log tells instead.
 //
-// [State] is what the device stores. A [Call] is one call to Update or Replace, and asks for one [Step] at a
+// [State] is what the device stores. A [Call] is one call to Replace, and asks for one [Step] at a
 // time. Monitoring reads every version in order, usually later, and tells the state of each by [State.Meet].
 package update
 
@@ -120,7 +120,6 @@ func Absence(log int) Version { return Version{Place: Place{Log: log}, Content: 
 type Sight struct {
 	Version
 	Commitment kt.Hash         // which outlasts an erasure; zero if it is not known
-	Copy       kt.Hash         // is the same for one write and its copies in later logs, and for no other write; zero if it is not known
 	Size       kt.Size         // of the answer's head
 	Sealed     bool            // that is the log's final head
 	Tombstone  chain.Tombstone // if the version is one

@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
@@ -477,9 +478,9 @@ func TestANewContactIsWarnedOfAKeyThatIsKnownToHaveBeenReplaced(t *testing.T) {
 func TestAnOwnersLatestValueInTheLogThatGoesOnIsNotCalledReverted(t *testing.T) {
 	r := startRescue(t, 1)
 	owner, label := r.device(), []byte("alice")
-	r.need(second(owner.Update(ctx, label, []byte("1"))))
+	r.need(second(apptest.Save(ctx, owner, label, []byte("1"))))
 	r.moveAll("old")
-	r.need(errors.Join(second(owner.Update(ctx, label, []byte("2"))), owner.Disown(ctx, label), second(owner.Update(ctx, label, []byte("3")))))
+	r.need(errors.Join(second(apptest.Save(ctx, owner, label, []byte("2"))), owner.Disown(ctx, label), second(apptest.Save(ctx, owner, label, []byte("3")))))
 	stale := r.backUp("old")
 	r.Sleep(5 * time.Second)
 	r.told(owner)
@@ -542,7 +543,7 @@ func TestAMoveTakesALongListOfReplacedKeysAlong(t *testing.T) {
 	}
 	r.need(second(r.operator.Import(ctx, items)))
 	chosen := r.backUp("old")
-	r.need(host.Each(r.Operator.Host, len(items), 64, func(i int) error { return second(r.device().Update(ctx, items[i].Label, []byte("current"))) }))
+	r.need(host.Each(r.Operator.Host, len(items), 64, func(i int) error { return second(apptest.Save(ctx, r.device(), items[i].Label, []byte("current"))) }))
 	r.recover(trusting(r.job("new", r.kill("old")), chosen))
 	r.addLog()
 	r.moveAll("new")

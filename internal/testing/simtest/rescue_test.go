@@ -23,6 +23,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -383,7 +384,7 @@ func (r *rescue) device() *client.Client {
 
 func (r *rescue) set(label, value string) {
 	r.t.Helper()
-	r.need(second(r.device().Update(ctx, []byte(label), []byte(value))))
+	r.need(second(apptest.Save(ctx, r.device(), []byte(label), []byte(value))))
 }
 
 func shown(a client.Answer) string {

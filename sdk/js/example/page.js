@@ -89,25 +89,39 @@ async function tokenFor(label) {
   return tokens.get(path);
 }
 
+/** The last answer for each label that the user has saved, or has been shown in a conflict. */
+const bases = new Map();
+
 /** Another device's value is replaced only once the user has seen it, and only if it is still the latest. */
-async function save(phone, value, attempt) {
+async function save(phone, label, value) {
+  if (!bases.has(label)) {
+    const current = await phone.own(label);
+    if (current.found && text(current.value) !== value) {
+      return offerToReplace(phone, label, value, current, "This label already has a value");
+    }
+    bases.set(label, current);
+  }
   try {
-    const saved = await attempt;
+    const saved = await phone.replace(bases.get(label), value);
+    bases.set(label, saved);
     localStorage.removeItem(distrust(saved.label, saved.value));
     say(`Saved and verified: ${describeAnswer(saved)}`);
     await phone.acknowledge(saved);
   } catch (error) {
     if (!(error instanceof keyferry.ConflictError)) throw error;
-    const theirs = describeAnswer(error.winner);
-    const choice = await ask(
-      error.maybeSaved ? "Another device has written since" : "Not saved: another device wrote first",
-      [theirs],
-      ["Keep theirs", "Replace it with mine"],
-    );
-    await phone.acknowledge(error.winner);
-    if (choice === "Keep theirs") say(`Not saved: ${theirs}`);
-    else await save(phone, value, phone.replace(error.winner, value));
+    const title = error.maybeSaved ? "Another device has written since" : "Not saved: another device wrote first";
+    await offerToReplace(phone, label, value, error.winner, title);
   }
+}
+
+/** Shows the user the latest value, which becomes the base, and saves over it if they ask. */
+async function offerToReplace(phone, label, value, latest, title) {
+  const theirs = describeAnswer(latest);
+  const choice = await ask(title, [theirs], ["Keep theirs", "Replace it with mine"]);
+  bases.set(label, latest);
+  await phone.acknowledge(latest);
+  if (choice === "Keep theirs") say(`Not saved: ${theirs}`);
+  else await save(phone, label, value);
 }
 
 /** A change is acknowledged only when the user says so. Until then every catch-up reports it, even after a reload. */
@@ -157,7 +171,7 @@ async function start() {
   const phone = await keyferry.open({ bundle, storage, tokens: tokenFor });
   const actions = {
     lookup: async ({ label }) => say(`Verified: ${describeAnswer(await phone.lookup(label))}`),
-    update: ({ label, value }) => save(phone, value, phone.update(label, value)),
+    update: ({ label, value }) => save(phone, label, value),
     monitor: () => catchUp(phone),
   };
   form.addEventListener("submit", (event) => {

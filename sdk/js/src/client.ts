@@ -117,12 +117,10 @@ export class Client {
     await this.#call("disown", { label: bytes("label", label) });
   }
 
-  /** Saves a value. It conflicts if another device has written since the last version that own or an update returned. */
-  async update(label: Bytes, value: Bytes, options?: CallOptions): Promise<Answer> {
-    return this.#call("update", { label: bytes("label", label), value: bytes("value", value) }, options);
-  }
-
-  /** Saves a value. It conflicts if any version has been written since `previous`, or may have been. */
+  /**
+   * Saves a value in place of an answer from any call, and owns the label from then on.
+   * It conflicts if any version has been written since `previous`, or may have been.
+   */
   async replace(previous: Answer, value: Bytes, options?: CallOptions): Promise<Answer> {
     return this.#call("replace", { previous: answer(previous), value: bytes("value", value) }, options);
   }
@@ -137,8 +135,8 @@ export class Client {
   }
 
   /**
-   * Given a report, says that the user has been told of its changes, and lifts their alarms. Given the answer of `own`,
-   * `update` or `replace`, or a conflict's winner, says that the app has recorded it and will not repeat that call.
+   * Given a report, says that the user has been told of its changes, and lifts their alarms. Given the answer of
+   * `replace`, or a conflict's winner, says that the app has recorded it and will not repeat that call.
    */
   async acknowledge(result: Report | Answer): Promise<void> {
     const report = this.#reports.get(result as Report);

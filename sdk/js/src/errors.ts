@@ -32,7 +32,7 @@ export class KeyferryError extends Error {
   }
 }
 
-/** The update may be saved. Repeat it with the same value. Its `cause` says why the outcome is unknown. */
+/** The update may be saved. Repeat it with the same answer and value. Its `cause` says why the outcome is unknown. */
 export class OutcomeUnknownError extends KeyferryError {
   override name = "OutcomeUnknownError";
 

@@ -32,7 +32,7 @@ export interface Answer {
   reverted: boolean;
   /** @deprecated Always false. After an unconfirmed seal, a call rejects with `UnsupportedError`. */
   unconfirmed: boolean;
-  /** Names the call of `update` or `replace` that ended with this answer, for `acknowledge`. */
+  /** Names the call of `replace` that ended with this answer, for `acknowledge`. */
   outcome: string;
 }
 

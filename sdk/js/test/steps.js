@@ -14,7 +14,7 @@ async function newDevice(storage, bundle, label, lookupToken, ownerToken) {
     lookup: () => phone.lookup(label).then(answered),
     version: (version) => phone.lookupVersion(0, label, Number(version)).then(answered),
     own: () => phone.own(label).then(answered),
-    update: (value) => phone.update(label, value).then(answered),
+    save: async (value) => answered(await phone.replace(await phone.own(label), value)),
     replace: (value) => phone.replace(kept, value).then(answered),
     ownNew: () => phone.ownNew(label),
     disown: () => phone.disown(label),

@@ -20,6 +20,11 @@ async function failure(type, promise) {
   return error;
 }
 
+/** Saves a value over the current one. */
+async function save(device, label, value) {
+  return device.replace(await device.own(label), value);
+}
+
 async function expectContacts(phone, log) {
   const results = await phone.sync(contacts);
   const got = results.map(({ answer, error }) => error?.message ?? [text(answer.value), answer.head.log]);
@@ -31,7 +36,7 @@ const chapters = {
   async beforeMove({ user, device }) {
     const [phone, tablet, sleeper] = [await device("phone"), await device("tablet"), await device("sleeper")];
     expect((await phone.lookup(user)).found, false);
-    const first = await phone.update(user, "one");
+    const first = await save(phone, user, "one");
     expect([first.version, first.head.log, first.head.root.length], [0, 0, 64]);
     await tablet.replace(await tablet.own(user), "two");
     const { winner } = await failure(keyferry.ConflictError, phone.replace(first, "lost"));
@@ -88,22 +93,22 @@ const chapters = {
 
   async restarts({ user, open }) {
     const [label, storage] = [`${user}-3`, keyferry.memoryStorage()];
-    await (await open({ storage })).update(label, "first");
-    await (await open()).update(label, "theirs");
-    await failure(keyferry.ConflictError, (await open({ storage })).update(label, "mine")); // and the page dies
+    const first = await save(await open({ storage }), label, "mine"); // and the page dies
+    await save(await open(), label, "theirs");
     const busy = await open({ storage });
-    await failure(keyferry.ConflictError, busy.update(label, "another"));
+    await failure(keyferry.ConflictError, save(busy, label, "mine"));
     await busy.acknowledge(await busy.monitor()); // neither this nor close says that the app has had the conflict
     await busy.close();
     const tidy = await open({ storage });
-    const { winner } = await failure(keyferry.ConflictError, tidy.update(label, "another"));
+    await failure(keyferry.ConflictError, tidy.replace(first, "another"));
+    const { winner } = await failure(keyferry.ConflictError, save(tidy, label, "mine"));
     await tidy.acknowledge(winner);
-    expect((await (await open({ storage })).update(label, "merged")).version, 2);
+    expect((await save(await open({ storage }), label, "mine")).version, 2);
     const repeating = await open({ storage });
-    const saved = await repeating.update(label, "merged");
+    const saved = await repeating.replace(winner, "mine");
     expect(saved.version, 2);
     await repeating.acknowledge(saved);
-    expect((await (await open({ storage })).update(label, "merged")).version, 3);
+    expect((await save(await open({ storage }), label, "mine")).version, 3);
   },
 
   async overlaps({ user, open, tokens }) {
@@ -112,7 +117,7 @@ const chapters = {
     let held;
     const phone = await open({ tokens: (asked) => Promise.resolve(held?.()).then(() => tokens(asked)) });
     await phone.own(label);
-    await tablet.update(label, "first");
+    await save(tablet, label, "first");
     const waiting = new Promise((began) => {
       held = () => new Promise(began);
     });
@@ -120,7 +125,7 @@ const chapters = {
     const release = await waiting;
     held = undefined;
     const quick = await phone.monitor();
-    await tablet.update(label, "second");
+    await save(tablet, label, "second");
     release();
     const longer = await slow;
     expect([quick.changes.length, longer.changes.length], [1, 2]);
@@ -137,12 +142,12 @@ const chapters = {
     await failure(keyferry.RejectedError, first.expect(label, "one", 3_600_000));
     for (const value of ["one", "two"]) await first.expect(label, value, inAnHour);
     await first.unexpect(label, "two");
-    for (const value of ["one", "two"]) await service.update(label, value);
+    for (const value of ["one", "two"]) await save(service, label, value);
 
     const phone = await open({ storage });
     const deadline = Date.now() + 3000;
     await phone.expect(label, "three", deadline);
-    while ((await phone.update(`${user}-6`, `${Date.now()}`)).head.timestampMs <= deadline);
+    while ((await save(phone, `${user}-6`, `${Date.now()}`)).head.timestampMs <= deadline);
     const { lie, report } = await failure(keyferry.MisbehaviorError, phone.monitor());
     const news = report.changes.map((change) => change.lie || text(change.value));
     expect([lie, news], ["an expected value that was not written in time", ["two", lie]]);
@@ -152,7 +157,7 @@ const chapters = {
 
   async mistakes({ user, device, open, bundle }) {
     const phone = await open();
-    expect((await failure(keyferry.RejectedError, phone.update(user, new Uint8Array(65537)))).code, "too-large");
+    expect((await failure(keyferry.RejectedError, save(phone, user, new Uint8Array(65537)))).code, "too-large");
     const [good, long] = await phone.sync(["contact-0", "x".repeat(256)]);
     expect([text(good.answer.value), long.error.name], ["key-0", "RejectedError"]);
     for (const label of [7, null, "\ud800", [1], new Uint16Array(1)]) await failure(TypeError, phone.lookup(label));
@@ -225,14 +230,14 @@ const chapters = {
       return response;
     };
     const phone = await open({ fetch: abandon });
-    await phone.own(`${user}-2`);
-    await failure(keyferry.OutcomeUnknownError, phone.update(`${user}-2`, "once", { signal: controller.signal }));
-    expect((await phone.update(`${user}-2`, "once")).version, 0);
+    const absent = await phone.own(`${user}-2`);
+    await failure(keyferry.OutcomeUnknownError, phone.replace(absent, "once", { signal: controller.signal }));
+    expect((await phone.replace(absent, "once")).version, 0);
   },
 
   async afterMove({ user, device, pin }) {
     const [phone, tablet] = [await device("phone"), await device("tablet", { pins: [pin] })];
-    expect((await tablet.update(user, "three")).head.log, 1);
+    expect((await save(tablet, user, "three")).head.log, 1);
     const seen = [];
     await failure(keyferry.PausedError, phone.monitor({ bytes: 1, onProgress: (progress) => seen.push(progress) }));
     const report = await phone.monitor({ timeMs: 60_000, onProgress: (progress) => seen.push(progress) });

@@ -10,7 +10,7 @@ export async function save(bundle: string): Promise<Answer> {
     result.answer.found;
     if (!result.error) result.answer.found;
   }
-  return phone.update("alice", new Uint8Array(32)).catch((error) => {
+  return phone.replace(await phone.own("alice"), new Uint8Array(32)).catch((error) => {
     if (error instanceof ConflictError) return error.winner;
     throw error;
   });

@@ -41,7 +41,7 @@ private class Device(val state: File, val label: ByteArray, val tokens: List<Str
             "lookup" -> return answered(phone.lookup(null, label))
             "version" -> return answered(phone.lookupVersion(null, 0, label, argument.toLong()))
             "own" -> return answered(phone.own(null, label))
-            "update" -> return answered(phone.update(null, label, argument.toByteArray()))
+            "save" -> return answered(phone.replace(null, phone.own(null, label), argument.toByteArray()))
             "replace" -> return answered(phone.replace(null, kept, argument.toByteArray()))
             "monitor" -> return monitor()
             "ownNew" -> phone.ownNew(label)

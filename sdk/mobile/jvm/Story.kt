@@ -30,7 +30,7 @@ private fun beforeMove(phone: Directory, tablet: Directory) {
 
     val conflict = failureOf { phone.client.replace(null, first, "lost".toByteArray()) }
     expect(conflict.kind to String(conflict.winner.value), Keyferry.KindConflict to "ab")
-    val forbidden = failureOf { tablet.client.update(null, "contact-0".toByteArray(), user) }
+    val forbidden = failureOf { tablet.client.replace(null, tablet.client.lookup(null, "contact-0".toByteArray()), user) }
     expect(forbidden.kind to forbidden.code, Keyferry.KindRejected to "forbidden")
     expect(failureOf { phone.client.lookup(Call().apply { cancel() }, user) }.kind, Keyferry.KindCancelled)
 
