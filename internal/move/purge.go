@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store/purge"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -70,7 +69,7 @@ func (o Operator) purgeAt(ctx context.Context, server string, size kt.Size) erro
 	var last purge.State
 	for progressed, restarts := o.Host.Uptime(), -1; ; {
 		state, err := insist(ctx, o, func() (*purge.State, error) {
-			return o.askToPurge(ctx, server, &purge.Request{Size: size, Ticket: last.Ticket})
+			return purge.Call.Call(ctx, o.Net, server, &purge.Request{Size: size, Ticket: last.Ticket}, purgeLimit)
 		})
 		if err != nil || state.Done {
 			return err
@@ -86,20 +85,4 @@ func (o Operator) purgeAt(ctx context.Context, server string, size kt.Size) erro
 			return fmt.Errorf("its purge has made no progress for %v", purgePatience)
 		}
 	}
-}
-
-// askToPurge takes the confirmation of a server of release 0.6.0, which purges by itself a little later. A server that is
-// starting lacks the call too, but not once it has confirmed.
-func (o Operator) askToPurge(ctx context.Context, server string, q *purge.Request) (*purge.State, error) {
-	state, err := purge.Call.Call(ctx, o.Net, server, q, purgeLimit)
-	if !purge.Call.Unknown(err) {
-		return state, err
-	}
-	if _, err := protocol.ConfirmErasures.Call(ctx, o.Net, server, &q.Size, readLimit); err != nil {
-		return nil, err
-	}
-	if state, err = purge.Call.Call(ctx, o.Net, server, q, purgeLimit); purge.Call.Unknown(err) {
-		return &purge.State{Done: true}, nil
-	}
-	return state, err
 }
