@@ -34,21 +34,22 @@ one of the labels, it erases nothing, since that label is probably mistyped.
 
 It succeeds once each replica and lookup server has confirmed that none of its files has the values, and
 each replica and most witnesses have stored a record of the erasure, so that no recovery undoes it.
-It names the nodes that did not, stopped ones included, and is safe to repeat. The record has no
-labels, and is in D/erasures too: see 'keyferry erasures'.
+It names the nodes that did not, stopped ones included. The record has no labels, and is in
+D/erasures too: see 'keyferry erasures'.
 
-If it repeats an erasure that a recovery lacked, it first refuses to destroy a value that may have
-been saved after that erasure. Say --sparing-later or --including-later.`,
+It is safe to repeat, since a repeat destroys no value that was saved after the first erasure. If a
+label has such a value, it erases nothing. Say --sparing-later to finish the first erasure, or
+--including-later with a new --reference to make another.`,
 	}
 	bytesOf := base64Flag(cmd)
 	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
 	var o eraseOptions
-	cmd.Flags().BoolVar(&o.includingLater, "including-later", false, "in repeating an erasure that a recovery lacked, also destroy what was saved after it")
-	cmd.Flags().BoolVar(&o.sparingLater, "sparing-later", false, "in repeating such an erasure, keep each current value that was saved after the recovery")
+	cmd.Flags().BoolVar(&o.includingLater, "including-later", false, "make a new erasure, which also destroys what was saved after an earlier one; the same --reference again is a repeat")
+	cmd.Flags().BoolVar(&o.sparingLater, "sparing-later", false, "repeat an earlier erasure, and keep each current value that was saved after it")
 	cmd.MarkFlagsMutuallyExclusive("including-later", "sparing-later")
 	cmd.Flags().BoolVar(&o.includingUnknown, "including-unknown", false, "also mark labels that the directory does not have, which refuses their rows that are on their way")
 	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
-	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
 			return usageError{errors.New("give either one label or --file")}
 		}
@@ -67,7 +68,7 @@ been saved after that erasure. Say --sparing-later or --including-later.`,
 		}
 		return a.erase(ctx, f, [][]byte{label}, printable(label), o)
 	})
-	return a.dirFlag(cmd)
+	return a.heardFlag(a.dirFlag(cmd))
 }
 
 func (a *app) eraseFile(ctx context.Context, f *deploy.Folder, path string, o eraseOptions) error {
@@ -91,18 +92,9 @@ type erasedJSON struct {
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
 	trail := f.Trail(operator(f))
-	_, errTrail := trail.Browse(ctx)
-	past, errPast := pastRecoveries(f, trail)
+	trail.IncludingLater = o.includingLater
 	var err error
-	// A folder whose records cannot be read names no late erasure, so the operator is repeating none, and a new one must not be held up.
-	switch unreadable := cmp.Or(errTrail, errPast); {
-	case o.sparingLater && unreadable != nil:
-		err = fmt.Errorf("nothing was erased: %w", unreadable)
-	case o.sparingLater:
-		trail.Spared, err = planSparing(ctx, past, labels)
-	case !o.includingLater && unreadable == nil:
-		err = checkRepeat(ctx, past, labels)
-	}
+	trail.Spared, err = planRepeat(ctx, f, trail, labels, o)
 	var unchecked map[string]bool
 	if err == nil && !o.includingUnknown {
 		unchecked, err = checkKnown(ctx, f, trail, labels)
@@ -113,7 +105,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	var entry *deploy.TrailEntry
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
-		// The folder is checked last, when every server that it knows has just answered.
+		// The folder is checked again last, when every server that it knows has just answered.
 		entry, erasure, err = trail.Erase(ctx, labels, o.reference, f.ConfirmCurrent)
 		if err != nil {
 			return err
@@ -124,13 +116,16 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		return failure
 	}
 	entry.Complete = failure == nil
-	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject, o.sparingLater)); err != nil {
+	kept := slices.Index(erasure.Kept, true)
+	if err := a.print(erasedJSON{entry.Complete && (kept < 0 || o.sparingLater), entry.Summary()}, "%s", describeErasure(entry, erasure, subject, kept >= 0)); err != nil {
 		return err
 	}
 	if exitCode(failure) == exitRefused {
 		return fmt.Errorf("%w\nThe erasure is not complete. Repeat it when those answer; a retired log or a lost machine must first leave the cluster file", failure)
 	} else if failure != nil {
 		return failure
+	} else if kept >= 0 && !o.sparingLater {
+		return fmt.Errorf("this repeated an earlier erasure, so it kept the value that has just been saved under %q. %s", labels[kept], eraseAnew)
 	}
 	return checkKnownAfter(labels, erasure.Known, unchecked)
 }
@@ -138,7 +133,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string, sparing bool) string {
 	var lines []string
 	if entry.Complete && sparing {
-		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more, except a current one that was saved after the recovery.", subject))
+		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more, except a current one that was saved after the first erasure.", subject))
 	} else if entry.Complete {
 		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more.", subject))
 	}
@@ -261,35 +256,6 @@ func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
 		return nil, err
 	}
 	return past.Unapplied(recovery.CompleteRepeat)
-}
-
-// checkRepeat refuses to repeat a late erasure over values that it may not have been meant for.
-func checkRepeat(ctx context.Context, past *recovery.Recovery, labels [][]byte) error {
-	saved, err := past.SavedSince(ctx, labels)
-	switch {
-	case err != nil:
-		return fmt.Errorf("nothing was erased: this may repeat an erasure that a recovery lacked, and the logs do not show whether a value was saved after it: %w\n"+
-			"To erase regardless, say --including-later", err)
-	case len(saved) > 0:
-		return fmt.Errorf("nothing was erased: this repeats an erasure that a recovery lacked, and these labels may have been saved after it: %q\n"+
-			"To keep their current values and destroy the rest, say --sparing-later. If you withdraw the erasure instead, their erased values stay readable as earlier versions.\n"+
-			"To destroy all their values, say --including-later", saved)
-	}
-	return nil
-}
-
-// planSparing returns what --sparing-later keeps. It fails unless it can tell that for every label.
-func planSparing(ctx context.Context, past *recovery.Recovery, labels [][]byte) (move.Spared, error) {
-	spared, unsparable, err := past.Spare(ctx, labels)
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("nothing was erased: %w", err)
-	case len(unsparable) > 0:
-		return nil, fmt.Errorf("nothing was erased: the current values of these labels may be the very ones that were erased: %q\n"+
-			"In a move, first try again. Otherwise erase the other labels, and ask the account service about these. If a value is to go, erase its label with --including-later.\n"+
-			"To keep the rest, then run 'keyferry erasures --withdraw ID'", unsparable)
-	}
-	return spared, nil
 }
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.

@@ -99,7 +99,8 @@ func TestAFolderThatMissedAChangeTakesNoLastingStep(t *testing.T) {
 		stale.says(1, "copy the latest config/", step...)
 	}
 	stale.says(1, "is out of date", "rotate", "certificates")
-	stale.says(0, "incomplete", "erasures")
+	stale.says(0, "No such erasure", "erasures")
+	d.phone("reader", "").sees("account-1", "imported key 1")
 	d.says(3, "no move from", "migrate", "wait")
 	d.run(0, "migrate", "start", "--rate=5")
 	stale.says(0, "paused", "migrate", "pause")

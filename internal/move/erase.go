@@ -31,6 +31,8 @@ type Erasure struct {
 	Logs []LogErasure
 	// Known says of each label whether a log that answered has ever had it.
 	Known []bool
+	// Kept says of each label whether a log has spared its last value.
+	Kept []bool
 	// Emptied says of each label where the erasure ends in each log that took it, by the log's name.
 	Emptied map[string][]protocol.Moment
 }
@@ -66,9 +68,9 @@ type Spared map[string]Sparing
 // Sparing keeps the last value that a label has in each of some logs when the erasure arrives there.
 type Sparing struct {
 	Logs []string
-	// Unless has the commitments of first versions that are destroyed even if they are the last. A mover keeps a value's
-	// opening, so its copy of a first version has the same commitment. A new save of the same bytes has another.
-	Unless []kt.Hash
+	// Unless has the openings of values that are destroyed even if they are the last. A mover's copy keeps its value's
+	// opening, and a new save of the same bytes has another.
+	Unless []kt.Opening
 	// Sealed has the sealed logs that hold the kept value too, each with its last head before that value. Such a log can only
 	// erase the whole label. But the erasure's record ends at that head, so a recovery from a backup of the log keeps the value.
 	Sealed map[string]protocol.Moment
@@ -76,7 +78,7 @@ type Sparing struct {
 
 // EraseSparing is Erase, but for the spared values.
 func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spared) (Erasure, error) {
-	erasure := Erasure{Known: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
+	erasure := Erasure{Known: make([]bool, len(labels)), Kept: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
 	var errs []error
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {
@@ -190,6 +192,7 @@ func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte,
 	var tooLate [][]byte // for an entry: the log is sealed
 	for i, result := range results.Each {
 		erasure.Known[i] = erasure.Known[i] || result.Outcome != protocol.Absent
+		erasure.Kept[i] = erasure.Kept[i] || result.Outcome == protocol.Present
 		erasure.Emptied[log.Name] = append(erasure.Emptied[log.Name], cmp.Or(spared[string(labels[i])].Sealed[log.Name], result.Emptied))
 		if result.Outcome == protocol.Refused {
 			tooLate = append(tooLate, labels[i])
@@ -218,7 +221,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 				rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
 			}
 		}
-		results[i], err = o.eraseOrPrune(ctx, log, items, spared)
+		results[i], err = o.putBatch(ctx, log, items, spared)
 		if err != nil {
 			stop(err)
 		}
@@ -241,21 +244,21 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 	return all, nil
 }
 
-// eraseOrPrune puts one batch. A spared label is never protocol.Refused, which would get all its values withheld.
-func (o Operator) eraseOrPrune(ctx context.Context, log *layout.Log, items []protocol.Item, spared Spared) (*protocol.PutResults, error) {
+// putBatch puts one batch. A spared label is never protocol.Refused, which would get all its values withheld.
+func (o Operator) putBatch(ctx context.Context, log *layout.Log, items []protocol.Item, spared Spared) (*protocol.PutResults, error) {
 	all := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
-	for _, intent := range []protocol.Intent{protocol.Prune, protocol.Erase} {
+	for _, intent := range []protocol.Intent{protocol.EraseAgain, protocol.Erase} {
 		var places []int
 		var chosen []protocol.Item
 		for i, item := range items {
 			sparing := spared[string(item.Label)]
-			prunes := slices.Contains(sparing.Logs, log.Name)
-			if prunes {
-				for _, commitment := range sparing.Unless {
-					item.Value = append(item.Value, commitment[:]...)
+			spares := slices.Contains(sparing.Logs, log.Name)
+			if spares {
+				for _, opening := range sparing.Unless {
+					item.Value = append(item.Value, opening[:]...)
 				}
 			}
-			if prunes == (intent == protocol.Prune) {
+			if spares == (intent == protocol.EraseAgain) {
 				places, chosen = append(places, i), append(chosen, item)
 			}
 		}
@@ -263,15 +266,15 @@ func (o Operator) eraseOrPrune(ctx context.Context, log *layout.Log, items []pro
 			continue
 		}
 		results, err := o.Put(ctx, log.Name, intent, chosen)
-		if intent == protocol.Prune && api.Is(err, api.Invalid) {
-			return nil, fmt.Errorf("to spare a value, its replicas must run this release: %w", err)
+		if intent == protocol.EraseAgain && api.Is(err, api.Invalid) {
+			return nil, fmt.Errorf("to repeat an erasure, its replicas must run this release: %w", err)
 		} else if err != nil {
 			return nil, err
 		}
 		all.Size = max(all.Size, results.Size)
 		for k, i := range places {
-			if all.Each[i] = results.Each[k]; intent == protocol.Prune && all.Each[i].Outcome == protocol.Refused {
-				return nil, api.Errorf(api.Invalid, "it has just been sealed, and can no longer spare a value")
+			if all.Each[i] = results.Each[k]; intent == protocol.EraseAgain && all.Each[i].Outcome == protocol.Refused {
+				return nil, api.Errorf(api.Unfinished, "it has just been sealed, and can no longer spare a value")
 			}
 		}
 	}

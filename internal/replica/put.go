@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -66,7 +65,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
-	case protocol.Erase, protocol.Prune, protocol.Precompute, protocol.Distrust, protocol.Doubt:
+	case protocol.Erase, protocol.EraseAgain, protocol.Precompute, protocol.Distrust, protocol.Doubt:
 		return nil
 	default:
 		return query.CheckValue(item.Value, chain.KindRecord)
@@ -201,9 +200,9 @@ func (p put) rule(s *standing) *write.Draft {
 	switch p.intent {
 	case protocol.Tombstone:
 		return p.tombstone(s)
-	case protocol.Erase, protocol.Prune:
+	case protocol.Erase, protocol.EraseAgain:
 		if kept, spares := p.spares(s); spares {
-			return p.prune(s, kept)
+			return p.spare(s, kept)
 		} else if p.opening != (kt.Opening{}) {
 			return p.eraseAndBar(s)
 		}
@@ -334,41 +333,6 @@ func (p put) erase(s *standing) *write.Draft {
 	}
 }
 
-// spares returns the version that a Prune keeps: the label's last, or if that is a tombstone, the one that was moved.
-func (p put) spares(s *standing) (kept kt.Version, _ bool) {
-	last := s.Count() - 1
-	if s.Tombstoned() {
-		last--
-	}
-	if p.intent != protocol.Prune || last < 0 {
-		return 0, false
-	}
-	_, value, opens := s.Value(kt.Version(last))
-	return kt.Version(last), opens && !bytes.Equal(value, erasedMark) && (last > 0 || !p.givesUp(s.Commitment(0)))
-}
-
-// givesUp reports whether a Prune names the commitment of a first version.
-func (p put) givesUp(commitment kt.Hash) bool {
-	for named := range slices.Chunk(p.value, len(commitment)) {
-		if bytes.Equal(named, commitment[:]) {
-			return true
-		}
-	}
-	return false
-}
-
-// prune destroys the values below a version.
-func (p put) prune(s *standing, kept kt.Version) *write.Draft {
-	switch {
-	case kept == 0 || !s.head.Final && !s.opens(kept-1):
-		return p.end(s, protocol.Saved)
-	case s.head.Final:
-		return p.end(s, protocol.Refused)
-	default:
-		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: kept}
-	}
-}
-
 // eraseAndBar is put.erase, and also refuses the rows that are on their way. Such a row may be a label's first, or may name
 // its last mark of erasure. So each erasure leaves a mark of its own, which it knows by the opening, even where there is no value to destroy.
 func (p put) eraseAndBar(s *standing) *write.Draft {
@@ -394,8 +358,10 @@ func (p put) eraseAndBar(s *standing) *write.Draft {
 }
 
 // endsErased reports whether the last version of a label that has some is a mark of erasure.
-func (s *standing) endsErased() bool {
-	_, value, _ := s.Value(kt.Version(s.Count() - 1))
+func (s *standing) endsErased() bool { return s.isMark(kt.Version(s.Count() - 1)) }
+
+func (s *standing) isMark(v kt.Version) bool {
+	_, value, _ := s.Value(v)
 	return bytes.Equal(value, erasedMark)
 }
 

@@ -44,6 +44,8 @@ type TrailEntry struct {
 	Labels   int               `json:"labels"`
 	Unknown  int               `json:"unknown"` // labels that no log which answered has ever had
 	Logs     []move.LogErasure `json:"logs"`
+	// IncludingLater says that the operator meant it for values that were saved after any earlier erasure too.
+	IncludingLater bool `json:"including_later,omitempty"`
 	// Withdrawn is only in a listing, and says that the operator has given the erasure up.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 
@@ -63,7 +65,7 @@ type TrailPart struct {
 }
 
 // startErasure records that some labels are about to be erased.
-func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference string, now time.Time) (*TrailEntry, error) {
+func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference string, includingLater bool, now time.Time) (*TrailEntry, error) {
 	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
@@ -71,7 +73,7 @@ func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference str
 	now = now.UTC()
 	e := &TrailEntry{
 		Version: trailVersion, ID: now.Format("20060102T150405.000Z-") + rand.Text()[:8],
-		Reference: reference, Started: now, Labels: len(labels), KeyID: key.id(),
+		Reference: reference, IncludingLater: includingLater, Started: now, Labels: len(labels), KeyID: key.id(),
 	}
 	for _, label := range labels {
 		e.Fingerprints = append(e.Fingerprints, key.fingerprint(label))

@@ -166,6 +166,15 @@ func (x *TrailIndex) HasErased(label []byte) bool {
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.Complete })
 }
 
+// Repeats reports whether a request to erase a label repeats one that is on record, whatever came of that.
+// A request that includes later values repeats only another such request with the same reference.
+func (x *TrailIndex) Repeats(label []byte, includingLater bool, reference string) bool {
+	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return !includingLater || e.IncludingLater && e.Reference == reference })
+}
+
+// IsComplete implements recovery.Trail.
+func (x *TrailIndex) IsComplete(id string) bool { return x.byID[id] != nil && x.byID[id].Complete }
+
 // Bases implements recovery.Trail.
 func (x *TrailIndex) Bases() []recovery.Basis { return x.bases }
 

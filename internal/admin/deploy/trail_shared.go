@@ -39,6 +39,8 @@ type Trail struct {
 	TrailIndex
 	// Spared has the values that Erase is to keep.
 	Spared move.Spared
+	// IncludingLater goes into Erase's record.
+	IncludingLater bool
 
 	folder   *Folder
 	operator move.Operator
@@ -57,7 +59,7 @@ func (t *Trail) peers() erasures.Peers {
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
 func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*TrailEntry, move.Erasure, error) {
-	entry, err := t.folder.startErasure(labels, t.Spared, reference, t.operator.Host.Now())
+	entry, err := t.folder.startErasure(labels, t.Spared, reference, t.IncludingLater, t.operator.Host.Now())
 	if err != nil {
 		return nil, move.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
 	}

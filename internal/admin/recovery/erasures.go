@@ -38,8 +38,10 @@ type Trail interface {
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
-	// Incomplete returns the IDs of those that named a label, unless they or a later one have completed.
+	// Incomplete returns the IDs of those that named a label, unless they or a later one have completed and cannot be a thief's.
 	Incomplete(label []byte) []string
+	// IsComplete reports whether an erasure's record says that it completed, whoever made the record.
+	IsComplete(id string) bool
 	// Withholds reports whether one had a sealed log destroy all of a label's values, though it does not cover the last. See move.Sparing.
 	Withholds(log string, label []byte, final kt.Size) bool
 	// Explains is Covers, but it counts withdrawn erasures too.

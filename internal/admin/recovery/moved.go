@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -167,29 +169,52 @@ func (r *Recovery) askForOriginal(ctx context.Context, log *layout.Log, label []
 // readLastValue takes a label's greatest version in a log where it has had a value, and asks that log when the last was added.
 func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (o original, _ error) {
 	o.version = lastValueOf(greatest)
-	added, err := r.AdditionsAt(ctx, log, greatest.View.Size(), o.version, label)
+	_, added, err := r.additionOf(ctx, log, greatest.View.Size(), label, o.version)
 	if err != nil {
 		return o, err
 	}
-	head, err := r.HeadAt(ctx, log, added[0].Entry.Size())
+	head, err := r.HeadAt(ctx, log, added.Entry.Size())
 	if err == nil {
-		o.entry, o.added = added[0].Entry, time.UnixMilli(int64(head.Timestamp))
+		o.entry, o.added = added.Entry, time.UnixMilli(int64(head.Timestamp))
 	}
 	return o, err
 }
 
+// additionOf returns the entry that added a version, with the first version of the label that the entry added.
+// A log answers only about that first version, and calls a question about any other invalid.
+func (r *Recovery) additionOf(ctx context.Context, log *layout.Log, size kt.Size, label []byte, version kt.Version) (first kt.Version, _ move.Addition, _ error) {
+	for ; ; version-- {
+		added, err := r.AdditionsAt(ctx, log, size, version, label)
+		if err == nil {
+			return version, added[0], nil
+		} else if version == 0 || !api.Is(err, api.Invalid) {
+			return 0, move.Addition{}, err
+		}
+	}
+}
+
 // checkTraced refuses to pass over a value in silence, if the operator wants an erasure that may have been meant for it.
 func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
-	var labels []string
+	var labels, ids []string
 	for _, a := range untraced {
-		if a.current && !r.Revive && !r.KeepUntraced && slices.ContainsFunc(r.Trail.Incomplete(a.label), r.Wants) {
-			labels = append(labels, string(a.label))
+		wanted := slices.DeleteFunc(r.Trail.Incomplete(a.label), func(id string) bool { return !r.Wants(id) })
+		if a.current && !r.Revive && !r.KeepUntraced && len(wanted) > 0 {
+			labels, ids = append(labels, string(a.label)), append(ids, wanted...)
 		}
 	}
 	if slices.Sort(labels); len(labels) == 0 {
 		return nil
 	}
-	return api.Errorf(api.Invalid, "the values of %q came to log %q after an incomplete erasure that you want applied, and no earlier log shows when they were saved. "+
-		"Start those logs' replicas, or give their latest copies. Otherwise erase again the labels that are to go, which exits with 3, and name that with --erasure. To keep the rest, say --revive",
-		labels, s.log.Name)
+	var reasons []string
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if r.Trail.IsComplete(id) {
+			reasons = append(reasons, "Erasure "+id+" is recorded as complete, so the values are later ones unless a thief made that record.")
+		} else {
+			reasons = append(reasons, "Erasure "+id+" did not complete, so the values may be the ones that it was meant for.")
+		}
+	}
+	return api.Errorf(api.Invalid, "the values of %q came to log %q after an erasure that you want applied, and no earlier log shows when they were saved. %s\n"+
+		"Start those logs' replicas, or give their latest copies. Otherwise ask the account service about each label, since its value may be a key that is in use. To keep the values, say --revive. "+
+		"Only if it confirms that a current value is to go, first erase that label with --including-later, which exits with 3, and name that erasure with --erasure",
+		labels, s.log.Name, strings.Join(reasons, " "))
 }

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -17,8 +17,8 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// An erasure that a fill lacked is made up for by erasing its labels again. That destroys every value of a label, though
-// its owner may have saved one since. So the operator is first told of each current value that the late erasure may not cover.
+// An erasure is repeated if it failed, if a fill lacked it, or by mistake. Someone may have saved a value under the label since.
+// So a repeat gives up only a value that an earlier erasure is shown to cover, and the replicas keep any other.
 
 // LateErasure is an erasure of one label that a fill lacked.
 type LateErasure struct {
@@ -29,35 +29,129 @@ type LateErasure struct {
 	EndIn func(log string) protocol.Moment
 }
 
-// SavedSince returns those of some labels that a late erasure named, and whose current value may have been saved after it.
-// The trail must have been read. It asks no log unless there is such an erasure.
-func (r *Recovery) SavedSince(ctx context.Context, labels [][]byte) (saved [][]byte, _ error) {
+// Repeat is the plan for erasing labels that an earlier erasure has named.
+type Repeat struct {
+	Spared move.Spared
+	// Later has the labels whose current value may have been saved after that erasure. Spared keeps those values.
+	Later [][]byte
+	// Unsparable has those of them whose value may also be the erased one. The plan must not be used unless it is empty.
+	Unsparable [][]byte
+}
+
+// PlanRepeat plans the repeat of some labels' erasures. The trail must have been read.
+func (r *Recovery) PlanRepeat(ctx context.Context, labels [][]byte) (*Repeat, error) {
 	fills, err := r.fills()
-	labels = slices.DeleteFunc(slices.Clone(labels), func(label []byte) bool { return len(r.Trail.MissedOf(label, fills)) == 0 })
-	if err != nil || len(labels) == 0 {
-		return nil, err
-	}
-	if err := r.checkSoleHome(ctx, fills[len(fills)-1]); err != nil {
-		return nil, err
-	}
-	last, err := r.readFill(ctx, fills[len(fills)-1], labels)
 	if err != nil {
 		return nil, err
 	}
-	logs := r.since(last.Log)
-	histories, err := r.histories(ctx, logs, labels)
+	p := repeatPlanner{Recovery: r, fills: fills, logs: r.since(r.Layout().Logs[0].Name)}
+	if len(fills) > 0 {
+		p.fill.Basis = fills[len(fills)-1]
+		if err := r.checkSoleHome(ctx, p.fill.Basis); err != nil {
+			return nil, err
+		}
+		if p.fill, err = r.readFill(ctx, p.fill.Basis, labels); err != nil {
+			return nil, err
+		}
+		p.logs = r.since(p.fill.Log)
+	}
+	histories, err := r.histories(ctx, p.logs, labels)
 	if err != nil {
 		return nil, err
 	}
-	traced := slices.Contains(logs, last.log) // or else a log that has gone may have had a later value
-	for i, label := range labels {
-		spares := func(e LateErasure) bool { return !last.copiedOnlyBefore(e) }
-		live, changed := judgeHistory(histories[i])
-		if live && (changed || !traced || !last.wrote(last.first[i]) || slices.ContainsFunc(r.Trail.MissedOf(label, fills), spares)) {
-			saved = append(saved, label)
+	for i, log := range p.logs {
+		if is, err := r.IsSealed(ctx, log); err != nil {
+			return nil, fmt.Errorf("log %q: %w", log.Name, err)
+		} else if is {
+			p.sealed = i + 1
 		}
 	}
-	return saved, nil
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	each := make([]labelRepeat, len(labels))
+	_ = host.Each(r.Host, len(labels), tracesAtOnce, func(i int) (err error) { // the first failure is the cause
+		if each[i], err = p.plan(ctx, i, labels[i], histories[i]); err != nil {
+			stop(err)
+		}
+		return nil
+	})
+	repeat := &Repeat{Spared: move.Spared{}}
+	for i, label := range labels {
+		if repeat.Spared[string(label)] = each[i].Sparing; each[i].later {
+			repeat.Later = append(repeat.Later, label)
+		}
+		if each[i].later && !each[i].sparable {
+			repeat.Unsparable = append(repeat.Unsparable, label)
+		}
+	}
+	return repeat, context.Cause(ctx)
+}
+
+// repeatPlanner has what the labels of one repeat share.
+type repeatPlanner struct {
+	*Recovery
+	fills  []Basis
+	fill   recordedFill  // the last, or zero
+	logs   []*layout.Log // those in which a label may live, oldest first
+	sealed int           // how many of them are
+}
+
+// labelRepeat is a Repeat for one label.
+type labelRepeat struct {
+	move.Sparing
+	later, sparable bool
+}
+
+// plan takes the i-th label, and its greatest version in each log.
+func (p *repeatPlanner) plan(ctx context.Context, i int, label []byte, greatest []*kt.Found) (l labelRepeat, err error) {
+	if missed := p.Trail.MissedOf(label, p.fills); len(missed) > 0 {
+		l.later = p.mayFollowFill(i, missed, greatest)
+	} else if l.later, err = p.hasUncoveredValue(ctx, label, greatest); err != nil {
+		return l, err
+	}
+	first := max(p.sealed, slices.IndexFunc(greatest, isHome)) // the logs that the label has left hold no current value
+	if l.later {
+		if first, l.sparable = originOf(greatest, p.sealed); l.sparable {
+			l.sparable, err = p.isLater(ctx, p.fill.Basis, p.logs[first], label, greatest[first])
+		}
+		if l.sparable && first < p.sealed {
+			l.Sealed, err = p.headsBefore(ctx, p.logs[first:p.sealed], label, greatest[first:])
+			first = p.sealed
+		}
+	}
+	for k, log := range p.logs[first:] {
+		if l.Logs = append(l.Logs, log.Name); !l.later && isLive(greatest[first+k]) {
+			l.Unless = append(l.Unless, greatest[first+k].Opening)
+		}
+	}
+	return l, err
+}
+
+// mayFollowFill reports whether the i-th label has a value that is not just the last fill's copy of one that it should have left out.
+func (p *repeatPlanner) mayFollowFill(i int, missed []LateErasure, greatest []*kt.Found) bool {
+	traced := slices.Contains(p.logs, p.fill.log) // or else a log that has gone may have had a later value
+	spares := func(e LateErasure) bool { return !p.fill.copiedOnlyBefore(e) }
+	changed := slices.ContainsFunc(greatest, hasChanged)
+	return slices.ContainsFunc(greatest, isLive) && (changed || !traced || !p.fill.wrote(p.fill.first[i]) || slices.ContainsFunc(missed, spares))
+}
+
+// hasUncoveredValue reports whether a label has a current value that no erasure was meant for.
+// A mover's copy is judged by the version that it was made from.
+func (p *repeatPlanner) hasUncoveredValue(ctx context.Context, label []byte, greatest []*kt.Found) (bool, error) {
+	for i, found := range greatest {
+		if !isLive(found) || i > 0 && isLive(greatest[i-1]) && greatest[i-1].Opening == found.Opening {
+			continue
+		}
+		origin := i
+		for origin > 0 && lastValueOf(greatest[origin]) == 0 && !isHome(greatest[origin-1]) && greatest[origin-1].Version > 0 {
+			origin--
+		}
+		last, err := p.readLastValue(ctx, p.logs[origin], label, greatest[origin])
+		if err != nil || !p.Trail.Explains(p.logs[origin].Name, label, last.entry, last.added) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // checkSoleHome fails if labels may live in a log before the one that was filled. The rest of this file reads only the filled
@@ -108,74 +202,6 @@ func (r *Recovery) histories(ctx context.Context, logs []*layout.Log, labels [][
 	return histories, nil
 }
 
-// Spare plans the repeat of an erasure that keeps later values. It gives up a current value only if a late erasure is shown to
-// cover it. Any other is either spared, as one that is saved meanwhile will be, or named in unsparable. The trail must have been read.
-func (r *Recovery) Spare(ctx context.Context, labels [][]byte) (spared move.Spared, unsparable [][]byte, _ error) {
-	fills, err := r.fills()
-	if err != nil {
-		return nil, nil, err
-	}
-	if i := slices.IndexFunc(labels, func(label []byte) bool { return len(fills) == 0 || !r.Trail.Names(label) }); i >= 0 {
-		return nil, nil, api.Errorf(api.Invalid, "no erasure that a recovery may have lacked names %q", labels[i])
-	}
-	fill := fills[len(fills)-1]
-	if err := r.checkSoleHome(ctx, fill); err != nil {
-		return nil, nil, err
-	}
-	logs := r.since(fill.Log)
-	// In this order, a value that SavedSince does not name was already current in the histories.
-	histories, errHistories := r.histories(ctx, logs, labels)
-	saved, errSaved := r.SavedSince(ctx, labels)
-	if err := cmp.Or(errHistories, errSaved); err != nil {
-		return nil, nil, err
-	}
-	mayBeLater := map[string]bool{}
-	for _, label := range saved {
-		mayBeLater[string(label)] = true
-	}
-	sealed := 0
-	for i, log := range logs {
-		if is, err := r.IsSealed(ctx, log); err != nil {
-			return nil, nil, fmt.Errorf("log %q: %w", log.Name, err)
-		} else if is {
-			sealed = i + 1
-		}
-	}
-	spared = move.Spared{}
-	for i, label := range labels {
-		sparing, first, sparable := move.Sparing{}, sealed, true
-		switch live, _ := judgeHistory(histories[i]); {
-		case !live: // a failed run may have left the erased value last in an earlier log, just before its tombstone
-			first = max(first, slices.IndexFunc(histories[i], isHome))
-		case !mayBeLater[string(label)] && len(r.Trail.MissedOf(label, fills)) > 0:
-			for _, found := range histories[i] {
-				if !found.Absent {
-					sparing.Unless = append(sparing.Unless, found.FirstCommitment)
-				}
-			}
-			sparable = slices.ContainsFunc(histories[i], isHome)
-		default:
-			if first, sparable = originOf(histories[i], sealed); sparable {
-				sparable, err = r.isLater(ctx, fill, logs[first], label, histories[i][first])
-			}
-			if sparable && first < sealed {
-				sparing.Sealed, err = r.headsBefore(ctx, logs[first:sealed], label, histories[i][first:])
-				first = sealed
-			}
-		}
-		if err != nil {
-			return nil, nil, err
-		} else if !sparable {
-			unsparable = append(unsparable, label)
-		}
-		for _, log := range logs[first:] {
-			sparing.Logs = append(sparing.Logs, log.Name)
-		}
-		spared[string(label)] = sparing
-	}
-	return spared, unsparable, nil
-}
-
 // isLater reports whether a label's last value in its log of origin is sure to be later than the erasures that the fills lacked.
 func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
 	last, err := r.readLastValue(ctx, origin, label, greatest)
@@ -185,7 +211,7 @@ func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, 
 	case last.version > 0:
 		return true, nil
 	case origin.Name != fill.Log: // a first version is a sign-up, unless it may have come from a log that has gone
-		return len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
+		return origin.Predecessor == "" || len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
 	default: // the fill and the abandoned log's movers had stopped before the notice was recorded
 		notice, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), 0, chain.TopicRecovery.Label(fill.ID))
 		return err == nil && notice[0].Found && last.entry > notice[0].Entry, err
@@ -196,11 +222,11 @@ func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, 
 func (r *Recovery) headsBefore(ctx context.Context, logs []*layout.Log, label []byte, greatest []*kt.Found) (map[string]protocol.Moment, error) {
 	heads := map[string]protocol.Moment{}
 	for i, log := range logs {
-		added, err := r.AdditionsAt(ctx, log, greatest[i].View.Size(), lastValueOf(greatest[i]), label)
+		saved, err := r.savedAt(ctx, log, label, greatest[i])
 		if err != nil {
 			return nil, err
 		}
-		size := added[0].Entry.Size() - 1
+		size := saved.Size() - 1
 		head, err := r.HeadAt(ctx, log, size)
 		if err != nil {
 			return nil, err
@@ -208,6 +234,23 @@ func (r *Recovery) headsBefore(ctx context.Context, logs []*layout.Log, label []
 		heads[log.Name] = protocol.Moment{Size: size, Time: head.Timestamp}
 	}
 	return heads, nil
+}
+
+// savedAt returns the entry in which a label's last value in a log was saved. An earlier repeat may have written it again since,
+// in one entry with a mark of erasure, which a sealed log may no longer show.
+func (r *Recovery) savedAt(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (kt.Position, error) {
+	last := lastValueOf(greatest)
+	first, added, err := r.additionOf(ctx, log, greatest.View.Size(), label, last)
+	if err == nil && first > 0 && first == last-1 && (added.Value == nil || bytes.Equal(added.Value, erasedMark)) {
+		_, added, err = r.additionOf(ctx, log, greatest.View.Size(), label, first-1)
+	}
+	return added.Entry, err
+}
+
+// isLive reports whether a label's greatest version in a log is a user's value.
+func isLive(greatest *kt.Found) bool {
+	value, _ := chain.ParseValue(greatest.Value) // a replica has checked the envelope
+	return !greatest.Absent && value.Kind == chain.KindUser
 }
 
 // lastValueOf takes a label's greatest version in a log where it has had a value, and returns the last that is no tombstone.
@@ -224,11 +267,11 @@ func isHome(greatest *kt.Found) bool {
 	return !greatest.Absent && value.Kind != chain.KindTombstone
 }
 
-// originOf takes the same as judgeHistory, and how many of those logs are sealed. It returns the place of the first log that has the current value.
+// originOf takes a label's greatest version in each of some logs, and how many of those logs are sealed. It returns the place of the first log that has the current value.
 // That value is not sparable unless it lives in a running log, and no later log has a rival copy.
 func originOf(greatest []*kt.Found, sealed int) (origin int, sparable bool) {
 	for i, found := range greatest {
-		if _, changed := judgeHistory(greatest[i : i+1]); changed {
+		if hasChanged(found) {
 			origin = i
 		}
 		if isHome(found) {
@@ -242,19 +285,9 @@ func originOf(greatest []*kt.Found, sealed int) (origin int, sparable bool) {
 	return origin, false
 }
 
-// judgeHistory takes a label's greatest version in the filled log and in each later one. It reports whether
-// the label has a value now, and whether any of those logs has given it a second one.
-func judgeHistory(greatest []*kt.Found) (live, changed bool) {
-	for _, found := range greatest {
-		switch value, _ := chain.ParseValue(found.Value); { // a replica has checked the envelope
-		case found.Absent:
-		case value.Kind == chain.KindTombstone:
-			live, changed = true, changed || found.Version > 1
-		default:
-			live, changed = value.Kind == chain.KindUser, changed || found.Version > 0
-		}
-	}
-	return live, changed
+// hasChanged reports whether a log has given a label a second value, given its greatest version there.
+func hasChanged(greatest *kt.Found) bool {
+	return !greatest.Absent && greatest.Version > 0 && lastValueOf(greatest) > 0
 }
 
 // recordedFill is what a filled log says of its fill.
@@ -266,18 +299,18 @@ type recordedFill struct {
 	first []move.Addition    // of some labels
 }
 
-func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (*recordedFill, error) {
-	f := &recordedFill{Basis: b, log: r.Layout().Log(b.Log), ends: map[string]kt.Size{}}
+func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (recordedFill, error) {
+	f := recordedFill{Basis: b, log: r.Layout().Log(b.Log), ends: map[string]kt.Size{}}
 	if len(f.log.Cells) == 0 { // so it says nothing
 		return f, nil
 	}
 	added, err := r.Additions(ctx, f.log, 0, append([][]byte{protocol.TopicFilling.Label(b.ID)}, labels...)...)
 	if err != nil {
-		return nil, fmt.Errorf("log %q: %w", b.Log, err)
+		return f, fmt.Errorf("log %q: %w", b.Log, err)
 	}
 	heads, err := parseNoticeRecord(added[0].Value)
 	if err != nil {
-		return nil, fmt.Errorf("log %q has no record of its fill: %w", b.Log, err)
+		return f, fmt.Errorf("log %q has no record of its fill: %w", b.Log, err)
 	}
 	for _, log := range r.Layout().Logs {
 		if end, _ := heads.End(log.ID()); slices.Contains(b.Read, log.Name) || slices.Contains(b.Abandoned, log.Name) {

@@ -17,9 +17,7 @@ func (r *rescue) refusesRepeat(why string) {
 	r.t.Helper()
 	job, alice := r.job(""), asBytes([]string{"alice"})
 	r.need(second(job.Trail.Gather(ctx, nil, false)))
-	r.failsWith(second(job.SavedSince(ctx, alice)), why)
-	_, _, err := job.Spare(ctx, alice)
-	r.failsWith(err, why)
+	r.failsWith(second(job.PlanRepeat(ctx, alice)), why)
 }
 
 // In each story an erasure of alice and carol reaches no log, and only alice saves again. The operator then takes the refusal's way on.

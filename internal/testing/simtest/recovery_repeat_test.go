@@ -15,14 +15,14 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 )
 
-// expectSavedSince checks whether `keyferry erase` would ask before it erased alice. It never asks about bob, whom no erasure named.
+// expectSavedSince checks whether `keyferry erase` would ask before it erased alice.
 func (r *rescue) expectSavedSince(want bool) {
 	r.t.Helper()
 	job := r.job("")
 	r.need(second(job.Trail.Gather(ctx, nil, false)))
-	saved, err := job.SavedSince(ctx, asBytes([]string{"alice", "bob"}))
-	if r.need(err); fmt.Sprintf("%s", saved) != map[bool]string{true: "[alice]", false: "[]"}[want] {
-		r.t.Fatalf("these may have been saved since their erasure: %s", saved)
+	repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice"}))
+	if r.need(err); fmt.Sprintf("%s", repeat.Later) != map[bool]string{true: "[alice]", false: "[]"}[want] {
+		r.t.Fatalf("these may have been saved since their erasure: %s", repeat.Later)
 	}
 }
 
@@ -46,7 +46,6 @@ func TestTheRepeatOfALateErasureAsksOnlyAboutAValueThatMayBeLater(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			l := startLateTrail(t)
 			l.recoverAndThenBring()
-			l.set("bob", "later")
 			for _, step := range c.steps {
 				step(l)
 			}
@@ -84,12 +83,12 @@ func TestTheRepeatOfALateErasureAsksAboutAFirstVersionThatIsLater(t *testing.T) 
 func (r *rescue) eraseSparing(meanwhile func()) error {
 	job, trail := r.job(""), r.folder.Trail(r.operator)
 	r.need(second(job.Trail.Gather(ctx, nil, false)))
-	spared, unsparable, err := job.Spare(ctx, asBytes([]string{"alice"}))
-	if r.need(err); len(unsparable) > 0 {
+	repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice"}))
+	if r.need(err); len(repeat.Unsparable) > 0 {
 		return errUnsparable
 	}
 	meanwhile()
-	trail.Spared = spared
+	trail.Spared = repeat.Spared
 	_, _, err = trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause)
 	return err
 }
@@ -104,7 +103,7 @@ func TestASparedValueOutlastsMovesAndRecoveries(t *testing.T) {
 		"add move save backup spare", "add move save spare backup", "add move seal save backup spare", "add save backup race",
 		"slip backup", "add move slip backup", "erase slip backup", "backup erase", "add move backup erase",
 		"add save backup move seal spare", "add save move backup seal spare", "add save move seal backup spare", "add save move seal spare spare backup",
-		"add backup save move seal spare",
+		"add backup save move seal spare", "save backup spare spare", "add save backup spare move seal spare",
 		"backup save spare", "add backup move save spare", "add move backup save spare", // these backups lack her key
 	} {
 		t.Run(story, func(t *testing.T) {

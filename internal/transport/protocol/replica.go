@@ -126,16 +126,18 @@ const (
 	Distrust
 	// Doubt compares likewise. If that is the label's only version and has the item's value, its publication becomes epoch.Doubted.
 	Doubt
-	// Prune destroys all of a label's values but the last, and adds no version. If the label has no value, or its last is
-	// version 0 and has one of the commitments that Value lists, it is Erase. A sealed log refuses it, and so does release 0.6.0.
-	Prune
+	_ // release 0.6.1 erased with this intent and left no mark, so replicas refuse it
 	// Fill is a Copy by a recovery. It fails with api.Forbidden once the log has the verdict FillCancelled, so none is saved
 	// more than CheckWindow entries after that. Release 0.6.0 calls it api.Invalid.
 	Fill
+	// EraseAgain is Erase, unless the label's last value has an opening that Value does not list. That value is then kept, and
+	// the outcome is Present. The earlier values are destroyed once a mark of erasure follows them, and the kept value is
+	// written again after that mark. A sealed log refuses to keep a value, and release 0.6.1 calls this intent api.Invalid.
+	EraseAgain
 )
 
 // Destroys reports whether an intent destroys values.
-func (i Intent) Destroys() bool { return i == Erase || i == Prune }
+func (i Intent) Destroys() bool { return i == Erase || i == EraseAgain }
 
 // MaxPuts bounds the items in one Put.
 const MaxPuts = 4096
@@ -213,7 +215,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	if intent&publishedIntent != 0 {
 		codePublications(c, p.Items)
 	}
-	c.Require(p.Intent <= Fill && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= EraseAgain && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.
@@ -224,7 +226,7 @@ const (
 	Saved   Outcome = iota // by this call or an earlier one
 	Differs                // the version exists with another value
 	Refused                // the fence, the seal or the predecessor forbids it
-	Present                // in place of Saved, for a Create that found its value there before it wrote anything
+	Present                // in place of Saved, for a Create that found its value there before it wrote anything, and an EraseAgain that kept one
 	Absent                 // the label that was to be erased or compared has no version
 )
 

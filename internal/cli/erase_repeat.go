@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/move"
+)
+
+const eraseAnew = "To make a new erasure, which destroys all values, say --including-later with a new --reference"
+
+// planRepeat returns what an erasure is to keep of the labels for which it repeats an earlier one.
+// It fails if one of them has a later value, unless the operator has asked to spare those.
+func planRepeat(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, labels [][]byte, o eraseOptions) (move.Spared, error) {
+	if _, err := trail.Browse(ctx); err != nil && !o.includingLater {
+		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\n%s", err, eraseAnew)
+	}
+	isNew := func(label []byte) bool { return !trail.Repeats(label, o.includingLater, o.reference) }
+	if i := slices.IndexFunc(labels, isNew); i >= 0 && o.sparingLater {
+		return nil, fmt.Errorf("nothing was erased: no erasure names %q, so there is none to repeat", labels[i])
+	}
+	repeated := slices.DeleteFunc(slices.Clone(labels), isNew)
+	if len(repeated) == 0 {
+		return nil, nil
+	}
+	var repeat *recovery.Repeat
+	past, err := pastRecoveries(f, trail)
+	if err == nil {
+		repeat, err = past.PlanRepeat(ctx, repeated)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("nothing was erased: this repeats an erasure, and the logs do not show whether a value was saved after it: %w\n%s", err, eraseAnew)
+	case len(repeat.Later) > 0 && !o.sparingLater:
+		return nil, fmt.Errorf("nothing was erased: this repeats an erasure, and these labels may have been saved after it: %q\n"+
+			"If 'keyferry erasures LABEL' exits with 0 and lists it as complete, nothing is left to do. Otherwise say --sparing-later, which keeps their current values and destroys the rest. "+
+			"If you withdraw the erasure instead, their erased values stay readable as earlier versions.\n%s", repeat.Later, eraseAnew)
+	case len(repeat.Unsparable) > 0:
+		return nil, fmt.Errorf("nothing was erased: the current values of these labels may be the very ones that were erased: %q\n"+
+			"In a move, first try again. Otherwise erase the other labels, and ask the account service about these. If a value is to go, erase its label with --including-later.\n"+
+			"To keep the rest, then run 'keyferry erasures --withdraw ID'", repeat.Unsparable)
+	}
+	return repeat.Spared, nil
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/write"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// spares returns the version that an EraseAgain keeps: the label's last, or if that is a tombstone, the one that was moved.
+func (p put) spares(s *standing) (kept kt.Version, _ bool) {
+	last := s.Count() - 1
+	if s.Tombstoned() {
+		last--
+	}
+	if p.intent != protocol.EraseAgain || last < 0 {
+		return 0, false
+	}
+	opening, value, opens := s.Value(kt.Version(last))
+	return kt.Version(last), opens && !bytes.Equal(value, erasedMark) && !p.givesUp(opening)
+}
+
+// givesUp reports whether an EraseAgain lists an opening.
+func (p put) givesUp(opening kt.Opening) bool {
+	for listed := range slices.Chunk(p.value, len(opening)) {
+		if bytes.Equal(listed, opening[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// spare destroys the values before a label's last one, in two writes. The first adds a mark of erasure and the kept value
+// together, so no head shows the label as erased, and no phone meets a destroyed value before its mark. The second destroys.
+// The version in which the kept value was saved stays, since a recovery to a head before the mark needs it.
+// A label that has moved gets its mark in the next log.
+func (p put) spare(s *standing, kept kt.Version) *write.Draft {
+	marked, first := kept > 0 && s.isMark(kept-1), kept // first is the earliest version that stays
+	if marked {
+		if first--; first > 0 && s.Position(first) == s.Position(kept) { // so the first write added both
+			first--
+		}
+	}
+	switch {
+	case s.head.Final && first > 0:
+		return p.end(s, protocol.Refused)
+	case !marked && !s.head.Final && !s.Tombstoned() && (kept > 0 || p.opening != kt.Opening{}):
+		return s.markAndRestate(kept)
+	case first > 0 && s.opens(first-1):
+		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: first}
+	default:
+		return p.end(s, protocol.Present)
+	}
+}
+
+// markAndRestate adds a mark of erasure, and then the label's last value again. A published label stays in step with its source.
+func (s *standing) markAndRestate(last kt.Version) *write.Draft {
+	if last == 0 { // a first version may be the copy of a label that has not left the previous log
+		s.onlyBars, s.cleared = true, false
+	}
+	_, value, _ := s.Value(last)
+	draft := s.add(write.Open(erasedMark, bytes.Clone(value)))
+	if published, _ := s.Published(); draft != nil && published.Versions == last+1 {
+		published.Versions += 2
+		draft.Published = published
+	}
+	return draft
+}

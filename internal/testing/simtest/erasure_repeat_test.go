@@ -1,0 +1,95 @@
+package simtest
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// Each story begins with alice's first holder, and ends with a repeat of her erasure, during which the steps after the bar happen.
+// The repeat must destroy the first holder's value, keep the next holder's, and name the label if it has such a value.
+func TestARepeatedErasureDestroysOnlyWhatTheFirstWasMeantFor(t *testing.T) {
+	firsts := []string{"erase", "fail", "move erase", "move fail", "move cut-old", "move cut-new", "move seal erase", "move seal fail"}
+	for _, first := range firsts {
+		for _, rest := range []string{"|", "save |", "save save |", "| save", "move |", "save move |", "move save |", "save move seal |", "| move", "| save move", "| move save", "save | move"} {
+			if strings.Contains(first, "move") && strings.Contains(rest, "move") {
+				continue
+			}
+			t.Run(first+" "+rest, func(t *testing.T) { repeatErasure(t, first+" "+rest) })
+		}
+	}
+}
+
+func repeatErasure(t *testing.T, story string) {
+	r := startRescue(t, 1)
+	r.set("alice", "earlier")
+	r.set("alice", secretOf("alice"))
+	cut := func(log string) func() {
+		return func() {
+			r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Log(log).Replicas()))
+			r.attemptToErase("alice")
+			r.Net.Heal()
+		}
+	}
+	steps := map[string]func(){
+		"erase": func() { r.need(r.eraseFrom(r.folder, "alice")) },
+		"fail": func() {
+			if _, err := r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice"); err == nil {
+				t.Fatal("the erasure completed")
+			}
+		},
+		"cut-old": cut("old"), "cut-new": cut("new"),
+		"save": func() { r.Sleep(time.Second); r.set("alice", "later") },
+		"move": func() { r.moveAll("old") },
+		"seal": func() { r.need(second(r.operator.Seal(ctx, "old"))) },
+	}
+	play := func(part string) {
+		for step := range strings.FieldsSeq(part) {
+			steps[step]()
+			r.Sleep(time.Second)
+		}
+	}
+	before, during, _ := strings.Cut(story, "|")
+	play(before)
+	job, trail, alice := r.job(""), r.folder.Trail(r.operator), asBytes([]string{"alice"})
+	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	repeat, err := job.PlanRepeat(ctx, alice)
+	if r.need(err); len(repeat.Later) > 0 != strings.Contains(before, "save") || len(repeat.Unsparable) > 0 {
+		t.Fatalf("the plan has the later values %s, and cannot spare %s", repeat.Later, repeat.Unsparable)
+	}
+	play(during)
+	trail.Spared = repeat.Spared
+	_, erasure, err := trail.Erase(ctx, alice, "", context.Cause)
+	saved := strings.Contains(story, "save")
+	if r.need(err); erasure.Kept[0] != saved {
+		t.Errorf("the repeat says that it kept a value: %v", erasure.Kept[0])
+	}
+	r.expect("alice", map[bool]string{true: "later", false: "erased"}[saved])
+	if nodes := slices.DeleteFunc(r.disksWith(secretOf("alice")), func(node string) bool { return strings.Contains(node, "-seq-") }); len(nodes) > 0 {
+		t.Errorf("the erased value is on %s", nodes) // a sequencer trims its own log
+	}
+}
+
+// A recovery from a theft has marked the erasure as suspect, and the log that could date the next holder's key is lost.
+func TestARecoveryDoesNotCallACompleteErasureIncomplete(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	id, err := r.eraseOver(r.operator.Net, r.colleague(), "alice")
+	r.need(err)
+	r.set("alice", "later")
+	r.migrate("old", move.Pace{})
+	r.stop("old")
+	dead := r.kill("new")
+	job := stolen(wanting(losing(r.job(r.addLog(), dead), "old"), recovery.AllErasures), dead)
+	r.refuses(job, "Erasure "+id+" is recorded as complete, so the values are later ones")
+	job.Revive = true
+	r.recover(job)
+	r.expect("alice", "later")
+}
