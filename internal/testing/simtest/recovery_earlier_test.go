@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // unnoting is a trail in which a fill notes nothing, as in release 0.5.0.
@@ -65,9 +66,12 @@ func TestAnEarlierReleasesFillFromAStaleCopyTakesNoNoticeUnasked(t *testing.T) {
 		t.Run(wayOn, func(t *testing.T) {
 			r := startWitnessedRescue(t, 1, 3)
 			stale, latest := r.supersede("revoked", "current")
+			stale.running = false // as a copy, and so with no --head
 			first := r.job("new", stale)
-			first.Trail = unchecking{first.Trail}
+			first.Trail, first.Unwitnessed = unchecking{first.Trail}, true
+			r.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.WitnessStatus.Name } // that release did not ask for their heads
 			r.fill(first)
+			r.Net.Intercept = nil
 			r.refuses(r.job("new"), "To give those updates up")
 			if r.refuses(r.job("new", stale), "To give those updates up"); want == "revoked" {
 				r.need(fillAndPublish(ctx, trusting(r.job("new"), stale)))
