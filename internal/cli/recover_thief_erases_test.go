@@ -1,0 +1,39 @@
+package cli_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"testing"
+
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
+)
+
+// A thief erases an account with the operator's key, and the operator erases another. Backups go on before anyone notices.
+func TestOnlyARecoveryFromATheftBringsBackWhatAThiefErased(t *testing.T) {
+	for name, later := range map[string][]string{"from a layer": {"backup"}, "from a list": {"backup", "--full"}} {
+		t.Run(name, func(t *testing.T) {
+			d, place := startRecoveryDrill(t), t.TempDir()
+			d.run(0, "backup", "--to", place)
+			head := fmt.Sprint("--head=old=", d.phone("alice", "alice").update("1").lookUp("alice").Head.Size) // of which no backup was made
+			thief, err := local.Open(d.dir)
+			d.must(err)
+			defer thief.Close()
+			_, err = move.Operator{Host: host.OS{}, Net: thief.Net(), Layout: thief.Layout}.Erase(t.Context(), []byte("account-1"))
+			d.must(err)
+			d.run(0, "erase", "account-2")
+			d.run(0, append(later, "--to", place)...)
+			d.run(0, "backup", "--to", place)
+			d.run(0, "backup", "check", place)
+			d.kill("old-seq")
+			d.destroy("old-a")
+
+			d.says(1, `lack the current values of ["account-1"]`, "recover", "--backup", place, head, "--revive")
+			d.says(1, `for "account-1", and the trail has no such erasure`, "recover", "--backup", place, head, "--stolen")
+			d.run(0, "recover", "--backup", place, head, "--stolen", "--revive")
+			d.says(0, base64.StdEncoding.EncodeToString([]byte("imported key 1")), "lookup", "--json", "--device=contact", "account-1")
+			d.says(0, "was erased", "lookup", "--device=contact", "account-2")
+		})
+	}
+}
