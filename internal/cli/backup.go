@@ -26,12 +26,13 @@ func (a *app) backupCommand() *cobra.Command {
 		Long: `Copy every log as of a signed head, with the record of erasures and the operator's files. No secret is copied.
 
 A place holds one backup, and each run adds what has changed. A run that is killed leaves the last backup whole.
-Values that were erased before a run began are gone from the place once it has succeeded.
+An erasure may be a thief's, so an erased value stays in the place for at least 7 days, and only "recover --stolen" can bring it back.
+It is gone within 14 days, if a run succeeds every day.
 
 A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and may need AWS_REGION and AWS_SESSION_TOKEN.`,
 		RunE: a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
-			if job.KeepErased < 0 {
-				return usagef("--keep-erased cannot be negative")
+			if job.Retain < 0 {
+				return usagef("--retain cannot be negative")
 			}
 			place, err := openPlace(to)
 			if err != nil {
@@ -50,7 +51,7 @@ A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, an
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder, or s3://BUCKET/PREFIX")
 	cmd.Flags().BoolVar(&job.Full, "full", false, "copy everything afresh")
-	cmd.Flags().DurationVar(&job.KeepErased, "keep-erased", 0, "let erased values stay in the backup this much longer, so that fewer partitions are copied afresh")
+	cmd.Flags().DurationVar(&job.Retain, "retain", backup.DefaultRetain, "the least time for which erased values and departed logs stay; 0 removes them all now")
 	cmd.Flags().StringArrayVar(&job.GiveUp, "give-up", nil, "the `name` of a log without cells, or the path of a file that the folder lacks, whose copy is to be deleted")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	// The flag is not inherited, since unpacking is for when the folder is lost.
@@ -174,9 +175,9 @@ func describeBackup(s *backup.Summary) string {
 	out := new(strings.Builder)
 	for _, l := range s.Logs {
 		fmt.Fprintf(out, "The backup has the %s log as of %s, with %d labels, at head %d:%s.\n", l.Name, l.Time.Format(time.RFC3339), l.Labels, l.Size, l.Root)
-		if l.HoldingErased > 0 {
-			fmt.Fprintf(out, "  Erased values may remain in %d of its partitions, as --keep-erased allows.\n", l.HoldingErased)
-		}
+	}
+	for _, name := range s.RetainedLogs {
+		fmt.Fprintf(out, "It retains log %s, which has left, for a while. \"backup unpack\" writes that to retained/.\n", name)
 	}
 	if s.Mended > 0 {
 		fmt.Fprintf(out, "%d parts of the last backup were damaged or unreadable, and were copied afresh. Check the place's storage.\n", s.Mended)
@@ -200,7 +201,10 @@ func (r *recovering) unpackBackup(ctx context.Context) (release func(), err erro
 	}
 	_, err = r.readBackup(ctx, r.backup, func(from *backup.Reader) (err error) {
 		r.unpacked, release, err = from.Copies(ctx, r.folder.Layout(), logs)
-		return err
+		if err != nil || !r.stolen {
+			return err
+		}
+		return from.AddErased(ctx, r.folder.Layout(), r.unpacked)
 	})
 	return release, err
 }

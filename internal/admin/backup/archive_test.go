@@ -89,7 +89,7 @@ func TestARetiredLogGoesOnlyOnceTheBackupHasItsWholeArchive(t *testing.T) {
 			if publish(); !missing {
 				job.GiveUp = []string{deploy.ArchiveDir + "/" + spoilt.Name}
 			}
-			if s, err := job.To(t.Context(), place); err != nil || len(s.Logs) != 1 {
+			if s, err := job.To(t.Context(), place); err != nil || len(s.Logs) != 1 || !slices.Equal(s.RetainedLogs, []string{"old"}) {
 				t.Fatalf("with the whole archive, the run gave %+v (%v)", s, err)
 			}
 		}

@@ -29,8 +29,9 @@ type Backup struct {
 	Revision uint64
 	// Full has everything copied afresh.
 	Full bool
-	// KeepErased is how long after a partition was copied whole it is not copied whole again for the sake of an erasure.
-	KeepErased time.Duration
+	// Retain is the least time for which the place keeps an erased value, or a log that has left. See DefaultRetain.
+	// Zero has every partition copied afresh, and all that is retained removed.
+	Retain time.Duration
 	// GiveUp names logs without cells, and files that the folder lacks, whose copies the run is to delete.
 	GiveUp   []string
 	Progress Progress
@@ -45,6 +46,9 @@ type Summary struct {
 	Bytes int64        `json:"bytes"`
 	// Written is the part of Bytes that the command has just written.
 	Written int64 `json:"written_bytes,omitempty"`
+	// Retained is the part of Bytes that holds the logs in RetainedLogs, and the erased values that have left their layers.
+	Retained     int64    `json:"retained_bytes"`
+	RetainedLogs []string `json:"retained_logs,omitempty"`
 	// Mended counts the parts that the command has copied afresh because it could not read the last backup's.
 	Mended int64 `json:"mended,omitempty"`
 }
@@ -57,8 +61,6 @@ type LogSummary struct {
 	Time   time.Time `json:"time"`
 	Sealed bool      `json:"sealed"`
 	Labels uint64    `json:"labels"`
-	// HoldingErased counts the partitions in which Backup.KeepErased may have left erased values.
-	HoldingErased int `json:"partitions_holding_erased"`
 }
 
 func (m *manifest) summary() *Summary {
@@ -67,16 +69,16 @@ func (m *manifest) summary() *Summary {
 		s.Bytes += o.Length
 	}
 	for _, l := range m.logs {
-		described := LogSummary{
+		s.Logs = append(s.Logs, LogSummary{
 			Name: l.name, Size: l.head.Size(), Root: fmt.Sprintf("%x", l.head.Root), Time: time.UnixMilli(int64(l.head.Timestamp)).UTC(),
 			Sealed: l.head.Final, Labels: l.head.Census().Labels,
-		}
-		for _, p := range l.partitions {
-			if p.holdsErased {
-				described.HoldingErased++
-			}
-		}
-		s.Logs = append(s.Logs, described)
+		})
+	}
+	for _, o := range m.retainedObjects() {
+		s.Retained += o.Length
+	}
+	for _, l := range m.retainedLogs {
+		s.RetainedLogs = append(s.RetainedLogs, l.name)
 	}
 	return s
 }
@@ -134,7 +136,7 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 
 func (b *Backup) copyAndCommit(ctx context.Context, r *run, next *manifest) error {
 	// An erasure is on record before any log takes it, so the record is read after the logs.
-	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles, b.keepDeparted} {
+	for _, step := range []func(context.Context, *run, *manifest) error{b.copyLogs, b.copyErasures, b.copyFiles, b.keepDeparted, b.dropLapsed} {
 		if err := step(ctx, r, next); err != nil {
 			return err
 		}
@@ -161,8 +163,12 @@ func (m *manifest) mayFollow(last *manifest) error {
 
 func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
 	sources, err := chooseHeads(ctx, store.Donors{Host: b.Host, Net: b.Net}, b.Layout(), cmp.Or(b.votersWait, patience))
+	r.now.local = next.began
 	for _, s := range sources {
-		c := &copier{Backup: b, source: s, run: r, began: next.began, last: r.last.log(s.log), sources: sources}
+		r.now.signed = max(r.now.signed, s.head.Timestamp)
+	}
+	for _, s := range sources {
+		c := &copier{Backup: b, source: s, run: r, last: r.last.log(s.log), sources: sources}
 		copied, err := c.copyLog(ctx)
 		if api.Is(err, api.Unavailable) && ctx.Err() == nil && s.head.Final {
 			copied, err = c.standInForSealed(ctx, err)

@@ -87,7 +87,14 @@ func second[T any](_ T, err error) error { return err }
 func noProgress(string, uint64, uint64) {}
 
 func (r *rig) job() *Backup {
-	return &Backup{Operator: r.operator, Dir: r.cluster.Dir, Revision: r.cluster.Revision(), Progress: noProgress}
+	return &Backup{Operator: r.operator, Dir: r.cluster.Dir, Revision: r.cluster.Revision(), Retain: DefaultRetain, Progress: noProgress}
+}
+
+// purgingJob retains nothing.
+func (r *rig) purgingJob() *Backup {
+	job := r.job()
+	job.Retain = 0
+	return job
 }
 
 // backUp runs a backup, and checks that it holds every account.
@@ -149,7 +156,10 @@ func (r *rig) eraseAndBackUp(label string, place Place) {
 	if r.must(r.erase(label)); !r.holds(place, secretOf(label)) {
 		r.Fatalf("the backup never had the value of %s", label)
 	}
-	if r.backUp(r.job(), place); r.holds(place, secretOf(label)) {
+	if r.backUp(r.job(), place); !r.holds(place, secretOf(label)) {
+		r.Fatalf("the erased value of %s was not retained", label)
+	}
+	if r.backUp(r.purgingJob(), place); r.holds(place, secretOf(label)) {
 		r.Fatalf("the erased value of %s is still in the backup", label)
 	}
 }
@@ -173,11 +183,29 @@ func (n tappedNet) Call(ctx context.Context, node, method string, request []byte
 func TestTheFirstFormatIsRead(t *testing.T) {
 	r, dir := &rig{T: t}, t.TempDir()
 	r.must(r.open(Folder("testdata/format-1")).Unpack(t.Context(), dir))
+	r.checkFirstFormatsLogs(dir)
+}
+
+// A run names the earlier format's objects in a manifest of the current one.
+func TestTheFirstFormatIsCarriedForward(t *testing.T) {
+	r, dir := &rig{T: t}, t.TempDir()
+	place := r.copyOf("testdata/format-1")
+	next, err := openRun(t.Context(), place)
+	r.must(errors.Join(err, next.begin(t.Context())))
+	r.must(r.open(place).Unpack(t.Context(), t.TempDir())) // as a killed run leaves it
+	r.must(next.commit(t.Context(), &next.last))
+	if r.must(r.open(place).Unpack(t.Context(), dir)); r.open(place).root.Format != currentFormat {
+		t.Errorf("the format is %q", r.open(place).root.Format)
+	}
+	r.checkFirstFormatsLogs(dir)
+}
+
+func (r *rig) checkFirstFormatsLogs(dir string) {
 	for _, log := range []string{"old", "new"} {
 		data := filepath.Join(dir, "logs", log)
 		report, err := store.Check(host.OS{}, host.Dir(data), 1)
 		if r.must(err); report.Census.Labels != 2 || !r.holds(Folder(data), "second-key") || r.holds(Folder(data), "key-of-bob") {
-			t.Errorf("log %s has %+v, or other values", log, report.Census)
+			r.Errorf("log %s has %+v, or other values", log, report.Census)
 		}
 	}
 }
@@ -214,12 +242,8 @@ func followAMove(t *testing.T, place Place) {
 	r.restoreSealedLog(place)
 	r.must(r.cluster.WaitReady(ctx))
 
-	lenient := r.job()
-	lenient.KeepErased = time.Hour
 	r.must(r.erase("user4"))
-	if s := r.backUp(lenient, place); s.Logs[0].HoldingErased != 1 || s.Logs[1].HoldingErased != 1 || !r.holds(place, secretOf("user4")) {
-		t.Errorf("an erased value that may be kept: %+v", s)
-	}
+	r.backUp(r.job(), place) // whose copy of the sealed log still has the value
 	outcome, err := r.open(place).Rehearse(ctx, r.cluster.Folder)
 	if r.must(err); !reflect.DeepEqual(*outcome, Rehearsal{uint64(len(r.want)), 4, sampledLabels, nil}) {
 		t.Errorf("the rehearsal came to %+v", outcome)
@@ -231,7 +255,7 @@ func followAMove(t *testing.T, place Place) {
 		t.Errorf("the live cluster has heard of the rehearsal: %v, %v", bases, err)
 	}
 	r.add(1) // the live log is still open
-	if r.backUp(r.job(), place); r.holds(place, secretOf("user4")) {
+	if r.backUp(r.purgingJob(), place); r.holds(place, secretOf("user4")) {
 		t.Error("the erased value has outlasted its time")
 	}
 	keys, err := deploy.ReadKeys(r.cluster.Dir, "old")
@@ -317,13 +341,16 @@ func killAtEachStep(r *rig, start Folder) {
 		r.must(os.CopyFS(folder, os.DirFS(string(start))))
 		place := &mortalPlace{Place: Folder(folder)}
 		place.changes.Store(changes)
-		if _, err = r.job().To(r.Context(), place); !errors.Is(err, errKilled) {
+		if _, err = r.fullJob().To(r.Context(), place); !errors.Is(err, errKilled) {
 			r.must(err)
 		}
 		if got := r.accounts(place); !maps.Equal(got, before) && !maps.Equal(got, r.want) {
 			r.Fatalf("after %d changes the place holds neither backup", changes)
 		}
-		r.backUp(r.job(), place.Place)
+		if r.backUp(r.job(), place.Place); !slices.Contains(r.erasedValues(place), secretOf("user1")) {
+			r.Fatalf("after %d changes and another run, the erased value is not retained", changes)
+		}
+		r.backUp(r.purgingJob(), place.Place)
 		listed, _ := place.List(r.Context())
 		if needed := len(r.open(place).manifest.objects()) + 3; len(listed) != needed || r.holds(place, secretOf("user1")) {
 			r.Fatalf("after %d changes and another run, the place has %d objects for %d, or the erased value", changes, len(listed), needed)
@@ -405,7 +432,7 @@ func failAReplica(r *rig, place Folder) {
 func eraseMeanwhile(r *rig, place Folder) {
 	job := r.job()
 	erase := sync.OnceValue(func() error { return r.erase("user2") })
-	job.Full, job.Net = true, tappedNet{job.Net, func(string) error { return erase() }}
+	job.Retain, job.Net = 0, tappedNet{job.Net, func(string) error { return erase() }}
 	r.backUp(job, place)
 	outcome, err := r.open(place).Rehearse(r.Context(), r.cluster.Folder)
 	if r.must(err); outcome.Copied != uint64(len(r.want)) || outcome.Erased == 0 || r.holds(place, secretOf("user2")) {

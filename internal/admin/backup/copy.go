@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -31,7 +30,6 @@ type copier struct {
 	*Backup
 	*source
 	run     *run
-	began   kt.Timestamp
 	last    *logCopy  // nil if the last backup lacks the log
 	sources []*source // of every log
 }
@@ -154,23 +152,26 @@ func (c *copier) canExtend(l layers) bool {
 
 // copyPartition adds a layer to the last backup's copy if it can, and otherwise makes a whole copy.
 // The first copy after a seal is whole, so that a sealed log's copy has exactly the final state, and can be a replica's data.
-func (c *copier) copyPartition(ctx context.Context, next *logCopy, p epoch.Partition) (err error) {
-	to := &next.partitions[p]
-	if c.last != nil && c.last.head.Final == c.head.Final && c.canExtend(c.last.partitions[p].layers) {
-		// A partition's state covers its erasures, but for those after the seal.
-		if *to = c.last.partitions[p]; c.head.States[p] != c.last.head.States[p] || c.head.Final {
-			erasures, err := c.addLayer(ctx, to, p, c.last.head.Size())
-			if err != nil {
-				return err
-			}
-			to.holdsErased = to.holdsErased || erasures != to.erasures
-		}
-		if !to.mustGo(c.began, c.KeepErased) && c.run.mayKeep(ctx, c.last.partitions[p].layers.objects()...) {
+func (c *copier) copyPartition(ctx context.Context, next *logCopy, p epoch.Partition) error {
+	to, last := &next.partitions[p], new(partitionCopy)
+	if c.last != nil {
+		last = &c.last.partitions[p]
+	}
+	if c.last != nil && c.last.head.Final == c.head.Final && c.canExtend(last.layers) && !last.isDue(c.run.now.local, c.Retain) && c.run.mayKeep(ctx, last.layers.objects()...) {
+		if *to = *last; c.head.States[p] == c.last.head.States[p] {
 			return nil
 		}
+		_, err := c.addLayer(ctx, to, p, c.last.head.Size())
+		return err
 	}
-	*to = partitionCopy{copied: c.began}
-	if to.erasures, err = c.addLayer(ctx, to, p, 0); err != nil {
+	if !c.mayBeOld && c.export.Name != store.ExportAsHeldCall.Name {
+		to.copied = c.run.now.local
+	}
+	erased, err := c.addLayer(ctx, to, p, 0)
+	if err == nil {
+		to.retained, err = c.run.retainErased(ctx, last, erased)
+	}
+	if err != nil {
 		return err
 	}
 	// The commit removes the copy that this one replaces, so this one must first prove that it can be unpacked.
@@ -180,21 +181,15 @@ func (c *copier) copyPartition(ctx context.Context, next *logCopy, p epoch.Parti
 	return err
 }
 
-// mustGo reports whether the copy holds erased values that may be kept no longer. Each was erased after the copy was made.
-// A copy that seems to be from the future has an unknown age.
-func (p *partitionCopy) mustGo(now kt.Timestamp, keep time.Duration) bool {
-	return p.holdsErased && (now < p.copied || time.Duration(now-p.copied)*time.Millisecond >= keep)
-}
-
-// addLayer adds what a partition has gained since a size, and returns the sum of its erasures.
-func (c *copier) addLayer(ctx context.Context, to *partitionCopy, p epoch.Partition, since kt.Size) (erasures dump.Sum, _ error) {
-	w := layerWriter{run: c.run}
+// addLayer adds what a partition has gained since a size, and returns the erasures that this layer shows.
+func (c *copier) addLayer(ctx context.Context, to *partitionCopy, p epoch.Partition, since kt.Size) (erasedCounts, error) {
+	w, erased := layerWriter{run: c.run}, erasedCounts{}
 	versions := uint64(0)
 	if since > 0 {
 		versions = c.last.head.States[p].Census.Versions
 	}
 	err := c.eachPage(ctx, store.ExportRequest{Partition: p, Since: since, Size: c.head.Size()}, func(page *store.ExportPage) error {
-		erasures.Merge(page.Erasures)
+		erased.add(&page.Chunk)
 		to.balance.Merge(page.Balance())
 		to.leaves += int64(len(page.Leaves))
 		for i := range page.Labels {
@@ -211,7 +206,7 @@ func (c *copier) addLayer(ctx context.Context, to *partitionCopy, p epoch.Partit
 		err = w.flush(ctx)
 	}
 	to.layers = to.layers.with(w.written)
-	return erasures, err
+	return erased, err
 }
 
 // checkTombstones fails if a label has moved to a later head of the next log than the backup has.

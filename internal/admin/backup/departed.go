@@ -36,7 +36,8 @@ func (b *Backup) hasDeparted(l *logCopy) bool {
 func (b *Backup) checkGivenUp(last *manifest) error {
 	files := last.pieces()
 	for _, name := range b.GiveUp {
-		isLog := slices.ContainsFunc(last.logs, func(l logCopy) bool { return l.name == name && b.hasDeparted(&l) })
+		isLog := slices.ContainsFunc(last.logs, func(l logCopy) bool { return l.name == name && b.hasDeparted(&l) }) ||
+			slices.ContainsFunc(last.retainedLogs, func(l retainedLog) bool { return l.name == name })
 		if !isLog && (files[name] == nil || b.hasFile(name) && !b.contradicts(name, files[name])) {
 			return api.Errorf(api.Invalid, "%q cannot be given up: the backup has no such log without cells, and no such file that the operator's folder lacks or contradicts", name)
 		}
@@ -54,10 +55,11 @@ func (b *Backup) checkReplaced(last *manifest) error {
 	return nil
 }
 
-// keepDeparted carries over the copies of the logs that can no longer be read, unless those may go.
+// keepDeparted carries over the copies of the logs that can no longer be read. Those that may go are retained.
 // It runs once the next manifest has the operator's files, since a log goes only if its archive verifies there.
 func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error {
 	var kept []logCopy
+	next.retainedLogs = slices.Clone(r.last.retainedLogs)
 	for _, l := range r.last.logs {
 		log := b.listed(&l)
 		if log == nil || !b.hasDeparted(&l) || slices.Contains(b.GiveUp, l.name) {
@@ -68,7 +70,11 @@ func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error
 			if err := join(ctx, r.place, l.objects(), io.Discard); err != nil {
 				r.flaws = append(r.flaws, fmt.Errorf("its copy of log %q cannot be read, or made afresh: %w", l.name, err))
 			}
+			continue
 		}
+		// A log whose cells came back for a while may have an earlier copy under the same name.
+		next.retainedLogs = slices.DeleteFunc(next.retainedLogs, func(earlier retainedLog) bool { return earlier.name == l.name })
+		next.retainedLogs = append(next.retainedLogs, retainedLog{r.now, l})
 	}
 	next.logs = append(kept, next.logs...)
 	return ctx.Err()

@@ -16,7 +16,6 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/dump"
 	"keyferry.example/keyferry/internal/store/record"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -159,16 +158,5 @@ func TestAMovedValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 	f.reader.manifest.logs = f.reader.manifest.logs[:1] // the new log is lost
 	if outcome, err := f.reader.Rehearse(t.Context(), r.cluster.Folder); err == nil || !strings.Contains(err.Error(), "no erasure accounts") {
 		t.Errorf("the check came to %+v (%v)", outcome, err)
-	}
-}
-
-func TestABackupKeepsAValueThatAThiefHasErased(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the thief's erasure has reached the backup")
-	r, place := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
-	r.backUp(r.job(), place)
-	r.must(second(r.operator.Erase(t.Context(), []byte("user1")))) // with the operator's key, and no record in the operator's folder
-	if _, err := r.job().To(t.Context(), place); !r.holds(place, secretOf("user1")) {
-		t.Errorf("the thief's erasure has reached the backup, and the run got %v", err)
 	}
 }

@@ -24,10 +24,11 @@ import (
 )
 
 const (
-	// A format covers the root, the manifest and the chunks. Only in piecedFormat may an operator's file have several objects.
-	firstFormat  = "keyferry backup 1"
-	piecedFormat = "keyferry backup 2"
-	rootName     = "backup.json"
+	// A format covers the root, the manifest and every object. Runs write only currentFormat.
+	firstFormat   = "keyferry backup 1"
+	piecedFormat  = "keyferry backup 2" // an operator's file may have several objects
+	currentFormat = "keyferry backup 3" // erased values and departed logs are retained
+	rootName      = "backup.json"
 	// LockName is the object that a Place may use for its lock.
 	LockName = "backup.lock"
 )
@@ -53,17 +54,22 @@ func (r root) encode() []byte {
 func readRoot(ctx context.Context, from Place) (r root, encoded []byte, err error) {
 	switch encoded, err = from.Get(ctx, rootName); {
 	case errors.Is(err, fs.ErrNotExist):
-		return root{Format: firstFormat}, nil, nil
+		return root{Format: currentFormat}, nil, nil
 	case err != nil:
 	case json.Unmarshal(encoded, &r) != nil:
 		err = fmt.Errorf("%w: %s is malformed", ErrDamaged, rootName)
-	case r.Format != firstFormat && r.Format != piecedFormat:
-		err = fmt.Errorf("%s has the format %q, and this program reads %q", rootName, r.Format, piecedFormat)
+	case !slices.Contains([]string{firstFormat, piecedFormat, currentFormat}, r.Format):
+		err = fmt.Errorf("%s has the format %q, and this program reads %q", rootName, r.Format, currentFormat)
 	case !slices.EqualFunc(bytes.Fields(encoded), bytes.Fields(r.encode()), bytes.Equal):
 		// With a misspelt field it would name no manifest, and every object would pass for garbage.
 		err = fmt.Errorf("%w: %s is not as a backup writes it", ErrDamaged, rootName)
 	}
 	return r, encoded, err
+}
+
+// readManifest reads the manifest that the root names, in the root's format.
+func (r root) readManifest(ctx context.Context, from Place, into *manifest) error {
+	return r.Manifest.parse(ctx, from, formatted{into, r.Format})
 }
 
 // object names some bytes that never change.
@@ -134,39 +140,53 @@ type manifest struct {
 	logs     []logCopy    // any that have lost their cells, and then the others, oldest first
 	erasures object       // the record of erasures, as a recordList
 	files    []file       // of the operator's folder, in order of path
+
+	retainedLogs []retainedLog // that have left logs
 }
 
-func (m *manifest) Code(c *wire.Codec) {
+// formatted is a manifest with the format in which it is stored.
+type formatted struct {
+	*manifest
+	format string
+}
+
+func (m formatted) Code(c *wire.Codec) {
 	wire.Uint(c, &m.began)
 	c.Fixed(m.first[:])
 	wire.Uint(c, &m.revision)
-	wire.Slice(c, &m.logs, (*logCopy).Code)
+	wire.Slice(c, &m.logs, func(l *logCopy, c *wire.Codec) { l.code(c, m.format) })
 	m.erasures.Code(c)
 	wire.Slice(c, &m.files, func(f *file, c *wire.Codec) {
 		wire.String(c, &f.path)
 		f.object.Code(c)
 		c.Require(fs.ValidPath(f.path))
 	})
+	if m.format == currentFormat {
+		wire.Slice(c, &m.retainedLogs, (*retainedLog).Code)
+	}
+}
+
+// everyLog returns the copies of its logs, the retained ones included.
+func (m *manifest) everyLog() (all []*logCopy) {
+	for i := range m.logs {
+		all = append(all, &m.logs[i])
+	}
+	for i := range m.retainedLogs {
+		all = append(all, &m.retainedLogs[i].logCopy)
+	}
+	return all
 }
 
 // objects returns all that the manifest names.
 func (m *manifest) objects() []object {
 	all := []object{m.erasures}
-	for _, l := range m.logs {
+	for _, l := range m.everyLog() {
 		all = append(all, l.objects()...)
 	}
 	for _, f := range m.files {
 		all = append(all, f.object)
 	}
 	return all
-}
-
-// format returns the earliest that can hold the manifest.
-func (m *manifest) format() string {
-	if len(m.pieces()) < len(m.files) {
-		return piecedFormat
-	}
-	return firstFormat
 }
 
 // file is one piece of an operator's file. The manifest has a file's pieces in order.
@@ -192,18 +212,30 @@ type logCopy struct {
 	partitions    []partitionCopy
 }
 
-func (l *logCopy) Code(c *wire.Codec) {
+func (l *logCopy) code(c *wire.Codec, format string) {
 	wire.String(c, &l.name)
 	c.Bytes(&l.configuration)
 	wire.Uint(c, &l.bits)
 	l.head.Code(c)
 	wire.Slice(c, &l.frontier, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
 	l.entries.Code(c)
-	wire.Slice(c, &l.partitions, (*partitionCopy).Code)
+	wire.Slice(c, &l.partitions, func(p *partitionCopy, c *wire.Codec) { p.code(c, format) })
 	c.Require(fs.ValidPath(l.name) && l.bits <= epoch.MaxBits && len(l.partitions) == l.bits.All().Len() && len(l.head.States) == len(l.partitions))
 }
 
-func (l *logCopy) objects() []object {
+func (l *logCopy) objects() []object { return append(l.layerObjects(), l.listObjects()...) }
+
+// listObjects returns the lists of erased values.
+func (l *logCopy) listObjects() (all []object) {
+	for _, p := range l.partitions {
+		for _, v := range p.retained {
+			all = append(all, v.object)
+		}
+	}
+	return all
+}
+
+func (l *logCopy) layerObjects() []object {
 	all := l.entries.objects()
 	for _, p := range l.partitions {
 		all = append(all, p.layers.objects()...)
@@ -214,21 +246,24 @@ func (l *logCopy) objects() []object {
 // partitionCopy is a whole copy of a partition, and a layer for each later backup that found it changed.
 type partitionCopy struct {
 	layers layers
-	// copied is when the backup that made the whole copy began, and erasures is the sum of those that this copy reflects.
-	copied   kt.Timestamp
-	erasures dump.Sum
-	// holdsErased says that a later backup found other erasures, and left their values in the layers.
-	holdsErased bool
+	// copied is when the backup that made the whole copy began. It is zero if that copy may have lacked earlier erasures.
+	copied kt.Timestamp
+	// retained has the erased values of the copies that this one has replaced.
+	retained []retainedValues
 
 	balance            dump.Sum // of all the layers
 	leaves, valueBytes int64    // likewise
 }
 
-func (p *partitionCopy) Code(c *wire.Codec) {
+func (p *partitionCopy) code(c *wire.Codec, format string) {
 	p.layers.Code(c)
 	wire.Uint(c, &p.copied)
-	c.Fixed(p.erasures[:])
-	c.Bool(&p.holdsErased)
+	if format == currentFormat {
+		wire.Slice(c, &p.retained, (*retainedValues).Code)
+	} else { // a sum of the copy's erasures, and whether it lacked some
+		c.Fixed(new(dump.Sum)[:])
+		c.Bool(new(bool))
+	}
 	c.Fixed(p.balance[:])
 	wire.Uint(c, &p.leaves)
 	wire.Uint(c, &p.valueBytes)

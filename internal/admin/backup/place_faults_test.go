@@ -149,7 +149,7 @@ func writeAfterBeingOvertaken(r *rig, place Folder) {
 	slow.Full = true
 	overtake := sync.OnceValue(func() error {
 		errErase := r.erase("user3")
-		_, err := r.job().To(r.Context(), unlockedPlace{place})
+		_, err := r.purgingJob().To(r.Context(), unlockedPlace{place})
 		return errors.Join(errErase, err)
 	})
 	var pause sync.Mutex // a paused process writes nothing
@@ -223,14 +223,13 @@ func copyEveryKindOfFile(r *rig, place Folder) {
 		r.must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
 		defer os.Remove(path)
 	}
-	first := r.open(place).root.Format
 	r.backUp(r.job(), place)
 	if s := r.backUp(r.job(), place); s.Written > chunkBytes/2 || r.holds(place, "<a leaver>") {
 		r.Errorf("with nothing new, a run wrote %d bytes, or the backup has the stray file", s.Written)
 	}
 	reader, out := r.open(place), r.TempDir()
-	if slices.ContainsFunc(reader.manifest.objects(), func(o object) bool { return o.Length > chunkBytes }) || first != firstFormat || reader.root.Format != piecedFormat {
-		r.Errorf("an object is too long, or the formats were %q and then %q", first, reader.root.Format)
+	if slices.ContainsFunc(reader.manifest.objects(), func(o object) bool { return o.Length > chunkBytes }) {
+		r.Error("an object is too long")
 	}
 	r.must(reader.Unpack(r.Context(), out))
 	delete(files, stray)

@@ -69,7 +69,7 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 	usable := func(path string) bool { // it names no live node, and is no stray file that release 0.6.0 took
 		return isBackedUp(path) && !strings.HasPrefix(path, "config/") && filepath.Base(path) != deploy.PublicFile && path != deploy.AddressesFile
 	}
-	if err := errors.Join(err, r.explain(ctx, r.unpackFiles(ctx, dir, usable))); err != nil {
+	if err := errors.Join(err, r.explain(ctx, errors.Join(r.unpackFiles(ctx, dir, usable), r.checkRetained(ctx)))); err != nil {
 		return nil, err
 	}
 	for name, copied := range copies { // the recovery reads no log whose labels have all moved on

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -25,21 +24,6 @@ func TestGarbageIsNeverALaterRunsOrAStrangers(t *testing.T) {
 	}
 	if got := garbage(listed, 3, []object{{Name: objectName(1, 1)}}); !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-func TestErasedValuesAreKeptNoLongerThanAllowed(t *testing.T) {
-	for _, c := range []struct {
-		holds bool
-		now   kt.Timestamp
-		keep  time.Duration
-		want  bool
-	}{
-		{false, 9000, 0, false}, {true, 5000, 0, true}, {true, 5999, time.Second, false}, {true, 6000, time.Second, true}, {true, 4999, time.Hour, true},
-	} {
-		if got := (&partitionCopy{copied: 5000, holdsErased: c.holds}).mustGo(c.now, c.keep); got != c.want {
-			t.Errorf("%+v: got %v", c, got)
-		}
 	}
 }
 

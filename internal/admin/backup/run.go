@@ -25,6 +25,8 @@ type run struct {
 	last    manifest // of the backup that the root names, or zero
 	// found is the place's listing from just before the run first read the root.
 	found map[string]int64
+	// now is when the run began, and the time of the latest head that it has chosen.
+	now moment
 	// committing says that the run has sent a root that names its own manifest. That may take effect even if the call failed.
 	committing bool
 	// flaws are what the run reports once it has committed, since a backup with them is still better than the last.
@@ -62,7 +64,7 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 		}
 	}
 	if r.root.Manifest.Name != "" {
-		err = r.root.Manifest.parse(ctx, place, &r.last)
+		err = r.root.readManifest(ctx, place, &r.last)
 	}
 	if errors.Is(err, ErrDamaged) && r.isOvertaken(ctx) {
 		return nil, ErrBusy
@@ -104,12 +106,12 @@ func (r *run) adviseOnRoom(ctx context.Context, refusal error) error {
 
 // commit makes a manifest the place's backup, and then removes what only the last one needed.
 func (r *run) commit(ctx context.Context, m *manifest) error {
-	written, err := r.putAndCheck(ctx, wire.Append(nil, m))
+	written, err := r.putAndCheck(ctx, wire.Append(nil, formatted{m, currentFormat}))
 	if err != nil {
 		return err
 	}
 	r.committing = true
-	return r.advance(ctx, root{m.format(), r.root.Run, written}, m)
+	return r.advance(ctx, root{currentFormat, r.root.Run, written}, m)
 }
 
 // advance replaces the root, and only if that succeeds removes the garbage. The manifest is the one that the new root names.

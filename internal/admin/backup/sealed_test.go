@@ -31,7 +31,7 @@ func TestEveryLogIsSavedWhileTheRunningOneHasNoLeader(t *testing.T) {
 
 	places := []Folder{empty, unsealed, sealed, damaged}
 	r.must(host.Each(host.OS{}, len(places), len(places), func(i int) error {
-		if _, err := r.job().To(ctx, places[i]); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), "may keep erased values") {
+		if _, err := r.purgingJob().To(ctx, places[i]); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), "may keep erased values") {
 			t.Errorf("the run to place %d gave %v", i, err)
 		}
 		return nil
@@ -41,13 +41,16 @@ func TestEveryLogIsSavedWhileTheRunningOneHasNoLeader(t *testing.T) {
 			t.Errorf("place %d lacks the seal or an account", i)
 		}
 	}
+	if held := r.open(empty).manifest; !held.logs[0].partitions[0].isDue(held.began, DefaultRetain) {
+		t.Error("a copy that may lack erasures is not due to be made afresh")
+	}
 }
 
 func TestTheRunningLogIsSavedThoughASealedLogsReplicasRefuseEveryCall(t *testing.T) {
 	t.Parallel()
 	r, place, ctx := startRig(t, local.Shape{}), Folder(t.TempDir()), t.Context()
 	r.moveAndSeal()
-	job := r.job()
+	job := r.purgingJob() // so the sealed log is due to be copied afresh
 	r.backUp(job, place)
 	r.add(1)
 	job.Net = tappedNet{job.Net, func(node string) error {

@@ -36,7 +36,7 @@ func Open(ctx context.Context, place Place, progress Progress) (_ *Reader, err e
 	} else if r.root.Manifest.Name == "" {
 		return nil, fmt.Errorf("that place holds no finished backup: %s is missing, or names none", rootName)
 	}
-	return r, r.explain(ctx, r.root.Manifest.parse(ctx, place, &r.manifest))
+	return r, r.explain(ctx, r.root.readManifest(ctx, place, &r.manifest))
 }
 
 // Summary describes the backup.
@@ -53,18 +53,22 @@ func (r *Reader) explain(ctx context.Context, failure error) error {
 }
 
 // Unpack writes the operator's files to dir/operator, and each log to dir/logs/NAME as the data of a replica with every partition.
+// A retained log goes to dir/retained/NAME.
 // The authorities go to dir itself, since a rotation may have outdated them, and the operator's certificate would then be refused.
 func (r *Reader) Unpack(ctx context.Context, dir string) error {
 	err := r.unpackFiles(ctx, filepath.Join(dir, "operator"), func(string) bool { return true })
 	if moved := os.Rename(filepath.Join(dir, "operator", authoritiesPath), filepath.Join(dir, filepath.Base(authoritiesPath))); !errors.Is(moved, os.ErrNotExist) {
 		err = errors.Join(err, moved)
 	}
-	for _, l := range r.manifest.logs {
+	for i, l := range r.manifest.everyLog() {
 		folder := filepath.Join(dir, "logs", l.name)
+		if i >= len(r.manifest.logs) {
+			folder = filepath.Join(dir, "retained", l.name)
+		}
 		if err := os.MkdirAll(folder, 0o700); err != nil {
 			return err
 		}
-		err = errors.Join(err, r.unpackLog(ctx, &l, l.bits.All(), host.Dir(folder)))
+		err = errors.Join(err, r.unpackLog(ctx, l, l.bits.All(), host.Dir(folder)))
 	}
 	return r.explain(ctx, err)
 }

@@ -25,6 +25,8 @@ type Copy struct {
 	Backup bool  // the operator's backup, whose head is known to be an earlier one
 	Busy   error // why it is not to be opened now, as when a node is running on it
 	Damage error // of the parts that a backup could not give
+	// Erased has, by commitment, the erased values that a backup still holds. Only a recovery from a theft reads them.
+	Erased map[kt.Hash]epoch.OpenedValue
 }
 
 // Head is the operator's choice of where a log ends. A field left at zero is taken from the copies.
@@ -41,6 +43,8 @@ type survivor struct {
 	backup       bool  // as in Copy
 	keptErasures bool  // see erasures.KeptIn
 	damage       error // as in Copy
+
+	erased map[kt.Hash]epoch.OpenedValue // as in Copy
 }
 
 // tip names a copy's last head.
@@ -147,7 +151,7 @@ func (s *source) open(h host.Host, c Copy, others ...Copy) error {
 	if s.log.Config().VerifyHead(v.Head().Signed()) != nil {
 		return errors.Join(fmt.Errorf("log %q did not sign its last head", s.log.Name), v.Close())
 	}
-	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup, erasures.KeptIn(c.Disk), c.Damage})
+	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup, erasures.KeptIn(c.Disk), c.Damage, c.Erased})
 	return nil
 }
 

@@ -46,6 +46,11 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 		}
 		other.Release()
 	}
+	for _, v := range s.survivors {
+		if kept, found := v.erased[record.Commitment(last)]; r.Stolen && found && kt.Commit(kept.Opening, label, last, kept.Value) == record.Commitment(last) {
+			f.spared[string(label)] = sparedValue{kept, !explained && !bytes.Equal(kept.Value, erasedMark)}
+		}
+	}
 	if _, spared := f.spared[string(label)]; !spared && !explained {
 		f.vanished = append(f.vanished, string(label))
 	}

@@ -25,7 +25,8 @@ import (
 
 // TestBackupSeeds runs `keyferry backup` through a move and a seal of three cells, beside updates and erasures, under every kind of fault.
 // Runs are killed at any write, lose replies, find the place full and overtake each other. Then every log is lost, and a recovery reads the place.
-// A run that succeeds has each update, and lacks each erased value, that was confirmed before it began. No later run takes that back.
+// A run that succeeds has each update that was confirmed before it began, and no later run takes that back. If it retains nothing, it lacks
+// each value whose erasure was confirmed by then. In half the seeds every run retains, and no value that was backed up may leave the place.
 func TestBackupSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -54,13 +55,16 @@ type vault struct {
 	*rescue
 	objects map[string][]byte
 	all     []*backedUp
+	// retaining says that every run keeps erased values. The place must then hold each value in kept.
+	retaining bool
+	kept      []string
 }
 
 func runBackupSeed(t *testing.T, seed uint64) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as in runSaga
 	v := &vault{
 		rescue:  startRescueOf(t, seed, shape{logs: 2, sequencers: 3, movers: 1, witnesses: 3, followers: int(seed % 2), cells: []int{2, 1, 1}, bits: 1}),
-		objects: map[string][]byte{},
+		objects: map[string][]byte{}, retaining: seed/2%2 == 0,
 	}
 	v.shape.witnesses, v.truthful = 3, true
 	load := &crowd{cluster: v.cluster}
@@ -117,12 +121,18 @@ func (v *vault) run(place *simulatedPlace) error {
 		before = append(before, a.confirmed)
 	}
 	job := backups.Backup{Operator: v.operator, Dir: v.folder.Dir, Full: v.Chance(0.1), Progress: func(string, uint64, uint64) {}}
+	if v.retaining || v.Chance(0.5) {
+		job.Retain = backups.DefaultRetain
+	}
 	if _, err := job.To(ctx, place); err != nil {
 		return err
 	}
 	for i, a := range v.all {
 		a.safe = max(a.safe, before[i].saved)
-		for number := 1; number <= before[i].erased; number++ {
+		if v.retaining && before[i].saved > a.erasing {
+			v.kept = append(v.kept, a.value(before[i].saved))
+		}
+		for number := 1; number <= before[i].erased && job.Retain == 0; number++ {
 			if place.hasLeft(a.value(number)) {
 				v.fail("a run has succeeded, and the place still has %s", a.value(number))
 			}
@@ -155,12 +165,22 @@ func (v *vault) runUnluckily() {
 
 // read fails the test unless the place holds a whole backup. It unpacks that in no simulated time, so no run comes between.
 func (v *vault) read(use func(*backups.Summary, map[string][]recovery.Copy)) {
-	reader, err := backups.Open(ctx, &simulatedPlace{vault: v}, func(string, uint64, uint64) {})
+	place := &simulatedPlace{vault: v}
+	v.must(second(place.List(ctx)))
+	for _, value := range v.kept {
+		if !place.hasLeft(value) {
+			v.fail("every run retains erased values, and the place has lost %s", value)
+		}
+	}
+	reader, err := backups.Open(ctx, place, func(string, uint64, uint64) {})
 	if v.must(err); err != nil {
 		return
 	}
 	copies, release, err := reader.Copies(ctx, v.Layout, v.Layout.Logs)
 	defer release()
+	if err == nil { // which only a recovery from a theft may read, and which the trail must then keep erased
+		err = reader.AddErased(ctx, v.Layout, copies)
+	}
 	for _, copied := range copies {
 		err = errors.Join(err, copied[0].Damage)
 	}
