@@ -315,7 +315,7 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 			if w.judgeChange(p, change); change.Caveat != "" {
 				outcome = append(outcome, w.caution(p, change))
 			} else if w.report(p, change) {
-				outcome = append(outcome, "told of "+describeValue(change.Value, change.Erased))
+				outcome = append(outcome, "told of "+describeValue(change.Value, change.Erased || change.Withheld))
 			}
 		}
 		if err == nil {
@@ -329,7 +329,7 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 			w.judgeOwned(p, report.Owned)
 		}
 		for _, change := range report.Changes { // a caveat may have a later value than the report's own answer
-			if now := valueAt(w.branches[0]); change.Caveat == client.CaveatReverted && describeValue(change.Value, change.Erased) == now {
+			if now := valueAt(w.branches[0]); change.Caveat == client.CaveatReverted && describeValue(change.Value, change.Erased || change.Withheld) == now {
 				p.expected[now] = true
 			}
 		}
@@ -349,7 +349,7 @@ func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 	switch era := w.eraOf(p); change.Caveat {
 	case client.CaveatReverted:
 		if p.revoked, p.owedWarning, p.loss.lost = "", false, nil; p.owns {
-			w.learn(p, describeValue(change.Value, change.Erased))
+			w.learn(p, describeValue(change.Value, change.Erased || change.Withheld))
 		}
 	case client.CaveatUnread: // which excuses nothing
 		if w.honest && !w.isAnothers(p, change) {

@@ -328,7 +328,7 @@ func (w *traceWorld) hear(p *tracePhone, answer client.Answer, since traceMoment
 
 // report takes a version that Monitor says another device wrote. It returns false for one of a flood.
 func (w *traceWorld) report(p *tracePhone, change client.Change) bool {
-	value := describeValue(change.Value, change.Erased)
+	value := describeValue(change.Value, change.Erased || change.Withheld)
 	if p.write != nil {
 		p.write.heard = append(p.write.heard, value)
 	}
@@ -337,7 +337,7 @@ func (w *traceWorld) report(p *tracePhone, change client.Change) bool {
 		return false // it has been known since the flood, and only for as long as it was current
 	}
 	// A recovery that goes back to the device's own value is news.
-	if w.honest && !w.lossy && !change.Erased && !slices.ContainsFunc(w.authors[value], func(author *tracePhone) bool { return author != p }) {
+	if w.honest && !w.lossy && !change.Erased && !change.Withheld && !slices.ContainsFunc(w.authors[value], func(author *tracePhone) bool { return author != p }) {
 		w.breaks("%s was told of a change that no other device made", p.name)
 	}
 	w.learn(p, value)

@@ -12,7 +12,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -164,19 +163,87 @@ func TestCallsOfOneRoundTripCloseALogWithErasedVersions(t *testing.T) {
 }
 
 func TestAReplacedVersionThatIsShownAsErasedIsReportedWithItsValue(t *testing.T) {
-	knownbug.Expect(t, "(erased)")
-	run(t, func(_ *testing.T, d *directory) {
+	for _, between := range []string{"nothing", "no acknowledgement", "a refusal", "a move"} {
+		t.Run(between, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "mine")
+				p.monitor()
+				d.set("alice", "forged")
+				d.set("alice", "next")
+				p.showAsErased([]byte("alice"), 1)
+				report, err := p.Monitor(ctx)
+				if check(t, err); !slices.Equal(valuesOf(report), []string{"(withheld)", "next"}) {
+					t.Fatalf("the changes are %q", valuesOf(report))
+				}
+				if between == "no acknowledgement" {
+					p.monitor("next", "forged")
+					return
+				}
+				check(t, p.Acknowledge(ctx, report))
+				switch between {
+				case "a refusal":
+					p.network = tamper(func(request *api.Request, result *api.BatchResult) {
+						if bytes.Contains(result.Body, []byte("forged")) {
+							*result = api.BatchResult{Err: api.Errorf(api.Erased, "it is gone")}
+						}
+					})
+					p.monitor()
+				case "a move":
+					d.migrate()
+				}
+				p.network = nil
+				p.restart()
+				p.monitor("forged")
+				p.monitor()
+			})
+		})
+	}
+}
+
+// An erasure takes the logs in turn, so an owner may meet the old log's destroyed value before the new log has its mark.
+func TestAWithheldVersionIsErasedOnceALaterLogHasTheMark(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "mine")
 		p.monitor()
-		d.set("alice", "forged")
+		d.set("alice", "other")
 		d.set("alice", "next")
-		p.showAsErased([]byte("alice"), 1)
-		p.monitor("forged", "next")
+		d.declare()
+		d.move("alice")
+		d.logs[0].Erase([]byte("alice"), 2)
+		d.logs[0].Commit(time.Second)
+		report, err := p.Monitor(ctx)
+		if check(t, err); !slices.Equal(valuesOf(report), []string{"(withheld)", "next"}) {
+			t.Fatalf("the changes are %q", valuesOf(report))
+		}
+		d.erase("alice")
+		p.restart()
+		p.monitor("(erased)", "next", "(erased)")
+		p.network = tamper(func(_ *api.Request, result *api.BatchResult) {
+			if result.Err != nil && result.Err.Code == api.Erased {
+				t.Error("the device still asks for the value")
+			}
+		})
+		p.monitor()
 	})
 }
 
-// Nothing signed says that a replaced version still has its bytes, so that one may be reported as erased. All else must be
+func TestAnEarlierMarkAccountsForNoWithheldVersion(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.erase("alice")
+		p.monitor("(erased)")
+		d.set("alice", "forged")
+		d.set("alice", "next")
+		p.showAsErased([]byte("alice"), 2)
+		p.monitor("(withheld)", "next")
+		p.monitor("forged")
+	})
+}
+
+// A replaced version may be reported as withheld, and then comes with the next call. All else must be
 // reported as after the honest answer.
 func TestAVersionThatIsShownAsErasedHidesNoChangeInAnySmallHistory(t *testing.T) {
 	move := func(d *directory) { d.declare(); d.moveAs("alice", user("forged")) }
@@ -206,15 +273,16 @@ func TestAVersionThatIsShownAsErasedHidesNoChangeInAnySmallHistory(t *testing.T)
 						expectLie(t, err, client.LieCopy)
 					}
 					got := valuesOf(report)
-					if blanked < 2 && slices.Contains(got, "(erased)") {
-						want[blanked] = "(erased)"
+					var later []string
+					if blanked < 2 && slices.Contains(got, "(withheld)") {
+						later, want[blanked] = []string{want[blanked]}, "(withheld)"
 					}
 					if !slices.Equal(got, want) {
 						t.Errorf("in story %d the changes are %q, want %q", i, got, want)
 					}
 					check(t, p.Acknowledge(ctx, report))
 					p.restart()
-					p.monitor()
+					p.monitor(later...)
 				}
 			})
 		})

@@ -53,6 +53,7 @@ type monitoring struct {
 func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	d := m.d
 	m.revive(ctx)
+	retries := read(d, monitor.RetryWithheld)
 	ctx = fetch.During(ctx, fetch.CatchUp)
 	var err, recovery, finals error // the second keeps no later log from being closed
 	meter, before := meterOf(ctx), read(d, monitor.MovesMark)
@@ -97,6 +98,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 			}
 		}
 	}
+	m.retryWithheld(ctx, retries)
 	return owned, worse(worse(err, d.flush(context.WithoutCancel(ctx))), together(aside)) // last, since it says that the rest was checked
 }
 
@@ -136,6 +138,18 @@ func (m *monitoring) revive(ctx context.Context) {
 	defer stop()
 	for log := range m.d.logs() {
 		_ = m.d.addEvidence(ctx, m.d.work(ctx, log, fetch.Lookup, monitor.Revive))
+	}
+}
+
+// retryWithheld ignores failures, since the app has been told of those versions, and the next call asks again.
+func (m *monitoring) retryWithheld(ctx context.Context, retries []monitor.Retry) {
+	if len(retries) == 0 {
+		return
+	}
+	ctx, stop := fetch.Limit(ctx, m.d.options.Runtime)
+	defer stop()
+	for _, retry := range retries {
+		_ = m.d.addEvidence(ctx, m.d.work(ctx, retry.Log, fetch.Lookup, retry.Task))
 	}
 }
 

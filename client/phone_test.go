@@ -189,6 +189,8 @@ func valuesOf(report client.Report) (values []string) {
 	for _, change := range report.Changes {
 		if change.Erased {
 			change.Value = []byte("(erased)")
+		} else if change.Withheld {
+			change.Value = []byte("(withheld)")
 		}
 		values = append(values, string(change.Value))
 	}

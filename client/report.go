@@ -72,9 +72,11 @@ type Change struct {
 	Label   []byte
 	Version kt.Version
 	Value   []byte
-	// Erased says that the version marks an erasure, or that its value was erased before this
-	// device saw it.
+	// Erased says that the version marks an erasure, or that it has no value and the device has verified a later mark.
 	Erased bool
+	// Withheld says that the version came without its value, and that no mark of erasure accounts for that yet.
+	// Each later Monitor asks for the value, and reports the version again if it gets that.
+	Withheld bool
 	// Lie is set if the change is one that no honest log makes, whoever asks. It is an alarm.
 	Lie    Lie
 	Caveat Caveat
@@ -103,7 +105,7 @@ func logReports(s *state.State) (logs []LogReport) {
 func reportOf(s *state.State, owned []Answer) Report {
 	report := Report{Logs: logReports(s), Owned: append([]Answer{}, owned...), Changes: []Change{}, through: kt.Some[uint64](0)}
 	for _, n := range s.Notices {
-		change := Change{Log(n.Log), bytes.Clone(n.Label), n.Version, bytes.Clone(n.Value), n.Erased, Lie(n.Lie), Caveat(n.Caveat), bytes.Clone(n.Evidence)}
+		change := Change{Log(n.Log), bytes.Clone(n.Label), n.Version, bytes.Clone(n.Value), n.Erased, n.Withheld, Lie(n.Lie), Caveat(n.Caveat), bytes.Clone(n.Evidence)}
 		report.Changes, report.through.Value = append(report.Changes, change), n.Serial
 	}
 	return report

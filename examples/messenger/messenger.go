@@ -161,6 +161,8 @@ func (m *messenger) describe(change client.Change) string {
 		return fmt.Sprintf("a recovery has left %q with %v; do not trust those keys until you have checked them another way", change.Label, keys)
 	case change.Caveat != "":
 		return fmt.Sprintf("this device could not check the directory in full: %s", change.Caveat)
+	case change.Withheld:
+		return "your account had keys that the directory has not shown; make sure that you made that change"
 	case change.Erased:
 		return "your account was erased"
 	case !slices.Contains(keys, m.key):

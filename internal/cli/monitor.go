@@ -83,12 +83,13 @@ type caveat struct {
 }
 
 type ownedValue struct {
-	Label   []byte     `json:"label"`
-	Log     string     `json:"log"`
-	Version kt.Version `json:"version"`
-	Value   []byte     `json:"value"`
-	Erased  bool       `json:"erased,omitempty"`
-	Alarm   client.Lie `json:"alarm,omitempty"`
+	Label    []byte     `json:"label"`
+	Log      string     `json:"log"`
+	Version  kt.Version `json:"version"`
+	Value    []byte     `json:"value"`
+	Erased   bool       `json:"erased,omitempty"`
+	Withheld bool       `json:"withheld,omitempty"`
+	Alarm    client.Lie `json:"alarm,omitempty"`
 }
 
 // summarise also saves the evidence in a report.
@@ -103,7 +104,7 @@ func (h handset) summarise(report client.Report) (*monitorJSON, error) {
 	}
 	for _, v := range report.Owned {
 		if v.Found || v.Erased {
-			r.Owned = append(r.Owned, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, ""})
+			r.Owned = append(r.Owned, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, false, ""})
 		}
 	}
 	for _, v := range report.Changes {
@@ -119,7 +120,7 @@ func (h handset) summarise(report client.Report) (*monitorJSON, error) {
 			r.Caveats = append(r.Caveats, caveat{h.logName(v.Log), v.Caveat, v.Label})
 			continue
 		}
-		r.Changes = append(r.Changes, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, v.Lie})
+		r.Changes = append(r.Changes, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, v.Withheld, v.Lie})
 	}
 	return r, nil
 }
@@ -166,6 +167,8 @@ func (v ownedValue) String() string {
 	value := printable(v.Value)
 	if v.Erased {
 		value = "erased"
+	} else if v.Withheld {
+		value = "withheld, with no proof of an erasure"
 	}
 	text := fmt.Sprintf("%s version %d in the %s log, %s", printable(v.Label), v.Version, v.Log, value)
 	if v.Alarm != "" {

@@ -127,7 +127,7 @@ func (r *Report) ChangeCount() int { return len(r.report.Changes) }
 // ChangeAt returns a change, oldest first.
 func (r *Report) ChangeAt(i int) *Change {
 	return at(r.report.Changes, i, func(c client.Change) *Change {
-		return &Change{c.Log.Index, c.Label, c.Value, int64(c.Version), c.Erased, string(c.Lie), string(c.Caveat), c.Evidence}
+		return &Change{c.Log.Index, c.Label, c.Value, int64(c.Version), c.Erased, c.Withheld, string(c.Lie), string(c.Caveat), c.Evidence}
 	})
 }
 
@@ -154,6 +154,7 @@ type Change struct {
 	Label, Value []byte
 	Version      int64
 	Erased       bool
+	Withheld     bool   // the value is missing, with no proof of an erasure; a later Monitor may report it
 	Lie          string // if it is not empty, this is an alarm
 	Caveat       string // if it is not empty, the device took this on the operator's word; most have no label
 	Evidence     []byte // of a fork

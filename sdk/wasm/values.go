@@ -89,7 +89,7 @@ func logObject(l client.LogReport) any {
 func changeObject(c client.Change) any {
 	return object{
 		"log": c.Log.Index, "label": array(c.Label), "version": uint64(c.Version), "value": array(c.Value),
-		"erased": c.Erased, "lie": string(c.Lie), "caveat": string(c.Caveat), "evidence": array(c.Evidence),
+		"erased": c.Erased, "withheld": c.Withheld, "lie": string(c.Lie), "caveat": string(c.Caveat), "evidence": array(c.Evidence),
 	}
 }
 

@@ -18,6 +18,7 @@ type draft struct {
 	*state.Account
 	r         *Round
 	notices   []state.Notice
+	marks     []state.VersionID       // of erasure, that the round has verified
 	searched  *Sighting               // the call's latest search for the label, which may have no Found
 	erased    kt.Optional[kt.Version] // the last version taken, if the log only says that it is erased
 	tombstone kt.Optional[kt.Version] // one that the round has taken
@@ -131,7 +132,7 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 		d.Settled = true
 		return d.r.learnRecord(d.Label, version, stored, at)
 	}
-	value := chain.Value{Kind: chain.KindErased}
+	var value chain.Value
 	if stored != nil {
 		var err error
 		value, err = open(d.r.Log, d.Label, stored)
@@ -139,7 +140,11 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 			return err
 		}
 	}
-	news := state.Notice{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
+	news := state.Notice{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased, Withheld: stored == nil}
+	id, told := state.VersionID{Log: d.r.Log.ID, Version: version}, len(d.notices)
+	if news.Erased {
+		d.marks = append(d.marks, id)
+	}
 	sight := update.Sight{Commitment: commitment, Tombstone: value.Tombstone}
 	sight.Place, sight.Content = update.Place{Log: d.r.Log.Index, Versions: uint64(version) + 1}, update.ContentOf(stored)
 	sight.Write = update.WriteOf(opening)
@@ -172,6 +177,9 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 		}
 	default:
 		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
+	}
+	if slices.ContainsFunc(d.notices[told:], func(n state.Notice) bool { return n.Withheld }) {
+		d.Erasures.Withhold(state.Withheld{VersionID: id, Commitment: commitment})
 	}
 	return nil
 }

@@ -63,6 +63,7 @@ func (v *visit) apply(s *state.State, l *state.Log) {
 	for _, n := range v.notices {
 		s.TellOwner(v.Account, n)
 	}
+	state.SettleErasures(s, v.Account, v.marks...)
 	if !v.Same(v.base) { // or it would overtake a round in another log for nothing
 		s.SetAccount(v.Account)
 	}

@@ -30,6 +30,7 @@ type Account struct {
 	Writes update.State
 	// Expected has the values that the device expects its account service to write.
 	Expected expect.State
+	Erasures Erasures
 	// Provisional says that an update in this process made the account, and that no other call has relied on it. It is not stored.
 	Provisional bool
 }
@@ -207,7 +208,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 		case unread.Kind == update.Value: // the user has yet to hear of it, so its copy is news
 			a.Last.Digest = kt.Hash{}
 		default: // an erasure cannot wait for its copy, whose lack is no alarm
-			s.Notify(Notice{Log: l.Name, Label: a.Label, Version: unread.Number(), Erased: true})
+			s.Notify(Notice{Log: l.Name, Label: a.Label, Version: unread.Number(), Erased: unread.Kind == update.Erased, Withheld: unread.Kind != update.Erased})
 		}
 	}
 	a.Home().Copy = CopySkipped

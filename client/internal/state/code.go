@@ -154,8 +154,12 @@ func (a *Account) codeLater(c *wire.Codec) bool {
 	}
 	a.Writes.CodeFormat9(c)
 	a.Expected.CodeFormat9(c)
-	if !ends(c) && (c.Reading() || a.Copy != kt.Hash{}) {
+	erasures := c.Reading() || !a.Erasures.isZero()
+	if !ends(c) && (erasures || a.Copy != kt.Hash{}) {
 		c.Fixed(a.Copy[:])
+	}
+	if !ends(c) && erasures { // since format 11
+		a.Erasures.code(c)
 	}
 	return true
 }
@@ -208,6 +212,9 @@ func (n *Notice) Code(c *wire.Codec) {
 	}
 	if !ends(c) {
 		wire.String(c, &n.Detail)
+	}
+	if !ends(c) { // since format 11
+		c.Bool(&n.Withheld)
 	}
 }
 

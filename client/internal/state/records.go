@@ -38,7 +38,7 @@ const (
 // has the next save rewrite the whole state.
 var formats = []string{
 	"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n", "keyferry client 6\n",
-	"keyferry client 7\n", "keyferry client 8\n", "keyferry client 9\n", "keyferry client 10\n",
+	"keyferry client 7\n", "keyferry client 8\n", "keyferry client 9\n", "keyferry client 10\n", "keyferry client 11\n",
 }
 
 // legacyFormats is how many of them have other records for accounts.

@@ -76,6 +76,7 @@ type Notice struct {
 	Version  kt.Version
 	Value    []byte
 	Erased   bool
+	Withheld bool
 	Lie      Lie
 	Caveat   Caveat
 	Evidence []byte
@@ -153,10 +154,10 @@ func (s *State) Acknowledge(through uint64) {
 	}
 }
 
-// RetractErasure drops the report that a version is erased, which release 0.6.0 could store for a tombstone.
+// RetractErasure drops the report that a version is erased or withheld, once the device has read that version.
 func RetractErasure(s *State, log kt.Hash, label []byte, version kt.Version) {
 	retract(s, func(n Notice) bool {
-		return n.Erased && n.Lie == "" && n.Caveat == "" && n.Log.ID == log && n.Version == version && bytes.Equal(n.Label, label)
+		return (n.Erased || n.Withheld) && n.Lie == "" && n.Caveat == "" && n.Log.ID == log && n.Version == version && bytes.Equal(n.Label, label)
 	})
 }
 

@@ -41,11 +41,12 @@ function describeAnswer({ label, found, erased, value, version, head, reverted }
   ].join("");
 }
 
-function describeChange({ label, version, value, erased, lie, caveat }) {
+function describeChange({ label, version, value, erased, withheld, lie, caveat }) {
   const about = label.length > 0 ? quote(label) : "";
   if (lie) return `The directory misbehaved${about && ` about ${about}`}: ${lie}.`;
   if (caveat && value.length > 0) return `A recovery has left ${about} with ${quote(value)}, which may be revoked.`;
   if (caveat) return `This device could not check ${about || "the directory"} in full: ${caveat}.`;
+  if (withheld) return `Version ${version} of ${quote(label)} was not written here, and its value was withheld.`;
   if (erased) return `The operator erased ${quote(label)}, version ${version}.`;
   return `Another device set ${quote(label)} to ${quote(value)}. Make sure that it was yours.`;
 }

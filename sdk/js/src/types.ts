@@ -56,6 +56,8 @@ export interface Change {
   version: number;
   value: Uint8Array;
   erased: boolean;
+  /** The value is missing, with no proof of an erasure. A later `monitor` reports the version again if it gets the value. */
+  withheld: boolean;
   /** If it is not empty, no honest log makes this change. It is an alarm. */
   lie: string;
   /** If it is not empty, the device took this on the operator's word. Most caveats have no label. */

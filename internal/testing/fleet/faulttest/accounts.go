@@ -138,7 +138,7 @@ func (as *accounts) monitor(ctx context.Context, a *account) (client.Report, err
 		as.found(r, &owned)
 	}
 	for _, change := range report.Changes {
-		if !change.Erased {
+		if !change.Erased && !change.Withheld { // an erasure that is under way has yet to add its mark
 			as.Record.Violate("the owner of label %q was warned of %+v", a.label, change)
 		}
 		news := *r
