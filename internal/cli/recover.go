@@ -37,7 +37,7 @@ type recovering struct {
 	*app
 	to, archive, backup string
 	copies, heads, lost []string
-	erasures            []string
+	erasures, off       []string
 	stolen, revive, dry bool
 	unwitnessed, cancel bool
 	gathered            bool
@@ -58,7 +58,10 @@ Leave the witnesses running. They tell it what was erased since the files were c
 the old logs there. Until the notice is recorded, --cancel opens those logs again, and the new log
 can then never take a notice. Once the notice is recorded this
 cannot be undone. Updates after the chosen head are lost, and the phones that saw them are told.
-If it is interrupted, or waits for the recovery keys to sign, run it again.
+
+An old log that is only cut off could go on serving keys that the new one has replaced. So the notice is recorded only
+once the old log's max_behind and max_ahead have passed since it was closed, or you name it with --is-off.
+If the command is interrupted, or waits for that or for the recovery keys to sign, run it again.
 
 In a cluster on this machine it also stops the old nodes, signs with the keys that "up" made, and takes
 the abandoned logs out of local.toml. If the newest log is the one that died, "--to log3" adds another.`,
@@ -71,6 +74,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
 	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that the command has asked about, and that is to be applied, or \"all\"; may be repeated")
+	flags.StringArrayVar(&r.off, "is-off", nil, "an abandoned `log` whose sequencers, replicas and lookup servers are all off for good, so that the notice need not wait")
 	flags.BoolVar(&r.unwitnessed, "without-witnesses", false, "go on although most witnesses are lost; a value comes back if no record of its erasure is found")
 	flags.BoolVar(&r.gathered, "erasures-gathered", false, "this folder has every operator's erasures/, which a log that was vouched for may lack")
 	flags.BoolVar(&r.cancel, "cancel", false, "give up a recovery whose notice is not recorded, so that the old logs can run again")
@@ -186,7 +190,7 @@ func adviseOnCopies(err error) error {
 // parse reads the flags, before anything is stopped.
 func (r *recovering) parse() (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
-		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed, Gathered: r.gathered,
+		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed, Gathered: r.gathered, IsOff: r.off,
 		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{}, Revision: r.folder.Revision(),
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}
@@ -210,7 +214,7 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		}
 		job.Heads[log], named = head, append(named, log)
 	}
-	for _, name := range named {
+	for _, name := range slices.Concat(named, r.off) {
 		if _, err := findLog(r.folder, name); err != nil {
 			return nil, err
 		}

@@ -14,7 +14,7 @@ import (
 
 // Publish records a notice in the target, which then takes users' writes, and puts it in the archive.
 // In that order, no phone is sent to a log that does not admit to it. It returns the notice as published,
-// which keeps the signatures of each earlier publication.
+// which keeps the signatures of each earlier publication. It refuses while a phone could accept an abandoned log's answers.
 func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, error) {
 	earlier, err := r.published()
 	if err != nil {
@@ -27,6 +27,9 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	before, err := r.readNotice(ctx, chain.TopicRecovery)
 	if err == nil && before == nil {
 		err = r.checkSinceFill(ctx)
+	}
+	if err == nil && before == nil {
+		err = r.checkQuiet(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -35,6 +35,8 @@ type Recovery struct {
 	Revision uint64
 	// Unwitnessed is the operator's waiver: go on although an erasure may be unknown, or a log cannot be closed at its witnesses.
 	Unwitnessed bool
+	// IsOff is the operator's word that every sequencer, replica and lookup server of the named logs is off, and stays off.
+	IsOff []string
 	// Gathered is the operator's word that the folder has every operator's records of erasures.
 	Gathered bool
 	// Stopped is set only for a trial cluster, whose earlier logs the command has itself stopped.

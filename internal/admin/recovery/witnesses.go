@@ -83,11 +83,15 @@ func lackingMajority(log *layout.Log, states []*protocol.WitnessState) (names []
 
 // needWitnesses fails unless most witnesses of each abandoned log answer. The operator may waive that, or say that the log is lost.
 // Once the target is full, the waiver under which it was filled still holds.
-func (r *Recovery) needWitnesses(p *plan, ask func(*layout.Log) []*protocol.WitnessState) error {
+func (r *Recovery) needWitnesses(ctx context.Context, p *plan, ask func(context.Context, *layout.Log) ([]*protocol.WitnessState, error)) error {
 	waived := r.Unwitnessed || p.heads == nil && slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Unwitnessed })
 	for _, log := range r.among(p.abandoned) {
+		states, err := ask(ctx, log)
+		if err != nil {
+			return err
+		}
 		end, _ := p.notice.End(log.ID())
-		if silent := lackingMajority(log, ask(log)); len(silent) > 0 && !waived && end.Size > 0 && !r.isLost(log.Name) {
+		if silent := lackingMajority(log, states); len(silent) > 0 && !waived && end.Size > 0 && !r.isLost(log.Name) {
 			return api.Errorf(api.Unavailable, "a recovery needs most witnesses of log %q, and these are down, lost or of an earlier release: %s. Start them. "+
 				"If you cannot, copy every operator's erasures/ into this folder's, see that no node of that log starts again, and say %s", log.Name, strings.Join(silent, ", "), waiver)
 		}
@@ -96,7 +100,9 @@ func (r *Recovery) needWitnesses(p *plan, ask func(*layout.Log) []*protocol.Witn
 }
 
 func (r *Recovery) checkWitnesses(ctx context.Context, p *plan) error {
-	return r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.witnessed(ctx, log) })
+	return r.needWitnesses(ctx, p, func(ctx context.Context, log *layout.Log) ([]*protocol.WitnessState, error) {
+		return r.witnessed(ctx, log), nil
+	})
 }
 
 // checkStillClosed refuses to finish a fill on trust if a log's witnesses no longer hold it closed, since it may have saved updates meanwhile.
@@ -173,7 +179,7 @@ func (r *Recovery) closeLogs(ctx context.Context, p *plan) error {
 	if err := r.checkVerdict(ctx); err != nil { // the checks may have taken hours
 		return err
 	}
-	if err := r.needWitnesses(p, func(log *layout.Log) []*protocol.WitnessState { return r.setClosure(ctx, log, protocol.Closed) }); err != nil {
+	if err := r.needWitnesses(ctx, p, r.closeLog); err != nil {
 		return err
 	}
 	if err := r.checkVerdict(ctx); err != nil {

@@ -39,7 +39,7 @@ type shape struct {
 	logs, sequencers, followers, lookups, movers, witnesses int
 	cells                                                   []int // replicas in each voting cell
 	bits                                                    epoch.Bits
-	window                                                  time.Duration
+	window, maxBehind                                       time.Duration
 	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
 	closingAuditor                                          bool          // the first log has one
 	regions                                                 []string      // each role's nodes are dealt to these in turn
@@ -129,7 +129,7 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 	c.secrets[name] = secret
 	config := kt.Configuration{
 		Suite: suite, SignatureKey: kt.NewSigningKey(suite, secret).Public(), VRFKey: kt.NewVRFKey(suite, secret).Public(),
-		MaxAhead: time.Minute, MaxBehind: time.Hour, Window: cmp.Or(s.window, 8*time.Second),
+		MaxAhead: time.Minute, MaxBehind: cmp.Or(s.maxBehind, time.Hour), Window: cmp.Or(s.window, 8*time.Second),
 	}
 	if s.auditorLag > 0 && index > 0 {
 		config.Auditor = &kt.Auditing{MaxLag: s.auditorLag, Key: auditorKey.Public()}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -72,13 +71,4 @@ func TestEmptiedWitnessesLetNoSecondCopyOfALogSign(t *testing.T) {
 	c.Net.Heal()
 	c.Sleep(30 * time.Second)
 	c.expectNoHead("unless another copy of it runs")
-}
-
-func TestAnAbandonedLogThatReachesNoWitnessGrantsNoLease(t *testing.T) {
-	knownbug.Expect(t, "granted a lease")
-	c, _, witnesses := startWitnessed(t, 1, 3)
-	c.Net.Partition(c.keepersOf("old"), witnesses)
-	c.setClosure(protocol.ClosedForGood, witnesses...)
-	c.Sleep(time.Minute)
-	c.expectNoLease(5 * time.Second)
 }

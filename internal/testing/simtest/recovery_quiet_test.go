@@ -1,0 +1,107 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// quietAfter is max_behind and max_ahead together, in the logs of these tests.
+const quietAfter = 3 * time.Minute
+
+// fillBesideARunningLog fills the new log while the old one runs on, reached by phones but by no witness and no operator.
+func fillBesideARunningLog(t *testing.T, witnesses int) (*rescue, *chain.Notice) {
+	s := lean
+	s.witnesses, s.maxBehind = witnesses, 2*time.Minute
+	r := startRescueOf(t, 1, s)
+	r.shape = s
+	r.set("alice", "replaced")
+	r.Net.Partition(r.keepersOf("old"), r.machines(r.Layout.Log("old").Witnesses))
+	last := r.backUp("old")
+	last.running = false
+	r.Net.Intercept = func(m sim.Message) bool {
+		return m.From.Name != r.Operator.Self.Name || m.To.Log != "old" || m.To.Role == layout.Witness || m.Method == protocol.Ask.Name
+	}
+	notice := r.fill(r.job("new", last)).Notice
+	r.need(notice.Sign(holderKey))
+	return r, notice
+}
+
+// unsure is the job of an operator who does not say that any log is off.
+func unsure(job *recovery.Recovery) *recovery.Recovery {
+	job.IsOff = nil
+	return job
+}
+
+// tryToPublish is step 7, which repeats the fill's checks.
+func (r *rescue) tryToPublish(notice *chain.Notice) error {
+	r.fill(unsure(r.job("new")))
+	return second(unsure(r.job("new")).Publish(ctx, notice))
+}
+
+// acceptsOldLog reports whether a phone that lacks the notice accepts the old log's value.
+func (r *rescue) acceptsOldLog() bool {
+	answer, err := r.newPhone().Lookup(ctx, []byte("alice"))
+	return err == nil && string(answer.Value) == "replaced"
+}
+
+func TestNoPhoneAcceptsAReplacedKeyFromAnAbandonedLogThatStillRuns(t *testing.T) {
+	r, notice := fillBesideARunningLog(t, 3)
+	if !r.acceptsOldLog() {
+		t.Fatal("the old log does not serve, so this test shows nothing")
+	}
+	began := r.Elapsed()
+	for err := r.tryToPublish(notice); err != nil; err = r.tryToPublish(notice) {
+		if !api.Is(err, api.Unfinished) || r.Elapsed()-began > quietAfter {
+			t.Fatalf("after %v: %v", r.Elapsed()-began, err)
+		}
+		r.Sleep(5 * time.Second)
+	}
+	if r.acceptsOldLog() {
+		t.Errorf("the new log took over after %v, while a phone still accepts the old log's key", r.Elapsed()-began)
+	}
+	r.Sleep(11 * time.Second)
+	r.set("alice", "replacement")
+	r.expect("alice", "replacement")
+}
+
+func TestTheWaitForAnAbandonedLogStartsAgainIfItsWitnessesWereOpen(t *testing.T) {
+	r, notice := fillBesideARunningLog(t, 3)
+	r.Sleep(quietAfter)
+	r.setClosure(protocol.Open, r.machines(r.Layout.Log("old").Witnesses)...)
+	end, _ := notice.End(r.Layout.Log("old").ID())
+	job := unsure(r.job("new"))
+	job.Heads["old"] = recovery.Head{Size: end.Size, Root: end.Root}
+	r.fill(job)
+	r.failsWith(second(job.Publish(ctx, notice)), "for another")
+}
+
+func TestAnOperatorsFastClockDoesNotShortenTheWaitForAnAbandonedLog(t *testing.T) {
+	r, notice := fillBesideARunningLog(t, 3)
+	job := unsure(r.job("new"))
+	job.Host = skewedHost{job.Host, time.Hour}
+	r.failsWith(second(job.Publish(ctx, notice)), "for another")
+}
+
+func TestNoWaitEndsALogThatSignsWithoutWitnesses(t *testing.T) {
+	r, notice := fillBesideARunningLog(t, 0)
+	r.Sleep(2 * quietAfter)
+	r.failsWith(r.tryToPublish(notice), "add --is-off old")
+}
+
+func TestTheWordThatALogIsOffIsRefusedWhileItsReplicaAnswers(t *testing.T) {
+	r, notice := fillBesideARunningLog(t, 3)
+	r.Machine("old-seq-1").Kill()
+	r.Net.Intercept = nil
+	job := r.job("new")
+	job.IsOff = []string{"old"}
+	r.failsWith(second(job.Publish(ctx, notice)), "old-a-1 is running")
+	r.stop("old")
+	r.need(second(job.Publish(ctx, notice)))
+}
