@@ -212,6 +212,9 @@ func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
 		State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
 		Placement: func(log string) (epoch.PlacementKey, error) { return epoch.PlacementKey(new(r.secrets[log])[:]), nil },
 	}
+	for _, log := range r.Layout.Logs { // the operator has taken step 1 for any that the recovery abandons
+		job.IsOff = append(job.IsOff, log.Name)
+	}
 	for _, b := range copies {
 		job.Copies[b.log] = append(job.Copies[b.log], r.copyOf(b))
 	}

@@ -83,6 +83,7 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Trail: t.Site.Trail(t.Site.Operator),
 		State: host.Dir(state), Archive: t.accounts.archiveDir(), Progress: func(string, uint64, uint64) {},
 	}
+	job.IsOff = []string{t.old.Name}
 	job.Erasures = []string{recovery.AllErasures} // the operator gives up none of those that the faults cut short
 	// The cell stands for a backup: the operator knows that it stopped early, and gives up the later heads.
 	for _, n := range cell {
