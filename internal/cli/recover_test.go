@@ -593,7 +593,9 @@ func TestANoticeNeedsTheOfflineKeysOrTheApp(t *testing.T) {
 	alice.staysPut()
 
 	d.exec(0, "notice", "sign", "--key", d.path("c.key"), d.path(notice))
-	d.run(0, "recover")
+	d.says(3, "for another", "recover") // the command cannot tell a log that is off from one that is cut off
+	d.says(2, "no log called", "recover", "--is-off=older")
+	d.run(0, "recover", "--is-off=old")
 	alice.isTold("recovered")
 	earlier.staysPut()
 	earlier.bundle = d.read(deploy.PublicFile)

@@ -33,6 +33,7 @@ func TestALogThatARecoveryHasLeftTakesNoWordUntilThatIsCancelled(t *testing.T) {
 
 func TestALogThatANoticeHasEndedTakesNoWord(t *testing.T) {
 	d := fillWithNoWitness(t)
-	d.run(0, "recover", "--head=old=2")
+	d.says(3, "add --is-off old", "recover", "--head=old=2")
+	d.run(0, "recover", "--head=old=2", "--is-off=old")
 	d.says(1, "for good", "vouch", "old", "1")
 }
