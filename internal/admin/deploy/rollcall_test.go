@@ -93,3 +93,22 @@ func TestAStepOfARotationWaitsForANodeThatIsOutOfReach(t *testing.T) {
 	wantError(t, asking.RotateAuthority(dir, Switch), "--nodes-down")
 	must(0, onWord.RotateAuthority(dir, Switch))
 }
+
+func TestATokenKeyIsNotDroppedUntilEveryRunningNodeSaysSo(t *testing.T) {
+	t.Parallel()
+	l, stalled := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	dir := deployed(t, small, strings.NewReplacer("127.0.0.1:1", l.Addr().String(), "127.0.0.1:2", stalled.Addr().String()).Replace(tiny))
+	node := open(t, Bundle(dir, "seq"))
+	serveVitals(t, node, l)
+	rotated(t, dir, Options{}.RotateTokenKey, Add, Switch)
+	must(node.Reload())
+	wantError(t, asking.RotateTokenKey(dir, Drop), "first give seq the config/ of revision 4")
+	must(node.Reload())
+	colleague := copied(t, dir)
+	wantError(t, asking.RotateTokenKey(colleague, Drop), "a-1 did not answer")
+	stalled.Close()
+	must(0, asking.RotateTokenKey(colleague, Drop))
+	if revision := open(t, colleague).Revision(); revision != 4 {
+		t.Errorf("the repeats made revision %d", revision)
+	}
+}

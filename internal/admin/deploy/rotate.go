@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -75,39 +76,58 @@ func (o Options) RotateAuthority(dir string, step Step) error {
 		}
 		next := d.secrets.Authority
 		if err = next.advance(step, string(endorsed)); err == nil && step != Add {
-			err = d.awaitRevision()
+			err = o.awaitRevision(d.running, d.manifest.Revision, d.refuseLater, "each step must reach every running node before the next, so nothing was changed")
 		}
 		d.secrets.Authority = next
 		return err
 	})
 }
 
-// awaitRevision fails while a running node may lack the folder's revision. Nodes that are two steps apart do not accept each other.
-// One that is down can be given its files before it starts.
-func (d *deployment) awaitRevision() error {
-	if !d.options.AskNodes {
+// awaitRevision fails while a running node may lack a revision, with a message that begins with why that matters.
+// A node that is down can be given its files before it starts.
+func (o Options) awaitRevision(f *Folder, wanted uint64, check func(holder string, r Revision) error, why string) error {
+	if !o.AskNodes {
 		return nil
 	}
 	policy := retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: func(err error) bool { return api.Is(err, api.Unfinished) }}
 	return retry.Run(context.Background(), host.OS{}, policy, func(int) error {
-		call, err := d.running.eachRevision(context.Background(), askLimit, d.refuseLater)
-		maps.DeleteFunc(call.revisions, func(_ string, revision uint64) bool { return revision == d.manifest.Revision })
-		const rule = "each step must reach every running node before the next, so nothing was changed"
+		call, err := f.eachRevision(context.Background(), askLimit, check)
+		maps.DeleteFunc(call.revisions, func(_ string, revision uint64) bool { return revision == wanted })
 		switch {
 		case err != nil:
 			return err
 		case len(call.revisions) > 0:
-			return api.Errorf(api.Unfinished, rule+": first give %s the config/ of revision %d, or stop them", some(slices.Sorted(maps.Keys(call.revisions))), d.manifest.Revision)
-		case len(call.unheard) > 0 && !d.options.NodesDown && !d.running.neverStarted():
-			return api.Errorf(api.Unfinished, rule+": %s did not answer, and may be running. If they are down, or have revision %d, add --nodes-down", some(call.unheard), d.manifest.Revision)
+			return api.Errorf(api.Unfinished, "%s: first give %s the config/ of revision %d, or stop them", why, some(slices.Sorted(maps.Keys(call.revisions))), wanted)
+		case len(call.unheard) > 0 && !o.NodesDown && !f.neverStarted():
+			return api.Errorf(api.Unfinished, "%s: %s did not answer, and may be running. If they are down, or have revision %d, add --nodes-down", why, some(call.unheard), wanted)
 		}
 		return nil
 	})
 }
 
-// RotateTokenKey takes one step in replacing the key that signs the operator's tokens.
+// errTaken ends the repeat of a step that is already in every bundle.
+var errTaken = errors.New("the step has been taken")
+
+// RotateTokenKey takes one step in replacing the key that signs the operator's tokens. A node that is frozen or cut off
+// would go on honouring the old key, so Drop fails as unfinished until every running node has its revision. It can be repeated.
 func (o Options) RotateTokenKey(dir string, step Step) error {
-	return o.rotate(dir, "token-key "+string(step), func(d *deployment) error { return d.secrets.Token.advance(step, d.options.draw("")) })
+	command := "token-key " + string(step)
+	err := o.rotate(dir, command, func(d *deployment) error {
+		if step == Drop && d.secrets.Rotation == command {
+			return errTaken
+		}
+		return d.secrets.Token.advance(step, d.options.draw(""))
+	})
+	if step != Drop || err != nil && !errors.Is(err, errTaken) {
+		return err
+	}
+	f, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return o.awaitRevision(f, f.Revision(), func(string, Revision) error { return nil },
+		"the bundles are written, but a node that lacks them may still honour the old key. Run this again to confirm the drop")
 }
 
 // rotate renews the certificates with any change, so that every step has a revision of its own.
