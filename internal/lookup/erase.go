@@ -4,34 +4,28 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/internal/serve/follow"
-	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
-// mayShowEarlier reports whether an answer may show values before the label's last. In a sealed log that takes a lease,
-// and the erasures that were recorded before the lease was asked for. The caller must read the values afterwards.
-func (h *holdings) mayShowEarlier(ctx context.Context, q *query.Query, store *paged.Store) (bool, error) {
-	if !store.Head().Final { // the store is asked, since a view may be a head behind
-		return true, nil
-	}
-	if !showsEarlier(store, q) {
-		return false, nil
-	}
-	if !h.follower.Leases.SealedLeaseRuns() {
-		q.Turn.End()
-	}
-	err := h.follower.Leases.AwaitSealedLease(ctx, q.TokenKey)
-	return h.withholding.Load() == store, err
+// mayShowEarlier reports whether a store may show values before a label's last. If not, the replicas answer.
+func (h *holdings) mayShowEarlier(store *paged.Store) bool {
+	return !store.Head().Final || h.withholding.Load() == store // the store is asked, since a view may be a head behind
 }
 
-// readErasures implements follow.Options.ReadErasures. A failure leaves the earlier values to the replicas, and does
-// not end the lease: a later log's replicas of 0.5.0 tell its erasures to them, and not to lookup servers.
+// readErasures implements follow.Options.ReadErasures. A failure only leaves the earlier values to the replicas.
 func (h *holdings) readErasures(ctx context.Context) error {
 	store := h.serving()
-	if store != nil && h.erasures.Renew(ctx, store) != nil {
+	h.erasuresUnread.Store(store != nil && h.erasures.Renew(ctx, store) != nil)
+	return nil
+}
+
+// checkErasures implements follow.Options.CheckErasures, likewise. It does not wait for a reading that is known to fail.
+func (h *holdings) checkErasures(ctx context.Context) error {
+	store := h.serving()
+	if store != nil && (h.erasuresUnread.Load() || h.erasures.Check(ctx, store) != nil) {
 		store = nil
 	}
 	h.withholding.Store(store)

@@ -33,8 +33,10 @@ type holdings struct {
 	follower *follow.Follower
 	cell     *cell.Cell
 	erasures *erasure.Reader
-	// withholding is the store that the last reading of a sealed log's erasures reached, or nil if that failed.
+	// withholding is the store that the last round's check of a sealed log's erasures reached, or nil if that failed.
 	withholding atomic.Pointer[paged.Store]
+	// erasuresUnread says that the last poll for those erasures failed.
+	erasuresUnread atomic.Bool
 }
 
 func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {

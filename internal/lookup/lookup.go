@@ -72,7 +72,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	})
 	held.cell, held.erasures = cell.New(env, locator, held.history, held, o.Budget/topShare), erasure.NewReader(env, locator)
 	held.follower = follow.New(env, locator, follow.Options{
-		Configuration: config, Storage: storage, Confirmed: held.cell.Remember, ReadErasures: held.readErasures,
+		Configuration: config, Storage: storage, Confirmed: held.cell.Remember, ReadErasures: held.readErasures, CheckErasures: held.checkErasures,
 	})
 	s := &Server{follower: held.follower, storage: storage, dropTops: held.cell.KeepTops(env.Disk)}
 	s.router = route.New(env, route.Options{

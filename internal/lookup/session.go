@@ -29,10 +29,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	if readsPresent(q) {
 		return read.Readers{Log: store.Log(), Prefix: &s.present, Label: &s.present}, s.openPresent(store, size)
 	}
-	showsEarlier, err := s.holdings.mayShowEarlier(ctx, q, store)
-	if err != nil {
-		return read.Readers{}, err
-	}
+	showsEarlier := s.holdings.mayShowEarlier(store) // before the record is read
 	// The latest record serves any size, so the proof's head cannot pass however long the proof takes.
 	if err := s.openPresent(store, store.Head().Size()); err != nil {
 		return read.Readers{}, err

@@ -57,7 +57,7 @@ func (o Operator) Additions(ctx context.Context, log *layout.Log, version kt.Ver
 	return o.AdditionsAt(ctx, log, state.Size, version, labels...)
 }
 
-// AdditionsAt is Additions at a head of at least some size. It needs no sequencer.
+// AdditionsAt is Additions at a head of at least some size.
 func (o Operator) AdditionsAt(ctx context.Context, log *layout.Log, size kt.Size, version kt.Version, labels ...[]byte) ([]Addition, error) {
 	verifier, err := kt.NewVerifier(log.Config(), nil)
 	if err != nil {
@@ -81,6 +81,13 @@ func (o Operator) AdditionsAt(ctx context.Context, log *layout.Log, size kt.Size
 		added[i].Found = true
 		added[i].Entry, added[i].Value, err = verifier.Claimed(answer.Body)
 		return err
+	})
+}
+
+// EntryOf returns the entry that added a version which a label has at some size. It needs neither a sequencer nor a later log.
+func (o Operator) EntryOf(ctx context.Context, log *layout.Log, size kt.Size, label []byte, version kt.Version) (*protocol.Insertion, error) {
+	return insist(ctx, o, func() (*protocol.Insertion, error) {
+		return toAny(ctx, o.Net, protocol.EntryOf, inTurn(log.Cells, draw()), &protocol.LabelVersion{Label: label, Version: version, Size: size}, readLimit)
 	})
 }
 

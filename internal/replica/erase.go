@@ -46,6 +46,15 @@ func (r *Replica) readErasures(ctx context.Context) error {
 	return r.holdings.erasures.Renew(ctx, v.Disk())
 }
 
+// checkErasures implements follow.Options.CheckErasures.
+func (r *Replica) checkErasures(ctx context.Context) error {
+	v, err := r.follower.Await(ctx, 0, 0)
+	if err != nil {
+		return err
+	}
+	return r.holdings.erasures.Check(ctx, v.Disk())
+}
+
 // awaitErasures holds back a query that could show an erased value of a sealed log. Every user's
 // label ends in its tombstone there, so a lookup at the final head shows no such value, and
 // monitoring shows none at all. The store is asked about the seal, since v may be a head behind.

@@ -64,27 +64,11 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	switch {
 	case q.NeedsHolder():
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
-		readers.Label, err = &s.stored, s.load(ctx, q, v, size)
+		readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 	case q.Labelled:
 		readers.Label, err = s.openReserved(ctx, q.Label, size)
 	}
 	return readers, err
-}
-
-// load reads a user's label. In a sealed log, an answer that shows any value but the tombstone needs a lease.
-func (s *session) load(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) error {
-	// The lease is read before the record, which then lacks every value that the lease's renewal withheld.
-	allowed := !v.Head.Final || s.follower.Leases.SealedLeaseRuns() && !s.env.TokenKeys.Drops(q.TokenKey)
-	err := loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
-	if err != nil || allowed || v.SealedAt(size) && !q.ShowsEarlier(uint64(s.stored.Count())) {
-		return err
-	}
-	s.stored.Release()
-	q.Turn.End()
-	if err := s.follower.Leases.AwaitSealedLease(ctx, q.TokenKey); err != nil {
-		return err
-	}
-	return loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 }
 
 func (s *session) Judge(err error) error { return err }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -30,11 +32,7 @@ func (n *node) serveUsed(ctx context.Context, labels *protocol.Labels) (*protoco
 // serveCopyErased implements protocol.CopyErased.
 func (n *node) serveCopyErased(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
 	return n.flag(ctx, protocol.CopyErased, labels, func(r *store.Record) bool {
-		if r.Count() == 0 {
-			return false
-		}
-		_, value, opens := r.Value(0)
-		return !opens || bytes.Equal(value, erasedMark)
+		return r.Count() > 0 && isErased(r, 0)
 	})
 }
 
@@ -82,6 +80,39 @@ func (n *node) confirm(ctx context.Context, look func(*follow.View) (bool, error
 		_, err = look(v)
 	}
 	return err
+}
+
+// serveEntryOf implements protocol.EntryOf.
+func (n *node) serveEntryOf(ctx context.Context, q *protocol.LabelVersion) (*protocol.Insertion, error) {
+	if !q.Here {
+		here := *q
+		here.Here = true
+		return cell.AskHolder(ctx, n.cell, protocol.EntryOf, n.serveEntryOf, n.partitionOf(q.Label), &here)
+	}
+	v, err := n.follower.Await(ctx, q.Size, follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	var record store.Record
+	if err := loadLabel(v, n.bits, n.preparer.Placement.Hash(q.Label), v.Size(), &record); err != nil {
+		return nil, err
+	}
+	defer record.Release()
+	if uint64(q.Version) >= uint64(record.Count()) {
+		return nil, cmp.Or(v.Store.Err(), error(api.Errorf(api.NotFound, "the label has no such version")))
+	}
+	added := &protocol.Insertion{Entry: record.Position(q.Version), First: q.Version}
+	for added.First > 0 && record.Position(added.First-1) == added.Entry {
+		added.First--
+	}
+	added.Erased = isErased(&record, added.First)
+	return added, v.Store.Err()
+}
+
+// isErased reports whether a version is a mark of erasure, or has lost its value to one.
+func isErased(r *store.Record, v kt.Version) bool {
+	_, value, opens := r.Value(v)
+	return !opens || bytes.Equal(value, erasedMark)
 }
 
 // serveReadRecord implements protocol.ReadRecord.

@@ -88,7 +88,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	r.cell = cell.New(r.env, locator, r.ownPartitions, nil, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
-		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures,
+		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
 		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs, Workers: (o.Workers + 1) / 2, Window: config.Window},
 	})
 	if r.follower.Audits.Enabled() {
@@ -111,6 +111,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
 	protocol.ProveEnding.Handle(mux, r.router.ProveEnding)
 	reservedCall.Handle(mux, r.serveReserved)
+	protocol.EntryOf.Handle(mux, r.serveEntryOf)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.Publish.Handle(mux, r.writer.servePublish)

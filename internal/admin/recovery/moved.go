@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -169,7 +168,7 @@ func (r *Recovery) askForOriginal(ctx context.Context, log *layout.Log, label []
 // readLastValue takes a label's greatest version in a log where it has had a value, and asks that log when the last was added.
 func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (o original, _ error) {
 	o.version = lastValueOf(greatest)
-	_, added, err := r.additionOf(ctx, log, greatest.View.Size(), label, o.version)
+	added, err := r.EntryOf(ctx, log, greatest.View.Size(), label, o.version)
 	if err != nil {
 		return o, err
 	}
@@ -178,19 +177,6 @@ func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []b
 		o.entry, o.added = added.Entry, time.UnixMilli(int64(head.Timestamp))
 	}
 	return o, err
-}
-
-// additionOf returns the entry that added a version, with the first version of the label that the entry added.
-// A log answers only about that first version, and calls a question about any other invalid.
-func (r *Recovery) additionOf(ctx context.Context, log *layout.Log, size kt.Size, label []byte, version kt.Version) (first kt.Version, _ move.Addition, _ error) {
-	for ; ; version-- {
-		added, err := r.AdditionsAt(ctx, log, size, version, label)
-		if err == nil {
-			return version, added[0], nil
-		} else if version == 0 || !api.Is(err, api.Invalid) {
-			return 0, move.Addition{}, err
-		}
-	}
 }
 
 // checkTraced refuses to pass over a value in silence, if the operator wants an erasure that may have been meant for it.

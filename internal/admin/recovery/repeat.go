@@ -240,11 +240,14 @@ func (r *Recovery) headsBefore(ctx context.Context, logs []*layout.Log, label []
 // in one entry with a mark of erasure, which a sealed log may no longer show.
 func (r *Recovery) savedAt(ctx context.Context, log *layout.Log, label []byte, greatest *kt.Found) (kt.Position, error) {
 	last := lastValueOf(greatest)
-	first, added, err := r.additionOf(ctx, log, greatest.View.Size(), label, last)
-	if err == nil && first > 0 && first == last-1 && (added.Value == nil || bytes.Equal(added.Value, erasedMark)) {
-		_, added, err = r.additionOf(ctx, log, greatest.View.Size(), label, first-1)
+	added, err := r.EntryOf(ctx, log, greatest.View.Size(), label, last)
+	if err == nil && added.First > 0 && added.First == last-1 && added.Erased {
+		added, err = r.EntryOf(ctx, log, greatest.View.Size(), label, added.First-1)
 	}
-	return added.Entry, err
+	if err != nil {
+		return 0, err
+	}
+	return added.Entry, nil
 }
 
 // isLive reports whether a label's greatest version in a log is a user's value.

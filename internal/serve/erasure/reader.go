@@ -54,10 +54,13 @@ type Reader struct {
 	locator *cell.Locator
 	peers   rpc.Peers
 	current atomic.Pointer[Target] // the last to have been given every record
+	end     atomic.Pointer[end]    // of the last reading, or nil if that failed
 
 	turn   *host.Slots // guards what follows
 	target Target
 	next   map[string]int // by log: the first record that target has not been given
+	// running is the last log that the last sync read to its end, and found unsealed.
+	running string
 	// readRunningHeir says that the last sync read all the records of a log that has a recovery's notice, and no seal.
 	readRunningHeir bool
 	// freshUntil is the uptime until which Refresh is content with its last reading.
@@ -100,6 +103,7 @@ func (r *Reader) Renew(ctx context.Context, target Target) error {
 func (r *Reader) renew(ctx context.Context, target Target) error {
 	err := r.sync(ctx, target)
 	if err != nil && r.synced(target) && r.readRunningHeir {
+		r.noteEnd()
 		return nil
 	}
 	return err
@@ -141,9 +145,13 @@ func (r *Reader) sync(ctx context.Context, target Target) error {
 	if r.target != target {
 		r.target, r.next = target, map[string]int{}
 	}
+	r.running = ""
 	last, err := r.readChain(ctx)
 	if err = errors.Join(err, r.readHeirs(ctx, last)); err == nil {
 		r.current.Store(&target)
+		r.noteEnd()
+	} else {
+		r.end.Store(nil)
 	}
 	return err
 }
@@ -174,6 +182,9 @@ func (r *Reader) readLog(ctx context.Context, later *layout.Log) (sealed bool, _
 	seal, err := r.read(ctx, later, chain.TopicSealed.Label(later.ID()))
 	if err == nil {
 		err = r.readNew(ctx, later)
+	}
+	if err == nil && seal == nil {
+		r.running = later.Name
 	}
 	return seal != nil, err
 }

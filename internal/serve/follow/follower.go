@@ -37,8 +37,8 @@ type Options struct {
 	// Confirmed is shown each head that the store agrees with, before any reader sees it.
 	// It may be nil.
 	Confirmed func(*epoch.Head)
-	// ReadErasures is for lease.Keeper.KeepSealed. It is nil if the store has no values but the latest.
-	ReadErasures func(context.Context) error
+	// ReadErasures is for lease.Keeper.KeepSealed, and CheckErasures for lease.Server.
+	ReadErasures, CheckErasures func(context.Context) error
 }
 
 // Follower is the only writer of a replica's store.
@@ -89,9 +89,12 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 		state := f.stateFor(caller.Role)
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
 		state.ReadsRevisions, state.Unleased = true, !state.Sealed && !f.Leases.Current(state.Cursor.Heads)
-		state.Uncounted, state.SealedLease, state.Borrowing = f.Uncounted(), f.Leases.SealedLeaseRuns(), f.isBorrowing()
+		state.Uncounted, state.SealedLease, state.Borrowing = f.Uncounted(), f.Leases.RunningLogFailure() == nil, f.isBorrowing()
 		if auditing := f.Audits.config.Auditor; auditing != nil {
 			state.AuditLag, state.MaxAuditLag = f.Audits.lag(), auditing.MaxLag
+		}
+		if caller.Role == layout.Replica || caller.Role == layout.Lookup {
+			state.TokenKeys = new(env.TokenKeys.Get())
 		}
 		if v := f.view.Load(); v != nil {
 			state.Serves = new(v.Held())

@@ -67,6 +67,9 @@ func (f *Follower) CatchUpWith(ctx context.Context, voters []*protocol.ReplicaSt
 	return v.Size(), pending
 }
 
+// CheckErasures implements lease.Server.
+func (f *Follower) CheckErasures(ctx context.Context) error { return f.options.CheckErasures(ctx) }
+
 // keepSealedLease takes over from the log's own leases once that is sealed.
 func (l *life) keepSealedLease(ctx context.Context) error {
 	if err := l.until(ctx, host.Forever, func() bool { return l.State().Sealed }); err != nil {

@@ -143,5 +143,5 @@ func (l *life) catchUp(ctx context.Context) error {
 		}
 	})
 	l.env.Logger.Info("caught up", "size", l.State().Head.Size)
-	return host.All(ctx, l.env.Host, l.Leases.KeepRenewing, l.Leases.KeepInTouch, l.keepSealedLease, l.awaitSealRecord, l.watchOutage)
+	return host.All(ctx, l.env.Host, l.Leases.KeepRenewing, l.keepSealedLease, l.awaitSealRecord, l.watchOutage)
 }

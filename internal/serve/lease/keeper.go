@@ -34,6 +34,8 @@ type Server interface {
 	State() protocol.ReplicaState
 	// RequestLease asks the leader, perhaps through other cells. It has time limits of its own.
 	RequestLease() (*protocol.Promise, error)
+	// CheckErasures has a sealed log's server withhold every value whose erasure was recorded before the call.
+	CheckErasures(context.Context) error
 	// Incoming returns the last epoch to have arrived, or nil. It has the writes of all the labels that the server holds.
 	Incoming() *epoch.Epoch
 	// CatchUpWith returns the size of a head, and perhaps the epoch after it, that together have every
@@ -57,6 +59,8 @@ type Keeper struct {
 	polls      questions[[]*protocol.ReplicaState]
 	inquiries  *host.Rounds[inquiry, []bool]
 	successors rpc.Peers
+	past       *pastRounds
+	running    runningLog
 }
 
 // state is all that a Keeper remembers. It is replaced whole, so that readers take no lock.
@@ -73,10 +77,6 @@ type state struct {
 	renewedAt time.Duration // the uptime at its end
 	lostAt    time.Duration // the uptime of the first failure since then, or zero
 	revokedAt time.Duration // the uptime at which the log was last found to have halted
-
-	inTouchUntil  instant // see KeepInTouch
-	sealedUntil   instant // the end of the lease from the running log, once this one is sealed
-	sealedFailure error   // of the last attempt to renew that
 }
 
 // NewKeeper returns a Keeper that holds no lease.
@@ -87,6 +87,7 @@ func NewKeeper(env *role.Env, server Server) *Keeper {
 	k.fences = newQuestions(env.Host, pacing{rest: fenceGap}, k.askFence)
 	k.polls = newQuestions(env.Host, pacing{rest: pollGap}, k.pollVoters)
 	k.inquiries = host.NewRounds(env.Host, k.askSuccessor)
+	k.past = newPastRounds(env.Host, k.askAboutPast)
 	return k
 }
 

@@ -26,6 +26,8 @@ type Query struct {
 	Absence *kt.Step
 	// Heard is what other nodes have said about its label since it arrived.
 	Heard lease.Heard
+	// Round is the first of this server's rounds for past values to begin after it arrived, or zero if nobody noted that.
+	Round lease.Round
 	// Freshness is the outcome of the read path's check of promise P3.
 	Freshness Freshness
 	// TokenKey is the key of the token that authorised it, at whichever server the phone called.

@@ -24,8 +24,7 @@ type proving struct {
 	draft   []byte
 	tops    *kt.TopCache
 	short   bool // an owner's closing is in the short form
-
-	copyIntact bool // from askAboutCopy
+	past    pastValues
 }
 
 // Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
@@ -39,11 +38,22 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if q.Closing && !v.SealedAt(at.Size) {
 		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
 	}
+	reply, err := r.proveShowing(ctx, r.confirmed(q, v), q, v, at, own, out)
+	if !errors.Is(err, errNeedsRound) {
+		return reply, err
+	}
+	past, err := r.confirm(ctx, q)
+	if err != nil {
+		return api.Reply{}, err
+	}
+	return r.proveShowing(ctx, past, q, v, at, own, out)
+}
+
+func (r *Path) proveShowing(ctx context.Context, past pastValues, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (api.Reply, error) {
 	audited, err := r.follower.Audits.For(ctx, v, at.Size)
 	if err != nil {
 		return api.Reply{}, err
 	}
-	copyIntact := r.askAboutCopy(ctx, q, v)
 	if q.NeedsHolder() { // it waits with no buffers, which would each grow to the longest proof
 		if err := q.Turn.Begin(); err != nil {
 			return api.Reply{}, err
@@ -51,7 +61,7 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	}
 	p := r.provings.Get().(*proving)
 	p.source = kt.Source{Head: at, Window: r.config.Window, Closing: q.Closing, Auditor: audited, Ends: chain.IsTombstone}
-	p.copyIntact = copyIntact
+	p.past = past
 	reply, err := r.proveIn(ctx, p, q, v, own, out)
 	r.provings.Put(p) // but not after a panic
 	return reply, err
@@ -69,7 +79,7 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 		return api.Reply{}, err
 	}
 	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
-	if err := r.withhold(q, v, p.label, p.copyIntact); err != nil {
+	if err := withhold(q, v, p, own); err != nil {
 		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(err)))
 	}
 	if q.OwnerClose.Replayed {

@@ -117,6 +117,9 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	x := spareRequests.Get().(*request)
 	x.Router, x.question = r, *question
 	open, err := x.parse(ctx, grant)
+	for _, i := range open {
+		x.items[i].Round = r.Follower.Leases.NextRound()
+	}
 	if err == nil && !question.Here && x.isInArrears(ctx, open) { // a part of a peer's request has waited there
 		err = r.enterInArrears(ctx)
 	}

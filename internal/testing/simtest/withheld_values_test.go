@@ -7,7 +7,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -119,9 +118,7 @@ func TestASearchWithACommitmentGetsItsTombstoneOrOneRefusal(t *testing.T) {
 	expectRefusal("nobody", kt.Hash{1})
 }
 
-// No server that ever answers alone can pass this: see journal/bugs/a-cut-off-server-showed-values-by-version.md.
 func TestAThawedServerHonoursNoDroppedKeyWhenBothItsClocksAreBehind(t *testing.T) {
-	knownbug.Expect(t, "with neither clock sound, it showed")
 	for _, sound := range []string{"its wall clock", "neither clock"} {
 		k := startKeyed(t, sim.New(t, 1), keyedShape)
 		label, m := k.confide(1)[0], k.Machine("old-lookup-1")

@@ -29,6 +29,8 @@ var (
 	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Mover, layout.Registrar, layout.Viewer, layout.Publisher}}
 	// RootAt describes the head at a size that the replica has reached.
 	RootAt = rpc.Method[kt.Size, PastHead]{Name: "root-at"}
+	// EntryOf says which entry added a version of a label. It shows no value, so a sealed log answers while every later log is down.
+	EntryOf = rpc.Method[LabelVersion, Insertion]{Name: "entry-of", Callers: []layout.Role{layout.Replica}}
 	// ReplicaStatus is answered at any time, even before the replica serves.
 	ReplicaStatus = rpc.Method[rpc.None, ReplicaState]{
 		Name: "replica-status", Foreign: true,
@@ -284,6 +286,22 @@ const (
 	Forked     Phase = "forked" // it holds epochs that the sequencers lack
 )
 
+// LabelVersion names a version that a label has at the head of some size.
+type LabelVersion struct {
+	Label   []byte     `json:"label"`
+	Version kt.Version `json:"version"`
+	Size    kt.Size    `json:"size"`
+	Here    bool       `json:"here"` // forbids passing it on
+}
+
+// Insertion is an entry, and the first of the versions that it added to a label.
+type Insertion struct {
+	Entry kt.Position `json:"entry"`
+	First kt.Version  `json:"first"`
+	// Erased says that the first version is a mark of erasure, or that its value has been erased.
+	Erased bool `json:"erased"`
+}
+
 // ReplicaState is one replica's view of itself.
 type ReplicaState struct {
 	Phase     Phase         `json:"phase"`
@@ -305,8 +323,10 @@ type ReplicaState struct {
 	MaxAuditLag time.Duration `json:"max_audit_lag,omitempty"`
 	// Unleased says that it gives no value as current, although it is still ready if the whole log has no leader.
 	Unleased bool `json:"unleased,omitempty"`
-	// SealedLease says that its log is sealed, and that its lease from the running log has not lapsed. Release 0.6.0 never says so.
+	// SealedLease says that its log is sealed, and that its last poll of the running log succeeded.
 	SealedLease bool `json:"sealed_lease,omitempty"`
+	// TokenKeys are the latest that it knows of. It tells them only to replicas and lookup servers, and release 0.6.1 to none.
+	TokenKeys *tokenkey.Set `json:"token_keys,omitempty"`
 	// Unready says that phones should not be sent to it. An earlier release never says so.
 	Unready bool `json:"unready,omitempty"`
 	// Strained says that lookups or updates have lately waited long for its processors.
