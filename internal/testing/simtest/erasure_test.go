@@ -268,8 +268,8 @@ func TestASealedLogWithholdsItsPastUntilItHasReadTheErasures(t *testing.T) {
 	if erasure, err := c.erase(labels[1]); err == nil || erasure.Logs[0].Failure == "" || erasure.Logs[1].Failure == "" {
 		t.Errorf("with the new log down, the report is %+v, %v", erasure.Logs, err)
 	}
-	if !c.reveals(old.Name, labels[1]) {
-		t.Error("a replica that had read the erasures stopped serving with the new log")
+	if c.reveals(old.Name, labels[1]) {
+		t.Error("a replica served a past value with no word from the new log")
 	}
 	old.Restart()
 	c.Sleep(2 * time.Second)

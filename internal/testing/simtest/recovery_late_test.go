@@ -270,14 +270,13 @@ func TestASealedLogHeedsARecoverysErasuresWhileTheDeadLogIsInTheClusterFile(t *t
 		t.Run("it "+dead, func(t *testing.T) {
 			r := startRescue(t, 1)
 			r.sealWithSecrets()
-			r.Layout.Log("old").IdleLease = 100 * time.Second // which covers the first check below, and not the last
 			r.Sleep(10 * time.Second)
 			r.eventually(time.Minute, "the sealed log shows past values", func() bool { return r.reveals("old-a-1", "alice") })
 			last := r.kill("new")
 			id := r.attemptToErase("alice")
 			job := wanting(r.job(r.addLog(), last), id)
 			r.fill(job)
-			if r.Sleep(time.Minute); !r.reveals("old-a-1", "alice") {
+			if r.Sleep(time.Minute); !slices.Contains(r.disksWith(secretOf("alice")), "old-a-1") {
 				t.Fatal("a fill that may yet be dropped has destroyed the value")
 			}
 			if r.need(fillAndPublish(ctx, job)); dead == "runs again" {
