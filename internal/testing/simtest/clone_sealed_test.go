@@ -4,19 +4,31 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
-func TestASealedLogsReplicaStopsOnceItsCloneHasItsAddress(t *testing.T) {
-	knownbug.Expect(t, "the original still runs")
-	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 1})
-	c.accounts(3)
-	c.migrate("old", move.Pace{})
-	original := c.Machine("old-c-1")
-	restartAll(c.clone([]*sim.Machine{original}))
-	if c.Sleep(time.Minute); original.Up() {
-		t.Error("the original still runs")
+// A sealed log has no sequencer that could tell the original that it has been replaced, so it runs on and confirms no erasure.
+func TestASealedLogsReplacedReplicaShowsNoErasedValue(t *testing.T) {
+	for _, reachesRunningLog := range []bool{true, false} {
+		c, labels := sealedWithSecrets(t, 1, usual, 2)
+		original, asker := c.Machine("old-c-1"), []*sim.Machine{c.Machine("operator")}
+		c.eventually(time.Minute, "it shows the value", func() bool { return c.showsFirstValue(original.Name, "", labels[0]) })
+		c.Net.Isolate(original)
+		c.Net.Partition([]*sim.Machine{original}, asker)
+		thaw := c.stopClocks(original)
+		replacement := original.Clone()
+		replacement.Restart()
+		c.awaitServing()
+		c.mustErase(labels[0])
+		c.Net.Heal()
+		if c.Net.Partition([]*sim.Machine{replacement}, asker); !reachesRunningLog {
+			c.Net.Partition([]*sim.Machine{original}, c.machines(c.Layout.Log("new").Replicas()))
+		}
+		if thaw(); c.showsFirstValue(original.Name, "", labels[0]) {
+			t.Errorf("it showed the erased value, with the running log in reach: %t", reachesRunningLog)
+		}
+		if shown := c.showsFirstValue(original.Name, "", labels[1]); shown != reachesRunningLog {
+			t.Errorf("it showed the other value: %t, with the running log in reach: %t", shown, reachesRunningLog)
+		}
 	}
 }
