@@ -5,6 +5,7 @@ package client_test
 import (
 	"bytes"
 	"encoding/binary"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -287,4 +288,23 @@ func TestAVersionThatIsShownAsErasedHidesNoChangeInAnySmallHistory(t *testing.T)
 			})
 		})
 	}
+}
+
+// The state is from before there was a field for withheld versions, and has two changes that the app has yet to acknowledge.
+func TestAStateOfFormat10KeepsItsErasures(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		offline := d.phone()
+		offline.network = func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
+			return nil, api.Errorf(api.Unavailable, "not now")
+		}
+		state, err := os.ReadFile("testdata/state-10-erasure-to-report")
+		check(t, err)
+		restored, err := offline.Restore(state)
+		check(t, err)
+		report, err := restored.Monitor(ctx)
+		expectRefusal(t, err)
+		if got := valuesOf(report); !slices.Equal(got, []string{"(erased)", "(erased)"}) {
+			t.Errorf("the changes are %q", got)
+		}
+	})
 }
