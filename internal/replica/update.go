@@ -148,6 +148,9 @@ func (u *update) rule(s *standing) *write.Draft {
 		u.err = api.Errorf(api.Invalid, "the label has no such greatest version at size %d", s.head.Size())
 	case s.Tombstoned() || s.head.Final:
 		u.err = api.Errorf(api.Moved, "that label lives in the next log")
+	case count == 1 && s.endsErased(): // that erasure wiped no version, so only this mark will show it to a mover
+		published, _ := s.Published()
+		return s.publish(u.values, epoch.Publication{Next: published.Next, Versions: epoch.ErasedSince})
 	default:
 		return s.add(u.values)
 	}

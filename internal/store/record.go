@@ -93,15 +93,24 @@ func (r *Record) Published() (epoch.Publication, kt.Size) {
 	return r.record.Published, r.record.PublishedAt
 }
 
-// ErasedSince reports whether the label has been erased since a publication, and has had another version after that.
-// An erasure wipes every earlier version, so it is enough to look at the published one, or at the first if this log has none that is.
+// ErasedSince reports whether the label has been erased since a publication. It may report false for a label that
+// has had no row and has no value, whose last version shows the erasure anyway.
 func (r *Record) ErasedSince(published epoch.Publication) bool {
+	// Release 0.6.1 set no mark when a phone wrote over an erasure that was the label's first version.
+	_, known := published.Version()
+	return r.frontShowsErasure(published) || !known && r.Count() > 1 && r.lacksValue(0) && !r.lacksValue(kt.Version(r.Count()-1))
+}
+
+// frontShowsErasure is ErasedSince without a read of any earlier version, each of which may cost a read from the disk.
+// An erasure wipes every earlier version, so it is enough to ask about the published one, or about the first if this log has none that is.
+func (r *Record) frontShowsErasure(published epoch.Publication) bool {
 	version, _ := published.Version()
 	last := r.Count() - 1
 	if int(version) > last { // the row is later than the record's size
 		version = 0
 	}
-	return published.Versions == epoch.ErasedSince || int(version) < last && r.lacksValue(version) && !r.lacksValue(kt.Version(last))
+	wiped := int(version) < last && version < r.record.Erased
+	return published.Versions == epoch.ErasedSince || wiped && (published.Next > 0 || !r.lacksValue(kt.Version(last)))
 }
 
 // lacksValue reports whether an existing version was erased, or is a mark of erasure.

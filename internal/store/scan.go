@@ -92,7 +92,7 @@ func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, v
 			return true
 		}
 		opening, value, _ := r.Value(r.Count - 1)
-		return visit(r.Label(), value, opening, r.Published.OfCopy(r.Count-1, found.ErasedSince(r.Published)))
+		return visit(r.Label(), value, opening, r.Published.OfCopy(r.Count-1, found.frontShowsErasure(r.Published)))
 	})
 	return cmp.Or(err, s.Err())
 }
