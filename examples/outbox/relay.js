@@ -40,13 +40,15 @@ const BEHIND = `
   WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
-// An erased account has no keys to edit, unless a restore has brought them back. A move can hide that erasure,
-// so an account that has an error waits for the operator whatever the reason.
+// An erased account has no keys to edit, unless a restore has brought them back. A phone's write may be a revocation that this
+// database never saw, so only a reset replaces it, unless that reset has been published already.
+// An account that has an error waits for the operator whatever the reason.
 const RESOLVE = `
   UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
-    WHERE label = $4 AND started = pg_postmaster_start_time() AND ($5 <> 'erased' OR base IS NULL)
+    WHERE label = $4 AND started = pg_postmaster_start_time()
+      AND CASE $5 WHEN 'erased' THEN base IS NULL WHEN 'written' THEN resets AND made > $6 ELSE true END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;
@@ -67,7 +69,12 @@ if (!url || !tokenFile) {
 }
 const api = new URL("/v1/", url);
 const token = (await readFile(tokenFile, "utf8")).trim();
-const database = new pg.Pool({ connectionTimeoutMillis: DATABASE_LIMIT_MS, query_timeout: DATABASE_LIMIT_MS });
+const database = new pg.Pool({
+  connectionTimeoutMillis: DATABASE_LIMIT_MS,
+  query_timeout: DATABASE_LIMIT_MS,
+  // The server must give up first. A backend that waits for a lock outlives its client, and keeps its connection's slot.
+  statement_timeout: DATABASE_LIMIT_MS - 2000,
+});
 database.on("error", (error) => console.error(`${error}`));
 
 /**
@@ -145,8 +152,8 @@ async function relayBatch() {
   }
   sent = changes;
   const results = [...(await publish(changes))].map(([change, result]) => {
-    const { outcome, replaces = null, overrule, reason, error } = result;
-    return { ...change, outcome, replaces, overrule, reason, error };
+    const { outcome, replaces = null, overrule, reason, error, revision: published = -1 } = result;
+    return { ...change, outcome, replaces, overrule, reason, error, published };
   });
   /** @type {(...outcomes: string[]) => typeof results} */
   const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
@@ -154,9 +161,9 @@ async function relayBatch() {
   await database.query(BEHIND, [JSON.stringify(having("stale"), ["ids", "revision", "overrule"])]);
   const done = having("saved", "unchanged", "stale");
   await forget(done);
-  for (const { ids, label, replaces, reason } of having("conflict")) {
-    const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then release them`;
-    await database.query(RESOLVE, [ids, replaces, doubt, label, reason]);
+  for (const { ids, label, replaces, reason, published } of having("conflict")) {
+    const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then call reset_keys`;
+    await database.query(RESOLVE, [ids, replaces, doubt, label, reason, published]);
   }
   for (const { ids, error } of having("invalid")) {
     await database.query("UPDATE outbox SET error = $2 WHERE id = ANY($1)", [ids, error]);

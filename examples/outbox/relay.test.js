@@ -173,15 +173,23 @@ test("a row that is saved after a restore has lost it gives its account an error
   assert.deepEqual(await sql("SELECT label FROM outbox"), [{ label: "saved-late" }]);
 });
 
-test("a relay gives up on a database that has gone silent", { timeout: 60_000 }, async (t) => {
+test("a relay leaves no query behind a lock, and gives up on a silent database", { timeout: 60_000 }, async (t) => {
   const undo = undoer(t);
   const sql = await startPostgres(undo);
   await sql("BEGIN");
   await sql("LOCK outbox"); // so that the relay's query gets no answer
   const relay = spawn(process.execPath, [here("relay.js"), "http://127.0.0.1:0", here("package.json")]);
   undo(() => relay.kill("SIGKILL"));
-  const [line] = await once(createInterface(relay.stderr), "line", { signal: t.signal });
-  assert.match(line, /timeout/);
+  const errors = createInterface(relay.stderr);
+  const nextError = async () => (await once(errors, "line", { signal: t.signal }))[0];
+  const waiting = () => sql("SELECT pid FROM pg_locks WHERE NOT granted");
+  assert.match(await nextError(), /statement timeout/);
+  while ((await waiting()).length === 0) await sleep(100, null, { signal: t.signal });
+  const backends = await waiting();
+  assert.equal(backends.length, 1);
+  process.kill(backends[0].pid, "SIGSTOP");
+  undo(() => process.kill(backends[0].pid, "SIGCONT"));
+  assert.match(await nextError(), /read timeout/);
 });
 
 // Starts a database and a cluster. Its relay runs until the outbox has drained.
@@ -259,10 +267,9 @@ test("an edit of keys that a restore has brought back is held with an error", { 
   assert.deepEqual(await failed(), []);
 });
 
-for (const [when, todo] of [["after"], ["before", "a known issue"]]) {
-  test(`an edit ${when} the check of a restore revives no erased keys that a move hides`, {
+for (const when of ["after", "before"]) {
+  test(`an edit ${when} the check of a restore revives no keys that were erased before a move`, {
     timeout: 300_000,
-    todo,
   }, async (t) => {
     const { sql, keyferry, relay, set, lookUp, failed } = await startService(t);
     await sql("INSERT INTO accounts VALUES ('alice', 'first')");
@@ -293,6 +300,39 @@ test("an edit revokes what a phone has written, with no operator", { timeout: 30
   await relay();
   assert.match(await lookUp("alice"), /revoked/);
   assert.deepEqual(await failed(), []);
+});
+
+test("neither an edit, a sign-up nor a repeated reset undoes a phone's revocation", { timeout: 300_000 }, async (t) => {
+  const { sql, folder, keyferry, relay, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('edited', 'first')");
+  await relay();
+  await sql("SELECT reset_keys('repeated', 'first')");
+  await writeFile(join(folder, "sent"), (await sql("SELECT line FROM dump WHERE line ~ 'repeated'"))[0].line);
+  await keyferry("publish", join(folder, "sent")); // as a relay does that is killed once it has sent
+  const labels = ["edited", "inserted", "repeated"];
+  for (const label of labels) await keyferry("update", "--device", "phone", label, "revoked by a phone");
+  await sql("UPDATE accounts SET keys = keys || ', watch'::bytea");
+  await sql("INSERT INTO accounts VALUES ('inserted', 'first')");
+  await relay();
+  for (const label of labels) assert.match(await lookUp(label), /revoked by a phone/);
+  assert.deepEqual(await failed(), labels);
+
+  for (const label of labels) await sql("SELECT reset_keys($1, 'second')", label);
+  await relay();
+  for (const label of labels) assert.match(await lookUp(label), /second/);
+  assert.deepEqual(await failed(), []);
+});
+
+test("a bulk change reads no row of the outbox twice, though that was empty", { timeout: 60_000 }, async (t) => {
+  const sql = await startPostgres(undoer(t));
+  await sql("INSERT INTO accounts SELECT i, 'first' FROM generate_series(1, 2000) i");
+  await sql("DELETE FROM outbox");
+  await sql("VACUUM ANALYZE");
+  await sql("BEGIN");
+  const scanned = async () => (await sql("SELECT pg_stat_get_xact_tuples_returned('outbox'::regclass)::int AS n"))[0].n;
+  const before = await scanned();
+  await sql("UPDATE accounts SET keys = keys");
+  assert.ok((await scanned()) - before <= 2000);
 });
 
 test("the README's step after a recovery publishes every account that is not held", { timeout: 300_000 }, async (t) => {

@@ -14,6 +14,7 @@ CREATE TABLE outbox (
   label    text NOT NULL REFERENCES accounts,
   base     bigint, -- the revision of the keys that the change replaced, if any; this database made none between the two
   made     bigint, -- the revision that the change made
+  resets   boolean NOT NULL DEFAULT false, -- the change came from reset_keys
   added    timestamptz NOT NULL DEFAULT clock_timestamp(),
   due      timestamptz NOT NULL DEFAULT clock_timestamp(), -- its place in the queue
   attempts bigint NOT NULL DEFAULT 0,
@@ -43,7 +44,8 @@ BEGIN
   RETURN NEW;
 END $$;
 
-CREATE FUNCTION note_change() RETURNS trigger LANGUAGE plpgsql AS $$
+-- A session keeps the plan that it made while the outbox was empty, and would scan all of that for each row of a bulk change.
+CREATE FUNCTION note_change() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = off AS $$
 BEGIN
   WITH noted AS (
     INSERT INTO outbox (label, base, made) VALUES (NEW.label, CASE WHEN OLD.keys IS NOT NULL THEN OLD.revision END, NEW.revision)
@@ -56,6 +58,14 @@ CREATE TRIGGER refuse_rename BEFORE UPDATE ON accounts FOR EACH ROW WHEN (NEW.la
 CREATE TRIGGER refuse_deletion BEFORE DELETE OR TRUNCATE ON accounts EXECUTE FUNCTION keep_name();
 CREATE TRIGGER raise_revision BEFORE UPDATE OF keys ON accounts FOR EACH ROW EXECUTE FUNCTION raise_revision();
 CREATE TRIGGER note_change AFTER INSERT OR UPDATE OF keys ON accounts FOR EACH ROW EXECUTE FUNCTION note_change();
+
+-- Gives an account keys that owe nothing to its earlier ones, as after a theft. They replace whatever a phone has written to the
+-- label, and end the account's errors. Any other change waits for the operator if it meets a phone's write, which may be a revocation.
+CREATE FUNCTION reset_keys(account text, new_keys bytea) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO accounts (label, keys) VALUES (account, new_keys) ON CONFLICT (label) DO UPDATE SET keys = new_keys;
+  UPDATE outbox SET base = NULL, error = NULL, resets = resets OR made IS NOT DISTINCT FROM revision
+  FROM accounts WHERE accounts.label = account AND outbox.label = account;
+$$;
 
 -- One line of JSON for each account, as `keyferry diff` and `keyferry publish` read it.
 CREATE VIEW dump AS
