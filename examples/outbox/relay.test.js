@@ -224,8 +224,7 @@ test("a restored database revives no erased or revoked keys", { timeout: 300_000
 
   await sql.restore();
   await sql("INSERT INTO outbox (label) SELECT label FROM accounts");
-  for (const label of ["changed", "returned"]) await set(label, "third");
-  await sql("UPDATE outbox SET base = NULL, error = NULL WHERE label IN ('changed', 'returned')");
+  for (const label of ["changed", "returned"]) await sql("SELECT reset_keys($1, 'third')", label);
   await relay();
   for (const label of ["erased", "queued"]) assert.match(await lookUp(label), /was erased/);
   for (const label of ["reused", "revoked"]) assert.match(await lookUp(label), /second/);
@@ -258,10 +257,7 @@ test("an edit of keys that a restore has brought back is held with an error", { 
   }
   assert.match(await lookUp("kept"), /first, phone, watch/);
 
-  for (const label of await failed()) {
-    await set(label, "third");
-    await sql("UPDATE outbox SET base = NULL, error = NULL WHERE label = $1", label);
-  }
+  for (const label of await failed()) await sql("SELECT reset_keys($1, 'third')", label);
   await relay();
   for (const label of ["erased", "late", "revoked"]) assert.match(await lookUp(label), /third/);
   assert.deepEqual(await failed(), []);
@@ -291,12 +287,12 @@ for (const when of ["after", "before"]) {
   });
 }
 
-test("an edit revokes what a phone has written, with no operator", { timeout: 300_000 }, async (t) => {
-  const { sql, keyferry, relay, set, lookUp, failed } = await startService(t);
+test("a reset revokes what a phone has written, with no operator", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, lookUp, failed } = await startService(t);
   await sql("INSERT INTO accounts VALUES ('alice', 'first')");
   await relay();
   await keyferry("update", "--device", "stolen", "alice", "by a thief");
-  await set("alice", "revoked");
+  await sql("SELECT reset_keys('alice', 'revoked')");
   await relay();
   assert.match(await lookUp("alice"), /revoked/);
   assert.deepEqual(await failed(), []);
@@ -369,6 +365,7 @@ test("the outbox reaches the directory through a move, however it is killed", { 
   await sql(`INSERT INTO accounts SELECT 'user-' || i, 'first' FROM generate_series(1, $1) i`, ACCOUNTS);
   assert.deepEqual(await diff(), { same: 0, different: 0, absent: ACCOUNTS });
   await keyferry("update", "--device", "phone", "user-1", "written by a phone"); // so its first row is a conflict
+  await sql("SELECT reset_keys('user-1', 'first')");
 
   const stop = new AbortController();
   const killers = Promise.all([keepKilling(dir, stop.signal), keepKilling(dir, stop.signal)]);
