@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -259,13 +260,17 @@ func TestAGainedShareOfASealedLogRevivesNoErasedValue(t *testing.T) {
 }
 
 // cutPowerInResharding strikes a server that is copying or changing its partitions, between two of its writes.
-func (c *cluster) cutPowerInResharding() {
+// It leaves the power on if spared reports true by then.
+func (c *cluster) cutPowerInResharding(spared func() bool) {
 	log := c.Layout.Log("old")
 	m := pick(c, c.machines(slices.Concat(log.Replicas(), log.Lookups)))
 	if state := status(c, protocol.ReplicaStatus, m.Name); state.Phase != protocol.Copying && state.Resharding == "" {
 		return
 	}
 	m.Disk.Before(sim.Write|sim.Sync, c.Rand.IntN(60), func() {
+		if spared() {
+			return
+		}
 		c.Logger("nemesis").Info("power cut in resharding", "victim", m.Name)
 		m.PowerCut()
 		c.After(time.Second, func() {
@@ -275,6 +280,34 @@ func (c *cluster) cutPowerInResharding() {
 		})
 	})
 }
+
+// cutsLast is how much of the three minutes that a resharding is given has power cuts. A step takes several writes,
+// so no server can finish while every attempt at one is cut.
+const cutsLast = 150 * time.Second
+
+// demandProgress fails if a lookup server has more partitions left to gain or to drop than it once had, as it would if a power cut
+// undid finished steps. The layout must stay as it is until the returned crowd is stopped.
+func (c *cluster) demandProgress() *crowd {
+	watch := &crowd{cluster: c}
+	for _, server := range c.Layout.Log("old").Lookups {
+		least, from := math.MaxInt, c.Elapsed()+stepTime
+		watch.every(time.Second/2, func() {
+			var gain, drop int
+			said := status(c, protocol.ReplicaStatus, server.Name).Resharding
+			if _, err := fmt.Sscanf(said, "it has %d partitions to gain and %d to drop", &gain, &drop); err != nil || c.Elapsed() < from {
+				return
+			}
+			if gain+drop > least {
+				c.fail("%s had %d partitions left, and now %s", server.Name, least, said)
+			}
+			least = gain + drop
+		})
+	}
+	return watch
+}
+
+// stepTime outlasts a lookup server's step towards an earlier layout.
+const stepTime = 10 * time.Second
 
 // TestReshardSeeds adds, removes and reorders the old log's servers through its move and its seal, amid erasures and power
 // cuts. No value may leave the disks unless it is erased, and each that is erased must leave them all.
@@ -292,7 +325,11 @@ func runReshardSeed(t *testing.T, seed uint64) {
 	labels, secrets := c.accounts(24), c.confide(6)
 	load, _ := c.traffic(labels)
 	load.every(2*time.Second, c.checkValuesOnDisk)
-	load.every(pick(c, []time.Duration{time.Second / 2, 3 * time.Second}), c.cutPowerInResharding)
+	const never = time.Duration(math.MaxInt64)
+	cutsEnd := never
+	load.every(pick(c, []time.Duration{time.Second / 2, 3 * time.Second}), func() {
+		c.cutPowerInResharding(func() bool { return c.Elapsed() > cutsEnd })
+	})
 	var sealed bool
 	for round, movesIn := 0, w.Rand.IntN(3); round < 3; round++ {
 		if round == movesIn {
@@ -304,7 +341,11 @@ func runReshardSeed(t *testing.T, seed uint64) {
 		erased := secrets[2*round:][:2]
 		c.persist(func() error { return second(c.erase(erased...)) })
 		c.checkWithheld(erased...)
+		cutsEnd = c.Elapsed() + cutsLast
+		watch := c.demandProgress()
 		c.awaitResharded()
+		watch.stop()
+		cutsEnd = never
 		c.checkWithheld(secrets[:2*round+2]...)
 	}
 	c.eventually(3*time.Minute, "the log is sealed", func() bool { return sealed })
