@@ -366,7 +366,28 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 			job.Erasures = append(job.Erasures, asked[1])
 		}
 	}
+	if len(job.Erasures) > 0 {
+		s.keepUndated(job)
+	}
 	return job
+}
+
+var undatedValues = regexp.MustCompile(`values of \[(.*?)\] came to log "(\w+)" .* no earlier log shows when they were saved`)
+
+// keepUndated answers a recovery that cannot tell if some moved values are from before an erasure. It may ask only if a theft
+// has put that erasure's record in doubt, and the log from which the values came is lost.
+// The operator keeps them as --revive would, but waives no other check, and checkAll shows if an erased one is then served.
+func (s *saga) keepUndated(job *recovery.Recovery) {
+	_, err := job.Preview(ctx, true)
+	asked := undatedValues.FindStringSubmatch(fmt.Sprint(err))
+	if asked == nil {
+		return
+	}
+	before := s.Layout.Log(s.Layout.Log(asked[2]).Predecessor)
+	if !s.theft || !slices.Contains(job.Lost, before.Name) {
+		s.t.Fatalf("there has been no theft, or log %s is not lost, and yet %v", before.Name, err)
+	}
+	job.KeepUntraced = true
 }
 
 func (s *saga) now(log string) moment {
