@@ -3,10 +3,15 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"flag"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,7 +37,8 @@ func startS3(t *testing.T) map[string]string {
 	identities := fmt.Appendf(nil, `{"identities": [{"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`,
 		settings["AWS_ACCESS_KEY_ID"], settings["AWS_SECRET_ACCESS_KEY"])
 	server := exec.CommandContext(t.Context(), *weed, "server", "-ip=127.0.0.1", "-dir=.", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64",
-		"-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0")
+		"-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0",
+		"-s3.cert.file=s3.pem", "-s3.key.file=s3.key")
 	var reserved []net.Listener
 	for _, port := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -46,7 +52,7 @@ func startS3(t *testing.T) map[string]string {
 	}
 	log := new(bytes.Buffer)
 	server.Dir, server.Env, server.Stdout, server.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, log, log
-	if err := errors.Join(os.WriteFile(filepath.Join(dir, "s3.json"), identities, 0o600), server.Start()); err != nil {
+	if err := errors.Join(os.WriteFile(filepath.Join(dir, "s3.json"), identities, 0o600), writeCertificate(dir), server.Start()); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
@@ -54,13 +60,30 @@ func startS3(t *testing.T) map[string]string {
 			t.Log(log)
 		}
 	})
-	settings["AWS_ENDPOINT_URL"] = "http://" + reserved[0].Addr().String()
+	settings["AWS_ENDPOINT_URL"], settings["AWS_CA_BUNDLE"] = "https://"+reserved[0].Addr().String(), filepath.Join(dir, "s3.pem")
 	return settings
+}
+
+// writeCertificate borrows that of package httptest, which signs itself and names the loopback address.
+func writeCertificate(dir string) error {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
+	return errors.Join(err,
+		os.WriteFile(filepath.Join(dir, "s3.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600),
+		os.WriteFile(filepath.Join(dir, "s3.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}), 0o600))
 }
 
 // makeBuckets waits for the server, and makes the buckets "plain", "versioned" and "suspended".
 func makeBuckets(ctx context.Context, settings map[string]string) error {
+	authorities := x509.NewCertPool()
+	encoded, err := os.ReadFile(settings["AWS_CA_BUNDLE"])
+	if err != nil {
+		return err
+	}
+	authorities.AppendCertsFromPEM(encoded)
 	client := s3.New(s3.Options{
+		HTTPClient:   &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
 		BaseEndpoint: new(settings["AWS_ENDPOINT_URL"]), Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: settings["AWS_ACCESS_KEY_ID"], SecretAccessKey: settings["AWS_SECRET_ACCESS_KEY"]}, nil

@@ -6,12 +6,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -55,17 +57,34 @@ func Open(name string, setting func(string) string) (*Place, error) {
 	switch endpoint, err := url.Parse(setting("AWS_ENDPOINT_URL")); {
 	case bucket == "":
 		return nil, errors.New("a place in a bucket is s3://BUCKET/PREFIX")
-	case err != nil || endpoint.Host == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http":
-		return nil, errors.New("a bucket needs AWS_ENDPOINT_URL, such as https://s3.eu-west-1.amazonaws.com")
+	case err != nil || endpoint.Host == "" || endpoint.Scheme != "https":
+		return nil, errors.New("a backup holds every value in the clear, so a bucket needs an AWS_ENDPOINT_URL with TLS, such as https://s3.eu-west-1.amazonaws.com")
 	case !credentials.HasKeys():
 		return nil, errors.New("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	authorities, err := readAuthorities(setting("AWS_CA_BUNDLE"))
+	if err != nil {
+		return nil, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
 	}
 	client := s3.New(s3.Options{
 		BaseEndpoint: new(setting("AWS_ENDPOINT_URL")), Region: cmp.Or(setting("AWS_REGION"), "us-east-1"), UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
-		HTTPClient:  newHTTPClient(stallLimit), RetryMaxAttempts: attempts,
+		HTTPClient:  newHTTPClient(stallLimit, authorities), RetryMaxAttempts: attempts,
 	})
 	return &Place{client, bucket, prefix, rand.Text()}, nil
+}
+
+// readAuthorities returns nil, which stands for the system's, if no file is named.
+func readAuthorities(path string) (*x509.CertPool, error) {
+	if path == "" {
+		return nil, nil
+	}
+	pool := x509.NewCertPool()
+	encoded, err := os.ReadFile(path)
+	if err == nil && !pool.AppendCertsFromPEM(encoded) {
+		err = fmt.Errorf("%s has no certificate in PEM", path)
+	}
+	return pool, err
 }
 
 func statusOf(err error) int {

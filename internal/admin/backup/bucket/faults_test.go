@@ -60,11 +60,8 @@ func (s *flakyStore) ServeHTTP(w http.ResponseWriter, q *http.Request) {
 }
 
 func openTwice(t *testing.T, store http.Handler) (a, b *Place) {
-	server := httptest.NewServer(store)
-	t.Cleanup(server.Close)
-	setting := func(name string) string {
-		return map[string]string{"AWS_ENDPOINT_URL": server.URL, "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}[name]
-	}
+	settings := serve(t, store)
+	setting := func(name string) string { return settings[name] }
 	a, errA := Open("s3://vault", setting)
 	b, errB := Open("s3://vault", setting)
 	if err := errors.Join(errA, errB); err != nil {
@@ -131,7 +128,7 @@ func TestALockOutlastsARenewalWhoseReplyIsLost(t *testing.T) {
 func TestTheClientWatchesItsConnections(t *testing.T) {
 	server := httptest.NewServer(nil)
 	defer server.Close()
-	conn, err := newHTTPClient(time.Minute).GetTransport().DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+	conn, err := newHTTPClient(time.Minute, nil).GetTransport().DialContext(t.Context(), "tcp", server.Listener.Addr().String())
 	if _, watched := conn.(watchedConn); !watched {
 		t.Fatalf("it has dialled a %T (%v)", conn, err)
 	}
@@ -166,9 +163,7 @@ func TestOtherRequestsDoNotKeepAStalledOneAlive(t *testing.T) {
 	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 	server.StartTLS()
 	defer server.Close()
-	client := newHTTPClient(time.Second).WithTransportOptions(func(transport *http.Transport) {
-		transport.TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
-	})
+	client := newHTTPClient(time.Second, server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	get := func(path string) error {

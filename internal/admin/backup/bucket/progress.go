@@ -2,8 +2,11 @@ package bucket
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -11,9 +14,19 @@ import (
 	"keyferry.example/keyferry/internal/transport/peer/dial"
 )
 
+var errNoTLS = errors.New("the store has redirected a request to an address without TLS")
+
 // newHTTPClient returns a client whose requests may take any time, as long as they never stall for longer than a limit.
-func newHTTPClient(limit time.Duration) *awshttp.BuildableClient {
+// It sends nothing without TLS, even if a store redirects it.
+func newHTTPClient(limit time.Duration, authorities *x509.CertPool) *awshttp.BuildableClient {
 	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.TLSClientConfig.RootCAs = authorities
+		t.Proxy = func(q *http.Request) (*url.URL, error) { // the one hook that sees every request before it is sent
+			if q.URL.Scheme != "https" {
+				return nil, errNoTLS
+			}
+			return http.ProxyFromEnvironment(q)
+		}
 		// Under HTTP/2 requests share a connection, so the others would keep a stalled one alive.
 		t.Protocols, t.TLSClientConfig.NextProtos = new(http.Protocols), nil
 		t.Protocols.SetHTTP1(true)
