@@ -29,7 +29,7 @@ A place holds one backup, and each run adds what has changed. A run that is kill
 An erasure may be a thief's, so an erased value stays in the place for at least 7 days, and only "recover --stolen" can bring it back.
 It is gone within 14 days, if a run succeeds every day.
 
-A bucket needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and may need AWS_REGION and AWS_SESSION_TOKEN.`,
+A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and may need AWS_REGION, AWS_CA_BUNDLE and AWS_SESSION_TOKEN.`,
 		RunE: a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			if job.Retain < 0 {
 				return usagef("--retain cannot be negative")
@@ -67,7 +67,8 @@ func (a *app) backupCheckCommand() *cobra.Command {
 		Long: `Verify every byte of a backup, recover from it into a throwaway log on this machine, sign the notice with a
 throwaway recovery key, and look accounts up as a phone that follows it. No node of the live cluster is called.
 
-The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.RehearsalDir + ` until the command ends.`,
+The logs are unpacked under TMPDIR, and the throwaway log is in D/` + backup.RehearsalDir + ` until the command ends.
+The files that hold values have no names, so none outlasts the command, even if it is killed.`,
 		// This does not go through app.with, which calls the live nodes.
 		RunE: func(cmd *cobra.Command, args []string) error {
 			f, err := deploy.Open(a.dir)

@@ -38,7 +38,10 @@ func (s *Scratch) absorb(from Disk, name string) error {
 	defer p.mu.Unlock()
 	size, err := source.Size()
 	if err == nil && p.file == nil {
-		p.file, err = s.createUnnamed()
+		var file *scratchFile
+		if file, err = s.createUnnamed(); err == nil {
+			p.file = file
+		}
 	}
 	if err == nil {
 		_, err = io.CopyN(io.NewOffsetWriter(p.file, p.end), io.NewSectionReader(source, 0, size), size)

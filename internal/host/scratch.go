@@ -10,24 +10,52 @@ import (
 	"sync"
 )
 
-// Scratch is a Disk in the system's temporary folder. Its files have no names there, so nothing outlasts Close or the process.
+// Scratch is a Disk whose files have no names in their folder, so nothing outlasts Close or the process.
 type Scratch struct {
 	folder Dir
 	pack   pack
 
 	mu    sync.Mutex
 	named map[string]File
-	all   []File
+	holds map[File]int // the names and the handles of each file that is open
 }
 
-// NewScratch returns an empty one.
-func NewScratch() *Scratch { return &Scratch{folder: Dir(os.TempDir()), named: map[string]File{}} }
+// NewScratch returns an empty one in the system's temporary folder.
+func NewScratch() *Scratch { return Dir(os.TempDir()).NewScratch() }
 
-// scratchFile stays open until its Scratch is closed.
-type scratchFile struct{ File }
+// NewScratch returns an empty one that takes its room from d.
+func (d Dir) NewScratch() *Scratch {
+	return &Scratch{folder: d, named: map[string]File{}, holds: map[File]int{}}
+}
 
-func (scratchFile) Close() error { return nil }
-func (scratchFile) Sync() error  { return nil }
+// scratchFile is one handle. Its file stays open while that has a name or another handle.
+type scratchFile struct {
+	File
+	release func()
+}
+
+func (f *scratchFile) Close() error { f.release(); return nil }
+func (*scratchFile) Sync() error    { return nil }
+
+// hold returns a new handle. The caller holds s.mu.
+func (s *Scratch) hold(file File) *scratchFile {
+	s.holds[file]++
+	return &scratchFile{file, sync.OnceFunc(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.release(file)
+	})}
+}
+
+// release drops one name or handle of a file, and frees the file with the last. The caller holds s.mu.
+func (s *Scratch) release(file File) {
+	if held := s.holds[file]; held > 1 {
+		s.holds[file]--
+	} else if held == 1 {
+		delete(s.holds, file)
+		_ = file.Close() // its bytes are no longer wanted
+	}
+}
 
 // Open implements Disk.
 func (s *Scratch) Open(name string) (File, error) {
@@ -36,25 +64,28 @@ func (s *Scratch) Open(name string) (File, error) {
 	if s.named[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	return s.named[name], nil
+	return s.hold(s.named[name]), nil
 }
 
 // Create implements Disk.
 func (s *Scratch) Create(name string) (File, error) {
 	file, err := s.createUnnamed()
-	if err == nil {
-		s.name(name, file)
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	s.name(name, file.File)
+	return file, nil
 }
 
 func (s *Scratch) name(name string, file File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.holds[file]++
+	s.release(s.named[name])
 	s.named[name] = file
 }
 
-func (s *Scratch) createUnnamed() (File, error) {
+func (s *Scratch) createUnnamed() (*scratchFile, error) {
 	claimed, err := os.CreateTemp(string(s.folder), "keyferry-") // which takes no name that another process has
 	if err != nil {
 		return nil, err
@@ -70,29 +101,33 @@ func (s *Scratch) createUnnamed() (File, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.all = append(s.all, file)
-	return scratchFile{file}, nil
+	return s.hold(file), nil
 }
 
 // Rename implements Disk.
 func (s *Scratch) Rename(from, to string) error {
-	file, err := s.Open(from)
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.named, from)
-		s.named[to] = file
-	}
-	return err
-}
-
-// Remove implements Disk. The file's bytes are freed by Close.
-func (s *Scratch) Remove(name string) error {
-	_, err := s.Open(name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	file := s.named[from]
+	if file == nil {
+		return &fs.PathError{Op: "rename", Path: from, Err: fs.ErrNotExist}
+	}
+	delete(s.named, from)
+	s.release(s.named[to])
+	s.named[to] = file
+	return nil
+}
+
+// Remove implements Disk.
+func (s *Scratch) Remove(name string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.named[name] == nil {
+		return &fs.PathError{Op: "remove", Path: name, Err: fs.ErrNotExist}
+	}
+	s.release(s.named[name])
 	delete(s.named, name)
-	return err
+	return nil
 }
 
 // List implements Disk.
@@ -112,9 +147,9 @@ func (s *Scratch) Free() (int64, error) { return s.folder.Free() }
 func (s *Scratch) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, file := range s.all {
+	for file := range s.holds {
 		_ = file.Close() // its bytes are no longer wanted
 	}
-	s.all = nil
+	clear(s.holds)
 	clear(s.named)
 }

@@ -147,11 +147,15 @@ func (n *node) assemble(held *closers) (err error) {
 			return err
 		}
 	}
+	disk, err := n.roleDisk()
+	if err != nil {
+		return err
+	}
 	n.scheduler = admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
 	n.scheduler.Register(n.traffic)
 	incarnation.RefuseWhileStarting(n.mux) // before the role, whose own answers replace these
 	n.service, err = n.newService(&role.Env{
-		Self: n.self.Identity, Host: host.OS{}, Disk: n.disk(), Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
+		Self: n.self.Identity, Host: host.OS{}, Disk: disk, Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
 		Layout: n.folder.Layout, Revision: n.folder.Revision, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
 	})
 	if err != nil {

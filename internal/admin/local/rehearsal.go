@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/node"
 )
 
 // rehearsalPeriod is short, since each step of a recovery waits for a head.
@@ -17,7 +18,7 @@ const rehearsalPeriod = 100 * time.Millisecond
 const rehearsalBits = 8
 
 // UpRehearsal starts one sequencer and one replica, of a throwaway log that a live deployment's logs could be recovered to.
-// They end with this process. See deploy.InitRehearsal.
+// They end with this process, and their data with them. See deploy.InitRehearsal.
 func UpRehearsal(ctx context.Context, dir string, live *deploy.Folder) (*Cluster, error) {
 	logs := live.Layout().Logs
 	log := Shape{Sequencers: 1, Cells: 1, Unwitnessed: true, Period: rehearsalPeriod}.log(len(logs))
@@ -38,7 +39,11 @@ func UpRehearsal(ctx context.Context, dir string, live *deploy.Folder) (*Cluster
 	if err != nil {
 		return nil, err
 	}
-	if err = os.MkdirAll(filepath.Join(dir, deploy.RecoveryDir), 0o700); err == nil {
+	err = os.MkdirAll(filepath.Join(dir, deploy.RecoveryDir), 0o700)
+	for _, name := range c.names() {
+		err = errors.Join(err, node.MarkThrowaway(c.bundle(name)))
+	}
+	if err == nil {
 		err = c.Start(ctx)
 	}
 	if err == nil {
