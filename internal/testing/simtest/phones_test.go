@@ -120,6 +120,9 @@ func (c *cluster) replace(at phoneLabel, value string) (answer client.Answer, er
 	answer, err = at.phone.Replace(ctx, base, []byte(value))
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		c.bases[at] = conflict.Winner
+		if !known && !base.Found && string(conflict.Winner.Value) == at.label { // an import returns before a lookup can show it
+			return c.replace(at, value)
+		}
 	} else if err == nil {
 		c.bases[at] = answer
 	}
