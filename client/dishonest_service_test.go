@@ -46,6 +46,7 @@ func (w *traceWorld) signUp(traceMove) string {
 		w.breaks("the owner cannot sign up: %v", err)
 	}
 	p.owns, p.joined, p.expected[absentValue], w.known = true, true, true, []knownValue{{value: absentValue}}
+	p.bases.Store(tracedLabel, client.Answer{Label: []byte(tracedLabel)})
 	return "the owner watches the label from version 0"
 }
 

@@ -53,6 +53,7 @@ type traceOwner struct {
 	told     map[string]bool        // the values that it has been told of
 	expected map[string]bool        // those that the label may have without news
 	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
+	knew     map[string]int         // how many values were known at that moment
 	asked    map[string]int         // its traceLoss.given at that moment
 	offered  map[string]int         // the place in traceLedger.current that each of those was last sent to follow
 	read     *client.Answer         // its latest
@@ -60,7 +61,7 @@ type traceOwner struct {
 }
 
 func newTraceOwner() traceOwner {
-	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, untold: map[string]traceMoment{}, asked: map[string]int{}, offered: map[string]int{}}
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, untold: map[string]traceMoment{}, knew: map[string]int{}, asked: map[string]int{}, offered: map[string]int{}}
 }
 
 // traceWrite is one call of Replace.
@@ -225,7 +226,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	var answer client.Answer
 	since, known := w.moment(), len(w.known)-1
 	if _, open := p.untold[write.value]; !open {
-		p.untold[write.value], p.asked[write.value] = since, p.loss.given
+		p.untold[write.value], p.asked[write.value], p.knew[write.value] = since, p.loss.given, known
 	}
 	judge := func(p *tracePhone, err error) string {
 		began := p.untold[write.value]
@@ -239,8 +240,8 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 			return ""
 		}
 		replaced := !w.wasCurrent(write.value, since)
-		if replaced { // a repeat is told how the first call ended
-			since = began
+		if replaced { // a repeat is told how the first call ended, which repairs nothing that came later
+			since, known = began, min(known, p.knew[write.value])
 		}
 		earlier := write.applied != nil && write.applied.log == answer.Log.ID && answer.Version < write.applied.version
 		if w.honest && (earlier || !w.wasCurrent(write.value, since)) || len(w.authors[write.value]) == 0 {
@@ -254,7 +255,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 				w.known[i].until = w.now.Add(staleFor)
 			}
 		}
-		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
+		write.decided, w.mustRepair, p.joined, p.read = true, w.mustRepair && replaced, true, &answer
 		w.noteOwned(p, answer)
 		chosen := write.previous != nil && !isFrom(p.loss.ended, *write.previous)                           // by one who had read the recovered value
 		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) && (answer.Version > 0 || chosen) { // or it may be the copy
@@ -273,7 +274,11 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		if write.base != nil {
 			answer, err = p.Replace(ctx, *write.base, []byte(write.value))
 		} else {
-			answer, err = p.Update(ctx, []byte(tracedLabel), []byte(write.value))
+			answer, err = p.firstUpdate(ctx, []byte(tracedLabel), []byte(write.value), func() bool {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				return !p.joined
+			})
 		}
 		return err
 	})
@@ -377,6 +382,7 @@ func (w *traceWorld) judgeOwned(p *tracePhone, owned []client.Answer) {
 		if w.honest && p.joined && !p.expected[valueIn(answer)] {
 			w.breaks("%s was not told that its label has another value", p.name)
 		}
+		p.bases.LoadOrStore(tracedLabel, answer) // an app starts from the first value that it is given
 		p.joined, p.expected = true, map[string]bool{valueIn(answer): true}
 		w.noteOwned(p, answer)
 		if w.last != nil && w.last.by == p { // which may have arrived after the answer
