@@ -205,7 +205,7 @@ func (w *world) movesOf(i int, name string, try func(who, what string, move func
 }
 
 // bases returns the answers that an app may give a call: the last that it had as an owner or else a fresh lookup's,
-// the one that it stored beside a value with no outcome, and the contact's.
+// the one that it stored beside a value with no outcome, and the contact's. A repeat may also be given the oldest answer of all.
 func (w *world) bases(d *device, value byte) []shown {
 	bases := []shown{d.held.Value}
 	if !d.held.Set {
@@ -215,6 +215,9 @@ func (w *world) bases(d *device, value byte) []shown {
 		if base.Set && !slices.Contains(bases, base.Value) {
 			bases = append(bases, base.Value)
 		}
+	}
+	if d.outbox[value-'x'].Set && !slices.Contains(bases, shown{}) {
+		bases = append(bases, shown{})
 	}
 	return bases
 }
