@@ -81,7 +81,7 @@ func (a *app) migrateCommand() *cobra.Command {
 		if err := f.ConfirmCurrent(ctx); err != nil {
 			return err
 		}
-		return a.seal(ctx, operator(f), log, now)
+		return a.seal(ctx, operator(f), log, now, f.AddPin)
 	})
 	// This skips the waits for both logs' lookup servers. It is off because the seal sends every phone to them at once. Use
 	// it if one of them is down for good, or in a drill. See journal/no-key-on-an-unconfirmed-seal.md.
@@ -199,7 +199,7 @@ func (a *app) awaitMove(ctx context.Context, f *deploy.Folder, log string) error
 	})
 }
 
-func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) error {
+func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool, pin func(deploy.Pin) error) error {
 	seal := o.Seal
 	if now {
 		seal = o.SealNow
@@ -212,9 +212,14 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 	if err != nil {
 		return err
 	}
+	pinned := "The folder's " + deploy.PublicFile + " now has that pin, so ship it with the next app"
+	if err := pin(deploy.PinOf(o.Layout().Log(log), final)); err != nil { // the seal stands, so the command has not failed
+		fmt.Fprintf(a.log, "keyferry: the final head could not be pinned: %v\n", err)
+		pinned = `To pin this head, run "keyferry init" again`
+	}
 	id, root := fmt.Sprintf("%x", o.Layout().Log(log).ID()), fmt.Sprintf("%x", final.Root)
 	return a.print(map[string]any{"log": log, "log_id": id, "sealed": true, "tree_size": final.Size, "root": root},
-		"The %s log is sealed. Its final head has size %d and root %s.\nAn app that pins this head names the log %s.", log, final.Size, root, id)
+		"The %s log is sealed. Its final head has size %d and root %s.\nAn app that pins this head names the log %s.\n%s.", log, final.Size, root, id, pinned)
 }
 
 // awaitLoading delays only a seal that would be made: not a refusal, nor the end of one that was interrupted.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,8 +15,8 @@ import (
 
 // seals is what a folder can tell of the seals that phones cross.
 type seals struct {
-	unconfirmed []deploy.Pin
-	unexamined  error
+	examined   []deploy.Seal
+	unexamined error
 }
 
 // examineSeals leaves out the logs that a recovery has ended, since phones no longer start from those.
@@ -36,13 +37,22 @@ func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) 
 			sealed = append(sealed, log)
 		}
 	}
-	pins, err := f.UnconfirmedSeals(ctx, sealed, silent)
-	return seals{pins, err}
+	examined, err := f.ExamineSeals(ctx, sealed, silent)
+	return seals{examined, err}
+}
+
+func (s seals) unconfirmed() (pins []deploy.Pin) {
+	for _, seal := range s.examined {
+		if !seal.Confirmed {
+			pins = append(pins, seal.Pin)
+		}
+	}
+	return pins
 }
 
 func isViewer(f *deploy.Folder) bool { return f.Credentials().Identity.Role == layout.Viewer }
 
-// pinSeals gives the folder's public file a pin for each unconfirmed seal, and returns what to tell the operator.
+// pinSeals gives the folder's public file a pin for each seal, and returns what to tell the operator.
 func pinSeals(ctx context.Context, dir string) (string, error) {
 	f, err := deploy.Open(dir)
 	if err != nil {
@@ -53,13 +63,21 @@ func pinSeals(ctx context.Context, dir string) (string, error) {
 		return "", nil
 	}
 	found := examineSeals(ctx, f, status.Collect(ctx, f.Net(), f.Layout()))
-	err = f.AddPins(found.unconfirmed)
+	for _, seal := range found.examined {
+		err = errors.Join(err, f.AddPin(seal.Pin))
+	}
 	return found.describe(f), err
 }
 
 func (s seals) describe(f *deploy.Folder) string {
 	var text strings.Builder
-	for _, pin := range s.unconfirmed {
+	for _, seal := range s.examined {
+		if seal.Confirmed && !isViewer(f) && !f.HasPin(seal.Pin) {
+			fmt.Fprintf(&text, "\n%s does not pin the final head of log %s, so a theft of that log's key could mislead a new installation. Run \"keyferry init\" again, and ship the file.\n",
+				deploy.PublicFile, seal.Name)
+		}
+	}
+	for _, pin := range s.unconfirmed() {
 		advice := deploy.PublicFile + " has that pin: ship it with the client"
 		if isViewer(f) {
 			advice = `"keyferry status" in an operator's folder says whether ` + deploy.PublicFile + " has that pin"

@@ -74,7 +74,7 @@ func TestASealRefusesAFullLookupServer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a := &app{out: io.Discard, log: io.Discard}
 			o := move.Operator{Host: sim.New(t, 1).Operator.Host, Net: &c.network, Layout: func() *layout.Cluster { return cluster }}
-			if err := a.seal(t.Context(), o, "old", c.now); err == nil || !strings.Contains(err.Error(), c.want) {
+			if err := a.seal(t.Context(), o, "old", c.now, nil); err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("got %v, not %q", err, c.want)
 			}
 		})

@@ -61,7 +61,7 @@ With --can-restart it says only whether those nodes can be stopped together now,
 				Missing     []string     `json:"missing"`
 				Unconfirmed []deploy.Pin `json:"unconfirmed_seals,omitempty"`
 				RegionRisks []string     `json:"region_risks,omitempty"`
-			}{report, missing, seals.unconfirmed, risks}
+			}{report, missing, seals.unconfirmed(), risks}
 			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
 		}),
 	}

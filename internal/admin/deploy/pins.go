@@ -1,12 +1,12 @@
 package deploy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"time"
 
@@ -17,18 +17,30 @@ import (
 	"keyferry.example/keyferry/kt/archive"
 )
 
-// Releases up to 0.5.0 could seal a log before a distinguished entry named its successor. A phone of any later release
-// gives no key after such an unconfirmed seal, unless its app pins the final head. The PublicFile carries those pins.
+// The PublicFile pins the final head of every sealed log, so that a later theft of that log's key cannot mislead a new installation.
+// Releases up to 0.5.0 could also seal a log before a distinguished entry named its successor. A phone of any later release
+// gives no key after such an unconfirmed seal, unless its app has the pin.
 
 // examineLimit is how long a sealed log's replicas get to prove how it was sealed.
 const examineLimit = 5 * time.Second
 
-// Pin is the final head of a log whose seal is unconfirmed.
+// Pin is the final head of a sealed log.
 type Pin struct {
 	Name string  `json:"name"`
 	Log  []byte  `json:"log"` // the hash of its configuration
 	Size kt.Size `json:"size"`
 	Root []byte  `json:"root"`
+}
+
+// PinOf returns the pin of a log's final head.
+func PinOf(log *layout.Log, final kt.SignedRoot) Pin {
+	return Pin{log.Name, new(log.ID())[:], final.Size, final.Root[:]}
+}
+
+// Seal is how a log ended.
+type Seal struct {
+	Pin
+	Confirmed bool
 }
 
 // readPins returns the sound pins of a folder's PublicFile. If that is damaged, init replaces it and finds them again.
@@ -42,22 +54,25 @@ func readPins(dir string) []Pin {
 
 // HasPin reports whether the folder's PublicFile has a pin.
 func (f *Folder) HasPin(pin Pin) bool {
-	return slices.ContainsFunc(readPins(f.Dir), func(held Pin) bool { return reflect.DeepEqual(held, pin) })
+	return slices.ContainsFunc(readPins(f.Dir), pin.sameHead)
 }
 
-// UnconfirmedSeals returns a pin for each of some sealed logs that needs one, going by the proofs of its replicas, or of
-// its archive in the folder. The error names each log that showed neither, and the pins of the others still come with it.
+func (p Pin) sameHead(other Pin) bool {
+	return bytes.Equal(p.Log, other.Log) && p.Size == other.Size && bytes.Equal(p.Root, other.Root)
+}
+
+// ExamineSeals returns the seal of each of some sealed logs, going by the proofs of its replicas, or of
+// its archive in the folder. The error names each log that showed neither, and the seals of the others still come with it.
 // A silent log may be sealed too, so its archive is read, but its replicas are not waited for.
-func (f *Folder) UnconfirmedSeals(ctx context.Context, sealed, silent []*layout.Log) (pins []Pin, failure error) {
+func (f *Folder) ExamineSeals(ctx context.Context, sealed, silent []*layout.Log) (seals []Seal, failure error) {
 	for _, log := range slices.Concat(silent, sealed) {
-		switch final, confirmed, err := f.examineSeal(ctx, log, slices.Contains(silent, log)); {
-		case err != nil:
+		if final, confirmed, err := f.examineSeal(ctx, log, slices.Contains(silent, log)); err != nil {
 			failure = errors.Join(failure, fmt.Errorf("the seal of log %s could not be examined: %w", log.Name, err))
-		case !confirmed:
-			pins = append(pins, Pin{log.Name, new(log.ID())[:], final.Size, final.Root[:]})
+		} else {
+			seals = append(seals, Seal{PinOf(log, final), confirmed})
 		}
 	}
-	return pins, failure
+	return seals, failure
 }
 
 func (f *Folder) examineSeal(ctx context.Context, log *layout.Log, silent bool) (final kt.SignedRoot, confirmed bool, _ error) {
@@ -77,9 +92,10 @@ func (f *Folder) examineSeal(ctx context.Context, log *layout.Log, silent bool) 
 	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.ExamineSeal(ctx, log)
 }
 
-// AddPins puts some pins in the PublicFile. It needs no secrets, and makes no revision, since no node reads them.
-func (f *Folder) AddPins(pins []Pin) error {
-	if pins = slices.DeleteFunc(slices.Clone(pins), f.HasPin); len(pins) == 0 {
+// AddPin puts a pin in the PublicFile. It needs no secrets, and makes no revision, since no node reads pins.
+// A log has one final head, so it refuses a pin that contradicts the file's.
+func (f *Folder) AddPin(pin Pin) error {
+	if f.HasPin(pin) {
 		return nil
 	}
 	lock, err := lockFolder(f.Dir)
@@ -92,6 +108,10 @@ func (f *Folder) AddPins(pins []Pin) error {
 	if err != nil {
 		return err
 	}
-	public.Pins = append(readPins(f.Dir), pins...)
+	others := slices.DeleteFunc(readPins(f.Dir), pin.sameHead)
+	if slices.ContainsFunc(others, func(held Pin) bool { return bytes.Equal(held.Log, pin.Log) }) {
+		return fmt.Errorf("log %s shows another final head than the one that %s pins, so its key may have been stolen", pin.Name, PublicFile)
+	}
+	public.Pins = append(others, pin)
 	return Save(path, encode(public))
 }

@@ -48,24 +48,27 @@ func writeArchiveIndex(t *testing.T, dir string, log *kttest.Log) {
 	}
 }
 
-func TestThePublicFileKeepsAPinForEachUnconfirmedSeal(t *testing.T) {
+func TestThePublicFileKeepsAPinForEachSeal(t *testing.T) {
 	dir := deployed(t, small, small)
 	f, hasty, padded := open(t, dir), sealedAfter(1), sealedAfter(20)
 	retired := []*layout.Log{{Name: "hasty", Configuration: hasty.Config.Encode()}, {Name: "padded", Configuration: padded.Config.Encode()}}
 	writeArchiveIndex(t, dir, hasty)
-	_, err := f.UnconfirmedSeals(t.Context(), retired, nil)
+	_, err := f.ExamineSeals(t.Context(), retired, nil)
 	wantError(t, err, "the seal of log padded could not be examined")
 
 	writeArchiveIndex(t, dir, padded)
 	for range 2 {
-		if err := f.AddPins(must(f.UnconfirmedSeals(t.Context(), nil, retired))); err != nil {
-			t.Fatal(err)
+		for _, seal := range must(f.ExamineSeals(t.Context(), nil, retired)) {
+			if err := f.AddPin(seal.Pin); err != nil || seal.Confirmed != (seal.Name == "padded") {
+				t.Fatalf("pinning %+v: %v", seal, err)
+			}
 		}
 	}
+	wantError(t, f.AddPin(PinOf(retired[1], hasty.Head())), "shows another final head")
 	if err := initText(dir, Options{}, small, small); err != nil {
 		t.Fatal(err)
 	}
-	want := []client.Pin{{Log: hasty.Config.Hash(), Size: hasty.Size(), Root: hasty.Head().Root}}
+	want := []client.Pin{{Log: hasty.Config.Hash(), Size: hasty.Size(), Root: hasty.Head().Root}, {Log: padded.Config.Hash(), Size: padded.Size(), Root: padded.Head().Root}}
 	if got := f.ClientOptions().Pins; !slices.Equal(got, want) {
 		t.Errorf("the command's phones have the pins %v, want %v", got, want)
 	}
