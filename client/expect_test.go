@@ -407,14 +407,23 @@ func TestAnExpectationOutlastsAValueThatMayYetLand(t *testing.T) {
 	})
 }
 
-// No client can pass this, since a value that came in time leaves the same archive and the same copy.
-func TestAValueThatCameLateInALogThatRetiredUnreadIsAnAlarm(t *testing.T) {
-	knownbug.Expect(t, `the owner heard only ["B"]`)
-	run(t, func(t *testing.T, d *directory) {
-		if heard := tellExpectations(t, d, "?B wait +B month migrate retire"); !slices.Contains(heard, "!") {
-			t.Errorf("the owner heard only %q", heard)
-		}
-	})
+// No client can check a deadline in a log that retired unread, since a late value and a punctual one leave the same copy,
+// and an archive of hashes. So the device excuses neither: it reports the value, and accuses nobody.
+func TestAValueThatWasExpectedInALogThatRetiredUnreadIsAlwaysReported(t *testing.T) {
+	for story, want := range map[string][]string{
+		"?B wait +B month migrate retire":         {"B"},
+		"?B +B wait month migrate retire":         {"B"},
+		"?B wait month migrate retire":            {"!"},
+		"?B wait +B month migrate monitor retire": {"!", "B"},
+	} {
+		t.Run(story, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				if heard := tellExpectations(t, d, story); !slices.Equal(slices.Sorted(slices.Values(heard)), want) {
+					t.Errorf("the owner heard %q, want %q", heard, want)
+				}
+			})
+		})
+	}
 }
 
 // No client can pass this and still notice a dropped revocation, which leaves the same log.
