@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/testing/apptest"
 )
 
 // TestBackupSeeds runs `keyferry backup` through a move and a seal of three cells, beside updates and erasures, under every kind of fault.
@@ -109,7 +110,7 @@ func (v *vault) change(a *backedUp) {
 		return
 	}
 	a.tried++
-	if second(v.device().Update(ctx, []byte(a.label), []byte(a.value(a.tried)))) == nil {
+	if second(apptest.Save(ctx, v.device(), []byte(a.label), []byte(a.value(a.tried)))) == nil {
 		a.saved = a.tried
 	}
 }
