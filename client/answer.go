@@ -49,7 +49,7 @@ type Answer struct {
 	// Reverted says that a recovery may have taken the label back from what this device last verified, and that this may be the
 	// revived value or an edit of it. Every call sets it until the label's [CaveatReverted] is acknowledged, except on that last
 	// value, and on a new one of this device's. If the directory itself says that the value had been replaced, it is set for
-	// any device, and only a new value clears it.
+	// any device, and only a new value clears it. Lookup and Sync return such an answer only inside a [*RevertedError].
 	Reverted bool
 	// Unconfirmed is always false.
 	//

@@ -5,7 +5,7 @@
 //
 // An error is one of three kinds. A [*RefusedError] means "try later". A [*MisbehaviorError]
 // means that a log broke the protocol, and should be shown to the user. Anything else is the
-// caller's to fix, such as an [*api.Error] for a wrong token.
+// caller's to deal with, such as an [*api.Error] for a wrong token, or a [*RevertedError] after a recovery.
 package client
 
 // This package has the public calls, the locks, and the loop in work.go. The rules are in the packages below it:

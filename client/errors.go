@@ -87,6 +87,20 @@ func (e *ConflictError) Error() string {
 // Code implements [api.Verdict].
 func (*ConflictError) Code() api.Code { return api.Conflict }
 
+// RevertedError is what Lookup and Sync return in place of an answer that has Reverted set. A recovery may have brought back
+// a revoked key, so do not use the label's keys until the user has checked them with their owner.
+type RevertedError struct {
+	// Answer is the verified answer, for showing to the user, or for use once the user has checked it.
+	Answer Answer
+}
+
+func (*RevertedError) Error() string {
+	return "a recovery may have brought back a revoked key for this label; have its owner check the keys, or save them again"
+}
+
+// Code implements [api.Verdict].
+func (*RevertedError) Code() api.Code { return api.Invalid }
+
 // Lie names a way in which a log can misbehave.
 type Lie string
 

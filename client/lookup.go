@@ -16,11 +16,21 @@ import (
 
 // Lookup returns a label's current value, or proves that it has none. It follows the label to the
 // log where it lives, and is refused rather than answered from a log that the label has left.
+// It returns a [*RevertedError] in place of an answer that a recovery may have taken back.
 func (c *Client) Lookup(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	return c.lookUp(ctx, label)
+	result := withheldIfReverted(c.lookUp(ctx, label))
+	return result.Answer, result.Err
+}
+
+// withheldIfReverted moves a flagged answer into an error, so that no app uses it by accident.
+func withheldIfReverted(answer Answer, err error) Result {
+	if err == nil && answer.Reverted {
+		return Result{Answer{Label: answer.Label}, &RevertedError{answer}}
+	}
+	return Result{answer, err}
 }
 
 // Record returns what the directory has recorded about a log, such as its retirement receipt.
@@ -47,7 +57,7 @@ type Result struct {
 
 // Sync looks up many labels in few requests. It always returns one result for each label, in order.
 // The error is that of a result: the first misbehaviour if there is one, or else the first of any kind.
-// A failed save comes before a refusal.
+// A failed save comes before a refusal, and a [*RevertedError] after every other error.
 func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 	results, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) ([]Result, error) {
 		queries := make([]*monitor.Query, len(labels))
@@ -57,6 +67,10 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 		}
 		return resolve(fetch.During(ctx, fetch.Batch), c.d, fetch.Batch, queries)
 	})
+	for i, result := range results {
+		results[i] = withheldIfReverted(result.Answer, result.Err)
+		err = cmp.Or(err, results[i].Err)
+	}
 	for _, label := range labels[len(results):] { // the call did not begin
 		results = append(results, Result{Answer{Label: label}, err})
 	}

@@ -56,15 +56,18 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 			return errors.Join(err, unseen)
 		}
 	}
+	if errors.As(err, new(*client.RevertedError)) { // Sync returns that only if nothing else failed, and the user has been warned
+		return nil
+	}
 	return err
 }
 
 func (m *messenger) describeContact(r client.Result) string {
 	switch {
+	case errors.As(r.Err, new(*client.RevertedError)), r.Err == nil && m.distrusts(r.Label, r.Value):
+		return "WARNING: a recovery may have brought back a revoked key, so none is shown"
 	case r.Err != nil:
 		return "unknown for now"
-	case m.suspect(r.Answer):
-		return "WARNING: a recovery may have brought back a revoked key, so none is shown"
 	case r.Found:
 		return fmt.Sprintf("%v, as of %s", keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,7 @@ func (a *app) lookupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "lookup --dir D --device NAME LABEL", Short: "Look a label up and verify the answer", Args: cobra.ExactArgs(1)}
 	version := cmd.Flags().Uint32("version", 0, "a fixed version, in place of the current one")
 	logName := cmd.Flags().String("log", "", "the log that --version counts in (default the oldest)")
+	allowReverted := cmd.Flags().Bool("allow-reverted", false, "print even a value that a recovery may have brought back, with a warning")
 	bytesOf := base64Flag(cmd)
 	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
 		label, err := bytesOf(args[0])
@@ -31,7 +33,12 @@ func (a *app) lookupCommand() *cobra.Command {
 		default:
 			answer, err = h.Lookup(ctx, label)
 		}
-		if err != nil {
+		switch reverted, flagged := errors.AsType[*client.RevertedError](err); {
+		case flagged && *allowReverted:
+			answer = reverted.Answer
+		case flagged:
+			return fmt.Errorf("%w. To see the value, add --allow-reverted", err)
+		case err != nil:
 			return err
 		}
 		return a.printAnswer(h, answer, describeAnswer(answer))

@@ -22,6 +22,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -200,7 +201,7 @@ func (p *drillPhone) lookUp(label string) (answer client.Answer) {
 	p.d.Helper()
 	p.use(func(ctx context.Context, c *client.Client) (err error) {
 		for err == nil && answer.Size < max(p.d.seen[answer.Log.ID], 1) {
-			answer, err = c.Lookup(ctx, []byte(label))
+			answer, err = apptest.DespiteFlag(c.Lookup(ctx, []byte(label)))
 		}
 		return err
 	})

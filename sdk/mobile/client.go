@@ -115,7 +115,7 @@ func openState(path string) (*client.File, error) {
 // Close releases the state. A call that then needs to save it fails.
 func (c *Client) Close() error { return c.state.Close() }
 
-// Lookup returns the current value, or proves that there is none.
+// Lookup returns the current value, or proves that there is none. It fails with KindReverted for a value that a recovery may have revived.
 func (c *Client) Lookup(call *Call, label []byte) (*Answer, error) {
 	return answered(c.client.Lookup(call.context(), own(label)))
 }

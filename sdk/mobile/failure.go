@@ -10,6 +10,8 @@ const (
 	KindMisbehavior = facade.Misbehavior
 	// KindConflict says that another device wrote first, or may have. Merge with Winner and Replace it, unless MaybeSaved is set.
 	KindConflict = facade.Conflict
+	// KindReverted says that a recovery may have brought back a revoked key. Use Answer only once the user has checked it.
+	KindReverted = facade.Reverted
 	// KindRefused says that the log cannot answer now. Try again after RetryAfterMs.
 	KindRefused = facade.Refused
 	// KindRejected is a lasting refusal, such as a wrong token. Code says which.
@@ -32,6 +34,7 @@ type Failure struct {
 	Evidence            []byte  // set if anyone can check the lie
 	Unproven            bool    // a gateway may be at fault, and not the log
 	Winner              *Answer // of a conflict
+	Answer              *Answer // that a failure of KindReverted withholds
 	MaybeSaved          bool    // an earlier call may have saved the value, which Winner may have revoked
 	Label               []byte  // that an alarm is about, or the only one that Monitor could not check
 }
@@ -46,6 +49,9 @@ func Explain(thrown error) *Failure {
 	failure.Unproven, failure.MaybeSaved, failure.Label = f.Unproven, f.MaybeSaved, f.Label
 	if f.Winner != nil {
 		failure.Winner = answerOf(*f.Winner)
+	}
+	if f.Flagged != nil {
+		failure.Answer = answerOf(*f.Flagged)
 	}
 	return failure
 }

@@ -118,6 +118,9 @@ func failureObject(err error) any {
 	if f.Winner != nil {
 		failure["winner"] = answerObject(*f.Winner)
 	}
+	if f.Flagged != nil {
+		failure["answer"] = answerObject(*f.Flagged)
+	}
 	if cause, ok := errors.AsType[thrown](err); ok {
 		if failure["cause"] = cause.value; errors.Is(err, client.ErrState) { // the state may well be sound
 			failure["code"] = "not-loaded"

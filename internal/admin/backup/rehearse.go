@@ -193,7 +193,11 @@ func lookUp(ctx context.Context, throwaway *deploy.Folder, keys chain.RecoveryKe
 		return err
 	}
 	for _, label := range labels {
-		if found, err := phone.Lookup(ctx, label); err != nil {
+		found, err := phone.Lookup(ctx, label)
+		if reverted, ok := errors.AsType[*client.RevertedError](err); ok { // a flag is no fault of the backup
+			found, err = reverted.Answer, nil
+		}
+		if err != nil {
 			return fmt.Errorf("a phone could not use the recovered log: %w", err)
 		} else if !found.Found && !found.Erased {
 			return errors.New("the recovered log lacks an account that the backup has")

@@ -14,6 +14,14 @@ type Device interface {
 	Replace(ctx context.Context, previous client.Answer, value []byte) (client.Answer, error)
 }
 
+// DespiteFlag takes the result of a Lookup, and returns even an answer that a recovery may have reverted. That keeps its flag.
+func DespiteFlag(answer client.Answer, err error) (client.Answer, error) {
+	if reverted, ok := errors.AsType[*client.RevertedError](err); ok {
+		return reverted.Answer, nil
+	}
+	return answer, err
+}
+
 // Save writes a value over whichever version is current. A test of conflicts or of repeats should
 // keep its own base instead, and call Replace.
 //

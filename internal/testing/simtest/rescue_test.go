@@ -374,15 +374,22 @@ func (r *rescue) moveShare(log string, percent float64) {
 	})
 }
 
+// survivor is a phone that follows recoveries. Its app takes a flagged answer out of its error, so that a test can judge the flag.
+type survivor struct{ *client.Client }
+
+func (s survivor) Lookup(ctx context.Context, label []byte) (client.Answer, error) {
+	return apptest.DespiteFlag(s.Client.Lookup(ctx, label))
+}
+
 // device returns a phone with the app's first release.
-func (r *rescue) device() *client.Client {
+func (r *rescue) device() survivor {
 	phone, err := client.New(client.Options{
 		Configuration: *r.config("old"), Transport: r.cluster, Runtime: r.Operator.Host, Memo: r.memo, Storage: client.NoStorage,
 		RecoveryKeys: chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{holderKey.Public().(ed25519.PublicKey)}},
 		Archive:      archive.FS(os.DirFS(r.archive)), URLs: []string{"https://old-a-1"}, ReadPatience: 5 * time.Second,
 	})
 	r.need(err)
-	return phone
+	return survivor{phone}
 }
 
 func (r *rescue) set(label, value string) {
@@ -407,7 +414,7 @@ func (r *rescue) expect(label, want string) {
 }
 
 // told monitors, and returns the caveats and changes that the user is shown.
-func (r *rescue) told(phone *client.Client) []client.Change {
+func (r *rescue) told(phone survivor) []client.Change {
 	r.t.Helper()
 	report, err := phone.Monitor(ctx)
 	r.need(errors.Join(err, phone.Acknowledge(ctx, report)))

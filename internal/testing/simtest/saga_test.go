@@ -88,7 +88,7 @@ type logModel struct {
 
 // user is a phone, with the last version that it verified of each label.
 type user struct {
-	*client.Client
+	survivor
 	verified map[string]*version
 	owned    string
 }
@@ -116,7 +116,7 @@ func runSaga(t *testing.T, seed uint64) {
 		s.logs[name] = &logModel{moment: moment{held: map[string]*version{}, tookOver: name == "old"}}
 	}
 	for _, label := range s.labels[:3] {
-		s.users = append(s.users, &user{Client: s.device(), verified: map[string]*version{}, owned: label})
+		s.users = append(s.users, &user{survivor: s.device(), verified: map[string]*version{}, owned: label})
 	}
 	steps := []struct {
 		name string
@@ -151,7 +151,7 @@ func (s *saga) next() string {
 
 func (s *saga) update() {
 	label := pick(s.cluster, s.labels)
-	u := &user{Client: s.device(), verified: map[string]*version{}}
+	u := &user{survivor: s.device(), verified: map[string]*version{}}
 	if i := slices.IndexFunc(s.users, func(u *user) bool { return u.owned == label }); i >= 0 && s.Chance(0.6) {
 		u = s.users[i]
 		s.checkTold(u)
@@ -192,7 +192,7 @@ func (s *saga) lostTo(u *user, label string) bool {
 
 func (s *saga) checkTold(u *user) {
 	s.t.Helper()
-	told := s.told(u.Client)
+	told := s.told(u.survivor)
 	if i := slices.IndexFunc(told, func(c client.Change) bool { return c.Lie != "" }); i >= 0 {
 		s.t.Fatalf("a phone accuses the directory: %+v", told[i])
 	}

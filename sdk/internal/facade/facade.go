@@ -22,6 +22,7 @@ const (
 	OutcomeUnknown = "outcome-unknown"
 	Misbehavior    = "misbehavior"
 	Conflict       = "conflict"
+	Reverted       = "reverted"
 	Cancelled      = "cancelled"
 	Paused         = "paused"
 	Unsupported    = "unsupported"
@@ -38,6 +39,7 @@ type Failure struct {
 	Evidence            []byte
 	Unproven            bool
 	Winner              *client.Answer
+	Flagged             *client.Answer // that a lookup has withheld
 	MaybeSaved          bool
 	Label               []byte // that an alarm is about, or the only one that monitoring could not check
 }
@@ -70,6 +72,9 @@ func Explain(err error) Failure {
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		f.Winner, f.MaybeSaved = &conflict.Winner, conflict.MaybeSaved
 	}
+	if reverted, ok := errors.AsType[*client.RevertedError](err); ok {
+		f.Flagged, f.Label = &reverted.Answer, reverted.Answer.Label
+	}
 	return f
 }
 
@@ -101,6 +106,8 @@ func kindOf(err error, code api.Code) string {
 		return Misbehavior
 	case code == api.Conflict:
 		return Conflict
+	case errors.As(err, new(*client.RevertedError)):
+		return Reverted
 	case errors.Is(err, client.ErrUnsupported):
 		return Unsupported
 	case errors.Is(err, client.ErrState), errors.Is(err, client.ErrLocked), errors.Is(err, client.ErrNotSaved):

@@ -90,6 +90,16 @@ async function tokenFor(label) {
   return tokens.get(path);
 }
 
+/** The page only shows a value, and warns beside one that is flagged, so it takes that out of its error. */
+async function lookUp(phone, label) {
+  try {
+    return await phone.lookup(label);
+  } catch (error) {
+    if (error instanceof keyferry.RevertedError) return error.answer;
+    throw error;
+  }
+}
+
 /** The last answer for each label that the user has saved, or has been shown in a conflict. */
 const bases = new Map();
 
@@ -171,7 +181,7 @@ async function start() {
   const storage = await keyferry.indexedDBStorage(`example ${bundle.logs[0].configuration}`);
   const phone = await keyferry.open({ bundle, storage, tokens: tokenFor });
   const actions = {
-    lookup: async ({ label }) => say(`Verified: ${describeAnswer(await phone.lookup(label))}`),
+    lookup: async ({ label }) => say(`Verified: ${describeAnswer(await lookUp(phone, label))}`),
     update: ({ label, value }) => save(phone, label, value),
     monitor: () => catchUp(phone),
   };

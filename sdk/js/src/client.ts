@@ -68,7 +68,7 @@ export class Client {
     }
   }
 
-  /** Returns the current value, or proves that there is none. */
+  /** Returns the current value, or proves that there is none. It rejects a revived one with `RevertedError`. */
   async lookup(label: Bytes, options?: CallOptions): Promise<Answer> {
     return this.#call("lookup", { label: bytes("label", label) }, options);
   }

@@ -10,6 +10,7 @@ export interface Failure {
   evidence?: Uint8Array;
   unproven?: boolean;
   winner?: Answer;
+  answer?: Answer;
   maybeSaved?: boolean;
   label?: Uint8Array;
   cause?: unknown;
@@ -75,6 +76,18 @@ export class ConflictError extends KeyferryError {
   }
 }
 
+/** A recovery may have brought back a revoked key, so `lookup` and `sync` withhold the answer. */
+export class RevertedError extends KeyferryError {
+  override name = "RevertedError";
+  /** The verified answer, for showing to the user, or for use once the user has checked it. */
+  readonly answer: Answer;
+
+  constructor(failure: Failure) {
+    super(failure);
+    this.answer = failure.answer as Answer;
+  }
+}
+
 /** The log cannot answer now. It is no alarm. */
 export class RefusedError extends KeyferryError {
   override name = "RefusedError";
@@ -116,6 +129,7 @@ const classes: Record<string, typeof KeyferryError> = {
   "outcome-unknown": OutcomeUnknownError,
   misbehavior: MisbehaviorError,
   conflict: ConflictError,
+  reverted: RevertedError,
   refused: RefusedError,
   rejected: RejectedError,
   unsupported: UnsupportedError,

@@ -8,6 +8,7 @@ export {
   PausedError,
   RefusedError,
   RejectedError,
+  RevertedError,
   StateError,
   UnsupportedError,
 } from "./errors.js";

@@ -278,8 +278,10 @@ test("the examples distrust a revived key even once its warning is acknowledged"
   await kotlin("revocation");
   await visit("revocation", async (page) => assert.match(await press(page, "Look up"), /is “good”/));
   await robbed.keyferry("recover", "--stolen", `--head=old=${kept.tree_size}`);
+  await assert.rejects(robbed.keyferry("lookup", "--device=a", "alice"), /--allow-reverted/);
   await kotlin("afterRecovery");
   await visit("afterRecovery", async (page) => {
+    assert.match(await press(page, "Look up"), /is “revoked”.* A recovery may have undone a later change/);
     assert.match(await question(page, "Catch up"), /A recovery has left “alice” with “revoked”/);
     await press(page, "I have seen this");
     await page.reload();

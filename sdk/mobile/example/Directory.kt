@@ -18,7 +18,11 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
 
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
-        val answer = client.lookup(null, user.toByteArray())
+        val answer = try {
+            client.lookup(null, user.toByteArray())
+        } catch (thrown: Exception) {
+            Keyferry.explain(thrown).answer ?: throw thrown // a flagged answer, which is suspect
+        }
         if (suspect(answer)) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }

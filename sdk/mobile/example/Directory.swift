@@ -26,7 +26,13 @@ final class Directory {
 
     /// Returns a user's key, or nil if the directory proves that there is none.
     func key(of user: String) throws -> Data? {
-        let answer = try client.lookup(nil, label: Data(user.utf8))
+        let answer: KeyferryAnswer
+        do {
+            answer = try client.lookup(nil, label: Data(user.utf8))
+        } catch {
+            guard let flagged = KeyferryExplain(error)?.answer else { throw error } // which is suspect
+            answer = flagged
+        }
         if suspect(answer) { throw Misbehavior(message: "have the user check this key another way") }
         return answer.found ? answer.value ?? Data() : nil
     }

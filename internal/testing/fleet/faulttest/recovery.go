@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/kt"
@@ -165,10 +166,12 @@ func (t *trial) readEveryone() {
 			}
 			call := t.accounts.begin(check.Lookup, "newcomer", nil)
 			results, err := phone.Sync(t.ctx, batch)
+			_, err = apptest.DespiteFlag(client.Answer{}, err)
 			for i := range results {
+				answer, failure := apptest.DespiteFlag(results[i].Answer, results[i].Err)
 				r := *call
 				r.Label = string(batch[i])
-				t.accounts.answered(&r, &results[i].Answer, results[i].Err)
+				t.accounts.answered(&r, &answer, failure)
 			}
 			return err
 		})

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -79,9 +80,10 @@ func (m *Mindful) remember(label []byte, answer *client.Answer) {
 }
 
 // Lookup is that of the client, unless the phone is mindful of the label's tombstone.
+// A phone that is not mindful may follow a recovery, and returns a flagged answer so that the history can judge it.
 func (p Phone) Lookup(ctx context.Context, label []byte) (client.Answer, error) {
 	if p.Mindful == nil {
-		return p.Client.Lookup(ctx, label)
+		return apptest.DespiteFlag(p.Client.Lookup(ctx, label))
 	}
 	if copiedBy := p.Mindful.moved.get(label); copiedBy > 0 {
 		answer, err := p.Mindful.emigrant.Clone().Lookup(context.WithValue(ctx, copiedByKey{}, copiedBy), label)
