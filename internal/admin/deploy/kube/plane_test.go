@@ -18,6 +18,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"keyferry.example/keyferry/internal/admin/local"
 )
 
 const (
@@ -90,11 +92,13 @@ func (p *plane) must(err error) {
 	}
 }
 
+// freePort returns a port that is reserved for a cluster which never starts. Any other test could take one that the system chose.
 func (p *plane) freePort() string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	draft := must(local.Prepare(p.TempDir(), local.Shape{Logs: 1, Sequencers: 1, Cells: 1}))
+	defer draft.Close()
+	_, port, err := net.SplitHostPort(draft.Layout().Nodes()[0].Address)
 	p.must(err)
-	defer l.Close()
-	return fmt.Sprint(l.Addr().(*net.TCPAddr).Port)
+	return port
 }
 
 func (p *plane) write(name, content string) string {
