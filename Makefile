@@ -1,20 +1,20 @@
 # Every Go module in the repository: the product, each example, and the SDKs.
 MODULES := . $(patsubst %/go.mod,%,$(wildcard examples/*/go.mod)) sdk
-LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+LINTER  ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
 # The programs are built with the vector code, which they use where the processor can run it. A plain
 # `go build` leaves it out. Only kt/ differs between the two, so that is tested and linted both ways.
 export GOEXPERIMENT := simd
 PORTABLE := GOEXPERIMENT=nosimd
 
-# The tests of HEAVY and SIMULATED mostly compute, and keep simulated time or none. HEAVY's take many minutes under
-# the race detector, so `make test` runs them without it, and `make test-long` with it. The TIMED tests are all
-# the others, among which are those with real sockets, real clusters and real time-outs.
+# The tests of SIM, HEAVY and SIMULATED mostly compute, and keep simulated time or none. Those of SIM and HEAVY take many
+# minutes under the race detector, so `make test` runs them without it. The tests of CLUSTERS start real clusters.
+# SOCKETS has every other package, among which are those with real sockets and real time-outs.
 SIM       := ./internal/testing/simtest
-HEAVY     := $(SIM) ./internal/store/... ./internal/sequencer/... ./kt/... ./internal/retire/... ./client/internal/update
+HEAVY     := ./internal/store/... ./internal/sequencer/... ./kt/... ./internal/retire/... ./client/internal/update
 SIMULATED := ./client ./internal/relay ./internal/lookup/shared ./internal/transport/admission ./internal/transport/peer ./internal/model/seal
 CLUSTERS  := ./internal/cli ./cmd/keyferry-fleet ./internal/admin/local ./internal/admin/deploy/kube ./internal/testing/fleet/faulttest ./internal/admin/backup
-TIMED      = $(CLUSTERS) $(filter-out $(shell go list $(HEAVY) $(SIMULATED) $(CLUSTERS)),$(shell go list ./...))
+SOCKETS    = $(filter-out $(shell go list $(SIM) $(HEAVY) $(SIMULATED) $(CLUSTERS)),$(shell go list ./...))
 
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
@@ -22,65 +22,85 @@ export GORACE ?= atexit_sleep_ms=0
 # `make check` and `make lint` run all of go vet, so the tests do not repeat a part of it for each kind of build.
 TEST = go test -vet=off -timeout 60m $(TESTFLAGS)
 
-.PHONY: build check check-packages test test-computing test-timed test-portable test-long test-long-computing test-long-timed last-release test-sdk test-outbox test-chart test-s3 test-upgrade lint sim-long model
+# A process runs one simulated world at a time, and most other tests use one core too. So each package's tests are dealt
+# out to shards. The target shard/MODE/I/N/DIR runs the Ith of a package's N shards.
+shards       = $(shell .ci/shards list $(1) $(2) $(3) || echo cannot-list-the-tests)
+compile      = go list -export -test -deps $(1) >/dev/null
+JOBS        ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going -j
+
+# The parts of `make test` and `make test-long`, longest first.
+TIMED_JOBS          = $(call shards,timed,6,$(CLUSTERS)) test-modules $(call shards,timed,30,$(SOCKETS))
+COMPUTING_JOBS      = test-portable $(call shards,short,6,$(SIMULATED)) $(call shards,plain,6,$(HEAVY) $(SIM))
+LONG_TIMED_JOBS     = test-interrupted-recovery test-default-shape
+LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY) $(SIM)) $(call shards,plain,6,./internal/transport/admission)
+
+.PHONY: build check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
+	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-chart last-release \
+	test-upgrade test-upgrade-next test-phones test-traces test-planted-client test-planted-sim test-seeds bench-once demo demo-portable model sim-long
 
 build:
 	go build -tags release -o bin/ ./cmd/...
 
-# For use before each commit: the tests of `make test`, with no race detector and without the packages that start clusters.
+# For use before each commit: the unit tests with no race detector, one seed of the simulation, and one move on a real cluster.
+# It leaves out the tests of the two stores, which take minutes to fail each disk operation in turn.
 check:
 	for m in $(MODULES); do go -C $$m vet ./... || exit; done
-	@$(call compile,$(SIM))
-	@$(SIDE_BY_SIDE) check-packages $(call shards,plain,$(SIM))
+	@$(TEST) -short $(SOCKETS)
+	@$(SIDE_BY_SIDE) 2 check-computing check-seed
+	go run ./cmd/keyferry demo
 
-check-packages:
-	@$(TEST) -short $(filter-out $(shell go list $(CLUSTERS) $(SIM)),$(shell go list ./...))
+check-computing:
+	@$(TEST) -short $(filter-out %/internal/store %/internal/store/paged,$(shell go list $(SIMULATED) $(HEAVY)))
+
+check-seed:
+	@$(TEST) $(SIM) -run 'Seeds$$' -seeds 0
 
 # The two halves never run at once. Beside tests that fill every core, even at the lowest priority, a real node can
 # wait seconds for a processor and miss a time-out. See journal/test-schedule.md.
 test:
-	@$(MAKE) --no-print-directory --keep-going -j 1 test-timed test-computing
+	@$(SIDE_BY_SIDE) 1 test-timed test-computing
 
-# Under the race detector even an idle cluster can take a core. So at most twelve run at once on 32 cores, which leaves room for a
-# machine of half the speed. None starts before the compiler has finished.
+# Under the race detector even an idle cluster can take a core. So six cores get one shard, which runs two tests at once.
+# None starts before the compiler has finished.
 test-timed:
-	@$(call compile,-race $(TIMED))
-	@$(TEST) -race -short -p $$((($(JOBS) + 11) / 12)) -parallel $$((($(JOBS) + 7) / 8)) $(TIMED)
-	for m in $(filter-out .,$(MODULES)); do (cd $$m && $(TEST) -race ./...) || exit; done
+	@$(call compile,-race $(CLUSTERS) $(SOCKETS))
+	@$(SIDE_BY_SIDE) $$((($(JOBS) + 5) / 6)) $(TIMED_JOBS)
 
 test-computing:
-	@$(call compile,-race $(SIMULATED)) & $(call compile,$(HEAVY)) && wait $$!
-	@$(SIDE_BY_SIDE) test-portable $(call shards,short,$(SIMULATED)) $(call shards,plain,$(HEAVY))
+	@$(call compile,-race $(SIMULATED)) & $(call compile,$(HEAVY) $(SIM)) && wait $$!
+	@$(SIDE_BY_SIDE) $(JOBS) $(COMPUTING_JOBS)
 
-test-portable:
-	$(PORTABLE) $(TEST) $(PORTABLEFLAGS) ./kt/...
-
-# Admission and the two commands have the only tests that -short leaves out of `make test`.
 test-long:
-	@$(MAKE) --no-print-directory --keep-going -j 1 test-long-timed test-long-computing
+	@$(SIDE_BY_SIDE) 1 test-long-timed test-long-computing
 
-test-long-timed:
-	$(TEST) ./internal/cli -run InterruptedAtEachFile
-	$(TEST) ./cmd/keyferry-fleet -run DefaultShape
+test-long-timed: $(LONG_TIMED_JOBS)
 
 test-long-computing:
-	@$(call compile,-race $(HEAVY))
-	@$(SIDE_BY_SIDE) test-portable PORTABLEFLAGS=-race $(call shards,race,$(HEAVY)) $(call shards,plain,./internal/transport/admission)
+	@$(call compile,-race $(HEAVY) $(SIM))
+	@$(SIDE_BY_SIDE) $(JOBS) $(LONG_COMPUTING_JOBS)
 
-# A process runs one simulated world at a time, and most other computing tests use one core too. So a package's tests
-# are dealt out to one process for every six, and to 32 at most. The target shard/MODE/I/N/PACKAGE runs the Ith of N such shards.
-SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going -j $(JOBS)
-compile = go list -export -test -deps $(1) >/dev/null
-testsIn = sed -nE 's/^func ((Test|Fuzz|Example)[^(]*)\(.*/\1/p' $(1)/*_test.go
-shards = $(shell go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.Dir}}{{end}}' $(2) | while read -r package dir; do \
-	$(call testsIn,"$$dir") | awk -v p=$$package 'END { n = NR > 192 ? 32 : int((NR + 5) / 6); for (i = 0; i < n; i++) print "shard/$(1)/" i "/" n "/" p }'; done)
-
-shard/short/%: MODE := -race -short
-shard/race/%: MODE := -race
+shard/timed/%: MODE = -race -short -parallel $$(($(JOBS) < 4 ? 1 : 2))
+shard/short/%: MODE = -race -short
+shard/race/%: MODE = -race
 shard/%:
-	@echo $* | { IFS=/ read -r mode i n package; \
-		names=$$($(call testsIn,"$$(go list -f '{{.Dir}}' $$package)") | awk "NR % $$n == $$i" | paste -sd '|' -) && test -n "$$names" && \
-		GOMAXPROCS=4 $(TEST) $(MODE) -run "^($$names)$$" $$package; }
+	@echo $* | { IFS=/ read -r mode i n dir; names=$$(.ci/shards pattern $$i $$n $$dir) && GOMAXPROCS=4 $(TEST) $(MODE) -run "$$names" ./$$dir; }
+
+test-modules:
+	for m in $(filter-out .,$(MODULES)); do (cd $$m && $(TEST) -race ./...) || exit; done
+
+test-portable:
+	$(PORTABLE) $(TEST) ./kt/...
+
+test-portable-race:
+	$(PORTABLE) $(TEST) -race ./kt/...
+
+# These two and admission's are the only tests that -short leaves out of `make test`.
+test-interrupted-recovery:
+	$(TEST) ./internal/cli -run InterruptedAtEachFile
+
+test-default-shape:
+	$(TEST) ./cmd/keyferry-fleet -run DefaultShape
 
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
@@ -97,12 +117,14 @@ test-outbox: build
 
 # Needs SeaweedFS, whose program WEED names.
 WEED ?= weed
+test-s3: export PATH := $(PATH):$(CURDIR)/bin/_seaweed/bin
 test-s3:
-	go test -count=1 ./internal/admin/backup -run S3 -weed '$(WEED)'
+	$(TEST) -count=1 ./internal/admin/backup -run S3 -weed '$(WEED)'
 
 # Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See deploy/chart/README.md.
+test-chart: export PATH := $(PATH):$(CURDIR)/bin/_kube/bin
 test-chart:
-	go test -count=1 ./internal/admin/deploy/kube -run Chart -chart
+	$(TEST) -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
 # The last release, built from its commit. The underscore hides its source from any `go list ./...` that runs meanwhile.
 RELEASE := a4ed8516
@@ -114,7 +136,37 @@ bin/keyferry-$(RELEASE):
 # Rolls this tree through a cluster of FROM under load. See internal/transport/protocol/README.md.
 FROM ?= bin/keyferry-$(RELEASE)
 test-upgrade: $(FROM)
-	go test -count=1 -v -timeout 40m ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
+	$(TEST) -count=1 -v ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
+
+test-upgrade-next:
+	@$(MAKE) --no-print-directory test-upgrade FROM=
+
+test-phones:
+	$(PORTABLE) $(TEST) ./client -run BuildsForPhones -cross
+
+# The search for dishonest logs keeps little memory, and would spend a third of its time collecting.
+test-traces:
+	GOGC=400 $(TEST) ./client -run SearchFindsNo -traces 0-11999
+
+test-planted-client:
+	GOGC=400 $(TEST) ./client -run SearchFindsPlanted -plant -traces 0-99999 -parallel 4 -v
+
+test-planted-sim:
+	$(TEST) $(SIM) -run Planted -plant -seeds 0-499 -v
+
+test-seeds:
+	@$(MAKE) --no-print-directory sim-long SEEDS=0-299 SIMFLAGS=
+
+bench-once:
+	go test -vet=off -short -p 2 -run '^$$' -bench . -benchtime 1x ./...
+
+# The demo, run from outside the checkout: as a release is built, and as `go install` builds it.
+demo: build
+	cd / && '$(CURDIR)/bin/keyferry' version && '$(CURDIR)/bin/keyferry' demo
+
+demo-portable:
+	$(PORTABLE) GOBIN='$(CURDIR)/bin/portable' go install ./cmd/...
+	cd / && '$(CURDIR)/bin/portable/keyferry' demo
 
 MODEL  ?= deploy/fleet/155.toml
 FACTOR ?= 32
@@ -124,12 +176,31 @@ model: build
 	bin/keyferry-fleet drill wave --model $(MODEL) --scale $$(awk 'BEGIN { print 1/$(FACTOR) }') \
 		--hurry-move --calm 40s --warm 10s --in-flight $$((16384/$(FACTOR))) --patience 4m --stall-limit 5m --check-share 0.02 $(DRILLFLAGS)
 
-SEEDS ?= 0-9999
-JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
-ENDS  := $(subst -, ,$(SEEDS))
+SEEDS    ?= 0-9999
+SIMFLAGS ?= -test.v
+ENDS     := $(subst -, ,$(SEEDS))
 
 # A simulated world seeds crypto/rand for its whole process, so each seed gets a process.
 sim-long:
 	go test -c -o bin/simtest.test $(SIM)
 	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
-		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test[A-Za-z]*Seeds$$' -test.v -seeds
+		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test[A-Za-z]*Seeds$$' $(SIMFLAGS) -seeds
+
+# The jobs of each step of .ci/run, longest first. A job that has a real time-out must be among the timed ones.
+ci-build-jobs:
+	@echo ci-install compile-race compile-plain compile-portable build last-release
+ci-background-jobs:
+	@echo test-seeds
+ci-computing-jobs:
+	@echo lint test-planted-sim test-planted-client test-traces test-phones $(LONG_COMPUTING_JOBS) $(COMPUTING_JOBS)
+ci-timed-jobs:
+	@echo test-upgrade test-upgrade-next check test-sdk bench-once test-chart $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
+
+ci-install:
+	.ci/install
+compile-race:
+	$(call compile,-race ./...)
+compile-plain:
+	$(call compile,./...)
+compile-portable:
+	$(PORTABLE) $(call compile,./cmd/... ./kt/...)

@@ -1,0 +1,63 @@
+# CI runs from two queues
+
+## The problem
+
+`.ci/run` took 43 minutes on 32 cores, in ten steps that each waited for the last. [Real time-outs had been given the
+machine to themselves](test-schedule.md), so for about half of that time a few clusters ran and most cores idled.
+The first step that failed ended the run, so one run showed one failure.
+
+## What was chosen
+
+Each job is a target of the Makefile, and `.ci/run` only hands jobs to workers.
+
+1. The tools install while every kind of build is compiled. Two `go test` processes that lack a package both compile it, so this comes first.
+2. One worker for each core runs the jobs that keep simulated time or none.
+3. One worker for every four cores, tied to them by `taskset`, runs the jobs with real time-outs. `nice` did not protect
+   a test from other sessions' nodes, and an affinity does. A shard runs two clusters at once.
+
+The 300 seeds run at the lowest priority through the first two steps. They are 40% of the computing, in pieces of half a minute, so
+they fill the wait for the tools and the end of the queue. The order of the other jobs then matters little, and no table of times is kept.
+
+The real-time step is last, because everything has been compiled by then, including what `go vet` needs for `make check`.
+
+## The numbers
+
+We could not time the whole. These samples come from a machine with a load of 40 to 190, where one seed took 23 to 31 core-seconds
+on different tries. An asterisk marks a figure that is extrapolated from a part, or estimated.
+
+| Computing | Core-seconds |
+| --- | ---: |
+| 300 seeds, of which four took 31 to 57 each, and one 23 when repeated | 7,200 to 12,000* |
+| The simulator's tests, plain | 960* |
+| The store, sequencer, `kt`, client and others, plain and under the race detector | 6,000* |
+| The client's planted bugs, of which 32 took 1,200 | 2,000* |
+| The search for dishonest logs, the simulator's planted bugs, and lint | 2,600* |
+| Builds, tools, and linking 340 shards | 3,500* |
+
+| Real time | Seconds on four cores |
+| --- | ---: |
+| The roll to an imagined next release, which takes 355 s on 16 cores. Its slowest update took 2.7 s. | 514 |
+| The command's 28 scripts, added up, when three ran at once | 630 |
+| All the jobs of that step | 4,000 to 4,500* |
+
+Three clusters under the race detector kept four cores 87% busy, and the 38 tests that we let them run passed. So two leave some room.
+
+## The same tests
+
+A stand-in for `go` recorded each `go test` that the old `make test test-long` and the new jobs would run. Each pattern was
+matched against the test functions and scripts in the source. Both gave the same 4,203 runs, by package, test, vector code, race detector and
+`-short`. The other jobs have their old arguments. The searches, planted bugs and benchmarks now use the vector code, as the other tests did already.
+
+## What lost
+
+- **Trying each planted bug's last catching seed first.** A simulated seed means something else after any commit, and a fresh clone remembers nothing.
+  The client's traces are steadier, but 14 of the first 19 bugs showed by seed 70, so compiling the client for each bug is much of the cost.
+- **Computing beside the real-time step, at idle priority.** It could save three minutes, and it is the mistake that made CI flaky before.
+- **`GOGC` for the seeds.** One seed took 24.0, 23.5 and 23.2 core-seconds at 100, 400 and 1,600, with 140 MB, 500 MB and 2.3 GB.
+- **More cores for the rolls.** On four they take about as long as the rest of their step.
+- **Keeping `TestScripts` whole.** It would be a job of five minutes that grows with each script. So `.ci/shards` deals its scripts out as tests.
+
+## `make check`
+
+It ran all of the simulator's tests, which take about 1,000 core-seconds. Without them it still took 775, of which the two stores'
+tests ran for 198 and 168 s. It now leaves those out, and has one seed of each simulation and the demo in their place.
