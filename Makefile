@@ -19,6 +19,9 @@ SOCKETS    = $(filter-out $(shell go list $(SIM) $(HEAVY) $(SIMULATED) $(CLUSTER
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
+# The race detector cannot see a race between simulated tasks, so the simulator's tests get only its checks of pointers.
+CHECKPTR := -gcflags=all=-d=checkptr
+
 # `make check` and `make lint` run all of go vet, so the tests do not repeat a part of it for each kind of build.
 TEST = go test -vet=off -timeout 60m $(TESTFLAGS)
 
@@ -33,7 +36,8 @@ SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going -j
 TIMED_JOBS          = $(call shards,timed,6,$(CLUSTERS)) test-modules $(call shards,timed,30,$(SOCKETS))
 COMPUTING_JOBS      = test-portable $(call shards,short,6,$(SIMULATED)) $(call shards,plain,6,$(HEAVY) $(SIM))
 LONG_TIMED_JOBS     = test-interrupted-recovery test-default-shape
-LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY) $(SIM)) $(call shards,plain,6,./internal/transport/admission)
+LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY)) $(call shards,checkptr,6,$(SIM)) \
+	$(call shards,plain,6,./internal/transport/admission)
 
 .PHONY: build check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
 	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-chart last-release \
@@ -77,12 +81,13 @@ test-long:
 test-long-timed: $(LONG_TIMED_JOBS)
 
 test-long-computing:
-	@$(call compile,-race $(HEAVY) $(SIM))
+	@$(call compile,-race $(HEAVY)) && $(call compile,$(CHECKPTR) $(SIM))
 	@$(SIDE_BY_SIDE) $(JOBS) $(LONG_COMPUTING_JOBS)
 
 shard/timed/%: MODE = -race -short -parallel $$(($(JOBS) < 4 ? 1 : 2))
 shard/short/%: MODE = -race -short
 shard/race/%: MODE = -race
+shard/checkptr/%: MODE = $(CHECKPTR)
 shard/%:
 	@echo $* | { IFS=/ read -r mode i n dir; names=$$(.ci/shards pattern $$i $$n $$dir) && GOMAXPROCS=4 $(TEST) $(MODE) -run "$$names" ./$$dir; }
 
@@ -188,7 +193,7 @@ sim-long:
 
 # The jobs of each step of .ci/run, longest first. A job that has a real time-out must be among the timed ones.
 ci-build-jobs:
-	@echo ci-install compile-race compile-plain compile-portable build last-release
+	@echo ci-install compile-race compile-checkptr compile-plain compile-portable build last-release
 ci-background-jobs:
 	@echo test-seeds
 ci-computing-jobs:
@@ -200,6 +205,8 @@ ci-install:
 	.ci/install
 compile-race:
 	$(call compile,-race ./...)
+compile-checkptr:
+	$(call compile,$(CHECKPTR) $(SIM))
 compile-plain:
 	$(call compile,./...)
 compile-portable:

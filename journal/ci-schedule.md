@@ -61,3 +61,25 @@ matched against the test functions and scripts in the source. Both gave the same
 
 It ran all of the simulator's tests, which take about 1,000 core-seconds. Without them it still took 775, of which the two stores'
 tests ran for 198 and 168 s. It now leaves those out, and has one seed of each simulation and the demo in their place.
+
+## The simulator's tests lose the race detector
+
+The simulator runs one task at a time, as coroutines, and the detector takes each switch for synchronisation. A review of the
+design had planted a race to show that. Another model repeated it with its own test, in which two tasks each add to one
+unguarded counter 100 times, with a sleep between. It also planted an `unsafe.Slice` that is longer than its allocation.
+
+| Planted | Plain | `-race` | `-gcflags=all=-d=checkptr` |
+| --- | --- | --- | --- |
+| The race, on `host.OS` | missed | **reported** | missed |
+| The race, in `sim` | missed | missed | missed |
+| The long slice, in `sim` | missed | **reported** | **reported** |
+
+A first try, which cast a pointer to 32 bytes into one to 64, was missed by both.
+
+So `make test-long` builds `simtest` with `checkptr`. One shard of 32 took 61 core-seconds with it, and 37 plain. The review had
+measured 301 and 33 for `-race`, so this saves about 7,700 core-seconds, or four minutes of CI.
+
+What is lost: four places in `simtest` run `store.Check` on `host.OS`, with one worker. The store's own tests still run that under the detector.
+
+With these tests the computing comes to 24,000 to 29,000 core-seconds, or 13 to 15 minutes. The real-time step should take 8 or 9. Both are
+from the loaded machine, so we expect 20 to 24 minutes in all.
