@@ -40,7 +40,7 @@ on different tries. An asterisk marks a figure that is extrapolated from a part,
 | The command's 28 scripts, added up, when three ran at once | 630 |
 | All the jobs of that step | 4,000 to 4,500* |
 
-Three clusters under the race detector kept four cores 87% busy, and the 38 tests that we let them run passed. So two leave some room.
+Three clusters under the race detector kept four cores 87% busy, and all the scripts passed. So two leave some room.
 
 ## The same tests
 
@@ -51,7 +51,7 @@ matched against the test functions and scripts in the source. Both gave the same
 ## What lost
 
 - **Trying each planted bug's last catching seed first.** A simulated seed means something else after any commit, and a fresh clone remembers nothing.
-  The client's traces are steadier, but 14 of the first 19 bugs showed by seed 70, so compiling the client for each bug is much of the cost.
+  The client's traces are steadier, but 26 of the 32 bugs that we tried showed by seed 400, so compiling the client for each bug is much of the cost.
 - **Computing beside the real-time step, at idle priority.** It could save three minutes, and it is the mistake that made CI flaky before.
 - **`GOGC` for the seeds.** One seed took 24.0, 23.5 and 23.2 core-seconds at 100, 400 and 1,600, with 140 MB, 500 MB and 2.3 GB.
 - **More cores for the rolls.** On four they take about as long as the rest of their step.
