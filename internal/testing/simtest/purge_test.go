@@ -131,7 +131,7 @@ func TestEachServerPurgesAgainOnceAllHavePurged(t *testing.T) {
 	}
 }
 
-// withoutPurges is a network on which one server lacks purge.Call, as one of release 0.6.0 does.
+// withoutPurges is a network on which one server lacks purge.Call, as one that is starting does.
 type withoutPurges struct {
 	rpc.Network
 	server string
@@ -144,14 +144,12 @@ func (n withoutPurges) Call(ctx context.Context, node, method string, request []
 	return n.Network.Call(ctx, node, method, request, limit)
 }
 
-func TestAServerThatCannotBeAskedToPurgeCountsOnlyIfItConfirms(t *testing.T) {
+func TestAServerThatCannotBeAskedToPurgeDoesNotCount(t *testing.T) {
 	c := start(t, 5, usual)
 	c.operator.Net = withoutPurges{c.operator.Net, "old-c-1"}
 	erasure := c.mustErase(c.confide(1)...)
-	c.must(c.operator.Purge(ctx, &erasure))
-	c.Machine("old-c-1").Kill()
-	if err := c.operator.Purge(ctx, &erasure); !api.Is(err, api.Unfinished) {
-		t.Errorf("with that server stopped, the purge gives %v", err)
+	if err := c.operator.Purge(ctx, &erasure); !api.Is(err, api.Unfinished) || !slices.Equal(erasure.Logs[0].Unconfirmed, []string{"old-c-1"}) {
+		t.Errorf("the purge gives %v, and %q have not confirmed", err, erasure.Logs[0].Unconfirmed)
 	}
 }
 
