@@ -46,3 +46,11 @@ func TestNoWitnessLeavesWhileAnotherChangesItsAddress(t *testing.T) {
 		listed[1].Address, s.Logs[0].Witnesses = listed[2].Address, listed[:2]
 	}))
 }
+
+// A trial cluster has one witness a log, so each restart of it needs the word. Sequencers that kept running show that the word is true.
+func TestUpReplacesAnOnlyWitnessOfALogThatKeptRunning(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.destroy("old-witness-1")
+	d.run(0, "up")
+	d.run(0, "update", "--device=phone", "alice", "key")
+}

@@ -154,10 +154,10 @@ func (c *Cluster) obituary(name string) error {
 }
 
 // WaitReady waits for the named nodes, or for all if none is named. It fails as soon as one stops.
-// The witnesses restart with the rest of the folder, so it vouches for a log whose witnesses agree with its sequencers.
+// The witnesses restart with the rest of the folder, so it vouches for a log whose witnesses agree with its sequencers, or whose sequencers kept running.
 func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	return c.watchUntilReady(ctx, names, func(log *layout.Log, state *protocol.SequencerState) (bool, error) {
-		return witnessesAgree(log, state), nil
+		return state.Unwitnessed && (witnessesAgree(log, state) || c.keptRunning(ctx, log)), nil
 	})
 }
 

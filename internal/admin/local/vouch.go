@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -16,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -34,7 +36,7 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 		case countWitnesses(state, isSilent) > 0: // it is still starting
 			return false, nil
 		case state.Unwitnessed:
-			if err := c.checkNotRestored(log, state); err != nil && !vouch {
+			if err := c.checkNotRestored(ctx, log, state); err != nil && !vouch {
 				return false, err
 			}
 			err := cmp.Or(c.CheckNoLaterHead(ctx, log, state.Head.Size), c.CheckNotEnded(ctx, log))
@@ -50,9 +52,10 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 	})
 }
 
-// checkNotRestored fails with ErrUnwitnessed unless the witnesses' disks can stand in for the operator's word.
-func (c *Cluster) checkNotRestored(log *layout.Log, state *protocol.SequencerState) error {
+// checkNotRestored fails with ErrUnwitnessed unless the sequencers' processes or the witnesses' disks can stand in for the operator's word.
+func (c *Cluster) checkNotRestored(ctx context.Context, log *layout.Log, state *protocol.SequencerState) error {
 	switch forgotten := c.forgottenHead(log); {
+	case c.keptRunning(ctx, log):
 	case forgotten > state.Head.Size:
 		return GoneBackError{fmt.Errorf("log %s has gone back to size %d, from %d when it last ran on this machine, so going on would fork it and lose updates", log.Name, state.Head.Size, forgotten)}
 	case !witnessesAgree(log, state):
@@ -61,6 +64,20 @@ func (c *Cluster) checkNotRestored(log *layout.Log, state *protocol.SequencerSta
 		return fmt.Errorf("log %s stopped at size %d, and its files have since been copied, so %w", log.Name, state.Head.Size, ErrUnwitnessed)
 	}
 	return nil
+}
+
+// keptRunning reports whether most of a log's sequencers have run without a break since it last worked. Only its witnesses
+// have then restarted. No second copy of the log can have used them meanwhile, since those sequencers hold its ports on this machine.
+func (c *Cluster) keptRunning(ctx context.Context, log *layout.Log) bool {
+	var warm atomic.Int64
+	_ = host.Each(host.OS{}, len(log.Sequencers), len(log.Sequencers), func(i int) error { // silence counts as cold
+		state, err := protocol.SequencerStatus.Call(ctx, c.Net(), log.Sequencers[i].Name, &rpc.None{}, time.Second)
+		if err == nil && state.Warm {
+			warm.Add(1)
+		}
+		return nil
+	})
+	return 2*int(warm.Load()) > len(log.Sequencers)
 }
 
 // GoneBackError is ErrUnwitnessed for a log that is known to have been restored.
@@ -75,7 +92,7 @@ func (c *Cluster) awaitUnrestored(ctx context.Context, names ...string) error {
 		if !state.Unwitnessed || countWitnesses(state, isSilent) > 0 {
 			return false, nil
 		}
-		if err := c.checkNotRestored(log, state); err != nil {
+		if err := c.checkNotRestored(ctx, log, state); err != nil {
 			return false, fmt.Errorf("%w; to go on from there, run `keyferry vouch %s %d`, and then this again", err, log.Name, state.Head.Size)
 		}
 		return true, nil
