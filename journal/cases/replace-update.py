@@ -99,7 +99,7 @@ def rewrite(program: Path, suffix: str) -> None:
 def main(source: str, copy: str) -> None:
     shutil.copytree(source, copy, symlinks=True)
     for program in Path(copy).rglob("*.go"):
-        if ".Update(" in program.read_text():
+        if ".Update(" in program.read_text() and not program.match("devices/old.go"):  # which drives an earlier client
             rewrite(program, hashlib.sha256(program.name.encode()).hexdigest()[:6])
     for script in Path(copy).glob("ledger/05-*/show.sh"):
         script.write_text(script.read_text().replace("must kf up", 'export APP_OUTBOX=$T\nmust kf up', 1))
