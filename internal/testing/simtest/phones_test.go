@@ -92,14 +92,21 @@ type phoneLabel struct {
 }
 
 // firstBase looks a label up, for as long as an update would wait for its own search.
+// An import returns before a lookup can show it, so it also waits while an imported label is absent.
 func (c *cluster) firstBase(at phoneLabel) (client.Answer, error) {
+	imported := c.oracle.story(at.label).sent[at.label]
 	for deadline := c.Elapsed() + 15*time.Second; ; {
 		base, err := at.phone.Lookup(ctx, []byte(at.label))
-		refusal, refused := errors.AsType[*client.RefusedError](err)
-		if !refused || c.Elapsed()+refusal.RetryAfter >= deadline {
+		var wait time.Duration
+		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {
+			wait = max(refusal.RetryAfter, time.Millisecond)
+		} else if err == nil && imported && !base.Found && !base.Erased {
+			wait = 100 * time.Millisecond
+		}
+		if wait == 0 || c.Elapsed()+wait >= deadline {
 			return base, err
 		}
-		if err := host.Sleep(ctx, c.Operator.Host, refusal.RetryAfter); err != nil {
+		if err := host.Sleep(ctx, c.Operator.Host, wait); err != nil {
 			return client.Answer{}, err
 		}
 	}
@@ -120,9 +127,6 @@ func (c *cluster) replace(at phoneLabel, value string) (answer client.Answer, er
 	answer, err = at.phone.Replace(ctx, base, []byte(value))
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		c.bases[at] = conflict.Winner
-		if !known && !base.Found && string(conflict.Winner.Value) == at.label { // an import returns before a lookup can show it
-			return c.replace(at, value)
-		}
 	} else if err == nil {
 		c.bases[at] = answer
 	}
