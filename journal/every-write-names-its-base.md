@@ -67,6 +67,12 @@ The client's tests have an app that keeps one base for each label and no outbox,
 | --- | --- |
 | The walk of every interleaving | A call is given the app's last answer, the one stored beside the value, or a contact's. With only those, the planted bug `older-answer-is-a-repeat` went unseen, since only an `Update` had shown it within three calls. So a repeat may now also be given the label's oldest answer. |
 | The search for dishonest logs | Every write that has a base is held to it, and the rule against writing over an untold version stays. Any repeat may now be told that its first call saved the value, which only `Replace` could be before. |
-| Planted bugs | `base-moves-with-the-last-save`, `restart-forgets-conflict` and `recovery-forgets-conflict` edited the implicit base. `own-version-is-no-conflict`, `base-is-ignored` and `recovery-renumbers-no-base` edit the explicit one. |
+| Planted bugs | `base-moves-with-the-last-save`, `restart-forgets-conflict` and `recovery-forgets-conflict` edited the implicit base. `own-version-is-no-conflict`, `base-is-ignored` and `recovery-renumbers-no-base` edit the explicit one. `update-ignores-its-own-loss` went unseen by itself, since `Replace` has a second guard that `Update` lacked, so it now removes both. |
+
+Two of my own mistakes in these tests reached the main branch. The search's app took any first conflict's winner for its base, even
+once `Monitor` had shown it the label, so about one seed in 150 failed: the 300 usual seeds had all passed. And a simulated phone's
+first lookup could come before an import was visible, which made it report that import as a change. Neither was a fault of the client.
 
 Outside cases that call `Update` no longer compile. [`cases/replace-update.py`](cases/replace-update.py) rewrites a copy of them.
+Every rewritten Go program compiles. A case that reads a flagged value must also take it from `RevertedError`, or pass
+`--allow-reverted`, which the script does not do.

@@ -177,6 +177,7 @@ var ClientBugs = []ClientBug{
 	}}, overwrites},
 	{Bug{"update-ignores-its-own-loss", []Edit{
 		{"client/internal/update/state.go", "s.Foreign = later(s.Foreign, Place{Log: log})", ""},
+		{"client/internal/update/call.go", "&& !unread && ", "&& (!unread || true) && "},
 	}}, Fault{"wrote on top of a revived key unwarned", true}},
 	{Bug{"failed-lookup-ends-the-mark", []Edit{
 		{"client/internal/monitor/doubts.go", " && (alarm || !q.Reverted)", ""},
