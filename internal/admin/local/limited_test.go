@@ -178,12 +178,13 @@ func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
 }
 
 // probes returns every way to ask about a label's first versions, with each of some guesses at a commitment.
+// Each has a guess at the ticket too, or it would be refused before the label is read.
 func probes(label string, size kt.Size, guesses ...kt.Hash) (requests []api.Request) {
 	for _, seen := range guesses {
-		requests = append(requests, api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Seen: seen}.Encode()})
+		requests = append(requests, api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Seen: seen, Ticket: kt.Ticket{1}}.Encode()})
 		for version := range kt.Version(4) {
 			for _, position := range []kt.Position{1<<(bits.Len64(uint64(size))-1) - 1, size.Last()} { // the root of the search tree, and its end
-				q := kt.ContactMonitorRequest{Label: []byte(label), Entries: []kt.MapEntry{{Position: position, Version: version}}, Seen: seen}
+				q := kt.ContactMonitorRequest{Label: []byte(label), Entries: []kt.MapEntry{{Position: position, Version: version}}, Seen: seen, Ticket: kt.Ticket{1}}
 				requests = append(requests, api.Request{Op: api.OpContactMonitor, Body: q.Encode()})
 			}
 		}
