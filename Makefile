@@ -173,13 +173,13 @@ demo-portable:
 	$(PORTABLE) GOBIN='$(CURDIR)/bin/portable' go install ./cmd/...
 	cd / && '$(CURDIR)/bin/portable/keyferry' demo
 
-MODEL  ?= deploy/fleet/155.toml
+MODEL  ?= deploy/fleet/200.toml
 FACTOR ?= 32
 
-# The scale model. It needs root and 45 GB of disk. See cmd/keyferry-fleet/README.md.
+# The scale model. It needs root and 35 GB of disk. See cmd/keyferry-fleet/README.md.
 model: build
 	bin/keyferry-fleet drill wave --model $(MODEL) --scale $$(awk 'BEGIN { print 1/$(FACTOR) }') \
-		--hurry-move --calm 40s --warm 10s --in-flight $$((16384/$(FACTOR))) --patience 4m --stall-limit 5m --check-share 0.02 $(DRILLFLAGS)
+		--hurry-to 70 --calm 20s --warm 10s --in-flight $$((16384/$(FACTOR))) --patience 4m --stall-limit 5m --check-share 0.02 $(DRILLFLAGS)
 
 SEEDS    ?= 0-9999
 SIMFLAGS ?= -test.v

@@ -83,9 +83,9 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
 	if d.seals {
-		// This shortens a run by most of its move; the gain was not measured apart. It is off because the move is then
-		// not under load. Turn it on when only the wave matters. See journal/scale-model.md.
-		f.BoolVar(&f.setting.HurryMove, "hurry-move", false, "with --model: move as fast as can be, before the load and the limits begin")
+		// This shortens a run by that share of its move. It is off because that part is then not under load.
+		// Turn it on when only the end of the move or the wave matters. See journal/a-model-that-runs-short-of-memory.md.
+		f.Float64Var(&f.setting.HurryTo, "hurry-to", 0, "with --model: move this `percentage` of the labels as fast as can be, before the load and the limits begin")
 	}
 	shardFlags(f.FlagSet, f.setting)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -142,19 +142,14 @@ func (f *drillFlags) populate() {
 
 func (f *drillFlags) readModel() error {
 	if f.model == "" {
-		f.setting.HurryMove = false
+		f.setting.HurryTo = 0
 		return nil
 	}
 	spec, err := site.ReadSpec(f.model)
 	if err != nil {
 		return err
 	}
-	rate := move.DefaultRate * f.Scale
-	if f.setting.HurryMove {
-		rate = move.DefaultRate
-	}
-	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(rate)))
-	fill(f, "heads", &f.Heads, spec.Heads)
+	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(move.DefaultRate*f.Scale)))
 	f.setting.Model, err = spec.Model(f.Scale)
 	return err
 }

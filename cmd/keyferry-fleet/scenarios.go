@@ -25,7 +25,7 @@ func (a *app) waveCommand() *cobra.Command {
 	flags.Lookup("heads").Usage = "own cluster: heads in the old log's past, at 49 bytes each on every replica (default all 47.3 million from scale 0.01 up, and fewer below)"
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		scale, err := flags.GetFloat64("scale")
-		if err != nil || scale < fullPastScale || flags.Changed("heads") {
+		if err != nil || scale < fullPastScale || flags.Changed("heads") || flags.Changed("model") { // a model scales its log tree too, which takes its share of the cache
 			return err
 		}
 		return flags.Set("heads", fmt.Sprint(past.FullHeads))

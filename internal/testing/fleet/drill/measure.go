@@ -36,7 +36,7 @@ func (s *Session) Begin(ctx context.Context) (err error) {
 		}
 	}
 	if s.Model != nil {
-		if err := s.Model.Limit(&s.Shares, s.Site.Cluster); err != nil {
+		if err := s.Model.Limit(ctx, &s.Shares, s.Site.Cluster, s.scratch); err != nil {
 			return err
 		}
 	}

@@ -32,11 +32,11 @@ type Setting struct {
 	Shape local.Shape
 	// Model, if set, is that cluster, in place of Shape's numbers.
 	Model *site.Model
-	// HurryMove has a wave's model move before the load begins.
-	HurryMove bool
-	Access    site.Access
-	Shard     load.Shard
-	Pace      move.Pace
+	// HurryTo is the percentage of labels that a wave's model moves before the load begins.
+	HurryTo float64
+	Access  site.Access
+	Shard   load.Shard
+	Pace    move.Pace
 	// Start, if set, is asked when the load begins, once all is ready. Time zero is WarmUp later.
 	Start  func(context.Context) (time.Time, error)
 	WarmUp time.Duration
@@ -66,6 +66,7 @@ type Session struct {
 	backlog   func() int64 // of monitoring, if the run has any
 	moveBegan time.Time
 	moved     bool
+	scratch   string // a temporary folder
 	cleanups  []func() error
 }
 
@@ -100,6 +101,7 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	if err != nil {
 		return err
 	}
+	s.scratch = scratch
 	s.later(func() error { return s.tidy(scratch) })
 	s.Dir, s.History = cmp.Or(s.Dir, filepath.Join(scratch, clusterFolder)), cmp.Or(s.History, filepath.Join(scratch, "history.jsonl"))
 	file, err := os.Create(s.History)
@@ -146,7 +148,8 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	if s.own {
 		s.Say("starting a cluster in %s", s.Dir)
 		if s.Model != nil {
-			s.Shape.Cluster = s.Model.Cluster(s.HurryMove)
+			s.Shape.Cluster = s.Model.Cluster()
+			s.later(s.Model.Close)
 		}
 		s.later(s.Shares.Close)
 		cluster, err = site.Launch(ctx, s.Dir, s.Shape, plan, s.Progress)

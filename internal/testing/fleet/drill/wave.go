@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
@@ -69,7 +70,7 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 	if err != nil {
 		return err
 	}
-	if w.HurryMove {
+	if w.HurryTo > 0 {
 		if err := w.hurryMove(ctx); err != nil {
 			return err
 		}
@@ -137,20 +138,17 @@ func (w *wave) leaveOldLog(ctx context.Context) error {
 	if w.Watch.State().Sealed {
 		return nil
 	}
-	if w.moved {
-		return w.Seal(ctx)
-	}
 	return inTurn(ctx, w.Move, w.Seal)
 }
 
-// hurryMove takes a model through the move with no load and no limits. Its lookup servers then start afresh, since
-// following so fast a move takes them more memory than a real one would.
+// hurryMove takes a model through the first part of the move, with no load and no limits.
 func (w *wave) hurryMove(ctx context.Context) error {
-	if err := w.Move(ctx); err != nil {
+	if err := w.MoveAt(ctx, move.Pace{Rate: move.DefaultRate, Percent: w.HurryTo}); err != nil {
 		return err
 	}
-	w.Record.Note(func(run *measure.Run) { run.Move, run.Moving = 0, measure.Span{} })
-	return w.Model.RestartLookups(ctx, w.Site.Cluster)
+	_, err := w.Site.Operator.Await(ctx, w.Site.Logs()[0], func(move.Progress) {})
+	w.moveBegan = time.Time{} // the report times only the rest
+	return err
 }
 
 // describe says how far the sleepers have come, and what has happened since the last call.

@@ -3,26 +3,28 @@ package site
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
-	"slices"
+	"os"
+	"path/filepath"
 	"strconv"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/layout"
 )
 
-// Model is a spec's cluster in miniature, on this machine. Its replicas and lookup servers have the
-// share of their memory and processor time that it has of their data and load.
+// Model is a spec's cluster in miniature, on this machine. Its replicas and lookup servers have the share of their
+// memory and processor time that it has of their data and load. A lookup server also has that share of its machine's
+// page cache and of its disks' reads, and keeps the new log on a second volume.
 //
-// Each replica of the old log needs 2.3 GB for the heads at any scale, so two stand for all of a cell's. Most of what
+// Two replicas stand for all of a cell's, since each process has a cost that does not shrink. Most of what
 // the other nodes do is the same at any scale, so they are not limited.
 type Model struct {
-	spec         *deploy.Spec
-	lookupMemory map[string]deploy.Bytes // by node
+	spec     *deploy.Spec
+	machines []*lookupMachine
 	// pools has the machines, or runs of machines, whose nodes share their cores.
 	pools map[[2]int]*pool
+	// cleanups undo what the model has made outside the cluster's folder.
+	cleanups []func() error
 }
 
 type pool struct {
@@ -32,16 +34,17 @@ type pool struct {
 
 const (
 	modelReplicas = 2
-	// lookupFixed is the part of a lookup server's memory that does not shrink with the accounts: its log tree, the
-	// index of its files, and the program's own.
-	lookupFixed = 310 << 20
+	// lookupFixed is the part of a lookup server's memory that does not shrink with the accounts: the program's own, and its connections'.
+	lookupFixed = 96 << 20
+	// A spec's machines have this much memory for each core, and each of their volumes makes this many reads a second.
+	memoryPerCore, readsPerVolume = 4 << 30, 20_000
 )
 
 // Model divides the spec down to a smaller scale. Its groups' cores must be those of their machines.
 func (s *Spec) Model(scale float64) (*Model, error) {
 	small, share := *s, scale/s.Scale
 	small.Old.Replicas.Count, small.New.Replicas.Count = modelReplicas, modelReplicas
-	m := &Model{lookupMemory: map[string]deploy.Bytes{}, spec: small.cluster(), pools: map[[2]int]*pool{}}
+	m := &Model{spec: small.cluster(), pools: map[[2]int]*pool{}}
 	m.addLookups(m.spec.Lookups, s.Lookups, share)
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
 		if l.Replicas.Cores == 0 || max(l.Lookups.Cores, s.Lookups.Cores) == 0 {
@@ -65,7 +68,14 @@ func (m *Model) addLookups(servers []*deploy.NodeSpec, g Group, share float64) {
 	for i, n := range servers {
 		n.Memory, n.Reserves = deploy.Bytes(share*float64(g.Memory))+lookupFixed, min(share, 1)
 		m.add(n, [2]int{g.Machines[0] + i, g.Machines[0] + i}, share*float64(g.Cores))
-		m.lookupMemory[n.Name] = n.Memory
+		if g.MirrorData != "" {
+			n.MirrorData = filepath.Join(g.MirrorData+"-model-"+strconv.Itoa(os.Getpid()), n.Name)
+			m.cleanups = append(m.cleanups, func() error { return os.RemoveAll(filepath.Dir(n.MirrorData)) })
+		}
+		m.machines = append(m.machines, &lookupMachine{
+			node: n.Name, mirror: n.MirrorData,
+			memory: int64(share*float64(g.Cores)*memoryPerCore) + lookupFixed, reads: int(math.Ceil(share * readsPerVolume)),
+		})
 	}
 }
 
@@ -77,37 +87,31 @@ func (m *Model) add(n *deploy.NodeSpec, machines [2]int, cores float64) {
 	n.Cores, n.Memory = int(math.Ceil(cores)), n.Memory>>20<<20
 }
 
-// Cluster returns the model's nodes. If it is roomy, its lookup servers have memory to spare until RestartLookups.
-func (m *Model) Cluster(roomy bool) *deploy.Spec {
-	if roomy {
-		m.sizeLookups(m.spec, 3)
-	}
-	return m.spec
-}
+// Cluster returns the model's nodes.
+func (m *Model) Cluster() *deploy.Spec { return m.spec }
 
-func (m *Model) sizeLookups(spec *deploy.Spec, times deploy.Bytes) {
-	for _, n := range spec.Members() {
-		if n.Role == layout.Lookup {
-			n.Memory = times * m.lookupMemory[n.Name]
-		}
-	}
-}
-
-// RestartLookups has the lookup servers load again, with the model's memory.
-func (m *Model) RestartLookups(ctx context.Context, cluster *local.Cluster) error {
-	names := slices.Collect(maps.Keys(m.lookupMemory))
-	err := errors.Join(cluster.Stop(ctx, names...), cluster.Change(func(spec *deploy.Spec) { m.sizeLookups(spec, 1) }))
-	if err == nil {
-		err = cluster.Start(ctx, names...)
-	}
+// Limit restarts the lookup servers within their machines' memory, and then holds the nodes to their processor time and reads.
+// The second volume goes in the folder scratch.
+func (m *Model) Limit(ctx context.Context, shares *Shares, cluster *local.Cluster, scratch string) error {
+	volume := filepath.Join(scratch, "second-volume")
+	unmount, err := mountVolume(volume)
 	if err != nil {
 		return err
 	}
-	return cluster.WaitReady(ctx, names...)
-}
-
-// Limit holds the running nodes to their processor time.
-func (m *Model) Limit(shares *Shares, cluster *local.Cluster) error {
+	m.cleanups = append(m.cleanups, unmount)
+	for _, machine := range m.machines {
+		if err := machine.restart(ctx, &shares.controlGroups, cluster, volume); err != nil {
+			return err
+		}
+	}
+	if err := cluster.WaitReady(ctx); err != nil {
+		return err
+	}
+	for _, machine := range m.machines {
+		if err := machine.limitReads(&shares.controlGroups, cluster.PID(machine.node), cluster.Dir, volume); err != nil {
+			return err
+		}
+	}
 	for machines, p := range m.pools {
 		group := strconv.Itoa(machines[0])
 		err := shares.Hold(group, p.cores)
@@ -119,4 +123,12 @@ func (m *Model) Limit(shares *Shares, cluster *local.Cluster) error {
 		}
 	}
 	return nil
+}
+
+// Close removes the second volume and the mirrors. Call it once the nodes have stopped.
+func (m *Model) Close() (err error) {
+	for _, cleanup := range m.cleanups {
+		err = errors.Join(err, cleanup())
+	}
+	return err
 }

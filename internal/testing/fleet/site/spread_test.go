@@ -119,7 +119,7 @@ func TestASpecCanShareItsLookupServers(t *testing.T) {
 	if urls := layout.URLs(m.Layout().Instances(m.Nodes[0])); len(m.Nodes) != 1 || !slices.Equal(urls, []string{"https://machine54:7002/old", "https://machine54:7002/new"}) {
 		t.Errorf("the last lookup machine has %v, at %v", m.Nodes, urls)
 	}
-	if model, err := spec.Model(0.01); err != nil || len(model.lookupMemory) != 13 {
+	if model, err := spec.Model(0.01); err != nil || len(model.machines) != 13 {
 		t.Errorf("its model is %v (%v)", model, err)
 	}
 }
