@@ -92,6 +92,58 @@ func TestARunAtAQuotaRemovesNothingThatAPausedRunCanCommit(t *testing.T) {
 	}
 }
 
+// memoryPlace spares a test of thousands of runs the syncs of a Folder. Its lock has always lapsed.
+type memoryPlace struct {
+	unlockedPlace
+	mu      sync.Mutex
+	objects map[string][]byte
+}
+
+func (p *memoryPlace) Get(_ context.Context, name string) ([]byte, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if content, found := p.objects[name]; found {
+		return slices.Clone(content), nil
+	}
+	return nil, os.ErrNotExist
+}
+
+func (p *memoryPlace) Put(_ context.Context, name string, content []byte) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.objects[name] = slices.Clone(content)
+	return nil
+}
+
+func (p *memoryPlace) Swap(_ context.Context, name string, old, content []byte) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Equal(p.objects[name], old) {
+		return ErrBusy
+	}
+	p.objects[name] = slices.Clone(content)
+	return nil
+}
+
+func (p *memoryPlace) List(context.Context) (map[string]int64, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lengths := map[string]int64{}
+	for name, content := range p.objects {
+		lengths[name] = int64(len(content))
+	}
+	return lengths, nil
+}
+
+func (p *memoryPlace) Remove(_ context.Context, names ...string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, name := range names {
+		delete(p.objects, name)
+	}
+	return nil
+}
+
 // haltingPlace has its process paused just before one of its calls.
 type haltingPlace struct {
 	Place
@@ -159,17 +211,17 @@ func (r *rig) runUntil(calls int, place Place) (paused bool, finish func() error
 // A run is paused at each call. Another is then paused at each of its own, and the first goes on, with its uploads repeated.
 func TestTwoRunsThatPauseAtAnyCallsLeaveAWholeBackup(t *testing.T) {
 	t.Parallel()
-	r, start := startRig(t, local.Shape{Logs: 1, PartitionBits: 1}), Folder(t.TempDir())
+	r, start := startRig(t, local.Shape{Logs: 1, PartitionBits: 1}), &memoryPlace{objects: map[string][]byte{}}
 	r.backUp(r.job(), start)
 	for name, viewOf := range map[string]func(Place) Place{
 		"is at a quota": func(p Place) Place { return quotaPlace{Place: p} },
-		"overtakes it":  func(p Place) Place { return unlockedPlace{p} },
+		"overtakes it":  func(p Place) Place { return p },
 	} {
 		for first, firstPaused := 0, true; firstPaused; first++ {
 			for other, otherPaused := 0, true; otherPaused; other++ {
 				var finishFirst, finishOther func() error
-				place := r.copyOf(start)
-				firstPaused, finishFirst = r.runUntil(first, unlockedPlace{place})
+				place := &memoryPlace{objects: maps.Clone(start.objects)}
+				firstPaused, finishFirst = r.runUntil(first, place)
 				otherPaused, finishOther = r.runUntil(other, viewOf(place))
 				errFirst, errOther := finishFirst(), finishOther()
 				if errFirst != nil && !errors.Is(errFirst, ErrBusy) {
@@ -178,7 +230,6 @@ func TestTwoRunsThatPauseAtAnyCallsLeaveAWholeBackup(t *testing.T) {
 				if err := join(t.Context(), place, r.open(place).manifest.objects(), io.Discard); err != nil {
 					t.Fatalf("paused after %d calls, and one that %s after %d, the runs got %v and %v, and then: %v", first, name, other, errFirst, errOther, err)
 				}
-				r.must(os.RemoveAll(string(place)))
 			}
 		}
 	}
