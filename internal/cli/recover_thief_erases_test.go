@@ -16,7 +16,7 @@ func TestOnlyARecoveryFromATheftBringsBackWhatAThiefErased(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d, place := startRecoveryDrill(t), t.TempDir()
 			d.run(0, "backup", "--to", place)
-			head := fmt.Sprint("--head=old=", d.phone("alice", "alice").update("1").lookUp("alice").Head.Size) // of which no backup was made
+			head := fmt.Sprint("--head=old=", d.phone("alice", "alice").update("1").lookUp("alice").Size) // of which no backup was made
 			thief, err := local.Open(d.dir)
 			d.must(err)
 			defer thief.Close()
