@@ -81,3 +81,4 @@ Following the old advice would now be refused too, since that erasure is a repea
 
 `erase_repeat.txtar` runs the commands. `TestARepeatedErasureDestroysOnlyWhatTheFirstWasMeantFor` crosses eight fates of the first erasure with the orders of a save, a move and a seal, before and during the repeat, and searches the disks.
 `TestAFolderThatMissedAChangeTakesNoLastingStep` now requires the value to survive. `TestARecoveryDoesNotCallACompleteErasureIncomplete` has the message.
+With a replica that keeps nothing, each of the nine stories that we ran with a save fails. The fresh seeds 74000000 to 74000149 of `TestErasureSeeds` and `TestRecoverySeeds` pass, but their operators plan no repeat, so they show only that first erasures are as before.

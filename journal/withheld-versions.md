@@ -45,3 +45,4 @@ cannot be compared with its copy. The owner is then told of both as changes, and
 `TestAReplacedVersionThatIsShownAsErasedIsReportedWithItsValue` was the expected failure. It now requires `Withheld`, and then the value, across a restart, a refusal and a move.
 `TestAVersionThatIsShownAsErasedHidesNoChangeInAnySmallHistory` used to allow "erased", and now requires the value from the next call in each of its 144 stories.
 The search for dishonest logs counts a withheld version as it counted an erased one.
+Its fresh seeds 74000000 to 74005999 pass. They do not alter a reply's bytes, so they test only that honest and dishonest erasures are judged as before.
