@@ -48,7 +48,7 @@ func TestChart(t *testing.T) {
 func install(t *testing.T) *release {
 	k := &kubelet{plane: startPlane(t), program: filepath.Join(t.TempDir(), "keyferry")}
 	k.run("", "go", "build", "-o", k.program, "keyferry.example/keyferry/cmd/keyferry")
-	r := &release{kubelet: k, Folder: initialise(t, local.Shape{Logs: 1, Replicas: 2, Lookups: 2, PartitionBits: 2, Period: 100 * time.Millisecond})}
+	r := &release{kubelet: k, Folder: initialise(t, local.Shape{Logs: 1, Witnesses: 3, Replicas: 2, Lookups: 2, PartitionBits: 2, Period: 100 * time.Millisecond})}
 	r.names = layout.Names(r.Layout().Nodes())
 	var serving sync.WaitGroup
 	serving.Go(func() { k.serve(t.Context()) })
