@@ -68,7 +68,7 @@ type retainedLog struct {
 
 func (l *retainedLog) Code(c *wire.Codec) {
 	l.since.Code(c)
-	l.logCopy.code(c, currentFormat)
+	l.code(c, currentFormat)
 }
 
 // erasedValue has no label, since a recovery finds it by its commitment.
