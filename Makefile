@@ -41,7 +41,7 @@ LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY)) $(call s
 
 .PHONY: build check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
 	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-chart last-release \
-	test-upgrade test-upgrade-next test-phones test-traces test-planted-client test-planted-sim test-seeds bench-once demo demo-portable model sim-long
+	test-upgrade test-upgrade-next test-phones test-traces test-planted-client test-planted-sim test-seeds bench-once bench-stores bench-others demo demo-portable model sim-long
 
 build:
 	go build -tags release -o bin/ ./cmd/...
@@ -162,8 +162,15 @@ test-planted-sim:
 test-seeds:
 	@$(MAKE) --no-print-directory sim-long SEEDS=0-299 SIMFLAGS=
 
-bench-once:
-	go test -vet=off -short -p 2 -run '^$$' -bench . -benchtime 1x ./...
+# The stores' benchmarks have no time-outs, and their writes could hold up a real node's fsync. So CI runs them apart.
+BENCH = go test -vet=off -timeout 60m -short -p 2 -run '^$$' -bench . -benchtime 1x
+bench-once: bench-stores bench-others
+
+bench-stores:
+	$(BENCH) ./internal/store/...
+
+bench-others:
+	@$(BENCH) $(filter-out $(shell go list ./internal/store/...),$(shell go list ./...))
 
 # The demo, run from outside the checkout: as a release is built, and as `go install` builds it.
 demo: build
@@ -197,9 +204,9 @@ ci-build-jobs:
 ci-background-jobs:
 	@echo test-seeds
 ci-computing-jobs:
-	@echo lint test-planted-sim test-planted-client test-traces test-phones $(LONG_COMPUTING_JOBS) $(COMPUTING_JOBS)
+	@echo lint test-planted-sim test-planted-client bench-stores test-traces test-phones $(LONG_COMPUTING_JOBS) $(COMPUTING_JOBS)
 ci-timed-jobs:
-	@echo test-upgrade test-upgrade-next check test-sdk bench-once test-chart $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
+	@echo test-upgrade test-upgrade-next check test-chart test-sdk bench-others $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
 
 ci-install:
 	.ci/install

@@ -38,6 +38,7 @@ on different tries. An asterisk marks a figure that is extrapolated from a part,
 | --- | ---: |
 | The roll to an imagined next release, which takes 355 s on 16 cores. Its slowest update took 2.7 s. | 514 |
 | The command's 28 scripts, added up, when three ran at once | 630 |
+| The chart, beside a second copy and the benchmarks | 239 |
 | All the jobs of that step | 4,000 to 4,500* |
 
 Three clusters under the race detector kept four cores 87% busy, and all the scripts passed. So two leave some room.
@@ -55,6 +56,7 @@ matched against the test functions and scripts in the source. Both gave the same
 - **Computing beside the real-time step, at idle priority.** It could save three minutes, and it is the mistake that made CI flaky before.
 - **`GOGC` for the seeds.** One seed took 24.0, 23.5 and 23.2 core-seconds at 100, 400 and 1,600, with 140 MB, 500 MB and 2.3 GB.
 - **More cores for the rolls.** On four they take about as long as the rest of their step.
+- **All the benchmarks as one real-time job.** Beside other work on four cores the two stores' took 110 s and over 240 s, so those now run with the computing.
 - **Keeping `TestScripts` whole.** It would be a job of five minutes that grows with each script. So `.ci/shards` deals its scripts out as tests.
 
 ## `make check`
