@@ -46,3 +46,11 @@ The command, its call, its survey of the nodes' releases, and the leader's branc
 
 A `vouch` for a log that was restored with everything in reach has no fix, and `docs/security.md` now states that as an assumption. Its test demanded a refusal that no code can give.
 `TestAFalseWordIsExposedByThePhoneThatHoldsALostHead` replaces it with what we do promise: no answer before the word, none that the phone with the lost head accepts, and then a halt.
+
+## What the change broke, and how we know it holds
+
+We guessed that `keyferry up` would cover a trial's only witness as it was. On real processes it refused one that had lost its disk or been down for a minute, because it judged by the times of that witness's files.
+It now vouches when most sequencers have kept running. The tests of the chart and of a rolling upgrade restarted an only witness with no operator at hand, and now have three.
+
+With the fixes, 500 fresh seeds of `TestWitnessSeeds` (from 71000000) pass, with no change to their operator. So do 300 of `TestRecoverySeeds`. Two of those, 71000123 and 71000149, first failed
+at a refusal about erasures, and pass since that test's operator was taught to keep a value that no log can date.

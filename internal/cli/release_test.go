@@ -204,6 +204,7 @@ func TestWitnessesThatNeverCountedCanBeTakenBack(t *testing.T) {
 	d.run(0, "init", d.plan(func(s *deploy.Spec) {
 		s.Logs[0].Witnesses = []*deploy.NodeSpec{{Name: "absent", Address: "127.0.0.1:1"}}
 	}))
-	d.run(0, "init", d.path("local.toml"))
+	d.says(1, "--trial", "init", d.path("local.toml"))
+	d.run(0, "init", "--trial", d.path("local.toml"))
 	d.run(0, "update", "--device=phone", "alice", "key")
 }
