@@ -2,8 +2,8 @@
 """replace-update.py FROM TO copies a folder of outside cases, and rewrites the copy's programs for a client with no Update.
 
 Each program gets what an app must now do for itself: it keeps the last answer from Own, a save or a conflict, and passes
-that to Replace. With no such answer it calls Own first. If APP_OUTBOX names a folder, it also stores each call's base there
-until the call has an outcome, which a case needs if it repeats a call in another process.
+that to Replace. With no such answer it calls Own first. If APP_OUTBOX names a folder, it also stores that answer there, and
+each call's base until the call has an outcome. A case with one device needs that if it repeats a call in another process.
 """
 import hashlib
 import re
@@ -43,10 +43,17 @@ func appKey_N(device appDevice_N, label []byte) any {
 	return [2]any{device, string(label)}
 }
 
+func appKeep_N(device appDevice_N, answer appclient.Answer) {
+	appBases_N.Store(appKey_N(device, answer.Label), answer)
+	if stored, _ := appjson.Marshal(answer); appos.Getenv("APP_OUTBOX") != "" {
+		appos.WriteFile(appfmt.Sprintf("%s/last-%x", appos.Getenv("APP_OUTBOX"), answer.Label), stored, 0o600)
+	}
+}
+
 func appOwn_N(device appDevice_N, ctx appcontext.Context, label []byte) (appclient.Answer, error) {
 	answer, err := device.Own(ctx, label)
 	if err == nil {
-		appBases_N.Store(appKey_N(device, label), answer)
+		appKeep_N(device, answer)
 	}
 	return answer, err
 }
@@ -58,6 +65,8 @@ func appUpdate_N(device appDevice_N, ctx appcontext.Context, label, value []byte
 		err = appjson.Unmarshal(stored, &base)
 	} else if kept, ok := appBases_N.Load(appKey_N(device, label)); ok {
 		base = kept.(appclient.Answer)
+	} else if stored, unread := appos.ReadFile(appfmt.Sprintf("%s/last-%x", outbox, label)); outbox != "" && unread == nil {
+		err = appjson.Unmarshal(stored, &base)
 	} else {
 		base, err = appOwn_N(device, ctx, label)
 	}
@@ -73,7 +82,7 @@ func appUpdate_N(device appDevice_N, ctx appcontext.Context, label, value []byte
 	} else if base = answer; err != nil {
 		return answer, err
 	}
-	if appBases_N.Store(appKey_N(device, label), base); outbox != "" {
+	if appKeep_N(device, base); outbox != "" {
 		appos.Remove(entry)
 	}
 	return answer, err
