@@ -79,7 +79,7 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 		return api.Reply{}, err
 	}
 	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
-	if err := withhold(q, v, p, own); err != nil {
+	if err := r.withhold(q, v, p, own); err != nil {
 		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(err)))
 	}
 	if q.OwnerClose.Replayed {

@@ -34,7 +34,7 @@ const (
 )
 
 // withhold returns why a query gets no proof, if its label's record alone decides that.
-func withhold(q *query.Query, v *follow.View, p *proving, own bool) error {
+func (r *Path) withhold(q *query.Query, v *follow.View, p *proving, own bool) error {
 	label := p.label
 	switch {
 	case !q.NeedsHolder():
@@ -46,6 +46,9 @@ func withhold(q *query.Query, v *follow.View, p *proving, own bool) error {
 	beforeSeal := v.Head.Final && !v.SealedAt(p.source.Head.Size) // the latest value at that head may be a past one
 	switch {
 	case p.past == ofAnyLabel, !beforeSeal && !showsValue(q, label, own):
+		return nil
+	// An owner's latest value is no past one, and needs only a lease. Every phone that follows a move reads its copy so.
+	case !v.Head.Final && q.Op != api.OpSearch && !q.ShowsEarlier(uint64(label.Count())) && r.follower.Leases.Current(p.source.Head.Size):
 		return nil
 	case p.past == ofNoLabel:
 		return errNeedsRound
