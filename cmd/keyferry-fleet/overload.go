@@ -43,7 +43,7 @@ func (a *app) overloadDrillCommand() *cobra.Command {
 
 // fitOverload sizes the cluster for the strikes.
 func fitOverload(f *drillFlags, o *overload.Options) {
-	const moveLease = 6 * time.Second // a deployment's. At rest it has longer ones, which a move would have to wait out.
+	const lease = 6 * time.Second // a deployment has longer ones, which a move would have to wait out
 	seconds := o.MoveLength(f.Seed).Seconds()
 	fill(f, "scale", &f.Scale, max(f.Scale, overload.MoveRate()*seconds/float64(population.New(f.Seed, 1).Accounts)))
 	f.populate()
@@ -52,7 +52,7 @@ func fitOverload(f *drillFlags, o *overload.Options) {
 	fill(f, "memory", &f.setting.Shape.Memory, overload.Memory(f.Scale))
 	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
 	shape := &f.setting.Shape
-	shape.LookupMemory, shape.Reserves, shape.MoveLease = 0, overload.Reserves, moveLease
+	shape.LookupMemory, shape.Reserves, shape.IdleLease = 0, overload.Reserves, cmp.Or(shape.IdleLease, lease)
 	if !shape.Unshared { // each log gets half
 		shape.LookupMemory = 2 * shape.Memory
 	}

@@ -15,10 +15,10 @@ func (a *app) regionsCommand() *cobra.Command {
 	var trip time.Duration
 	cmd := a.drillCommand(drill.Regions(o), "Move, seal and wake across three distant regions, and lose one in the move and another in the wave",
 		defaults{calm: 15 * time.Second, updates: 10, seals: true, adjust: func(f *drillFlags) {
-			const moveLease = 6 * time.Second // a deployment's
+			const lease = 6 * time.Second // a deployment has longer ones, which a move would have to wait out
 			shape := &f.setting.Shape
 			shape.Regions, shape.RegionTrip, f.setting.Access.RegionTrip = []string{"east", "north", "west"}, trip, trip
-			shape.Witnesses, shape.MoveLease = len(shape.Regions), moveLease
+			shape.Witnesses, shape.IdleLease = len(shape.Regions), cmp.Or(shape.IdleLease, lease)
 			fill(f, "move-rate", &f.setting.Pace.Rate, uint64(float64(f.People.Accounts)/(3*o.Outage.Seconds()))+1) // so the move outlasts the outage
 		}})
 	flags := cmd.Flags()

@@ -72,9 +72,16 @@ func (a *app) migrateCommand() *cobra.Command {
 	step("pause", "Stop freezing labels, and finish those that are frozen", func(ctx context.Context, f *deploy.Folder, log string) error {
 		return a.afterStep(ctx, f, log, operator(f).Pause(ctx, log))
 	})
-	step("resume", "Carry on after a pause", func(ctx context.Context, f *deploy.Folder, log string) error {
+	var off []string
+	resume := step("resume", "Carry on after a pause, or without servers that are off", func(ctx context.Context, f *deploy.Folder, log string) error {
+		if len(off) > 0 {
+			if err := operator(f).DeclareOff(ctx, log, off); err != nil {
+				return err
+			}
+		}
 		return a.afterStep(ctx, f, log, resumeMove(ctx, f, log))
 	})
+	resume.Flags().StringSliceVar(&off, "is-off", nil, "stop waiting for these `servers`, whose machines you know to be off; one that is only frozen could give moved labels' old values")
 	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
 	var now bool
 	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, f *deploy.Folder, log string) error {
@@ -158,7 +165,7 @@ func (a *app) afterStep(ctx context.Context, f *deploy.Folder, log string, err e
 	case p.Resting:
 		note = "\nTo move the rest, run \"keyferry migrate start --percent 100\"."
 	case p.Rate == 0:
-		note = fmt.Sprintf("\nAfter a start or a rest, the leases last up to %v. Follow the move with \"keyferry migrate wait\".", f.Layout().Log(log).IdleLease)
+		note = fmt.Sprintf("\nThe first labels wait for leases to end, which takes up to %v. Follow the move with \"keyferry migrate wait\".", f.Layout().Log(log).IdleLease)
 	}
 	return a.print(p, "The move out of the %s log: %s.%s", log, status.DescribeMove(shown), note)
 }

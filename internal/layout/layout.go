@@ -85,8 +85,9 @@ type Log struct {
 	ClosingAuditor []byte `json:"closing_auditor,omitempty"`
 
 	Period    time.Duration `json:"period"`     // between epochs
-	IdleLease time.Duration `json:"idle_lease"` // while no move is declared
-	MoveLease time.Duration `json:"move_lease"` // during a move
+	IdleLease time.Duration `json:"idle_lease"` // how long a lease lasts
+	// MoveLease is read only by sequencers of release 0.6.1, which get these files until they have been upgraded.
+	MoveLease time.Duration `json:"move_lease"`
 
 	// Sequencers keep their order for life: a sequencer's Raft identity is its index plus one.
 	Sequencers []*Node `json:"sequencers"`

@@ -236,6 +236,7 @@ func (n *node) drain(ctx context.Context) {
 			n.Logger.Warn("cutting off unfinished requests", "error", err)
 		}
 	}
+	n.resign(ctx)
 	if n.service.handOver != nil {
 		if err := n.service.handOver(ctx); err != nil {
 			n.Logger.Warn("no peer took over", "error", err)
@@ -244,6 +245,22 @@ func (n *node) drain(ctx context.Context) {
 	limited, cancel := context.WithTimeout(ctx, drainLimit)
 	defer cancel()
 	n.peers.Drain(limited)
+}
+
+// resign tells each log's leader that this server answers no more lookups, so that no move waits for it.
+func (n *node) resign(ctx context.Context) {
+	services := []*service{n.service}
+	for i := range n.shared.instances {
+		services = append(services, i.service)
+	}
+	_ = host.Each(host.OS{}, len(services), len(services), func(i int) error { // each failure is logged
+		if f := services[i].follower; f != nil {
+			if err := f.Resign(ctx); err != nil {
+				n.Logger.Warn("a move will wait for this server until it returns or is declared off, since no leader heard that it stops", "error", err)
+			}
+		}
+		return nil
+	})
 }
 
 func (n *node) reload(ctx context.Context) {

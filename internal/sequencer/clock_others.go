@@ -71,9 +71,9 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time, slack time.Dura
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var (
-		mu              sync.Mutex
-		behind          []time.Time
-		reached, unable int
+		mu      sync.Mutex
+		behind  []time.Time
+		reached int
 	)
 	log, began := l.env.Log(), l.env.Host.Uptime()
 	nodes := slices.Concat(votingReplicas(log), log.Witnesses)
@@ -83,8 +83,6 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time, slack time.Dura
 		mu.Lock()
 		defer mu.Unlock()
 		switch {
-		case protocol.Clock.Unknown(err):
-			unable++
 		case err != nil:
 			silent[i] = true
 		case agreed.Sub(time.UnixMilli(int64(*reading))) > slack:
@@ -97,7 +95,7 @@ func (l *leader) seconded(ctx context.Context, agreed time.Time, slack time.Dura
 		}
 		return err
 	})
-	switch half := reached > 0 && 2*reached >= len(nodes)-unable; {
+	switch half := reached > 0 && 2*reached >= len(nodes); {
 	case half, len(behind) == 0 && inMostCells(log, votingReplicas(log), func(i int) bool { return !silent[i] }):
 		return agreed, nil
 	case len(behind) == 0: // those that answer could not vote for a head either

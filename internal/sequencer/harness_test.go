@@ -54,7 +54,7 @@ type cluster struct {
 func newLayout(sequencers int) *layout.Log {
 	log := &layout.Log{
 		Name: "log", Configuration: config.Encode(), PartitionBits: bits,
-		Period: time.Second, IdleLease: 20 * time.Second, MoveLease: 6 * time.Second,
+		Period: time.Second, IdleLease: 20 * time.Second,
 	}
 	for i := range sequencers {
 		log.Sequencers = append(log.Sequencers, node(fmt.Sprint("seq-", i+1), layout.Sequencer))

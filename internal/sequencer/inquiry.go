@@ -44,7 +44,7 @@ func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 	if err := q.log.Config().VerifyHead(tip.Head.Signed()); err != nil {
 		return nil, fmt.Errorf("the replicas hold another log than %q: %w", q.log.Name, err)
 	}
-	snapshot := state.Resume(q.log.ID(), q.log.PartitionBits, tip, state.Leases{Idle: q.log.IdleLease, Move: q.log.MoveLease})
+	snapshot := state.Resume(q.log, tip)
 	witnesses, err := q.askWitnesses(ctx, tip.Head.Signed(), snapshot.Cursor().Epochs)
 	if err == nil && len(tip.Pending) == 0 {
 		err = q.withdrawVotes(ctx, tip.Head.Size())

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -39,6 +40,7 @@ type leader struct {
 	canvass   canvass
 	yielding  atomic.Bool // while it looks for a follower that reaches the witnesses
 	holds     holds
+	clearing  clearing
 	amending  *host.Slots   // one, so that each amendment sees the one before
 	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
 	// foretold is a signed head that was shown to this leader while it awaited the head of that size.
@@ -60,9 +62,11 @@ func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outco
 	now := s.env.Host.Uptime()
 	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), amending: host.NewSlots(s.env.Host, 1, maxAmendments), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
 	l.canvass.calls = map[string]witnessCall{}
+	l.clearing.acks, l.clearing.outlasted, l.clearing.advanced = map[string]ack{}, map[string]epoch.Rank{}, now
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
+	s.env.Host.Go(func() { l.keepClearing(ctx) })
 	s.inheritTime(ctx)
 	for ctx.Err() == nil {
 		if err := l.step(ctx); err != nil {
@@ -110,8 +114,8 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease, Move: log.MoveLease}}
-	limit := min(l.holds.lowest(uptime), l.machine.pacer.unleasedBy(timestamp, &now.Snapshot))
+	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease}}
+	limit := min(l.holds.lowest(uptime), l.fenceLimit(now))
 	end.Announced, end.Fenced = l.machine.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended, limit)
 	if _, err := l.propose(ctx, l.withPadding(now, end)); err != nil {
 		return err
@@ -137,12 +141,20 @@ func (l *leader) withPadding(now *view, end *state.End) state.Command {
 
 func (l *leader) commitRoots(ctx context.Context, now *view) error {
 	roots := &state.Roots{Chain: now.Pending.Chain()}
-	agreed := func() bool { roots.States = l.tally.agreed(roots.Chain, l.env.Log()); return roots.States != nil }
+	var log *layout.Log
+	agreed := func() bool {
+		log = l.env.Log()
+		roots.States = l.tally.agreed(roots.Chain, log)
+		return roots.States != nil
+	}
 	// The limit lets a halt, or a change in which cells vote, be noticed.
 	if err := l.tally.cast.Until(ctx, l.env.Host, time.Second, agreed); err != nil {
 		return err
 	}
 	if err := l.checkForetold(ctx, now, roots.States); err != nil {
+		return err
+	}
+	if err := l.recordVoters(ctx, log); err != nil {
 		return err
 	}
 	voted := l.env.Host.Uptime()

@@ -17,14 +17,15 @@ import (
 // machine applies committed commands to the state, and signs and publishes what comes of them.
 // It is the only user of the signing key.
 type machine struct {
-	env     *role.Env
-	config  *kt.Configuration
-	signer  Signer
-	state   *state.State // used only by the task that applies
-	encoder encoder      // likewise
-	feed    feed
-	pacer   pacer
-	latest  atomic.Pointer[view]
+	env      *role.Env
+	config   *kt.Configuration
+	signer   Signer
+	state    *state.State // used only by the task that applies
+	encoder  encoder      // likewise
+	feed     feed
+	pacer    pacer
+	horizons horizons
+	latest   atomic.Pointer[view]
 }
 
 // view is the state after some command, without the open epoch's writes.
@@ -54,8 +55,7 @@ func newMachine(env *role.Env, config *kt.Configuration, signer Signer) *machine
 
 func (m *machine) view() *view { return m.latest.Load() }
 
-// noteMove reads the clock after the state. In the other order, a move declared during a pause
-// between the two would be dated before leases that it has to outlast.
+// noteMove shows the pacer the latest epoch.
 func (m *machine) noteMove() {
 	now := m.view()
 	m.pacer.note(m.env.Host.Uptime(), &now.Snapshot, m.env.Log().Period)
@@ -73,6 +73,7 @@ func (m *machine) Restore(encoded []byte) error {
 	m.state, m.encoder = state.Restore(&snapshot), encoder{}
 	m.latest.Store(&view{Snapshot: snapshot, warm: m.view().warm})
 	m.feed.reset(snapshot.Cursor())
+	m.horizons.note(snapshot.Clearing.Horizon, m.env.Host.Uptime())
 	return nil
 }
 
@@ -103,6 +104,9 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	default:
 		m.latest.Store(after)
 		m.state.HandOver(m.encoder.add)
+	}
+	if after.Clearing.Horizon > before.Clearing.Horizon {
+		m.horizons.note(after.Clearing.Horizon, m.env.Host.Uptime())
 	}
 	if after.halted != before.halted {
 		m.env.Logger.Error("the log has halted for good", "reason", after.halted)

@@ -53,15 +53,16 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 		_, err = l.propose(ctx, command)
 	}
 	move := l.machine.view().Move()
-	move.Attended, move.Amends = l.holds.lanes(l.env.Host.Uptime()), true
+	move.Attended = l.holds.lanes(l.env.Host.Uptime())
 	return &move, err
 }
 
-func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
+func (l *leader) lease(ctx context.Context, q *protocol.Renewal) (*protocol.Promise, error) {
 	if err := cmp.Or(l.revocation(), l.serving()); err != nil {
 		return nil, err
 	}
-	now, err := l.current(ctx)
+	l.clearing.hear(q.Lessees)
+	now, err := l.enrolled(ctx, q.Lessees)
 	if err != nil {
 		return nil, err
 	}
@@ -77,16 +78,13 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	// A longer lease in the layout counts once it is committed, and so known to every later leader.
 	promise := &protocol.Promise{
 		Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced, TokenKeys: l.env.TokenKeys.Get(),
-		Announced: now.Last().Marks.Announced, Duration: min(l.env.Log().IdleLease, now.Leases.Idle),
+		Horizon: now.Clearing.Horizon, Voters: now.Clearing.Voters, Duration: min(l.env.Log().IdleLease, now.Leases.Idle),
 	}
 	if now.Head != nil {
 		promise.Chain = now.Head.Chain()
 	}
-	// A sequencer of release 0.3.0 would not wait out the long lease of a move at rest. It cannot read a log that reserves.
-	if now.Panel.Reserving && l.machine.pacer.settled(&now.Snapshot) {
-		promise.Announced = now.Last().Marks.Fenced
-	} else if now.Declared() {
-		promise.Duration = min(l.env.Log().MoveLease, now.Leases.Move)
+	if !now.Clearing.Started && now.Declared() { // the next leader may be of release 0.6.1, and go by these
+		promise.Horizon, promise.Duration = now.Last().Marks.Announced, min(promise.Duration, cmp.Or(now.Leases.Move, promise.Duration))
 	}
 	return promise, nil
 }

@@ -7,31 +7,53 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/kt"
 )
 
-// At a steady pace the fence is never near what was just announced. So the plan's rate jumps.
-func TestAFenceInAHurryWaitsOutTheWholeLease(t *testing.T) {
-	const lease = 6 // seconds, and so epochs
-	s := state.Genesis(kt.Hash{}, 0, &epoch.Head{States: []epoch.State{{Census: epoch.Census{Labels: 1e6}}}}, kt.LogFrontier{})
-	s.Plan, s.Leases = protocol.Plan{Successor: kt.Hash{1}, Rate: 10, Until: epoch.EndRank}, state.Leases{Move: lease * time.Second}
-	p, marks, waited := new(pacer), &s.Head.Marks, false
-	announced := make([]epoch.Rank, lease+1) // by epoch, from those before the move
-	for i := range 60 {
-		if i == 30 {
-			s.Plan.Rate = 0
+func TestAHorizonIsOutlastedOnlyAfterAWholeLeaseAndItsDrift(t *testing.T) {
+	const lease = 64 * time.Second
+	var h horizons
+	h.note(100, time.Second)
+	h.note(100, 5*time.Second)
+	h.note(200, 10*time.Second)
+	for _, c := range []struct {
+		at   time.Duration
+		want epoch.Rank
+	}{{66*time.Second - 1, 0}, {66 * time.Second, 100}, {75*time.Second - 1, 100}, {75 * time.Second, 200}} {
+		if got := h.outlasted(c.at, lease); got != c.want {
+			t.Errorf("at %v, rank %d is outlasted, and not %d", c.at, got, c.want)
 		}
-		now := time.Duration(i) * time.Second
-		next, fenced := p.next(now, s, time.Second, time.Second, epoch.EndRank)
-		if fenced > announced[i] { // promised until just before the next epoch, and so still in force by a slow clock
-			t.Fatalf("at %v the fence is at %d, despite a lease from %d", now, fenced, announced[i])
-		}
-		waited = waited || i > 30 && fenced == announced[i]
-		marks.Announced, marks.Fenced, s.Swept[0] = max(marks.Announced, next), fenced, fenced
-		announced = append(announced, marks.Announced)
-		p.note(now, s, time.Second)
 	}
-	if !waited {
-		t.Error("no lease held the fence up")
+}
+
+func TestOneSequencersUptimeOutlastsNoLease(t *testing.T) {
+	c := clearing{outlasted: map[string]epoch.Rank{"fast": 900}}
+	if got := c.outlastedByMost(3); got != 0 {
+		t.Errorf("one of three outlasted rank %d", got)
+	}
+	c.outlasted["sound"], c.outlasted["restarted"] = 100, 0
+	if three, five := c.outlastedByMost(3), c.outlastedByMost(5); three != 100 || five != 0 {
+		t.Errorf("three sequencers outlasted rank %d, and five %d", three, five)
+	}
+}
+
+func TestARankIsClearedOnlyByEveryLessee(t *testing.T) {
+	g := &state.Clearing{Lessees: []state.Lessee{{Name: "a"}, {Name: "b"}}, Voters: protocol.VoterSet{Serial: 7}, Horizon: 300, Cleared: 100}
+	c := clearing{acks: map[string]ack{}}
+	for _, step := range []struct {
+		heard   protocol.Lessee
+		cleared epoch.Rank
+		missing int
+	}{
+		{protocol.Lessee{Name: "a", Horizon: 900, Voters: 7}, 100, 1},
+		{protocol.Lessee{Name: "stranger", Horizon: 300, Voters: 7}, 100, 1},
+		{protocol.Lessee{Name: "b", Horizon: 200, Voters: 6}, 100, 1},
+		{protocol.Lessee{Name: "b", Horizon: 200, Voters: 7}, 200, 0},
+		{protocol.Lessee{Name: "b"}, 200, 0}, // it has restarted
+		{protocol.Lessee{Name: "b", Horizon: 900, Voters: 7}, 300, 0},
+	} {
+		c.hear([]protocol.Lessee{step.heard})
+		if cleared, missing := c.count(g); cleared != step.cleared || len(missing) != step.missing {
+			t.Errorf("after %+v, rank %d is cleared and %v are missing", step.heard, cleared, missing)
+		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/kt"
 )
 
 // Paces are in labels a second, and times in intervals: an interval is a period, and at least a second.
@@ -44,19 +43,12 @@ const (
 	trialShare  = 0.02
 	trialLabels = 128
 
-	// A fence has settled once so many epochs have ended at rest. A sequencer that has missed them all knows
-	// that it has missed something.
-	settleEpochs = 2
-
-	// headroom is the multiple of the movers' pace for which ranks are announced. The fence gets
-	// there a lease later, and will have gained by then.
+	// Ranks are announced leadIntervals ahead of the fence, so that the movers can precompute them.
+	leadIntervals = 8
+	// headroom is the multiple of the movers' pace for which they are, since the fence will have gained by then.
 	headroom = 2
-	// climbingRate is the least pace for which ranks are announced: that of a fence which sets off and gains for a whole lease.
+	// climbingRate is the least pace for which they are: that of a fence which sets off and gains all that time.
 	climbingRate = 3 * openingRate
-
-	// driftShare is the part of a lease that is added to the wait for it, for clocks that run at
-	// different speeds. A sixty-fourth is thirty times the most that NTP will slew a clock.
-	driftShare = 64
 )
 
 // pacer chooses the marks of a move. Every sequencer keeps its own notes by its own clock, so a new
@@ -65,24 +57,17 @@ type pacer struct {
 	mu    sync.Mutex
 	notes []note  // oldest first, from when a move was declared
 	best  float64 // of the movers' paces, fading
-	// idle is the first note since which no idle lease can have been asked for, unless the fence is at rest.
-	idle note
-	// stirred is the last note that was not at rest, or that follows a gap.
-	stirred note
 }
 
-// note is the state of the move by some uptime. Every lease asked for since has announced as much.
+// note is the state of the move by some uptime.
 type note struct {
-	at                       time.Duration
-	dated                    kt.Timestamp // of the last epoch
-	epochs                   uint64
-	announced, fenced, swept epoch.Rank
-	moved                    uint64 // labels with a tombstone
-	resting                  bool
+	at            time.Duration
+	epochs        uint64
+	fenced, swept epoch.Rank
+	moved         uint64 // labels with a tombstone
 }
 
-// note must be called on taking office and after each epoch ends, with the clock read after the
-// state was applied.
+// note must be called on taking office and after each epoch ends.
 func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration) {
 	if !s.Declared() {
 		return
@@ -90,14 +75,7 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := turn{past: p, note: noteOf(now, s), period: period}
-	gap := len(p.notes) == 0 || t.epochs > p.last().epochs+1 // in which the fence may have rested
-	if gap || t.resting || p.last().resting {
-		p.idle = t.note
-	}
-	if gap || !t.resting {
-		p.stirred = t.note
-	}
-	forgotten := now - outlast(s.Leases.Move) - (memoryIntervals+spanIntervals)*interval(period)
+	forgotten := now - (memoryIntervals+spanIntervals+1)*interval(period)
 	for len(p.notes) > 1 && p.notes[1].at <= forgotten {
 		p.notes = p.notes[1:]
 	}
@@ -106,19 +84,8 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 }
 
 func noteOf(now time.Duration, s *state.Snapshot) note {
-	marks, census := &s.Last().Marks, s.Move().Census
-	return note{now, s.Last().Timestamp, uint64(s.Open()), marks.Announced, marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live, s.Plan.Resting(marks.Fenced)}
-}
-
-func (p *pacer) last() note { return p.notes[len(p.notes)-1] }
-
-// settled reports whether every sequencer will wait out an idle lease before it moves the fence of s.
-func (p *pacer) settled(s *state.Snapshot) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := noteOf(0, s)
-	return len(p.notes) > 0 && now.resting && p.last().resting && p.last().fenced == now.fenced &&
-		p.last().epochs >= now.epochs && p.last().epochs > p.stirred.epochs+settleEpochs
+	census := s.Move().Census
+	return note{now, uint64(s.Open()), s.Last().Marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live}
 }
 
 // asOf returns the latest note that is no later than an uptime, or else the oldest.
@@ -139,12 +106,12 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	if len(p.notes) == 0 {
 		return 0, 0
 	}
-	t := turn{p, noteOf(now, s), period, float64(epoch.EndRank) / float64(max(s.Move().Census.Labels, 1))}
+	t := turn{p, noteOf(now, s), period, ranksPerLabel(s)}
 	allowed, managed := rate(s.Plan.Rate), t.managed()
 	reach := t.advance(t.fenced, min(allowed, max(gain*managed, leastRate))*min(elapsed, 2*period).Seconds())
-	bearable := t.advance(t.cleared(), min(managed*(frozenIntervals*interval(period)).Seconds()+spareLabels, t.proven()))
-	fenced = max(t.fenced, min(reach, bearable, limit, p.unleased(now, s)))
-	lead := outlast(s.Leases.Move) + 2*period
+	bearable := t.advance(t.drained(), min(managed*(frozenIntervals*interval(period)).Seconds()+spareLabels, t.proven()))
+	fenced = max(t.fenced, min(reach, bearable, limit))
+	lead := leadIntervals * interval(period)
 	return t.advance(fenced, min(allowed, max(climbingRate, headroom*max(managed, p.best/gain)))*lead.Seconds()), fenced
 }
 
@@ -167,12 +134,20 @@ func (t *turn) ago(intervals int) note {
 }
 
 func (t *turn) advance(from epoch.Rank, labels float64) epoch.Rank {
-	return epoch.Rank(min(float64(from)+labels*t.ranksPerLabel, float64(epoch.EndRank)))
+	return advance(from, labels, t.ranksPerLabel)
 }
 
-// cleared returns where the sweep would be if labels had got their tombstones in order. The sweep
+func advance(from epoch.Rank, labels, ranksPerLabel float64) epoch.Rank {
+	return epoch.Rank(min(float64(from)+labels*ranksPerLabel, float64(epoch.EndRank)))
+}
+
+func ranksPerLabel(s *state.Snapshot) float64 {
+	return float64(epoch.EndRank) / float64(max(s.Move().Census.Labels, 1))
+}
+
+// drained returns where the sweep would be if labels had got their tombstones in order. The sweep
 // itself waits for the slowest piece of a pass, which says little about how many are frozen.
-func (t *turn) cleared() epoch.Rank { return max(t.swept, t.advance(0, float64(t.moved))) }
+func (t *turn) drained() epoch.Rank { return max(t.swept, t.advance(0, float64(t.moved))) }
 
 // proven returns how many labels may be frozen on the strength of those that have lately arrived.
 func (t *turn) proven() float64 {
@@ -186,10 +161,10 @@ func (t *turn) managed() (pace float64) {
 	switch {
 	case t.swept == t.fenced && t.ago(restIntervals).fenced == t.fenced:
 		pace = openingRate
-	case t.cleared() >= t.ago(passIntervals).fenced:
+	case t.drained() >= t.ago(passIntervals).fenced:
 		pace = t.between(t.ago(2), t.ago(1), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
 	}
-	if t.cleared() >= t.ago(frozenIntervals).fenced {
+	if t.drained() >= t.ago(frozenIntervals).fenced {
 		pace = max(pace, t.past.best/gain)
 	}
 	for intervals := range memoryIntervals {
@@ -209,38 +184,6 @@ func (t *turn) between(from, to note, count func(note) float64) float64 {
 	took := max(to.at-from.at, time.Duration(to.epochs-from.epochs)*t.period, t.period)
 	return (count(to) - count(from)) / took.Seconds()
 }
-
-// unleased returns the rank below which no lease can still be in force.
-func (p *pacer) unleased(now time.Duration, s *state.Snapshot) epoch.Rank {
-	// Idle leases are granted before a move and while it rests. A fence that has since moved has outlasted them.
-	if s.Last().Marks.Fenced == p.idle.fenced && (p.last().resting || now-p.idle.at < outlast(s.Leases.Idle)) {
-		return 0
-	}
-	expired := now - outlast(s.Leases.Move)
-	if then := p.asOf(expired); then.at <= expired {
-		return then.announced
-	}
-	return 0
-}
-
-// unleasedBy is unleased by the log's timestamps. Most sequencers agree on those, so they hold back a
-// leader whose uptime runs fast. With sound clocks they bind no sooner than the uptime does.
-func (p *pacer) unleasedBy(now kt.Timestamp, s *state.Snapshot) epoch.Rank {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	since := func(n note) time.Duration { return time.Duration(int64(now)-int64(n.dated)) * time.Millisecond }
-	if s.Last().Marks.Fenced == p.idle.fenced && since(p.idle) < s.Leases.Idle {
-		return 0
-	}
-	for _, n := range slices.Backward(p.notes) {
-		if since(n) >= s.Leases.Move {
-			return n.announced
-		}
-	}
-	return 0
-}
-
-func outlast(lease time.Duration) time.Duration { return lease + lease/driftShare }
 
 func rate(planned uint64) float64 {
 	if planned == 0 {

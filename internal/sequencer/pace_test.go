@@ -89,7 +89,7 @@ func (p *passes) frozenFor(labels float64) time.Duration {
 
 func (m movers) move(labels, rate uint64) (result paced) {
 	s := state.Genesis(kt.Hash{}, 0, &epoch.Head{States: []epoch.State{{Census: epoch.Census{Labels: labels}}}}, kt.LogFrontier{})
-	s.Plan, s.Leases = protocol.Plan{Successor: kt.Hash{1}, Rate: rate, Until: epoch.EndRank}, state.Leases{Move: 6 * time.Second}
+	s.Plan = protocol.Plan{Successor: kt.Hash{1}, Rate: rate, Until: epoch.EndRank}
 	p, work, marks := new(pacer), passes{movers: m}, &s.Head.Marks
 	for now := time.Duration(0); s.Swept[0] < epoch.EndRank && now < 24*time.Hour; now += time.Second {
 		work.show(now, s)
@@ -139,7 +139,7 @@ func TestThePaceOfAMove(t *testing.T) {
 				t.Errorf("want the move done in %v, no label frozen for over %v, and the rate kept", c.took, c.frozen)
 			}
 			if c.labels == 40e6 && got.announced > 0.025 {
-				t.Error("too many labels are without a lease")
+				t.Error("too many labels are precomputed at once")
 			}
 		})
 	}
@@ -148,7 +148,7 @@ func TestThePaceOfAMove(t *testing.T) {
 func TestAMoveThatCopiesNothingFreezesLittle(t *testing.T) {
 	for labels, most := range map[uint64]float64{500: 128, 20_000: 400, 1e6: 20_000, 40e6: 22_000} {
 		s := state.Genesis(kt.Hash{}, 0, &epoch.Head{States: []epoch.State{{Census: epoch.Census{Labels: labels, Live: labels}}}}, kt.LogFrontier{})
-		s.Plan, s.Leases = protocol.Plan{Successor: kt.Hash{1}, Until: epoch.EndRank}, state.Leases{Move: 6 * time.Second}
+		s.Plan = protocol.Plan{Successor: kt.Hash{1}, Until: epoch.EndRank}
 		p, marks := new(pacer), &s.Head.Marks
 		for now := time.Duration(0); now < 10*time.Minute; now += time.Second {
 			marks.Announced, marks.Fenced = p.next(now, s, time.Second, time.Second, epoch.EndRank)

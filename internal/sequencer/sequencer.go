@@ -93,9 +93,13 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Steer, (*leader).steer)
 	whileLeading(s, protocol.Amend, (*leader).amend)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
-	protocol.Lease.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *rpc.None) (*protocol.Promise, error) {
+	whileLeading(s, protocol.DeclareOff, (*leader).declareOff)
+	protocol.Resign.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, size *kt.Size) (*rpc.None, error) {
+		return asLeader(ctx, s, (*leader).release, &state.Release{Name: caller.Name, Before: *size})
+	})
+	protocol.Renew.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *protocol.Renewal) (*protocol.Promise, error) {
 		s.contacts.note(caller, s.env.Host.Uptime())
-		return asLeader(ctx, s, (*leader).lease, q)
+		return asLeader(ctx, s, (*leader).lease, &protocol.Renewal{Lessees: q.From(caller)})
 	})
 	protocol.AwaitsSeat.HandleFrom(s.env.Mux, s.awaitsSeat)
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
@@ -142,7 +146,11 @@ func (s *sequencer) status() *protocol.SequencerState {
 	raft, now := s.node.Status(), s.machine.view()
 	status := &protocol.SequencerState{
 		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering, Doubled: s.node.Roster().Doubled(),
-		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(), OutlastsRest: true,
+		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(),
+	}
+	status.Clearing = &protocol.Clearing{
+		Horizon: now.Clearing.Horizon, Cleared: now.Clearing.Cleared,
+		Outlasted: s.machine.horizons.outlasted(s.env.Host.Uptime(), now.Leases.Idle),
 	}
 	status.CanReserve, status.Reserving, status.Unused = true, now.Panel.Reserving, now.Unused()
 	status.Seatless = len(now.Panel.Seats) == 0
@@ -151,6 +159,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 	}
 	if l := s.leading.Load(); l != nil {
 		l.describeWait(status)
+		l.clearing.describe(status.Clearing, now)
 		status.MoversTrouble = l.holds.trouble(s.env.Host.Uptime())
 	}
 	for _, cell := range s.env.Log().VotingCells() {

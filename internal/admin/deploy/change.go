@@ -63,7 +63,7 @@ func fixedSettings(l *LogSpec) map[string]string {
 	}
 	fixed := map[string]string{
 		"suite": l.Suite.String(), "window": l.Window.String(), "max_ahead": l.MaxAhead.String(), "max_behind": l.MaxBehind.String(),
-		"idle_lease": l.IdleLease.String(), "move_lease": l.MoveLease.String(),
+		"idle_lease":     l.IdleLease.String(),
 		"partition_bits": strconv.Itoa(int(l.PartitionBits)), "sequencers": strings.Join(names, ", "),
 	}
 	if l.AuditorKey != "" {

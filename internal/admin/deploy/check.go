@@ -94,7 +94,6 @@ func (r *review) log(at place, l *LogSpec) {
 	r.require(l.Suite.Valid(), at.in("suite"), `suite must be "p256" or "ed25519"`)
 	r.require(l.PartitionBits <= epoch.MaxBits, at.in("partition_bits"), "partition_bits must be at most %d", epoch.MaxBits)
 	r.require(l.Period >= minPeriod, at.in("period"), "period must be at least %v", minPeriod)
-	r.require(l.MoveLease <= l.IdleLease, at.in("move_lease"), "move_lease must not exceed idle_lease, which is %v", l.IdleLease)
 	r.require(l.MaxBehind/2 >= l.Period, at.in("max_behind"), "max_behind must be at least two periods, or phones would reject current heads")
 	n := len(l.Sequencers)
 	r.require(n == 1 || n == 3 || n == 5 || n == 0 && l.Sealed, at.in("sequencers"), "log %q has %d sequencers: it needs 5, 3 or 1", l.Name, n)

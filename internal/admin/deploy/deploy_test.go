@@ -111,7 +111,6 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		{`period = "1s"`, `suite = "rsa"`, `c.toml:3: kt: unknown suite`},
 		{`period = "1s"`, `partition_bits = 13`, `c.toml:3: partition_bits must be`},
 		{`period = "1s"`, `partition_bits = 0`, `c.toml:3: partition_bits must be at least 1`},
-		{`period = "1s"`, `move_lease = "1h"`, `c.toml:3: move_lease must not exceed`},
 		{`period = "1s"`, `sealed = true`, `c.toml:3: a log cannot be sealed without`},
 		{`"s:1" }`, `"s:1" }, { name = "two", address = "s:2" }`, `c.toml:4: log "old" has 2 sequencers`},
 		{`"s:1"`, `"s:1", public = "s:2"`, `c.toml:4: a sequencer serves no phones`},

@@ -140,7 +140,7 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 	}
 	log := &layout.Log{
 		Name: l.Name, Configuration: keys.configuration(l).Encode(), PartitionBits: l.PartitionBits,
-		Period: time.Duration(l.Period), IdleLease: time.Duration(l.IdleLease), MoveLease: time.Duration(l.MoveLease),
+		Period: time.Duration(l.Period), IdleLease: time.Duration(l.IdleLease), MoveLease: min(cmp.Or(time.Duration(l.MoveLease), 6*time.Second), time.Duration(l.IdleLease)),
 		Sequencers: nodes(layout.Sequencer, l.Sequencers), Movers: nodes(layout.Mover, l.Movers), Witnesses: nodes(layout.Witness, l.Witnesses),
 		Lookups: nodes(layout.Lookup, l.Lookups), URLs: baseURLs(l.URLs),
 	}

@@ -24,7 +24,7 @@ func InitRehearsal(dir string, spec *Spec, live *Folder) error {
 		for _, l := range live.Layout().Logs {
 			logs = append(logs, &layout.Log{
 				Name: l.Name, Predecessor: l.Predecessor, Configuration: l.Configuration, PartitionBits: l.PartitionBits,
-				Period: l.Period, IdleLease: l.IdleLease, MoveLease: l.MoveLease,
+				Period: l.Period, IdleLease: l.IdleLease,
 			})
 		}
 		d.manifest.Layout.Logs[0].Predecessor = logs[len(logs)-1].Name

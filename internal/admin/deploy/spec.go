@@ -49,7 +49,7 @@ type LogSpec struct {
 	PartitionBits epoch.Bits `toml:"partition_bits,omitempty"`
 	Period        Duration   `toml:"period,omitempty"`
 	IdleLease     Duration   `toml:"idle_lease,omitempty"`
-	MoveLease     Duration   `toml:"move_lease,omitempty"`
+	MoveLease     Duration   `toml:"move_lease,omitempty"` // see layout.Log.MoveLease
 	Window        Duration   `toml:"window,omitempty"`
 	MaxAhead      Duration   `toml:"max_ahead,omitempty"`
 	MaxBehind     Duration   `toml:"max_behind,omitempty"`
@@ -114,7 +114,6 @@ func (l LogSpec) withDefaults() *LogSpec {
 	l.PartitionBits = cmp.Or(l.PartitionBits, 8)
 	l.Period = cmp.Or(l.Period, Duration(time.Second))
 	l.IdleLease = cmp.Or(l.IdleLease, Duration(2*time.Minute))
-	l.MoveLease = cmp.Or(l.MoveLease, min(Duration(6*time.Second), l.IdleLease))
 	l.Window = cmp.Or(l.Window, Duration(7*24*time.Hour))
 	l.MaxAhead = cmp.Or(l.MaxAhead, Duration(5*time.Minute))
 	l.MaxBehind = cmp.Or(l.MaxBehind, Duration(time.Hour))

@@ -83,7 +83,7 @@ func (c *Cluster) AddLog() error {
 	return c.Change(func(spec *deploy.Spec) {
 		last := spec.Logs[len(spec.Logs)-1]
 		next := Shape{Sequencers: len(last.Sequencers)}.log(len(spec.Logs))
-		next.PartitionBits, next.Period, next.Window, next.IdleLease, next.MoveLease = last.PartitionBits, min(last.Period, deploy.MaxPeriod), last.Window, last.IdleLease, last.MoveLease
+		next.PartitionBits, next.Period, next.Window, next.IdleLease = last.PartitionBits, min(last.Period, deploy.MaxPeriod), last.Window, last.IdleLease
 		spec.Logs = append(spec.Logs, next)
 	})
 }

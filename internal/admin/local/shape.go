@@ -35,15 +35,15 @@ type Shape struct {
 	// It is off for the same reason, and its figures are at deploy.LogSpec. See journal/closing-on-an-auditors-word.md.
 	ClosingAuditor bool
 
-	Suite                kt.Suite // of the first log: P-256. Later ones use Ed25519.
-	PartitionBits        epoch.Bits
-	Period, Window       time.Duration
-	IdleLease, MoveLease time.Duration // 3 s, so that a move starts promptly
-	Memory               int64         // of each node
-	LookupMemory         int64         // of each lookup server, if that is to be more
-	Cores                int           // likewise
-	Reserves             float64       // of each node; see deploy.NodeSpec
-	TokenRate            float64
+	Suite          kt.Suite // of the first log: P-256. Later ones use Ed25519.
+	PartitionBits  epoch.Bits
+	Period, Window time.Duration
+	IdleLease      time.Duration // 3 s, so that a move starts promptly
+	Memory         int64         // of each node
+	LookupMemory   int64         // of each lookup server, if that is to be more
+	Cores          int           // likewise
+	Reserves       float64       // of each node; see deploy.NodeSpec
+	TokenRate      float64
 
 	// Regions get each role's nodes in turn. RegionTrip is the round trip that a drill puts between them.
 	Regions    []string
@@ -108,10 +108,9 @@ func (s Shape) log(index int) *deploy.LogSpec {
 	case 1:
 		name = "new"
 	}
-	idle := cmp.Or(s.IdleLease, max(shortLease, s.MoveLease))
 	return &deploy.LogSpec{
 		Name: name, Suite: suite, PartitionBits: s.PartitionBits, Period: deploy.Duration(s.Period), Window: deploy.Duration(s.Window),
-		IdleLease: deploy.Duration(idle), MoveLease: deploy.Duration(cmp.Or(s.MoveLease, min(shortLease, idle))),
+		IdleLease:  deploy.Duration(cmp.Or(s.IdleLease, shortLease)),
 		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.witnesses(name), Cells: s.cells(name),
 	}
 }

@@ -73,6 +73,7 @@ type Log struct {
 	successor     kt.Hash   // that its move has named, or zero
 	cutOff        bool      // from the log before it
 	moversTrouble string    // which may be only their own network's
+	uncleared     string    // see the function
 	unreached     bool      // it answers at no URL that phones are given
 	watchedSince  time.Time // by the replica that made Room's forecast
 }
@@ -190,6 +191,9 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 	}
 	if r.Log(to.Name).cutOff {
 		return fmt.Sprintf("log %s: %s", to.Name, cutOff)
+	}
+	if uncleared := r.Log(from.Name).uncleared; uncleared != "" {
+		return uncleared
 	}
 	attended := false
 	for _, n := range r.Nodes {
@@ -350,7 +354,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 	if leader != nil {
 		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
 		l.Reserving, l.Witnesses, l.WitnessAdvice = leader.Sequencer.Reserving, leader.Sequencer.Witnesses, witnessAdvice(of, leader.Sequencer)
-		l.moversTrouble = leader.Sequencer.MoversTrouble
+		l.moversTrouble, l.uncleared = leader.Sequencer.MoversTrouble, uncleared(leader.Sequencer)
 	}
 	return plan
 }

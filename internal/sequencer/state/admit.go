@@ -57,10 +57,11 @@ func (s *State) verdict(w *epoch.Write) protocol.Verdict {
 	if w.Checked < kt.Size(s.windowStart()) || w.Checked > s.Frontier.Size {
 		return protocol.Stale
 	}
-	switch frozen := s.Bits.Rank(w.Hash) < s.Last().Marks.Fenced; {
+	rank := s.Bits.Rank(w.Hash)
+	switch frozen := rank < s.Last().Marks.Fenced; {
 	case frozen && w.Kind == epoch.Value, frozen && w.Kind == epoch.Erase && len(w.Leaves) > 0:
 		return protocol.Fenced
-	case !frozen && w.Kind == epoch.Tombstone, w.Kind == epoch.Seal && !s.drained():
+	case w.Kind == epoch.Tombstone && (!frozen || !s.Clearing.allows(rank)), w.Kind == epoch.Seal && !s.drained():
 		return protocol.Premature
 	default:
 		return protocol.Admitted
@@ -70,7 +71,7 @@ func (s *State) verdict(w *epoch.Write) protocol.Verdict {
 // drained reports whether every user's label has its tombstone, and always will. The census must
 // be that of a head which had fenced everything, since no write after that can add a live label.
 func (s *State) drained() bool {
-	return s.Head != nil && s.Head.Marks.Fenced == epoch.EndRank && s.Head.Census().Live == 0
+	return s.Head != nil && s.Head.Marks.Fenced == epoch.EndRank && s.Head.Census().Live == 0 && s.Clearing.allows(epoch.EndRank-1)
 }
 
 func (s *State) admit(w *epoch.Write) {

@@ -42,6 +42,8 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[*Submit](), reflect.TypeFor[*End](), reflect.TypeFor[*Roots](),
 	reflect.TypeFor[*Steer](), reflect.TypeFor[*Sweep](), reflect.TypeFor[*Halt](),
 	reflect.TypeFor[*StartReserving](), reflect.TypeFor[*Appoint](), reflect.TypeFor[*EndAndPad](),
+	reflect.TypeFor[*StartClearing](), reflect.TypeFor[*Enrol](), reflect.TypeFor[*Release](),
+	reflect.TypeFor[*ChangeVoters](), reflect.TypeFor[*Clear](),
 }
 
 // AppendCommand appends a command's encoding.

@@ -81,7 +81,11 @@ func (s *State) nextMarks(m *End) epoch.Marks {
 	marks := s.Last().Marks
 	marks.Successor, marks.Swept = s.Plan.Successor, slices.Min(s.Swept)
 	if s.Declared() && !s.Plan.Paused {
-		marks.Fenced = max(marks.Fenced, min(m.Fenced, marks.Announced, s.Plan.Until))
+		fenced := min(m.Fenced, marks.Announced, s.Plan.Until)
+		if s.Clearing.Started {
+			fenced = min(fenced, s.Clearing.Cleared)
+		}
+		marks.Fenced = max(marks.Fenced, fenced)
 		marks.Announced = max(marks.Announced, min(m.Announced, s.Plan.Until))
 	}
 	if s.open.final {

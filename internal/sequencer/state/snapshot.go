@@ -9,8 +9,11 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// reservingVersion is the version of the snapshot of a log that reserves. The first format has no number.
-const reservingVersion = 2
+// The versions of a snapshot. The first format has no number.
+const (
+	reservingVersion = 2 // adds the panel
+	clearingVersion  = 3 // adds the lessees
+)
 
 // Code implements wire.Message.
 func (s *Snapshot) Code(c *wire.Codec) {
@@ -27,16 +30,25 @@ func (s *Snapshot) Code(c *wire.Codec) {
 	wire.Slice(c, &s.written, func(labels *[]epoch.LabelHash, c *wire.Codec) {
 		wire.Slice(c, labels, func(label *epoch.LabelHash, c *wire.Codec) { c.Fixed(label[:]) })
 	})
-	// Only a log that reserves has the rest, so 0.5.0 reads the snapshot of any other, and refuses this one.
-	if s.Panel.Reserving || c.Reading() && c.Unread() > 0 {
+	// A snapshot is written in the earliest version that can hold it, since a sequencer of release 0.6.1 may have to read it.
+	if s.Panel.Reserving || s.Clearing.Started || c.Reading() && c.Unread() > 0 {
 		version := uint8(reservingVersion)
+		if s.Clearing.Started {
+			version = clearingVersion
+		}
 		wire.Uint(c, &version)
 		c.Bool(&s.Panel.Reserving)
-		c.Require(version == reservingVersion && s.Panel.Reserving)
+		c.Require(version == reservingVersion && s.Panel.Reserving || version == clearingVersion)
 		codeSeats(c, &s.Panel.Seats)
 		codeSeats(c, &s.Panel.Outgoing)
 		wire.Uint(c, &s.Panel.Until)
 		wire.Uint(c, &s.Padded)
+		if version == clearingVersion {
+			if c.Reading() {
+				s.Clearing.Started = true
+			}
+			s.Clearing.Code(c)
+		}
 	}
 	c.Require(!c.Reading() || s.Coherent())
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -34,6 +35,8 @@ type Snapshot struct {
 	Swept  []epoch.Rank // by partition
 	Leases Leases       // the longest that any leader may have granted
 
+	Clearing Clearing
+
 	Panel Panel
 	// Padded is the size up to which the log is committed to epochs that repeat the last entry.
 	Padded kt.Size
@@ -42,8 +45,12 @@ type Snapshot struct {
 	written [][]epoch.LabelHash // by the latest ended epochs, oldest first
 }
 
-// Leases are the durations of a lease before and after a move is declared.
-type Leases struct{ Idle, Move time.Duration }
+// Leases are the durations of a lease.
+type Leases struct {
+	Idle time.Duration
+	// Move is all that a leader of release 0.6.1 waits out in a move. Only such a leader sets it.
+	Move time.Duration
+}
 
 // State is a log's replicated state. It changes only through Apply.
 type State struct {
@@ -73,16 +80,21 @@ func Genesis(log kt.Hash, bits epoch.Bits, head *epoch.Head, frontier kt.LogFron
 }
 
 // Resume returns the state of a log that continues from where its replicas end. They do not know a move's
-// pace, or whether it was paused, so it is paused, and then goes only as far as was announced. The leases must be the
-// longest that the log has granted.
-func Resume(log kt.Hash, bits epoch.Bits, tip *protocol.Tip, leases Leases) *Snapshot {
-	s := Genesis(log, bits, &tip.Head, tip.Frontier)
+// pace, or whether it was paused, so it is paused, and then goes only as far as was announced. Nor do they all
+// know its horizon, so that is the end. The layout's lease must be the longest that the log has granted.
+func Resume(log *layout.Log, tip *protocol.Tip) *Snapshot {
+	s := Genesis(log.ID(), log.PartitionBits, &tip.Head, tip.Frontier)
 	if len(tip.Pending) > 0 {
 		s.Pending = &tip.Pending[0]
 	}
 	marks := s.Last().Marks
-	s.Plan, s.Leases = protocol.Plan{Successor: marks.Successor, Until: marks.Announced, Paused: marks.Successor != kt.Hash{} && marks.Fenced < epoch.EndRank}, leases
+	s.Plan, s.Leases = protocol.Plan{Successor: marks.Successor, Until: marks.Announced, Paused: marks.Successor != kt.Hash{} && marks.Fenced < epoch.EndRank}, Leases{Idle: log.IdleLease}
 	s.Swept = slices.Repeat([]epoch.Rank{marks.Swept}, len(s.Swept))
+	var horizon epoch.Rank
+	if s.Declared() {
+		horizon = epoch.EndRank
+	}
+	s.startClearing(&StartClearing{Servers: Listed(log), Voters: protocol.VotersDigest(log)}, horizon)
 	return s
 }
 

@@ -109,8 +109,9 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 // Relay starts answering the nodes that follow a replica, or are rebuilt from it.
 func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Pull.Handle(mux, f.relayFeed)
-	protocol.Lease.Handle(mux, f.Leases.Relay)
-	protocol.SealedLease.Handle(mux, f.Leases.Relay)
+	protocol.Renew.HandleFrom(mux, f.Leases.Relay)
+	protocol.SealedLease.Handle(mux, f.Leases.RelaySealed)
+	protocol.ReadFence.Handle(mux, f.Leases.ServeFence)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.Extend.Handle(mux, f.serveExtension)
 	protocol.Retract.Handle(mux, f.serveRetract)
@@ -141,7 +142,8 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	tasks := []func(context.Context) error{f.keepLiving, f.report, f.keepJoined}
+	// A move waits for every server's acknowledgement, so renewals go on while the store is opened or rebuilt.
+	tasks := []func(context.Context) error{f.keepLiving, f.report, f.keepJoined, f.Leases.KeepRenewing}
 	if _, isReplica := f.options.Storage.(Files); isReplica {
 		if err := f.loadBorrowedVote(); err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -31,19 +30,30 @@ func (f *Follower) Freshest(ctx context.Context) (*View, error) {
 }
 
 // RequestLease implements lease.Server. It outlives any one caller's context, since callers share it.
-func (f *Follower) RequestLease() (*protocol.Promise, error) {
+func (f *Follower) RequestLease(renewal *protocol.Renewal) (*protocol.Promise, error) {
 	ctx, place := context.Background(), f.Place()
 	if tier, _ := f.above(); tier >= directTiers {
-		return toRelay(ctx, f, protocol.Lease, &rpc.None{})
+		return toRelay(ctx, f, protocol.Renew, renewal)
 	}
 	const upstreamLimit = callLimit / 2 // which a distant server would only wait out
 	if place.Own().Upstream != "" && f.Leases.RoundTrip() < upstreamLimit {
 		relay := place.Log.Cell(place.Own().Upstream).Holder(place.Self.Partitions.First)
-		if promise, err := protocol.Lease.Call(ctx, f.env.Net, relay.Name, &rpc.None{}, upstreamLimit); err == nil {
+		if promise, err := protocol.Renew.Call(ctx, f.env.Net, relay.Name, renewal, upstreamLimit); err == nil {
 			return promise, nil
 		}
 	}
-	return ToLeader(ctx, f, protocol.Lease, &rpc.None{}, callLimit)
+	return ToLeader(ctx, f, protocol.Renew, renewal, callLimit)
+}
+
+// Resign gives up this process's lease for good, and tells the leader, so that no move waits for a server that was stopped.
+func (f *Follower) Resign(ctx context.Context) error {
+	held := f.State()
+	if held.Sealed {
+		return nil
+	}
+	f.Leases.Resign()
+	_, err := ToLeader(ctx, f, protocol.Resign, new(max(held.Cursor.Heads, f.Leases.LogSize())), callLimit)
+	return err
 }
 
 // Incoming implements lease.Server.

@@ -123,7 +123,7 @@ func hasEpochsOf(state, other *protocol.ReplicaState) bool {
 }
 
 // catchUp starts the replica serving once it has reached a head that was the latest after it
-// started. Then it keeps the lease fresh. The leader names that head only once it has ruled out a
+// started. The leader names that head only once it has ruled out a
 // later one, so it does not matter which peers are silent.
 func (l *life) catchUp(ctx context.Context) error {
 	for !l.State().Sealed {
@@ -143,5 +143,5 @@ func (l *life) catchUp(ctx context.Context) error {
 		}
 	})
 	l.env.Logger.Info("caught up", "size", l.State().Head.Size)
-	return host.All(ctx, l.env.Host, l.Leases.KeepRenewing, l.keepSealedLease, l.awaitSealRecord, l.watchOutage)
+	return host.All(ctx, l.env.Host, l.keepSealedLease, l.awaitSealRecord, l.watchOutage)
 }

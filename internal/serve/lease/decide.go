@@ -5,7 +5,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -14,18 +13,20 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Snapshot is what a server knows of its leases at one instant. It never changes.
+// Snapshot is what a server knows of its lease at one instant. It never changes.
 type Snapshot struct {
 	now    instant
-	leases []lease
-	due    kt.Size // the size that the log is known to have had one lease ago
+	lease  lease
+	fenced epoch.Rank // the furthest that the fence is known to have come
+	due    kt.Size    // the size that the log is known to have had one lease ago
 	link   link
 }
 
-// lease is the leader's promise that no rank at or above announced gets a tombstone for some time.
+// lease is the leader's promise that no rank at or above the horizon gets a tombstone until this server has acknowledged
+// a higher one. It also ends with time, since a server that is cut off hears of no update, and may be a clone.
 type lease struct {
-	announced epoch.Rank
-	expires   instant
+	horizon epoch.Rank // never falls
+	expires instant
 	// ends is by the log's timestamps. A phone's time is held to it, since this machine's may have been fast when it asked.
 	ends time.Time
 }
@@ -65,10 +66,9 @@ type Lookup struct {
 
 // Heard is what other nodes have said since a lookup arrived. It therefore depends on no clock.
 type Heard struct {
-	// Fence may come from most voting cells. Only the leader knows for certain which cells vote, so a
-	// fence can confirm a lease, and never replace one.
+	// Fence may come from most voting cells. They cannot say that the log has halted or been abandoned, so it counts only while a lease runs.
 	Fence protocol.Fence
-	// Covered says that a lease covered the label when this server asked for the fence. It may have ended during the wait.
+	// Covered says that a lease was running when this server asked for the fence. It may have ended during the wait.
 	Covered bool
 	Index   Index
 }
@@ -83,9 +83,6 @@ type Index struct {
 
 // IndexAt returns the Index of a head that shows every label which had left.
 func IndexAt(size kt.Size) Index { return Index{Known: true, Size: size, Fenced: epoch.EndRank} }
-
-// AfterUpdate is the fence for the search that answers an update. An update carries no time, and a head that shows its outcome needs none.
-var AfterUpdate = protocol.Fence{Known: true}
 
 // Step is what a server must do next with a lookup.
 type Step uint8
@@ -116,12 +113,12 @@ func Decide(s Snapshot, l Lookup) Verdict {
 	case l.Size < due && l.Heard == Heard{}:
 		return Verdict{Step: Refuse}
 	case !l.Sent.IsZero() && s.covers(l.Rank, l.Sent.Add(time.Second)):
-	case l.Fence.Known && l.Rank >= l.Fence.Rank && (l.Covered || s.seemsToCover(l.Rank)):
+	case l.Fence.Known && l.Rank >= max(l.Fence.Rank, s.fenced) && (l.Covered || s.leaseRuns()):
 	case l.Index.Known:
 		if l.Rank < l.Index.Fenced {
 			least = l.Index.Size
 		}
-	case !l.Fence.Known && s.seemsToCover(l.Rank):
+	case !l.Fence.Known && l.Rank >= s.fenced && s.leaseRuns():
 		return Verdict{Step: AskFence}
 	default:
 		return Verdict{Step: AskLeader}
@@ -135,16 +132,14 @@ func Decide(s Snapshot, l Lookup) Verdict {
 	return Verdict{Step: Answer}
 }
 
-// covers reports whether a lease covers a rank by both of this machine's clocks, and by a phone's.
+// covers reports whether the lease covers a rank by both of this machine's clocks, and by a phone's.
 func (s Snapshot) covers(rank epoch.Rank, phone time.Time) bool {
-	return slices.ContainsFunc(s.leases, func(held lease) bool {
-		return rank >= held.announced && s.now.before(held.expires) && phone.Before(held.expires.wall) && phone.Before(held.ends)
-	})
+	return rank >= s.lease.horizon && s.leaseRuns() && phone.Before(s.lease.expires.wall) && phone.Before(s.lease.ends)
 }
 
-// seemsToCover goes by this machine's clocks alone, which may both have stood still.
-func (s Snapshot) seemsToCover(rank epoch.Rank) bool { return s.covers(rank, time.Time{}) }
+// leaseRuns goes by this machine's clocks alone, which may both have stood still.
+func (s Snapshot) leaseRuns() bool { return s.now.before(s.lease.expires) }
 
 // allowsStandIns reports whether other nodes may give an Index in the leader's place. They may not once the
 // log has halted, since it may have signed a head that no cell holds.
-func (s Snapshot) allowsStandIns() bool { return s.link != halted && s.seemsToCover(epoch.EndRank) }
+func (s Snapshot) allowsStandIns() bool { return s.link != halted && s.leaseRuns() }

@@ -3,24 +3,31 @@ package lease
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// A server may have been frozen for any time, with both its clocks, just before a request arrived. If the phone's
-// clock does not confirm its lease, only what it hears after that arrival can. The leader can tell it where the fence
-// is, and so can most voting cells: a cell votes for a tombstone only once it holds a head whose fence is past it.
+// No lease covers a label below the horizon, so only what a server hears after the request arrived can show that the
+// label is still here. Most voting cells can tell it where the fence is: a label gets its tombstone only after
+// they have voted on an epoch whose fence is past it. The leader can tell it too, and is asked if they are slow.
 
 const (
-	// fenceGap keeps a server whose phones all send no time from asking the leader without a pause.
-	fenceGap = 10 * time.Millisecond
-	// pollGap is how long the leader has before the cells are asked too, and how often they are.
+	// leastFenceGap is the shortest time between one server's rounds to the voters.
+	leastFenceGap = 2 * time.Millisecond
+	// voterGap is the least mean time between the calls that all servers' rounds make to one voter.
+	voterGap = 200 * time.Microsecond
+	// leaderAfter is how long the voters have before the leader is asked too. It allows for a round trip between regions.
+	leaderAfter = 120 * time.Millisecond
+	// pollGap is the time between one server's polls of the voters' whole states.
 	pollGap = 25 * time.Millisecond
 	// pollLimit has room for a distant server's first handshake.
 	pollLimit = time.Second
@@ -28,8 +35,63 @@ const (
 
 var (
 	errFewCells = api.Errorf(api.Unavailable, "neither the leader nor most voting cells have answered")
+	errNoWord   = api.Errorf(api.Unavailable, "this replica cannot say where the fence is")
 	errAnswered = errors.New("the fence is known")
 )
+
+// quorum is whom a server asks, by one layout.
+type quorum struct {
+	place  *cell.Place
+	digest uint64
+	// voters are one partition's holders. A head needs most of every partition's, so any will do.
+	voters []string
+	gap    time.Duration
+}
+
+// quorum spreads the lookup servers evenly over the partitions. A replica asks its own, and so counts itself if it votes.
+func (k *Keeper) quorum() *quorum {
+	place := k.server.Place()
+	if q := k.lastQuorum.Load(); q != nil && q.place == place {
+		return q
+	}
+	log, partition := place.Log, place.Self.Partitions.First
+	if i := slices.Index(layout.Names(log.Lookups), k.env.Self.Name); i >= 0 {
+		partition = epoch.Partition(i * log.PartitionBits.All().Len() / len(log.Lookups))
+	}
+	q := &quorum{place: place, digest: protocol.VotersDigest(log), gap: leastFenceGap}
+	for _, c := range log.VotingCells() {
+		q.voters = append(q.voters, c.Holder(partition).Name)
+		q.gap = max(q.gap, voterGap*time.Duration(len(log.Entrances())/len(c.Replicas)))
+	}
+	k.lastQuorum.Store(q)
+	return q
+}
+
+// askMost returns the answers of the first majority of voters. ask returns nil for a voter whose word does not count.
+func askMost[A any](h host.Host, voters []string, ask func(voter string) *A) ([]*A, error) {
+	var changed host.Signal
+	answers := make(chan *A, len(voters))
+	for _, voter := range voters {
+		h.Go(func() {
+			answers <- ask(voter)
+			changed.Fire()
+		})
+	}
+	var counted []*A
+	heard, most := 0, len(voters)/2+1
+	_ = changed.Until(context.Background(), h, pollLimit, func() bool { // counted says how the wait ended
+		for ; len(answers) > 0; heard++ {
+			if answer := <-answers; answer != nil {
+				counted = append(counted, answer)
+			}
+		}
+		return len(counted) >= most || heard-len(counted) > len(voters)-most
+	})
+	if len(counted) < most {
+		return nil, errFewCells
+	}
+	return counted, nil
+}
 
 // Fence returns where the fence was at some instant during the call. It needs no leader.
 func (k *Keeper) Fence(ctx context.Context) (protocol.Fence, error) {
@@ -40,68 +102,107 @@ func (k *Keeper) Fence(ctx context.Context) (protocol.Fence, error) {
 	return protocol.Fence{Known: true, Rank: rank, Due: k.Snapshot().due}, nil
 }
 
-// askFence takes the first answer of the leader's and the cells'.
+// AfterUpdate returns the fence for the search that answers an update. An update carries no time, and a head
+// that shows its outcome needs none, so the horizon of a running lease will do.
+func (k *Keeper) AfterUpdate() protocol.Fence {
+	s := k.Snapshot()
+	return protocol.Fence{Known: s.leaseRuns(), Rank: s.lease.horizon}
+}
+
+// askFence takes the first answer of the voters' and the leader's.
 func (k *Keeper) askFence() (epoch.Rank, error) {
 	var known atomic.Uint64
-	take := func(fence epoch.Rank, err error) error {
-		if err != nil {
-			return nil // the other may yet answer
+	votersEnded := make(chan struct{})
+	var votersErr error
+	k.env.Host.Go(func() {
+		defer close(votersEnded)
+		var fence epoch.Rank
+		if fence, votersErr = k.askVoters(); votersErr == nil {
+			known.Store(uint64(fence))
 		}
-		known.Store(uint64(fence))
-		return errAnswered
-	}
-	err := host.All(context.Background(), k.env.Host, func(ctx context.Context) error {
-		promise, err := k.renewals.ask(ctx, AskLimit)
-		return take(promise.Fenced, err)
-	}, func(ctx context.Context) error {
-		if err := host.Sleep(ctx, k.env.Host, pollGap); err != nil {
-			return err
-		}
-		voters, err := k.polls.ask(ctx, host.Forever)
-		var furthest epoch.Rank
-		for _, state := range voters {
-			furthest = max(furthest, state.Marks.Fenced)
-		}
-		return take(furthest, err)
 	})
-	answered := errors.Is(err, errAnswered)
-	if k.update(func(s *state) { s.unconfirmed = !answered }); !answered {
+	fromVoters := func(ctx context.Context, limit time.Duration) error {
+		if k.env.Host.Wait(ctx, votersEnded, limit) == nil && votersErr == nil {
+			return errAnswered
+		}
+		return nil // the leader may yet answer
+	}
+	err := fromVoters(context.Background(), leaderAfter)
+	if err == nil {
+		err = host.All(context.Background(), k.env.Host, func(ctx context.Context) error {
+			return fromVoters(ctx, host.Forever)
+		}, func(ctx context.Context) error {
+			promise, err := k.renewals.ask(ctx, AskLimit)
+			if err != nil {
+				return nil // the voters may yet answer
+			}
+			known.Store(uint64(promise.Fenced))
+			return errAnswered
+		})
+	}
+	answered, fence := errors.Is(err, errAnswered), epoch.Rank(known.Load())
+	if k.update(func(s *state) { s.unconfirmed, s.fenced = !answered, max(s.fenced, fence) }); !answered {
 		return 0, errFewCells
 	}
-	return epoch.Rank(known.Load()), nil
+	return fence, nil
+}
+
+// askVoters returns the furthest fence of a majority. Once there is a horizon, it asks only the voters that the leader counts.
+func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
+	q, s := k.quorum(), k.state.Load()
+	if s.resigned || s.lease.horizon > 0 && s.voters.Digest != q.digest {
+		return 0, errFewCells
+	}
+	words, err := askMost(k.env.Host, q.voters, func(voter string) (word *protocol.VotersFence) {
+		var err error
+		if voter == k.env.Self.Name {
+			word, err = k.ServeFence(context.Background(), nil)
+		} else {
+			word, err = protocol.ReadFence.Call(context.Background(), k.env.Net, voter, &rpc.None{}, pollLimit)
+		}
+		if err != nil {
+			return nil
+		}
+		return word
+	})
+	k.update(func(s *state) {
+		for _, word := range words {
+			furthest = max(furthest, word.Rank)
+			s.dues.count(word.Heads, word.Rank, s.duration, q.place.Log.Period)
+		}
+	})
+	return furthest, err
+}
+
+// ServeFence implements protocol.ReadFence. Until a voter has earned its vote, its disk may be old.
+// Without a lease, the whole log may have been restored, or another process may be voting in its name.
+func (k *Keeper) ServeFence(context.Context, *rpc.None) (*protocol.VotersFence, error) {
+	held, s := k.server.State(), k.state.Load()
+	word, epochs := &protocol.VotersFence{Rank: max(held.Marks.Fenced, s.fenced), Heads: held.Cursor.Heads}, held.Cursor.Heads
+	if e := k.server.Incoming(); e != nil {
+		word.Rank, epochs = max(word.Rank, e.Marks.Fenced), max(epochs, e.Position.Size())
+	}
+	if !held.Voting || !k.Snapshot().leaseRuns() || epochs < held.Cursor.Epochs {
+		return nil, errNoWord
+	}
+	return word, nil
 }
 
 // pollVoters returns the states of the first majority to answer, of one partition's holders.
 func (k *Keeper) pollVoters() ([]*protocol.ReplicaState, error) {
-	place := k.server.Place()
-	cells := place.Log.VotingCells()
-	var changed host.Signal
-	answers := make(chan *protocol.ReplicaState, len(cells))
-	for _, c := range cells {
-		k.env.Host.Go(func() {
-			answers <- k.stateOf(c.Holder(place.Self.Partitions.First).Name)
-			changed.Fire()
-		})
-	}
-	var voters []*protocol.ReplicaState
-	heard, most := 0, len(cells)/2+1
-	_ = changed.Until(context.Background(), k.env.Host, pollLimit, func() bool { // voters says how the wait ended
-		for ; len(answers) > 0; heard++ {
-			if state := <-answers; state != nil && state.Voting { // until then, its disk may be old
-				voters = append(voters, state)
-			}
+	q := k.quorum()
+	voters, err := askMost(k.env.Host, q.voters, func(voter string) *protocol.ReplicaState {
+		if state := k.stateOf(voter); state != nil && state.Voting { // until then, its disk may be old
+			return state
 		}
-		return len(voters) >= most || heard == len(cells)
+		return nil
 	})
-	if len(voters) < most {
-		return nil, errFewCells
-	}
 	k.update(func(s *state) {
 		for _, voter := range voters {
-			s.dues.count(voter.Cursor.Heads, voter.Marks.Fenced, s.duration, place.Log.Period)
+			s.dues.count(voter.Cursor.Heads, voter.Marks.Fenced, s.duration, q.place.Log.Period)
 		}
 	})
-	return voters, nil
+	return voters, err
 }
 
 // stateOf returns nil if a replica does not answer.

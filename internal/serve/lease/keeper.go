@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +23,8 @@ const (
 	renewals = 6
 	// renewalGap is how long a renewal that is under way holds up the next.
 	renewalGap = 6 * time.Millisecond
+	// acknowledgeGap is the longest time between renewals while the horizon is ahead of the fence.
+	acknowledgeGap = time.Second
 	// retryPause is the wait after a renewal that failed.
 	retryPause = 100 * time.Millisecond
 )
@@ -33,7 +34,7 @@ type Server interface {
 	Place() *cell.Place
 	State() protocol.ReplicaState
 	// RequestLease asks the leader, perhaps through other cells. It has time limits of its own.
-	RequestLease() (*protocol.Promise, error)
+	RequestLease(*protocol.Renewal) (*protocol.Promise, error)
 	// CheckErasures has a sealed log's server withhold every value whose erasure was recorded before the call.
 	CheckErasures(context.Context) error
 	// Incoming returns the last epoch to have arrived, or nil. It has the writes of all the labels that the server holds.
@@ -61,11 +62,19 @@ type Keeper struct {
 	successors rpc.Peers
 	past       *pastRounds
 	running    runningLog
+	lastQuorum atomic.Pointer[quorum]
 }
 
 // state is all that a Keeper remembers. It is replaced whole, so that readers take no lock.
 type state struct {
-	leases   []lease
+	lease  lease
+	fenced epoch.Rank // the furthest that the fence is known to have come
+	voters protocol.VoterSet
+	// These are for protocol.Lessee.
+	process  uint64
+	resigned bool
+	relayed  []*protocol.Renewal
+
 	dues     dues
 	link     link
 	size     kt.Size       // of the log, as the leader last gave it
@@ -82,9 +91,10 @@ type state struct {
 // NewKeeper returns a Keeper that holds no lease.
 func NewKeeper(env *role.Env, server Server) *Keeper {
 	k := &Keeper{env: env, server: server, successors: env.Peers()}
-	k.state.Store(new(state))
+	k.state.Store(&state{process: newProcess()})
 	k.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, k.renew)
-	k.fences = newQuestions(env.Host, pacing{rest: fenceGap}, k.askFence)
+	k.fences = newQuestions(env.Host, pacing{}, k.askFence)
+	k.fences.rounds.Rest = func(time.Duration) time.Duration { return k.quorum().gap }
 	k.polls = newQuestions(env.Host, pacing{rest: pollGap}, k.pollVoters)
 	k.inquiries = host.NewRounds(env.Host, k.askSuccessor)
 	k.past = newPastRounds(env.Host, k.askAboutPast)
@@ -107,13 +117,17 @@ func (k *Keeper) update(change func(*state)) {
 // Snapshot returns what the server knows at this instant.
 func (k *Keeper) Snapshot() Snapshot {
 	s, now := k.state.Load(), readClocks(k.env.Host)
-	return Snapshot{now: now, leases: s.leases, due: s.dues.at(now.uptime), link: s.link}
+	snapshot := Snapshot{now: now, lease: s.lease, fenced: s.fenced, due: s.dues.at(now.uptime), link: s.link}
+	if s.resigned {
+		snapshot.lease.horizon = epoch.EndRank
+	}
+	return snapshot
 }
 
 // Current reports whether a server whose head has the given size can answer most lookups by itself.
 func (k *Keeper) Current(size kt.Size) bool {
 	s := k.Snapshot()
-	return s.seemsToCover(epoch.EndRank) && size >= s.due && !k.state.Load().unconfirmed
+	return s.leaseRuns() && size >= s.due && !k.state.Load().unconfirmed
 }
 
 // Leaderless reports whether the last request for a lease failed.
@@ -134,15 +148,6 @@ func (k *Keeper) ReadIndex(ctx context.Context) (protocol.Promise, error) {
 	return promise, nil
 }
 
-// Relay implements protocol.Lease on a replica.
-func (k *Keeper) Relay(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
-	promise, err := k.renewals.ask(ctx, AskLimit)
-	if err != nil && !api.Is(err, api.Halted) {
-		err = errCannotTell(err)
-	}
-	return &promise, err
-}
-
 func errCannotTell(cause error) error {
 	return api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", cause)
 }
@@ -157,7 +162,11 @@ func (k *Keeper) KeepRenewing(ctx context.Context) error {
 			s := k.state.Load()
 			return promise.Duration > 0 && (s.duration < promise.Duration || s.unconfirmed)
 		}
-		if _ = k.changed.Until(ctx, k.env.Host, max(promise.Duration/renewals, retryPause), urgent); ctx.Err() != nil {
+		pause := promise.Duration / renewals
+		if promise.Horizon > promise.Fenced {
+			pause = min(pause, acknowledgeGap)
+		}
+		if _ = k.changed.Until(ctx, k.env.Host, max(pause, retryPause), urgent); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -168,7 +177,15 @@ func (k *Keeper) KeepRenewing(ctx context.Context) error {
 func (k *Keeper) renew() (protocol.Promise, error) {
 	// The clocks are read first: the promise runs from some instant after this one, and after the head that is held now.
 	asked, held := readClocks(k.env.Host), k.server.State()
-	promise, err := k.server.RequestLease()
+	promise, err := k.server.RequestLease(k.renewal())
+	// Until its store is open, a server does not know whether its log is sealed. It takes no lease, and only acknowledges.
+	if held.Phase == protocol.Opening || held.Phase == protocol.Copying {
+		if err != nil {
+			return protocol.Promise{}, err
+		}
+		k.update(func(s *state) { s.adopt(promise) })
+		return *promise, nil
+	}
 	if err == nil && promise.Size < held.Cursor.Heads {
 		err = api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
@@ -187,17 +204,21 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 	return *promise, nil
 }
 
-// grant keeps the earlier leases that cover more ranks, until they end. During a move, those are most
-// of the ranks that the latest one leaves out. One that the fence has passed is over, whatever the clocks say.
+// adopt never goes back on a horizon or on a set of voters, since renewals overlap, and either may have been acknowledged.
+func (s *state) adopt(promise *protocol.Promise) {
+	s.lease.horizon, s.fenced, s.process = max(s.lease.horizon, promise.Horizon), max(s.fenced, promise.Fenced), 0
+	if promise.Voters.Serial > s.voters.Serial {
+		s.voters = promise.Voters
+	}
+}
+
+// grant takes up a lease that was asked for at some instant, when the server's head had a given timestamp.
 func (s *state) grant(promise *protocol.Promise, asked instant, head kt.Timestamp) {
 	if asked.uptime < s.revokedAt { // the news of the halt overtook it
 		return
 	}
-	latest := lease{promise.Announced, asked.add(promise.Duration), time.UnixMilli(int64(head)).Add(promise.Duration)}
-	s.leases = append(slices.DeleteFunc(slices.Clone(s.leases), func(old lease) bool {
-		return !asked.before(old.expires) || old.announced < promise.Fenced ||
-			old.announced >= latest.announced && old.expires.uptime <= latest.expires.uptime
-	}), latest)
+	s.adopt(promise)
+	s.lease.expires, s.lease.ends = asked.add(promise.Duration), time.UnixMilli(int64(head)).Add(promise.Duration)
 	s.link, s.unconfirmed, s.size, s.duration = linked, false, promise.Size, promise.Duration
 }
 
@@ -218,5 +239,5 @@ func (k *Keeper) Revoke() {
 
 // revoke also has the lease asked for again at once, since a closure can be cancelled.
 func (s *state) revoke(now time.Duration) {
-	s.leases, s.link, s.unconfirmed, s.revokedAt = nil, halted, true, now
+	s.lease, s.link, s.unconfirmed, s.revokedAt = lease{horizon: s.lease.horizon}, halted, true, now
 }

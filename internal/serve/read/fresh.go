@@ -19,13 +19,10 @@ import (
 // fewestInSync is the length from which a batch of searches is expected to have absent labels at several holders.
 const fewestInSync = 16
 
-// Pin prepares a question that is a batch, or that is about to be passed on. It asks for the fence if any
-// query needs that, and puts the answer in the question, so that no holder asks again. For a batch that
-// names no head it also chooses one. It returns v, or the later view that has the chosen head.
-func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Question, queries ...*query.Query) (_ *follow.View, err error) {
-	if question.At.Size > 0 && !question.Current {
-		return v, nil
-	}
+// Pin prepares a question that is a batch, or that is about to be passed on. For a batch that names no head it chooses
+// one. It asks for the fence if any query needs that, and puts the answer in the question, so that no holder asks again.
+// If nobody answers, each holder tries for itself. It returns v, or the later view that has the chosen head.
+func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Question, queries ...*query.Query) *follow.View {
 	// next is a query's step at a holder that is not behind, and does not find a tombstone.
 	next := func(q *query.Query) lease.Step {
 		if q.Heard.Fence = question.Fence; !q.NeedsLease() {
@@ -33,39 +30,30 @@ func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Quest
 		}
 		return r.decide(q, math.MaxInt64, false).Step
 	}
-	var doubted []*query.Query
-	for _, q := range queries {
-		if next(q) == lease.AskFence {
-			doubted = append(doubted, q)
+	if question.At.Size == 0 && question.Request.Op == api.OpBatch {
+		// At a head that was the latest after the batch arrived, no query needs a lease or a read index of its own.
+		// Below the sweep only absent labels need one, which only their holders can tell. But most labels of a sync are absent.
+		sync := len(queries) >= fewestInSync
+		unleased := func(q *query.Query) bool {
+			return next(q) == lease.AskLeader && (sync && q.Lane == cell.Bulk || r.bits.Rank(q.Hash) >= v.Head.Marks.Swept)
 		}
+		if question.Current = true; slices.ContainsFunc(queries, unleased) && !r.follower.Leases.Leaderless() {
+			if freshest, err := r.follower.Freshest(ctx); err == nil {
+				v, question.Current = freshest, false
+			}
+		}
+		question.At = v.Head.Signed().TreeHead
 	}
-	if len(doubted) > 0 {
-		if question.Fence, err = r.follower.Leases.Fence(ctx); err != nil {
-			return v, err
-		}
+	if question.At.Size > 0 && !question.Current || !slices.ContainsFunc(queries, func(q *query.Query) bool { return next(q) == lease.AskFence }) {
+		return v
+	}
+	if fence, err := r.follower.Leases.Fence(ctx); err == nil {
+		question.Fence = fence
 		for _, q := range queries {
-			q.Heard.Fence = question.Fence
-		}
-		for _, q := range doubted {
-			q.Heard.Covered = true
+			q.Heard.Fence, q.Heard.Covered = fence, true
 		}
 	}
-	if question.At.Size > 0 || question.Request.Op != api.OpBatch {
-		return v, nil
-	}
-	// At a head that was the latest after the batch arrived, no query needs a lease or a read index of its own.
-	// Below the sweep only absent labels need one, which only their holders can tell. But most labels of a sync are absent.
-	sync := len(queries) >= fewestInSync
-	unleased := func(q *query.Query) bool {
-		return next(q) != lease.Answer && (sync && q.Lane == cell.Bulk || r.bits.Rank(q.Hash) >= v.Head.Marks.Swept)
-	}
-	if question.Current = true; slices.ContainsFunc(queries, unleased) && !r.follower.Leases.Leaderless() {
-		if freshest, err := r.follower.Freshest(ctx); err == nil {
-			v, question.Current = freshest, false
-		}
-	}
-	question.At = v.Head.Signed().TreeHead
-	return v, nil
+	return v
 }
 
 // Check finds out which of some queries, all held by this server, may be answered at a question's head.

@@ -131,9 +131,7 @@ func (x *request) chooseHead(ctx context.Context, open []int) (sealed bool, err 
 	if x.view, err = x.Follower.Await(ctx, x.least(open), follow.LagLimit); err != nil {
 		return false, err
 	}
-	if x.view, err = x.Read.Pin(ctx, x.view, &x.question, x.queries(open)...); err != nil {
-		return false, err
-	}
+	x.view = x.Read.Pin(ctx, x.view, &x.question, x.queries(open)...)
 	return x.view.SealedAt(x.question.At.Size), nil
 }
 

@@ -48,7 +48,7 @@ func (x *request) forward(ctx context.Context, away []int) {
 	job := rpc.Job{Pieces: away, Patience: x.patienceFor(&first.Query, x.isBatch()), Split: x.split, Call: x.delegate, Fail: x.fail}
 	if !x.isBatch() {
 		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
-			_, _ = x.Read.Pin(ctx, x.view, &x.question, &first.Query)
+			x.Read.Pin(ctx, x.view, &x.question, &first.Query)
 		}
 		job.Call, job.Hedge = x.passOn(first), first.Class() == admission.Lookup && !first.Search.Version.Set
 	}

@@ -14,7 +14,6 @@ import (
 	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/serve/follow"
-	"keyferry.example/keyferry/internal/serve/lease"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -158,7 +157,7 @@ func (x *request) writeThenSearch(ctx context.Context, it *item, out []byte) (ap
 			Op: api.OpSearch, Body: kt.SearchRequest{Last: it.Update.Last, Label: it.Label}.Encode(),
 			MinSize: kt.UnverifiedSize(written.Body), Short: it.Short, ThenSearch: true,
 		}
-		if found, err := x.answer(ctx, &protocol.Question{Request: search, Fence: lease.AfterUpdate}, nil, out); err == nil {
+		if found, err := x.answer(ctx, &protocol.Question{Request: search, Fence: x.Follower.Leases.AfterUpdate()}, nil, out); err == nil {
 			found.Outcome = written.Outcome
 			return found, nil
 		}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -20,4 +21,20 @@ func (f *Fence) Code(c *wire.Codec) {
 	c.Bool(&f.Known)
 	wire.Uint(c, &f.Rank)
 	wire.Uint(c, &f.Due)
+}
+
+// ReadFence asks a voting replica where the fence is. It fails unless the replica's word counts.
+var ReadFence = rpc.Method[rpc.None, VotersFence]{Name: "read-fence", Callers: followers}
+
+// VotersFence is one voting replica's word on the fence.
+type VotersFence struct {
+	// Rank is at least the fence of every epoch that the replica has voted on.
+	Rank  epoch.Rank
+	Heads kt.Size
+}
+
+// Code implements wire.Message.
+func (f *VotersFence) Code(c *wire.Codec) {
+	wire.Uint(c, &f.Rank)
+	wire.Uint(c, &f.Heads)
 }

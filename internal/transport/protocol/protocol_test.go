@@ -49,7 +49,9 @@ var examples = []wire.Message{
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}, incarnation.ID{Number: 1, Nonce: 3}},
 	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range(), nil},
 	&PullRequest{Share: &epoch.Share{Partitions: []epoch.Partition{1, 3}, Labels: []epoch.LabelHash{{7}}}},
-	&Promise{1, 2, 3, 4, tokenkey.Set{Revision: 5, Keys: []tokenkey.ID{"k"}, Provider: "p"}, kt.Hash{6}},
+	&Promise{1, 2, 3, 4, tokenkey.Set{Revision: 5, Keys: []tokenkey.ID{"k"}, Provider: "p"}, kt.Hash{6}, VoterSet{7, 8}},
+	&Renewal{[]Lessee{{"a", 1, 2, 3, true}}},
+	&VotersFence{1, 2},
 	&Submission{TokenKeys: []tokenkey.Use{{Revision: 5, Key: "k"}}},
 	&epoch.Feed{
 		Epochs: []epoch.Epoch{{Header: header, Range: epoch.Partition(1).Range(), Slices: []epoch.Slice{{Writes: Writes{write}, Leaves: write.Leaves}}}},
@@ -73,7 +75,10 @@ func addedSince(example wire.Message) []int {
 	case *Question:
 		return []int{len(wire.Append(wire.Append(nil, &example.Fence), &example.TokenKey))}
 	case *Promise:
-		return []int{len(example.Chain), len(example.Chain) + len(wire.Append(nil, &example.TokenKeys))}
+		voters := len(wire.Append(nil, &example.Voters))
+		return []int{voters, voters + len(example.Chain), voters + len(example.Chain) + len(wire.Append(nil, &example.TokenKeys))}
+	case *Renewal:
+		return []int{len(wire.Append(nil, example))}
 	case *Submission:
 		return []int{1 + len(wire.Append(nil, &example.TokenKeys[0]))}
 	case *Page:

@@ -48,7 +48,7 @@ var (
 	// Any sequencer answers it. It fails with api.NotFound if that part has been trimmed.
 	Pull = rpc.Method[PullRequest, epoch.Feed]{Name: "pull", Callers: followers}
 	// Lease reads the log's state as of some instant after the call was made.
-	// Among sequencers, only the leader answers it.
+	// Among sequencers, only the leader answers it. Servers send it as Renew.
 	Lease = rpc.Method[rpc.None, Promise]{Name: "lease", Callers: followers}
 )
 
@@ -85,7 +85,7 @@ const (
 	Conflict          // the label was written after Checked
 	Stale             // Checked is older than the window of recent writes
 	Fenced            // a value below the fence
-	Premature         // a tombstone that the fence has not reached, or a seal with live labels left
+	Premature         // a tombstone of a rank that is not fenced and cleared, or a seal with live labels left
 	Sealed            // the log takes no more writes
 )
 
@@ -160,27 +160,32 @@ type Promise struct {
 	Size kt.Size
 	// Fenced is that head's fence, so no label of that rank or above has a tombstone in it.
 	Fenced epoch.Rank
-	// No label of rank Announced or above gets a tombstone, and the log is not sealed while
-	// there is such a rank, for Duration from when the call was made.
-	Announced epoch.Rank
-	Duration  time.Duration
+	// No label of rank Horizon or above gets a tombstone, and the log is not sealed while there is such
+	// a rank, until the lessee has acknowledged a higher one, and for Duration from when the call was made.
+	Horizon  epoch.Rank
+	Duration time.Duration
 	// TokenKeys are the latest that the leader knows of. One of 0.5.0 sends none.
 	TokenKeys tokenkey.Set
 	// Chain identifies the epoch of the head of that Size. It is zero from a leader or a relay of 0.5.0.
 	Chain kt.Hash
+	// Voters are those whose word the lessee may take for a rank below the horizon. It is zero until clearing has started.
+	Voters VoterSet
 }
 
 // Code implements wire.Message.
 func (p *Promise) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Size)
 	wire.Uint(c, &p.Fenced)
-	wire.Uint(c, &p.Announced)
+	wire.Uint(c, &p.Horizon)
 	wire.Uint(c, &p.Duration)
 	if !c.Reading() || c.Unread() > 0 {
 		p.TokenKeys.Code(c)
 	}
 	if !c.Reading() || c.Unread() > 0 {
 		c.Fixed(p.Chain[:])
+	}
+	if !c.Reading() || c.Unread() > 0 { // release 0.6.1 ends here
+		p.Voters.Code(c)
 	}
 }
 
@@ -214,8 +219,6 @@ type Move struct {
 	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
 	// Attended has the first partition of each mover that has lately sent a Hold that counts. Only Sweep sets it.
 	Attended []epoch.Partition `json:"attended,omitempty"`
-	// Amends is always true in the answer to Sweep. Release 0.5.0 reads it, to learn that the leader takes Amend.
-	Amends bool `json:"amends,omitempty"`
 }
 
 // Resting reports whether the plan keeps the fence of a move where it is, short of the end.
@@ -250,8 +253,8 @@ type SequencerState struct {
 	Seatless bool `json:"seatless,omitempty"`
 	// Witnesses is what they last told this sequencer, if it leads and has needed to ask.
 	Witnesses []WitnessStanding `json:"witnesses,omitempty"`
-	// OutlastsRest is always true. Release 0.5.0 reads it, to learn that this one waits out the long lease of a move at rest.
-	OutlastsRest bool `json:"outlasts_rest,omitempty"`
+	// Clearing is nil in release 0.6.1.
+	Clearing *Clearing `json:"clearing,omitempty"`
 	// Doubled names the nodes that have lately run as two processes at once.
 	Doubled []string `json:"doubled,omitempty"`
 	// MoversTrouble is one mover's Swept.Trouble, while all that are alive have some.

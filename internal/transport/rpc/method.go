@@ -29,6 +29,8 @@ type Method[Q, A any] struct {
 	Callers []layout.Role
 	// Foreign admits those roles from other logs too. A person belongs to none.
 	Foreign bool
+	// Unlisted admits a node that the layout no longer lists. The call must concern nothing but that node.
+	Unlisted bool
 }
 
 // None is the request or answer that says nothing.
@@ -67,7 +69,7 @@ func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, erro
 
 // HandleFrom is Handle for a call whose answer depends on who makes it.
 func (m Method[Q, A]) HandleFrom(mux *Mux, serve func(context.Context, layout.Identity, *Q) (*A, error)) {
-	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error) {
+	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, m.Unlisted, func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error) {
 		q, err := decode[Q](request)
 		if err != nil {
 			return nil, api.Errorf(api.Invalid, "%s: %v", m.Name, err)
@@ -107,9 +109,16 @@ type Mux struct {
 }
 
 type route struct {
-	callers []layout.Role
-	foreign bool
-	serve   func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error)
+	callers  []layout.Role
+	foreign  bool
+	unlisted bool
+	serve    func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error)
+}
+
+func (mux *Mux) admitsUnlisted(method string) bool {
+	found, _ := mux.routes.Load(method)
+	r, _ := found.(route)
+	return r.unlisted
 }
 
 // Serve answers one call from an authenticated caller. It takes ownership of request.

@@ -20,7 +20,7 @@ import (
 type Server struct {
 	Mux         *Mux
 	Credentials func() *pki.Credentials
-	// Node finds a node in the layout. One that is not there may not call, whatever its certificate.
+	// Node finds a node in the layout. One that is not there may call only an Unlisted method, whatever its certificate.
 	Node   func(name string) *layout.Node
 	Logger *slog.Logger
 	// Instance, if set, returns the calls and the credentials of an instance that shares this address, or else nils.
@@ -86,10 +86,10 @@ var errStranger = errors.New("not in the layout")
 func (s *Server) clerk(caller layout.Identity, callee, method string) Clerk {
 	c := &desk{caller: caller, method: method}
 	return func(request []byte) (Work, error) {
-		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil || n.Identity != caller) {
+		mux, _ := s.callee(callee) // an instance may restart while the connection lasts
+		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil && !mux.admitsUnlisted(method) || n != nil && n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
-		mux, _ := s.callee(callee) // an instance may restart while the connection lasts
 		return nodeCall{c, mux, request}, mux.screen(method, request)
 	}
 }

@@ -42,7 +42,7 @@ func like(p phone.Phone, name string) phone.Phone {
 
 // strand cuts servers off for longer than any lease, while phones still reach them.
 func (t *trial) strand(nodes ...string) {
-	lease := max(t.old.IdleLease, t.old.MoveLease, t.new.IdleLease)
+	lease := max(t.old.IdleLease, t.new.IdleLease)
 	t.setCut(cutOff, nodes...)
 	t.sleep(lease)
 	t.unleased(nodes, func() { t.sleep(max(3*outage-lease, 2*outage)) })

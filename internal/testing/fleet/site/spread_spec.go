@@ -39,7 +39,6 @@ type Spec struct {
 	FirstPort     int             `toml:"first_port"`
 	PartitionBits epoch.Bits      `toml:"partition_bits"`
 	IdleLease     deploy.Duration `toml:"idle_lease"`
-	MoveLease     deploy.Duration `toml:"move_lease"`
 
 	Old LogSpec `toml:"old"`
 	New LogSpec `toml:"new"`
@@ -96,7 +95,7 @@ func ReadSpec(path string) (*Spec, error) {
 }
 
 func parse(text []byte) (*Spec, error) {
-	s := &Spec{Heads: past.FullHeads, FirstPort: 7000, MoveLease: deploy.Duration(6 * time.Second)}
+	s := &Spec{Heads: past.FullHeads, FirstPort: 7000, IdleLease: deploy.Duration(6 * time.Second)}
 	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
@@ -233,7 +232,7 @@ func (s *Spec) shape(l *LogSpec) local.Shape {
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
 		Lookups: l.Lookups.Count, Unshared: true, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
 		ClosingAuditor: s.Old.Auditor.Count > 0, Audited: s.New.Auditor.Count > 0,
-		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
+		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease),
 	}
 }
 

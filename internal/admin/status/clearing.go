@@ -1,0 +1,22 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// uncleared says which nodes keep a leader from moving its fence, and what to do about them. It is empty if none does.
+func uncleared(leader *protocol.SequencerState) string {
+	switch c := leader.Clearing; {
+	case c == nil:
+		return ""
+	case len(c.Unconfirmed) > 0:
+		return fmt.Sprintf("every sequencer must once be seen to run this release: upgrade or start %s", strings.Join(c.Unconfirmed, ", "))
+	case len(c.Silent) > 0 && c.Cleared <= leader.Move.Marks.Fenced:
+		return fmt.Sprintf("%s may still answer for the next labels, and must first acknowledge the move: start, reconnect or upgrade each, "+
+			"or switch its machine off and run `keyferry migrate resume --is-off %s`", strings.Join(c.Silent, ", "), strings.Join(c.Silent, ","))
+	}
+	return ""
+}

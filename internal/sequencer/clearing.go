@@ -1,0 +1,248 @@
+package sequencer
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Leases cover only the ranks at or above the horizon, which runs ahead of the fence. Each request for a lease
+// acknowledges the horizon of the last, and the fence passes a rank only once every lessee has acknowledged it.
+// That needs no clock. A cloned server has two processes, and one can acknowledge for both. So the fence also
+// waits until the leases that covered a rank have run out, by the uptimes of most sequencers.
+
+const (
+	// horizonTime is how far the horizon runs ahead of the fence, at the plan's rate. A server can be dead for that
+	// long before the move waits for it. The price is a round to the voters for each lookup within the horizon.
+	horizonTime = 2 * time.Minute
+	// slackIntervals is what the horizon adds to a lease, for the time that news of it takes to go round.
+	slackIntervals = 5
+	// clearingsPerEpoch is how often the leader counts the acknowledgements.
+	clearingsPerEpoch = 4
+	// peerLimit is how long another sequencer has to say what it has outlasted.
+	peerLimit = time.Second
+)
+
+// clearing is what a leader has heard from the lessees and from the other sequencers.
+type clearing struct {
+	mu          sync.Mutex
+	acks        map[string]ack        // by server
+	outlasted   map[string]epoch.Rank // by sequencer, this one included
+	silent      []string              // see protocol.Clearing
+	unconfirmed []string
+
+	advanced time.Duration // the uptime at which no acknowledgement was last missing; only keepClearing uses it
+}
+
+// ack is the most that any process of a server has acknowledged. A later process gets no lease that goes back on it.
+type ack struct {
+	horizon epoch.Rank
+	voters  uint64
+}
+
+func (c *clearing) hear(lessees []protocol.Lessee) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range lessees {
+		if before := c.acks[l.Name]; l.Name != "" {
+			c.acks[l.Name] = ack{max(before.horizon, l.Horizon), max(before.voters, l.Voters)}
+		}
+	}
+}
+
+// count returns the rank that every lessee has acknowledged, and those who keep that from passing the committed one.
+func (c *clearing) count(g *state.Clearing) (cleared epoch.Rank, missing []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cleared = g.Horizon
+	for _, l := range g.Lessees {
+		acknowledged := g.Cleared
+		if a := c.acks[l.Name]; a.voters >= g.Voters.Serial {
+			acknowledged = max(acknowledged, a.horizon)
+		}
+		if cleared = min(cleared, acknowledged); acknowledged == g.Cleared && acknowledged < g.Horizon {
+			missing = append(missing, l.Name)
+		}
+	}
+	return cleared, missing
+}
+
+// outlastedByMost returns the rank below which every lease has run out, by the uptimes of most sequencers.
+func (c *clearing) outlastedByMost(sequencers int) epoch.Rank {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ranks, most := slices.Sorted(maps.Values(c.outlasted)), sequencers/2+1
+	if len(ranks) < most {
+		return 0
+	}
+	return ranks[len(ranks)-most]
+}
+
+// fenceLimit returns how far the lessees and their leases let the fence go.
+func (l *leader) fenceLimit(now *view) epoch.Rank {
+	return min(now.Clearing.Cleared, l.clearing.outlastedByMost(len(l.env.Log().Sequencers)))
+}
+
+// keepClearing raises the horizon and the cleared rank, until ctx ends.
+func (l *leader) keepClearing(ctx context.Context) {
+	for ctx.Err() == nil {
+		var err error
+		switch now := l.machine.view(); {
+		case l.serving() != nil || now.Last().Final:
+		case !now.Clearing.Started:
+			err = l.startClearing(ctx)
+		case now.Move().Marks.Successor != kt.Hash{}:
+			err = l.clear(ctx, now)
+		}
+		if err != nil {
+			l.env.Logger.Debug("nothing was cleared", "cause", err)
+		}
+		_ = host.Sleep(ctx, l.env.Host, l.env.Log().Period/clearingsPerEpoch) // the loop sees ctx end
+	}
+}
+
+// startClearing waits until every sequencer runs this release. A leader of 0.6.1 would grant leases below the horizon.
+func (l *leader) startClearing(ctx context.Context) error {
+	unconfirmed := l.askSequencers(ctx)
+	command := &state.StartClearing{Servers: state.Listed(l.env.Log()), Voters: protocol.VotersDigest(l.env.Log())}
+	l.clearing.mu.Lock()
+	l.clearing.unconfirmed = unconfirmed
+	for _, name := range slices.Sorted(maps.Keys(l.clearing.acks)) { // this leader's layout may lack some
+		command.Servers = append(command.Servers, state.Lessee{Name: name})
+	}
+	l.clearing.mu.Unlock()
+	if len(unconfirmed) > 0 {
+		return nil
+	}
+	_, err := l.propose(ctx, command)
+	return err
+}
+
+// askSequencers notes what each sequencer has outlasted. It returns those that are silent, or of release 0.6.1.
+func (l *leader) askSequencers(ctx context.Context) []string {
+	names := layout.Names(l.env.Log().Sequencers)
+	_ = host.Each(l.env.Host, len(names), len(names), func(i int) error { // names has the failures
+		status, err := protocol.SequencerStatus.Call(ctx, l.env.Net, names[i], &rpc.None{}, peerLimit)
+		if err == nil && status.Clearing != nil {
+			l.clearing.mu.Lock()
+			defer l.clearing.mu.Unlock()
+			l.clearing.outlasted[names[i]], names[i] = max(l.clearing.outlasted[names[i]], status.Clearing.Outlasted), ""
+		}
+		return err
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+func (l *leader) clear(ctx context.Context, now *view) (err error) {
+	g, log, uptime := &now.Clearing, l.env.Log(), l.env.Host.Uptime()
+	cleared, missing := l.clearing.count(g)
+	if len(missing) == 0 {
+		l.clearing.advanced = uptime
+	}
+	// A server hears of a horizon at one renewal, which comes six times in a lease, and acknowledges it at the next.
+	if uptime-l.clearing.advanced < now.Leases.Idle/4+slackIntervals*interval(log.Period) {
+		missing = nil
+	}
+	l.clearing.mu.Lock()
+	l.clearing.silent = missing
+	l.clearing.mu.Unlock()
+	if horizon := nextHorizon(&now.Snapshot, log.Period); horizon > g.Horizon || cleared > g.Cleared {
+		_, err = l.propose(ctx, &state.Clear{Horizon: horizon, Cleared: cleared, Voters: g.Voters.Serial})
+	}
+	if l.clearing.outlastedByMost(len(log.Sequencers)) < g.Horizon {
+		l.askSequencers(ctx)
+	}
+	return err
+}
+
+// nextHorizon returns where the horizon should be. It is at least a lease ahead, or the wait for leases would slow the fence.
+func nextHorizon(s *state.Snapshot, period time.Duration) epoch.Rank {
+	if s.Plan.Paused {
+		return 0
+	}
+	lead := max(horizonTime, outlast(s.Leases.Idle)+slackIntervals*interval(period))
+	return min(s.Plan.Until, advance(s.Last().Marks.Fenced, rate(s.Plan.Rate)*lead.Seconds(), ranksPerLabel(s)))
+}
+
+// enrolled returns the state of a log that has not halted, as of some instant during the call
+// at which every lessee that has not resigned was enrolled.
+func (l *leader) enrolled(ctx context.Context, lessees []protocol.Lessee) (*view, error) {
+	var servers []state.Lessee
+	for _, lessee := range lessees {
+		switch {
+		case lessee.Name == "":
+			servers = append(servers, state.Listed(l.env.Log())...)
+		case !lessee.Resigned:
+			servers = append(servers, state.Lessee{Name: lessee.Name, Process: lessee.Process})
+		}
+	}
+	unenrolled := func(now *view) []state.Lessee {
+		if !now.Clearing.Started {
+			return nil
+		}
+		return slices.DeleteFunc(slices.Clone(servers), now.Clearing.Has)
+	}
+	if len(unenrolled(l.machine.view())) == 0 {
+		if now, err := l.current(ctx); err != nil || len(unenrolled(now)) == 0 {
+			return now, err
+		}
+	}
+	// A commit confirms the leader's office too, so a distant server's first lease takes no further round trip.
+	if _, err := l.propose(ctx, &state.Enrol{Servers: unenrolled(l.machine.view())}); err != nil {
+		return nil, err
+	}
+	now := l.machine.view()
+	if slices.ContainsFunc(servers, func(s state.Lessee) bool { return !now.Clearing.Has(state.Lessee{Name: s.Name}) }) {
+		return nil, api.Errorf(api.Unavailable, "a server was released while it asked for a lease")
+	}
+	return now, now.refusal()
+}
+
+// recordVoters commits which replicas vote in a layout, if they have changed.
+func (l *leader) recordVoters(ctx context.Context, log *layout.Log) (err error) {
+	if g, digest := &l.machine.view().Clearing, protocol.VotersDigest(log); g.Started && g.Voters.Digest != digest {
+		_, err = l.propose(ctx, &state.ChangeVoters{Digest: digest})
+	}
+	return err
+}
+
+// declareOff implements protocol.DeclareOff. A server that does run is enrolled again at its next renewal.
+func (l *leader) declareOff(ctx context.Context, names *[]string) (*rpc.None, error) {
+	for _, name := range *names {
+		l.env.Logger.Warn("the operator declares that a server is off, so a move no longer waits for it", "server", name)
+		if _, err := l.release(ctx, &state.Release{Name: name, Before: math.MaxUint64}); err != nil {
+			return nil, err
+		}
+	}
+	return &rpc.None{}, nil
+}
+
+func (l *leader) release(ctx context.Context, command *state.Release) (*rpc.None, error) {
+	now, err := l.current(ctx)
+	if err == nil && command.Changes(&now.Snapshot) {
+		_, err = l.propose(ctx, command)
+	}
+	return &rpc.None{}, err
+}
+
+// describe adds to a sequencer's status the nodes that a move waits for.
+func (c *clearing) describe(status *protocol.Clearing, now *view) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !now.Clearing.Started {
+		status.Unconfirmed = c.unconfirmed
+	}
+	status.Silent = slices.DeleteFunc(slices.Clone(c.silent), func(name string) bool { return !now.Clearing.Has(state.Lessee{Name: name}) })
+}

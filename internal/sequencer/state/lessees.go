@@ -1,0 +1,188 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// Clearing records which servers may answer lookups alone, and how far they have all let the fence go.
+type Clearing struct {
+	// Started is false in a log that a sequencer of release 0.6.1 could still lead. The other fields are then zero.
+	Started bool
+	Lessees []Lessee // sorted by name
+	Voters  protocol.VoterSet
+	// Horizon only rises, and no lease covers a rank below it.
+	Horizon epoch.Rank
+	// Cleared is at most Horizon. No lessee answers for a lower rank without the word of the leader, or of most of Voters.
+	// The fence does not advance past it, and no label at or above it gets a tombstone.
+	Cleared epoch.Rank
+}
+
+// Lessee is a server that may hold a lease.
+type Lessee struct {
+	Name    string
+	Process uint64  // the last to enrol, or zero if that is not known
+	Since   kt.Size // of the log, when that process enrolled
+}
+
+// Code implements wire.Message.
+func (g *Clearing) Code(c *wire.Codec) {
+	codeLessees(c, &g.Lessees)
+	g.Voters.Code(c)
+	wire.Uint(c, &g.Horizon)
+	wire.Uint(c, &g.Cleared)
+	c.Require(g.Cleared <= g.Horizon)
+}
+
+func codeLessees(c *wire.Codec, lessees *[]Lessee) {
+	wire.Slice(c, lessees, func(l *Lessee, c *wire.Codec) {
+		wire.String(c, &l.Name)
+		wire.Uint(c, &l.Process)
+		wire.Uint(c, &l.Since)
+	})
+}
+
+func (g *Clearing) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(g.Lessees, name, func(l Lessee, name string) int { return cmp.Compare(l.Name, name) })
+}
+
+// Has reports whether a server is enrolled. If its Process is not zero, that very process must be.
+func (g *Clearing) Has(server Lessee) bool {
+	i, found := g.find(server.Name)
+	return found && (server.Process == 0 || server.Process == g.Lessees[i].Process)
+}
+
+// allows reports whether the lessees let a label of some rank leave the log.
+func (g *Clearing) allows(rank epoch.Rank) bool { return !g.Started || rank < g.Cleared }
+
+// Listed returns every server that a log's layout lists.
+func Listed(log *layout.Log) (servers []Lessee) {
+	for _, n := range slices.Concat(log.Replicas(), log.Lookups) {
+		servers = append(servers, Lessee{Name: n.Name})
+	}
+	return servers
+}
+
+func (s *Snapshot) enrol(servers []Lessee) {
+	g := &s.Clearing
+	g.Lessees = slices.Clone(g.Lessees)
+	for _, server := range servers {
+		server.Since = s.Frontier.Size
+		if i, found := g.find(server.Name); !found {
+			g.Lessees = slices.Insert(g.Lessees, i, server)
+		} else if !g.Has(server) {
+			g.Lessees[i] = server
+		}
+	}
+}
+
+// StartClearing enrols the servers that may have had a lease so far. Release 0.6.1 cannot read it, and so cannot lead after it.
+type StartClearing struct {
+	Servers []Lessee
+	Voters  uint64 // a digest
+}
+
+// Code implements wire.Message.
+func (m *StartClearing) Code(c *wire.Codec) {
+	codeLessees(c, &m.Servers)
+	wire.Uint(c, &m.Voters)
+}
+
+func (m *StartClearing) apply(s *State) Outcome {
+	if !s.Clearing.Started {
+		s.startClearing(m, s.Last().Marks.Announced)
+	}
+	return Outcome{}
+}
+
+func (s *Snapshot) startClearing(m *StartClearing, horizon epoch.Rank) {
+	s.Clearing = Clearing{Started: true, Horizon: horizon, Cleared: s.Last().Marks.Fenced}
+	s.setVoters(m.Voters)
+	s.enrol(m.Servers)
+}
+
+// setVoters counts from the log's position, so that serial numbers go on rising after a reseed.
+func (s *Snapshot) setVoters(digest uint64) {
+	s.Clearing.Voters = protocol.VoterSet{Serial: max(s.Clearing.Voters.Serial, uint64(s.Open())) + 1, Digest: digest}
+}
+
+// Enrol adds lessees, or records a new process of one. It is proposed only once clearing has started.
+type Enrol struct{ Servers []Lessee }
+
+// Code implements wire.Message.
+func (m *Enrol) Code(c *wire.Codec) { codeLessees(c, &m.Servers) }
+
+func (m *Enrol) apply(s *State) Outcome {
+	s.enrol(m.Servers)
+	return Outcome{}
+}
+
+// Release removes a lessee, unless it enrolled at the size Before or later. So a stopped
+// process's request, however late it comes, cannot release the process that was started after it.
+type Release struct {
+	Name   string
+	Before kt.Size
+}
+
+// Code implements wire.Message.
+func (m *Release) Code(c *wire.Codec) {
+	wire.String(c, &m.Name)
+	wire.Uint(c, &m.Before)
+}
+
+// Changes reports whether the command would change s.
+func (m *Release) Changes(s *Snapshot) bool {
+	i, found := s.Clearing.find(m.Name)
+	return found && s.Clearing.Lessees[i].Since < m.Before
+}
+
+func (m *Release) apply(s *State) Outcome {
+	if m.Changes(&s.Snapshot) {
+		s.Clearing.Lessees = slices.DeleteFunc(slices.Clone(s.Clearing.Lessees), func(l Lessee) bool { return l.Name == m.Name })
+	}
+	return Outcome{}
+}
+
+// ChangeVoters must precede the first head for which other replicas have voted. Most of the former voters know the
+// fence of the latest head, and may never hear of a later one. So the ranks above it must be cleared again.
+type ChangeVoters struct{ Digest uint64 }
+
+// Code implements wire.Message.
+func (m *ChangeVoters) Code(c *wire.Codec) { wire.Uint(c, &m.Digest) }
+
+func (m *ChangeVoters) apply(s *State) Outcome {
+	s.setVoters(m.Digest)
+	s.Clearing.Cleared = min(s.Clearing.Cleared, s.Move().Marks.Fenced)
+	return Outcome{}
+}
+
+// Clear raises the horizon, and the rank that every lessee has acknowledged for the voters with some serial number.
+type Clear struct {
+	Horizon, Cleared epoch.Rank
+	Voters           uint64
+}
+
+// Code implements wire.Message.
+func (m *Clear) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Horizon)
+	wire.Uint(c, &m.Cleared)
+	wire.Uint(c, &m.Voters)
+}
+
+func (m *Clear) apply(s *State) Outcome {
+	g := &s.Clearing
+	// A reseed finds out from the latest head whether there may have been a horizon.
+	if !g.Started || m.Voters != g.Voters.Serial || s.Move().Marks.Successor == (kt.Hash{}) {
+		return refuse(api.Invalid, "no rank can be cleared for those voters now")
+	}
+	g.Cleared = max(g.Cleared, min(m.Cleared, g.Horizon))
+	g.Horizon = max(g.Horizon, m.Horizon)
+	return Outcome{}
+}

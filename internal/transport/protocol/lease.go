@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+var (
+	// Renew is Lease for callers that will answer lookups under it. The leader commits their names before it answers.
+	Renew = rpc.Method[Renewal, Promise]{Name: Lease.Name, Callers: followers}
+	// Resign tells the leader that the caller is stopping, and answers alone for no label. The request is a size that the log
+	// has reached. A server is usually removed from the cluster file before it is stopped.
+	Resign = rpc.Method[kt.Size, rpc.None]{Name: "resign", Callers: followers, Unlisted: true}
+	// DeclareOff gives the leader the operator's word that some servers' machines are off, so that a move need not wait for them.
+	DeclareOff = rpc.Method[[]string, rpc.None]{Name: "declare-off"}
+)
+
+// Renewal is a request for a lease, from one server and from those for which it relays.
+type Renewal struct{ Lessees []Lessee }
+
+// Lessee is what one server tells the leader when it asks for a lease.
+type Lessee struct {
+	// Name is empty for a caller of release 0.6.1, which acknowledges nothing, and may pass the lease on to any server.
+	Name string
+	// Process is a random number until the process has had its first lease, and then zero.
+	Process uint64
+	// Horizon acknowledges that the server will never again answer alone for a label of a lower rank.
+	Horizon epoch.Rank
+	// Voters acknowledges that the server will never again take the word of a VoterSet with a lower serial number.
+	Voters uint64
+	// Resigned says that the process has called Resign, and must not be enrolled again.
+	Resigned bool
+}
+
+// Code implements wire.Message. Release 0.6.1 sends an empty request.
+func (r *Renewal) Code(c *wire.Codec) {
+	if c.Reading() && c.Unread() == 0 {
+		return
+	}
+	wire.Slice(c, &r.Lessees, func(l *Lessee, c *wire.Codec) {
+		wire.String(c, &l.Name)
+		wire.Uint(c, &l.Process)
+		wire.Uint(c, &l.Horizon)
+		wire.Uint(c, &l.Voters)
+		c.Bool(&l.Resigned)
+	})
+}
+
+// From returns the lessees of a request that a caller has sent.
+func (r *Renewal) From(caller layout.Identity) []Lessee {
+	if len(r.Lessees) == 0 && !caller.Role.IsPerson() {
+		return []Lessee{{}}
+	}
+	return r.Lessees
+}
+
+// VoterSet identifies the replicas whose votes the leader counts.
+type VoterSet struct {
+	Serial uint64 // rises with each change
+	Digest uint64 // see VotersDigest
+}
+
+// Code implements wire.Message.
+func (v *VoterSet) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Serial)
+	wire.Uint(c, &v.Digest)
+}
+
+// VotersDigest returns a digest of a log's voting replicas and their partitions.
+func VotersDigest(log *layout.Log) uint64 {
+	var listed []byte
+	for _, n := range layout.ReplicasOf(log.VotingCells()) {
+		listed = fmt.Appendln(listed, n.Name, n.Partitions.First, n.Partitions.End)
+	}
+	digest := sha256.Sum256(listed)
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// Clearing is how far a sequencer knows that the fence may go.
+type Clearing struct {
+	// Horizon is the rank below which new leases cover nothing, and Cleared the one up to which every lessee has acknowledged that.
+	Horizon epoch.Rank `json:"horizon"`
+	Cleared epoch.Rank `json:"cleared"`
+	// Outlasted is the horizon of one whole lease ago, by this sequencer's uptime.
+	Outlasted epoch.Rank `json:"outlasted"`
+	// Silent names the servers whose acknowledgement is overdue. Only a leader sets it.
+	Silent []string `json:"silent,omitempty"`
+	// Unconfirmed names the sequencers that must say that they run this release before any rank is cleared. Only a leader sets it.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+}
