@@ -46,6 +46,22 @@ var Bugs = []Bug{
 	}},
 }
 
+// Clearing lists bugs that let the fence pass a server which may still answer alone.
+var Clearing = []Bug{
+	{"missing-acknowledgement", []Edit{
+		{"internal/sequencer/clearing.go", "if cleared = min(cleared, acknowledged); ", "if "},
+	}},
+	{"ignored-horizon", []Edit{
+		{"internal/serve/lease/decide.go", "rank >= s.lease.horizon && ", ""},
+	}},
+	{"unenrolled-lessee", []Edit{
+		{"internal/sequencer/clearing.go", "case !lessee.Resigned:", "case false:"},
+	}},
+	{"unrecorded-voters", []Edit{
+		{"internal/sequencer/clearing.go", "g.Started && g.Voters.Digest != digest", "false && g.Voters.Digest != digest"},
+	}},
+}
+
 // Overlay writes the edited files to dir, and returns the file to give to -overlay.
 func (b Bug) Overlay(root, dir string) (string, error) {
 	root, err := filepath.Abs(root)

@@ -25,6 +25,11 @@ var symptoms = map[string]*regexp.Regexp{
 	"missing-sync":       lostHead,
 	"ignored-lease":      regexp.MustCompile(`P3: .* after a client saw it leave`),
 
+	"missing-acknowledgement": oldValue,
+	"ignored-horizon":         oldValue,
+	"unenrolled-lessee":       oldValue,
+	"unrecorded-voters":       oldValue,
+
 	"unchanged-value-keeps-no-revision": lateRow,
 	"move-drops-the-revision":           lateRow,
 
@@ -33,12 +38,14 @@ var symptoms = map[string]*regexp.Regexp{
 	"lender-drops-what-it-lent":   unbackedVote,
 }
 
+var oldValue = regexp.MustCompile(`gave the old value of .*`)
+
 var unbackedVote = regexp.MustCompile(`has voted on epoch \d+, and says|the lender has dropped epochs`)
 
 var lateRow = regexp.MustCompile(`a late row became current.*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing) {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -52,6 +59,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			switch symptoms[bug.Name] {
 			case lateRow:
 				run = "^TestPublishSeeds$"
+			case oldValue:
+				run = "^Test(ThawedSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
 			case unbackedVote:
 				run = "^Test(ABorrower|ALender)"
 			}
