@@ -21,7 +21,21 @@ func (c *cluster) populate(n int) (labels protocol.Writes) {
 	_, err := call(c, protocol.Submit, &labels)
 	c.must(err)
 	c.awaitHeads(2)
+	c.Operator.Host.Go(c.keepAcknowledging)
 	return labels
+}
+
+// keepAcknowledging renews the voters' leases, as real replicas do.
+func (c *cluster) keepAcknowledging() {
+	for last := new(protocol.Promise); ; c.Sleep(time.Second) {
+		var renewal protocol.Renewal
+		for _, v := range c.voters {
+			renewal.Lessees = append(renewal.Lessees, protocol.Lessee{Name: v.Name, Horizon: last.Horizon, Voters: last.Voters.Serial})
+		}
+		if promise, err := call(c, protocol.Renew, &renewal); err == nil {
+			last = promise
+		}
+	}
 }
 
 func (c *cluster) steer(plan protocol.Plan) {
@@ -94,7 +108,7 @@ func (c *cluster) watchLeases(t *testing.T) {
 			for ; ; c.Sleep(100 * time.Millisecond) {
 				asked := c.Elapsed()
 				if p, err := protocol.Lease.Call(t.Context(), c.Operator.Net, m.Name, &rpc.None{}, time.Second); err == nil {
-					leases = append(leases, lease{p.Announced, asked + p.Duration})
+					leases = append(leases, lease{p.Horizon, asked + p.Duration})
 				}
 			}
 		})
@@ -119,7 +133,7 @@ func TestTheFenceBreaksNoLease(t *testing.T) {
 		c.watchLeases(t)
 		c.Sleep(time.Second)
 		c.steer(protocol.Plan{Rate: 10, Until: epoch.EndRank})
-		c.log.IdleLease, c.log.MoveLease = time.Second, 3*time.Second // too late for those already granted
+		c.log.IdleLease = time.Second // too late for those already granted
 		for round := 0; c.head().Marks.Fenced < epoch.EndRank; round++ {
 			if c.sweep(labels); round%25 == int(seed%25) {
 				losses[c.Rand.IntN(len(losses))].lose(c, c.leader())
@@ -161,7 +175,7 @@ func TestANewLeaderNeedNotWaitOutALease(t *testing.T) {
 	c.populate(200)
 	c.steer(protocol.Plan{Rate: 2, Until: epoch.EndRank})
 	c.await("the fence", time.Minute, func() bool { return c.head().Marks.Fenced > 0 })
-	c.Sleep(2 * c.log.MoveLease)
+	c.Sleep(12 * time.Second)
 	c.leader().Kill()
 	c.awaitHeads(1)
 	before := c.head().Marks.Fenced
@@ -185,13 +199,16 @@ func TestAMoveAtRestGrantsIdleLeasesAndOutlastsThem(t *testing.T) {
 			c.await("the fence", 2*time.Minute, func() bool { c.sweep(labels); return done(c.head().Marks) })
 		}
 		expectIdleLease := func() {
-			c.await("an idle lease on all that is not fenced", 20*time.Second, func() bool {
+			c.await("a whole lease that leaves out the fenced ranks", 20*time.Second, func() bool {
 				promise, err := call(c, protocol.Lease, &rpc.None{})
-				return err == nil && promise.Duration == c.log.IdleLease && promise.Announced == c.head().Marks.Fenced
+				return err == nil && promise.Duration == c.log.IdleLease && promise.Horizon >= c.head().Marks.Fenced
 			})
 		}
 		moveOn(protocol.Plan{Rate: 10, Until: epoch.EndRank / 8}, func(m epoch.Marks) bool { return m.Fenced == epoch.EndRank/8 })
 		expectIdleLease()
+		if horizon := c.status(c.leader()).Clearing.Horizon; horizon != epoch.EndRank/8 {
+			t.Errorf("a trial at rest has its horizon at %d", horizon)
+		}
 		moveOn(protocol.Plan{Rate: 10, Until: epoch.EndRank}, func(m epoch.Marks) bool { return m.Fenced > epoch.EndRank/4 })
 		c.steer(protocol.Plan{Rate: 10, Until: epoch.EndRank, Paused: true})
 		expectIdleLease()

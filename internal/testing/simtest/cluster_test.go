@@ -98,6 +98,7 @@ func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
 		c.boot(node)
 	}
 	c.Operator.Host.Go(c.keepVouching)
+	c.Operator.Host.Go(c.keepDeclaringOff)
 	return c
 }
 
@@ -136,7 +137,7 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 	}
 	log := &layout.Log{
 		Name: name, Configuration: config.Encode(), PartitionBits: s.bits,
-		Period: time.Second, IdleLease: 6 * time.Second, MoveLease: 3 * time.Second,
+		Period: time.Second, IdleLease: 6 * time.Second,
 		Sequencers: nodes(name, layout.Sequencer, "seq", s.sequencers),
 		Witnesses:  nodes(name, layout.Witness, "witness", s.witnesses),
 	}

@@ -18,7 +18,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// moveBehind moves every label while a server is frozen and cut off. It thaws with neither clock knowing.
+// moveBehind moves every label while a server is frozen, cut off and wrongly declared off. It thaws with neither clock knowing.
 func moveBehind(t *testing.T, name string) (*cluster, []string) {
 	return moveBehindAfter(t, name, nil)
 }
@@ -38,6 +38,7 @@ func moveBehindAfter(t *testing.T, name string, fault func(*cluster)) (*cluster,
 	if fault != nil {
 		c.Sleep(10 * time.Second) // for an election
 	}
+	c.declareOff(name)
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
 	m.Skew += began - c.Elapsed()

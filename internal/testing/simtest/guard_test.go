@@ -66,7 +66,7 @@ func TestATrialAtRestOutlivesItsSequencers(t *testing.T) {
 	for _, m := range c.machines(old.Sequencers) {
 		m.Kill()
 	}
-	c.Sleep(old.MoveLease + time.Second)
+	c.Sleep(4 * time.Second)
 	for _, label := range unmoved {
 		_, err := c.lookUp(c.newPhone(), label)
 		c.must(err)

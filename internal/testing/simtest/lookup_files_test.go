@@ -114,6 +114,7 @@ func TestAnErasureReachesALookupServerThatWasDown(t *testing.T) {
 			}
 			server := c.Machine(holders()[0])
 			if server.PowerCut(); sealed {
+				c.declareOff(server.Name)
 				c.migrate("old", move.Pace{})
 			}
 			if _, err := c.erase("leaver"); err == nil {

@@ -32,7 +32,7 @@ var withLookups = shape{logs: 2, sequencers: 3, movers: 1, lookups: 3, cells: []
 
 func TestAStaleLookupServerIsNoLaterThanTheFirstTombstone(t *testing.T) {
 	for name, leaveBehind := range map[string]func(*cluster){
-		"cut off": func(c *cluster) { c.Net.Isolate(c.Machine("old-lookup-1")) },
+		"cut off": func(c *cluster) { c.strand("old-lookup-1") },
 		"with leases but no heads": func(c *cluster) {
 			c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-lookup-1" }
 		},

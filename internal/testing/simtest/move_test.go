@@ -120,7 +120,7 @@ func TestCutOffReplicaNeverServesAMovedValue(t *testing.T) {
 	labels := c.accounts(8)
 	stale := c.newPhone("old-c-1")
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
-	c.Net.Isolate(c.Machine("old-c-1"))
+	c.strand("old-c-1")
 	if _, err := c.lookUp(stale, labels[0]); err != nil {
 		t.Errorf("a replica with a lease refused: %v", err)
 	}

@@ -35,6 +35,7 @@ func TestAThawedServerShowsNoErasedValue(t *testing.T) {
 					c.Net.Isolate(m)
 					thaw := c.stopClocks(m)
 					if stage == "sealed meanwhile" {
+						c.declareOff(server)
 						c.migrate("old", move.Pace{})
 					}
 					c.erase(labels[0])

@@ -122,6 +122,7 @@ func TestNoNodeOfALargeTreeHasManyCallers(t *testing.T) {
 		atMost(c, "the oldest head as they go", c.oldestHead(rest, 4*time.Second), 3*time.Second)
 		atMost(c, "the oldest head afterwards", c.oldestHead(rest, 8*time.Second), 1200*time.Millisecond)
 	}), mostCallers)
+	c.declareOff(layout.Names(cut)...)
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	c.Net.Heal()

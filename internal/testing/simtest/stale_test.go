@@ -14,7 +14,7 @@ import (
 // passed. So each label is asked for again and again, at a replica that has been left behind.
 func TestAStaleReplicaIsNoLaterThanTheFirstTombstone(t *testing.T) {
 	for name, leaveBehind := range map[string]func(*cluster){
-		"cut off": func(c *cluster) { c.Net.Isolate(c.Machine("old-c-1")) },
+		"cut off": func(c *cluster) { c.strand("old-c-1") },
 		"with leases but no heads": func(c *cluster) {
 			c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" }
 		},
@@ -38,7 +38,7 @@ func TestAThawedServerGivesNoMovedValue(t *testing.T) {
 			c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
 			labels := c.accounts(8)
 			c.Sleep(2 * time.Second)
-			c.Net.Isolate(c.Machine(name))
+			c.strand(name)
 			thaw := c.Machine(name).Freeze()
 			c.must(c.operator.Start(ctx, "old", move.Pace{}))
 			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
@@ -56,7 +56,7 @@ func TestAThawedServerGivesNoMovedValue(t *testing.T) {
 func TestNoClockOfTheLeaderShortensALease(t *testing.T) {
 	c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
 	labels := c.accounts(8)
-	c.Net.Isolate(c.Machine("old-c-1"))
+	c.strand("old-c-1")
 	load := c.pester(labels, "old-a-1", "old-c-1")
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	leader := c.leader("old")
@@ -86,7 +86,7 @@ func TestALeaderWhoseUptimeRunsFastShortensNoLease(t *testing.T) {
 	labels := c.accounts(8)
 	c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
 	c.Sleep(5 * time.Second)
-	c.Net.Isolate(c.Machine("old-c-1"))
+	c.strand("old-c-1")
 	load := c.pester(labels, "old-a-1", "old-c-1")
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.Sleep(1200 * time.Millisecond)
