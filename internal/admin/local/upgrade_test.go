@@ -97,24 +97,34 @@ func TestRollingUpgrade(t *testing.T) {
 
 	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
-	r.roll(later, earlier, sequencersLast)
+	// A log's sequencers cannot go back to release 0.6.1 once all have left it. So one stays, until the way back has been tried.
+	unless := func(role string, order []string) []string {
+		return slices.DeleteFunc(slices.Clone(order), func(name string) bool { return *upgradeFrom != "" && strings.Contains(name, role) })
+	}
+	r.roll(later, earlier, unless("-seq-3", sequencersLast))
 	r.roll(earlier, later, sequencersLast)
 	r.roll(later, earlier, sequencersFirst)
 	r.operate(later)
-	r.roll(earlier, later, sequencersFirst)
+	moved := must(operator.Progress(t.Context(), "old")).Moved
+	for began := time.Now(); must(operator.Progress(t.Context(), "old")).Moved < moved+200; time.Sleep(time.Second) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the move has not gone on after the upgrade")
+		}
+	}
+	r.roll(earlier, later, unless("-seq-", sequencersFirst))
 	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
 	}
+	r.roll(later, earlier, sequencersLast) // a server of release 0.6.1 acknowledges no horizon
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: move.DefaultRate}))
 	must(operator.Await(t.Context(), "old", func(move.Progress) {}))
 	stop()
 
 	// The later build ends the log, and the earlier one must serve what that leaves.
-	r.roll(later, earlier, sequencersLast)
 	r.command(later, "migrate", "seal", "--now")
 	r.command(later, "erase", "erased-after-the-seal")
 	r.command(later, "monitor", "--device=closer")
-	r.roll(earlier, later, sequencersFirst)
+	r.roll(earlier, later, unless("-seq-", sequencersFirst))
 	for _, args := range [][]string{{"cohort", "freeze"}, {"receipt", "record"}, {"receipt", "verify"}, {"retire"}} {
 		r.command(earlier, args...)
 	}
@@ -195,7 +205,7 @@ const idleAccounts = 24_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
-	shape := local.Shape{Witnesses: 3, Followers: 1, Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
+	shape := local.Shape{Witnesses: 3, Followers: 1, Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, IdleLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
 	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
 	defer draft.Close()
 	for _, m := range spec.Members() {
