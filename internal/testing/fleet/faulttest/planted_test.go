@@ -59,7 +59,7 @@ func TestEachRuleCatchesItsBug(t *testing.T) {
 		edits   []planted.Edit
 	}{
 		check.Once:      {recovers, edit("client/internal/update/call.go", "case c.repeats(s):", "case false:")},
-		check.Slot:      {recovers, edit("client/internal/update/call.go", "s.overwritten(base) || c.outdated(s) || c.barred(s);", "false;")},
+		check.Slot:      {recovers, edit("client/internal/update/call.go", "s.overwritten(c.base) || c.outdated(s) || c.barred(s);", "false;")},
 		check.Told:      {recovers, edit("client/internal/monitor/draft.go", "if verdict != update.Familiar || ", "if ")},
 		check.Warned:    {recovers, edit("client/internal/monitor/recovery.go", "ownedMarks(s, len(left))", "map[string]state.Mark{}")},
 		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := s.openLast(label, record, last)", "opens := s.openLast(label, record, last/2)")},
