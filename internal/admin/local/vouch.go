@@ -39,11 +39,11 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 			if err := c.checkNotRestored(ctx, log, state); err != nil && !vouch {
 				return false, err
 			}
-			err := cmp.Or(c.CheckNoLaterHead(ctx, log, state.Head.Size), c.CheckNotEnded(ctx, log))
+			err := c.CheckNoLaterHead(ctx, log, state.Head.Size)
 			if errors.As(err, new(deploy.OvertakenError)) {
 				return false, nil
 			}
-			if err == nil && vouch {
+			if err = cmp.Or(c.CheckNotEnded(ctx, log), err); err == nil && vouch { // an end says more than a later head
 				c.dropMarks(log)
 			}
 			return true, err
