@@ -56,16 +56,18 @@ func (p put) spare(s *standing, kept kt.Version) *write.Draft {
 	}
 }
 
-// markAndRestate adds a mark of erasure, and then the label's last value again. A published label stays in step with its source.
+// markAndRestate adds a mark of erasure, and then the label's last value again. A label that is in step with its source stays so.
+// Any other is marked as erased, since the version that stays may be its first in this log.
 func (s *standing) markAndRestate(last kt.Version) *write.Draft {
 	if last == 0 { // a first version may be the copy of a label that has not left the previous log
 		s.onlyBars, s.cleared = true, false
 	}
 	_, value, _ := s.Value(last)
-	draft := s.add(write.Open(erasedMark, bytes.Clone(value)))
-	if published, _ := s.Published(); draft != nil && published.Versions == last+1 {
+	published, _ := s.Published()
+	if published.Versions == last+1 {
 		published.Versions += 2
-		draft.Published = published
+	} else {
+		published.Versions = epoch.ErasedSince
 	}
-	return draft
+	return s.publish(write.Open(erasedMark, bytes.Clone(value)), published)
 }

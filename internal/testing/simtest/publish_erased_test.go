@@ -123,3 +123,14 @@ func TestOnlyARowWithItsValueFollowsAnImportThatHadNoRevision(t *testing.T) {
 	r.expectRows("alice older 1 = conflict written new:0", "bob newest 3 = saved new:1", "carol newer 2 = unchanged new:0")
 	r.expectRows("alice newest 3 new:0 = saved new:1")
 }
+
+// The first erasure reached no log, so only the repeat's mark can show that the published value is gone.
+func TestARepeatThatKeepsAMovedValueLeavesItsLabelErased(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice A 1 = saved old:0")
+	r.eraseUnheard(r.folder, "alice")
+	r.set("alice", "P")
+	r.moveAll("old")
+	r.need(r.eraseSparing(func() {}))
+	r.expectRows("alice A 2 = conflict erased new:2")
+}
