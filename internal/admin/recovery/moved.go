@@ -180,12 +180,17 @@ func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []b
 }
 
 // checkTraced refuses to pass over a value in silence, if the operator wants an erasure that may have been meant for it.
+// The operator is first asked about any such erasure that did not complete.
 func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 	var labels, ids []string
 	for _, a := range untraced {
-		wanted := slices.DeleteFunc(r.Trail.Incomplete(a.label), func(id string) bool { return !r.Wants(id) })
-		if a.current && !r.Revive && !r.KeepUntraced && len(wanted) > 0 {
+		if !a.current || r.Revive || r.KeepUntraced {
+			continue
+		}
+		if wanted := slices.DeleteFunc(r.Trail.Incomplete(a.label), func(id string) bool { return !r.Wants(id) }); len(wanted) > 0 {
 			labels, ids = append(labels, string(a.label)), append(ids, wanted...)
+		} else {
+			s.unasked = append(s.unasked, slices.DeleteFunc(r.Trail.Incomplete(a.label), r.Trail.IsComplete)...)
 		}
 	}
 	if slices.Sort(labels); len(labels) == 0 {
