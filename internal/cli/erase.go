@@ -93,8 +93,10 @@ type erasedJSON struct {
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
 	trail := f.Trail(operator(f))
 	trail.IncludingLater = o.includingLater
-	var err error
-	trail.Spared, err = planRepeat(ctx, f, trail, labels, o)
+	err := a.during("looking for earlier erasures", func() (err error) {
+		trail.Spared, err = planRepeat(ctx, f, trail, labels, o)
+		return err
+	})
 	var unchecked map[string]bool
 	if err == nil && !o.includingUnknown {
 		unchecked, err = checkKnown(ctx, f, trail, labels)

@@ -15,8 +15,8 @@ const eraseAnew = "To make a new erasure, which destroys all values, say --inclu
 // planRepeat returns what an erasure is to keep of the labels for which it repeats an earlier one.
 // It fails if one of them has a later value, unless the operator has asked to spare those.
 func planRepeat(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, labels [][]byte, o eraseOptions) (move.Spared, error) {
-	if _, err := trail.Browse(ctx); err != nil && !o.includingLater {
-		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\n%s", err, eraseAnew)
+	if _, err := trail.Browse(ctx); err != nil {
+		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\nMend a damaged file, or move it out of erasures/", err)
 	}
 	isNew := func(label []byte) bool { return !trail.Repeats(label, o.includingLater, o.reference) }
 	if i := slices.IndexFunc(labels, isNew); i >= 0 && o.sparingLater {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -24,6 +25,7 @@ const (
 	// A batch of erasures waits for a head, so a few are in flight at once.
 	erasuresAtOnce = 4
 	confirmsAtOnce = 256
+	sizeLimit      = time.Second
 )
 
 // Erasure is what came of erasing some labels.
@@ -118,6 +120,33 @@ func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spar
 		}
 	}
 	return erasure, errors.Join(errs...)
+}
+
+// LatestSizes returns the size of each log that has replicas, by name. It is zero if the log's leader does not say at once.
+func (o Operator) LatestSizes(ctx context.Context) map[string]kt.Size {
+	logs := o.standing()
+	each, sizes := make([]kt.Size, len(logs)), map[string]kt.Size{}
+	_ = host.Each(o.Host, len(logs), len(logs), func(i int) error { // silence is an answer
+		state, err := race(ctx, o.Host, layout.Names(logs[i].Sequencers), 0, func(ctx context.Context, sequencer string) (*protocol.Move, error) {
+			return protocol.Sweep.Call(ctx, o.Net, sequencer, &protocol.Swept{}, sizeLimit)
+		})
+		if err == nil {
+			each[i] = state.Size
+		}
+		return nil
+	})
+	for i, log := range logs {
+		sizes[log.Name] = each[i]
+	}
+	return sizes
+}
+
+// Unsent returns the outcome of an erasure that was sent to no log.
+func (o Operator) Unsent(why error) (erasure Erasure) {
+	for _, log := range o.standing() {
+		erasure.Logs = append(erasure.Logs, LogErasure{Log: log.Name, Failure: why.Error()})
+	}
+	return erasure
 }
 
 // canMark reports whether a log can give an absent label a version. Until it has taken over, it needs its predecessor's word

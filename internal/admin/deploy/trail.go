@@ -19,6 +19,7 @@ import (
 
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // The audit trail of erasures is a folder with a file for each. A label appears there only as a
@@ -46,6 +47,10 @@ type TrailEntry struct {
 	Logs     []move.LogErasure `json:"logs"`
 	// IncludingLater says that the operator meant it for values that were saved after any earlier erasure too.
 	IncludingLater bool `json:"including_later,omitempty"`
+	// Unsure says that too few nodes answered to show whether it repeats an earlier erasure.
+	Unsure bool `json:"unsure,omitempty"`
+	// Sizes has each log's size when the command began, or zero if the log did not say.
+	Sizes map[string]kt.Size `json:"sizes,omitempty"`
 	// Withdrawn is only in a listing, and says that the operator has given the erasure up.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 
@@ -64,17 +69,15 @@ type TrailPart struct {
 	Labels []int `json:"labels"` // places among the fingerprints, in order
 }
 
-// startErasure records that some labels are about to be erased.
-func (f *Folder) startErasure(labels [][]byte, spared move.Spared, reference string, includingLater bool, now time.Time) (*TrailEntry, error) {
+// startErasure records that some labels are about to be erased. It fills in an entry that has what the command knows.
+func (f *Folder) startErasure(labels [][]byte, spared move.Spared, e *TrailEntry, now time.Time) (*TrailEntry, error) {
 	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
 	}
 	now = now.UTC()
-	e := &TrailEntry{
-		Version: trailVersion, ID: now.Format("20060102T150405.000Z-") + rand.Text()[:8],
-		Reference: reference, IncludingLater: includingLater, Started: now, Labels: len(labels), KeyID: key.id(),
-	}
+	e.Version, e.ID = trailVersion, now.Format("20060102T150405.000Z-")+rand.Text()[:8]
+	e.Started, e.Labels, e.KeyID = now, len(labels), key.id()
 	for _, label := range labels {
 		e.Fingerprints = append(e.Fingerprints, key.fingerprint(label))
 	}

@@ -167,9 +167,37 @@ func (x *TrailIndex) HasErased(label []byte) bool {
 }
 
 // Repeats reports whether a request to erase a label repeats one that is on record, whatever came of that.
-// A request that includes later values repeats only another such request with the same reference.
 func (x *TrailIndex) Repeats(label []byte, includingLater bool, reference string) bool {
-	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return !includingLater || e.IncludingLater && e.Reference == reference })
+	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.isRepeatedBy(includingLater, reference) })
+}
+
+// isRepeatedBy takes a later request for one of an erasure's labels. One that includes later values repeats it only by its reference.
+func (e *TrailEntry) isRepeatedBy(includingLater bool, reference string) bool {
+	return !includingLater || e.Reference == reference && (e.IncludingLater || reference != "")
+}
+
+// isRedundant reports whether an incomplete erasure was meant for no more than another of a label's. That other
+// has completed, or is an earlier one that the command could not see. Release 0.6.1 recorded no sizes, and planned no repeats.
+func (e mention) isRedundant(mentions []mention) bool {
+	return !e.Complete && e.Sizes != nil && slices.ContainsFunc(mentions, func(m mention) bool {
+		return m.isRepeatedBy(e.IncludingLater, e.Reference) && (m.Complete || e.Unsure && m.Started.Before(e.Started))
+	})
+}
+
+// GivesUp implements recovery.Trail.
+func (x *TrailIndex) GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool {
+	mentions := x.mentions(label)
+	return slices.ContainsFunc(mentions, func(e mention) bool {
+		size, existed := e.Sizes[log]
+		switch {
+		case e.isRedundant(mentions), e.Sizes != nil && !existed:
+			return false
+		case size > 0 && e.endIn(log) == protocol.Moment{}:
+			return entry.Size() <= size
+		default:
+			return e.covers(log, entry, kt.Timestamp(added.UnixMilli()))
+		}
+	})
 }
 
 // IsComplete implements recovery.Trail.
@@ -206,7 +234,7 @@ func (x *TrailIndex) late(mentions []mention, fills []recovery.Basis, repeats re
 				return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.TrailEntry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
-				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn})
+				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn, Redundant: e.isRedundant(mentions)})
 			}
 		}
 	}

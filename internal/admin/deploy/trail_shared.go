@@ -45,7 +45,11 @@ type Trail struct {
 	folder   *Folder
 	operator move.Operator
 	gathered *erasures.Set
+	partial  bool // the nodes that answered may lack some erasures
+	unread   bool // and none of them was a replica
 }
+
+var errUnread = api.Errorf(api.Unavailable, "no replica answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
 
 // Trail returns the trail as an operator reaches it from this folder.
 func (f *Folder) Trail(o move.Operator) *Trail {
@@ -59,13 +63,14 @@ func (t *Trail) peers() erasures.Peers {
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
 func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*TrailEntry, move.Erasure, error) {
-	entry, err := t.folder.startErasure(labels, t.Spared, reference, t.IncludingLater, t.operator.Host.Now())
+	known := &TrailEntry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Sizes: t.operator.LatestSizes(ctx)}
+	entry, err := t.folder.startErasure(labels, t.Spared, known, t.operator.Host.Now())
 	if err != nil {
 		return nil, move.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
 	}
 	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
 	t.offer(ctx, entry)
-	erasure, failure := t.operator.EraseSparing(ctx, labels, t.Spared)
+	erasure, failure := t.send(ctx, labels)
 	if failure = errors.Join(failure, t.operator.Purge(ctx, &erasure)); failure == nil {
 		failure = check(ctx)
 	}
@@ -89,6 +94,14 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 		err = t.operator.Purge(ctx, &erasure)
 	}
 	return entry, erasure, err
+}
+
+// send holds an erasure back if the record could not be read, since a log that has come back since would destroy a later value.
+func (t *Trail) send(ctx context.Context, labels [][]byte) (move.Erasure, error) {
+	if t.unread {
+		return t.operator.Unsent(errUnread), errUnread
+	}
+	return t.operator.EraseSparing(ctx, labels, t.Spared)
 }
 
 func (t *Trail) setOf(e *TrailEntry) (*erasures.Set, error) {
@@ -195,7 +208,7 @@ func (t *Trail) Browse(ctx context.Context) (whole bool, err error) {
 	if browsed.gathered, err = t.withNotes(records); err == nil {
 		whole, err = browsed.addOthers(ctx, nil, false)
 	}
-	t.TrailIndex = browsed.TrailIndex
+	t.TrailIndex, t.partial, t.unread = browsed.TrailIndex, browsed.partial, browsed.unread
 	return whole, err
 }
 
@@ -223,10 +236,12 @@ func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool)
 		return false, err
 	}
 	cluster := t.operator.Layout()
-	whole = t.peers().Pull(ctx, t.gathered, cluster, erasures.Keepers(cluster), func(sealed []byte) bool {
+	answers := t.peers().Pull(ctx, t.gathered, cluster, erasures.Keepers(cluster), func(sealed []byte) bool {
 		record, errFormat := c.open(sealed)
 		return record != nil || errFormat != nil
-	}).Whole(cluster)
+	})
+	whole = answers.Whole(cluster)
+	t.partial, t.unread = !whole, !whole && !answers.HasReplica(cluster)
 	var records []sourced
 	for _, sealed := range t.gathered.Records() {
 		record, err := c.open(sealed)

@@ -45,7 +45,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	must(f.startErasure([][]byte{[]byte("carol")}, nil, "", false, time.Now()))
+	must(f.startErasure([][]byte{[]byte("carol")}, nil, &TrailEntry{}, time.Now()))
 	trail := must(offline(f))
 	for _, c := range []struct {
 		label   string
@@ -75,7 +75,7 @@ func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 	f := open(t, deployed(t))
 	for label, to := range map[string]string{"alice": "erasures/erasures", "bob": "elsewhere"} {
-		name := must(f.startErasure([][]byte{[]byte(label)}, nil, "", false, time.Now())).ID + ".json"
+		name := must(f.startErasure([][]byte{[]byte(label)}, nil, &TrailEntry{}, time.Now())).ID + ".json"
 		if err := errors.Join(os.Mkdir(filepath.Join(f.Dir, to), 0o700), os.Rename(filepath.Join(f.Dir, "erasures", name), filepath.Join(f.Dir, to, name))); err != nil {
 			t.Fatal(err)
 		}
@@ -103,7 +103,7 @@ func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 		labels = append(labels, fmt.Append(nil, i/3))
 		erasure.Emptied["old"] = append(erasure.Emptied["old"], protocol.Moment{Size: size, Time: kt.Timestamp(10 * size)})
 	}
-	if err := f.finishErasure(must(f.startErasure(labels, nil, "", false, now)), erasure, true, now); err != nil {
+	if err := f.finishErasure(must(f.startErasure(labels, nil, &TrailEntry{}, now)), erasure, true, now); err != nil {
 		t.Fatal(err)
 	}
 	trail := must(offline(f))
@@ -122,7 +122,7 @@ func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 
 func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
 	f := open(t, deployed(t))
-	must(f.startErasure([][]byte{[]byte("alice")}, nil, "TICKET-1234", false, time.Now()))
+	must(f.startErasure([][]byte{[]byte("alice")}, nil, &TrailEntry{Reference: "TICKET-1234"}, time.Now()))
 	c, sealed := must(f.trailCipher()), must(offline(f)).gathered.Records()[0]
 	if bytes.Contains(sealed, []byte("TICKET")) || must(c.open(sealed)).Entry.Reference != "TICKET-1234" {
 		t.Fatalf("the record is %q", sealed)

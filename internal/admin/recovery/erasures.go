@@ -46,6 +46,9 @@ type Trail interface {
 	Withholds(log string, label []byte, final kt.Size) bool
 	// Explains is Covers, but it counts withdrawn erasures too.
 	Explains(log string, label []byte, entry kt.Position, added time.Time) bool
+	// GivesUp is Explains for a repeat, which asks nobody. It counts no erasure that is redundant, as in LateErasure,
+	// and goes by the operator's clock only in a log that neither took the erasure nor told its size.
+	GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool
 	// ReadBases gathers nothing but what has been noted, and returns that.
 	ReadBases(context.Context) ([]Basis, error)
 	// Note records what a fill goes by, and gives every running replica and witness all that was gathered.

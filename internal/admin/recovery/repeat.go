@@ -27,6 +27,8 @@ type LateErasure struct {
 	Started kt.Timestamp
 	// EndIn returns the head at which a log had erased the label, or zero if it did not take the erasure.
 	EndIn func(log string) protocol.Moment
+	// Redundant says that it did not complete, and was meant for no more than another erasure of the label.
+	Redundant bool
 }
 
 // Repeat is the plan for erasing labels that an earlier erasure has named.
@@ -104,7 +106,8 @@ type labelRepeat struct {
 
 // plan takes the i-th label, and its greatest version in each log.
 func (p *repeatPlanner) plan(ctx context.Context, i int, label []byte, greatest []*kt.Found) (l labelRepeat, err error) {
-	if missed := p.Trail.MissedOf(label, p.fills); len(missed) > 0 {
+	missed := slices.DeleteFunc(p.Trail.MissedOf(label, p.fills), func(e LateErasure) bool { return e.Redundant })
+	if len(missed) > 0 {
 		l.later = p.mayFollowFill(i, missed, greatest)
 	} else if l.later, err = p.hasUncoveredValue(ctx, label, greatest); err != nil {
 		return l, err
@@ -147,7 +150,7 @@ func (p *repeatPlanner) hasUncoveredValue(ctx context.Context, label []byte, gre
 			origin--
 		}
 		last, err := p.readLastValue(ctx, p.logs[origin], label, greatest[origin])
-		if err != nil || !p.Trail.Explains(p.logs[origin].Name, label, last.entry, last.added) {
+		if err != nil || !p.Trail.GivesUp(p.logs[origin].Name, label, last.entry, last.added) {
 			return true, err
 		}
 	}
@@ -206,8 +209,10 @@ func (r *Recovery) histories(ctx context.Context, logs []*layout.Log, labels [][
 func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
 	last, err := r.readLastValue(ctx, origin, label, greatest)
 	switch {
-	case err != nil || r.Trail.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
+	case err != nil:
 		return false, err
+	case r.Trail.GivesUp(origin.Name, label, last.entry, last.added) && r.Trail.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
+		return false, nil
 	case last.version > 0:
 		return true, nil
 	case origin.Name != fill.Log: // a first version is a sign-up, unless it may have come from a log that has gone

@@ -2,11 +2,13 @@ package simtest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
@@ -92,4 +94,66 @@ func TestARecoveryDoesNotCallACompleteErasureIncomplete(t *testing.T) {
 	job.Revive = true
 	r.recover(job)
 	r.expect("alice", "later")
+}
+
+// The colleague's folder lacks the first erasure, and no node answers when it reads the record. They are all back when it erases.
+func TestAnErasureThatCouldNotReadTheRecordDestroysNoLaterValue(t *testing.T) {
+	for _, then := range []string{"nothing", "a recovery that misses it"} {
+		t.Run(then, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "personal")
+			r.need(r.eraseFrom(r.folder, "alice"))
+			r.set("alice", "later")
+			r.Sleep(time.Second)
+			colleague := r.colleague()
+			trail := colleague.Trail(r.operator)
+			r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
+			r.need(second(trail.Browse(ctx)))
+			if then == "nothing" {
+				r.Net.Heal()
+			}
+			if _, _, err := trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
+				t.Errorf("the erasure gave %v", err)
+			}
+			if r.Net.Heal(); then != "nothing" {
+				r.recover(r.job("new", r.kill("old")))
+			}
+			r.expect("alice", "later")
+			r.gatherTrail(colleague)
+			r.expectSavedSince(true)
+		})
+	}
+}
+
+// The command's clock is an hour ahead, and no log tells it where the erasure ended. Bob saves nothing afterwards.
+func TestAFastClockMakesNoLaterValuePassForAnErasedOne(t *testing.T) {
+	for _, story := range []string{"kill save", "fail save", "fail save move", "fail move save", "move fail save", "fail move seal add move save", "cut spare save"} {
+		t.Run(story, func(t *testing.T) {
+			r, from := startRescue(t, 1), "old"
+			r.set("alice", "personal")
+			r.set("bob", "personal")
+			r.operatorSkew = time.Hour
+			steps := map[string]func(){
+				"kill": func() { r.killErasure("alice", "bob") },
+				"fail": func() {
+					_, _ = r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice", "bob")
+				},
+				"cut":   func() { r.eraseUnheard(r.folder, "alice", "bob") },
+				"spare": func() { r.need(r.eraseSparing(func() {})) },
+				"save":  func() { r.set("alice", "later") },
+				"move":  func() { r.moveAll(from) },
+				"seal":  func() { r.need(second(r.operator.Seal(ctx, from))) },
+				"add":   func() { r.addLog(); from = "new" },
+			}
+			for step := range strings.FieldsSeq(story) {
+				steps[step]()
+			}
+			job := r.job("")
+			r.need(second(job.Trail.Gather(ctx, nil, false)))
+			repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice", "bob"}))
+			if r.need(err); fmt.Sprintf("%s", repeat.Later) != "[alice]" || len(repeat.Unsparable) > 0 {
+				t.Errorf("the plan has the later values %s, and cannot spare %s", repeat.Later, repeat.Unsparable)
+			}
+		})
+	}
 }
