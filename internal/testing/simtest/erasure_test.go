@@ -385,7 +385,7 @@ func TestErasingAFrozenLabelAgainWaitsUntilItCanAddAVersion(t *testing.T) {
 // TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
 // moment that an erasure has succeeded, no replica or lookup server may show the value again, and keepers that claim to have
 // every record have its record. The folder that it was made from is never read again.
-// Any number of witnesses are emptied, restored and replaced meanwhile.
+// Any number of witnesses are emptied, restored and replaced meanwhile. Other labels get a next holder, whose key must outlast the repeats.
 func TestErasureSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -397,7 +397,8 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	w := sim.New(t, seed)
 	c := newCluster(t, w, drawShape(w))
 	c.awaitServing()
-	labels, erased := c.confide(8), []string(nil)
+	all, erased := c.confide(12), []string(nil)
+	labels := all[:8]
 	nemesis, load := c.unleash(1+w.Rand.IntN(2)), &crowd{cluster: c}
 	for _, replica := range slices.Concat(c.Layout.Log("old").Replicas(), c.Layout.Log("new").Replicas(), c.Layout.Log("old").Lookups, c.Layout.Log("new").Lookups) {
 		load.every(300*time.Millisecond, func() {
@@ -442,6 +443,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 		}
 	}
 	eraseSoon(labels[:3])
+	checkRepeats := c.repeatErasures(colleagueOf(t, folder), all[8:])
 	c.Operator.Host.Go(func() {
 		c.migrate("old", move.Pace{})
 		eraseSoon(labels[3:])
@@ -451,7 +453,8 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	trouble.stop()
 	c.eventually(3*time.Minute, "all are erased", func() bool { c.relistIfAsked(ever); return len(erased) == len(labels) })
 	c.awaitServing()
-	c.awaitPurged(time.Minute, labels...)
+	checkRepeats()
+	c.awaitPurged(time.Minute, all...)
 	c.eventually(time.Minute, "some keepers have every record", checkKept)
 	load.stop()
 	c.oracle.checkHeads()
