@@ -55,6 +55,8 @@ So the replica makes two writes. The first adds the mark and the kept value in o
 
 What it assumes: for an erasure that no log took, "meant for" goes by the operator's clock, as it does in a recovery. If that clock is ahead, a value that is saved within the error counts as covered.
 
+A [review](review-of-repeats-and-withheld-versions.md) later narrowed that assumption, and found three more ways to lose a key.
+
 ## What went wrong on the way
 
 The first build failed on every second `--sparing-later`. A log answers "which entry added this version" only for the first version of an entry, and the restated value is a second.
