@@ -358,3 +358,15 @@ func TestOnlyAnOldAndBusyConnectionIsRenewed(t *testing.T) {
 		t.Error("the wrong connections are renewed")
 	}
 }
+
+func TestAYoungConnectionOutlastsItsSixtyFourthRequest(t *testing.T) {
+	conn := newRig(t, 1<<30, mirror).dial()
+	replies := bufio.NewReader(conn)
+	for n := 1; n <= 130; n++ {
+		must(fmt.Fprintf(conn, "POST %s%s HTTP/1.1\r\nHost: log\r\nContent-Length: 0\r\n\r\n", api.PathPrefix, api.OpHead))
+		reply := must(http.ReadResponse(replies, nil))
+		if reply.Body.Close(); reply.Close {
+			t.Fatalf("the connection was closed at request %d", n)
+		}
+	}
+}
