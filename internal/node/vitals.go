@@ -41,8 +41,9 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		LiveHeap: int64(heap[1].Value.Uint64()), Memory: n.folder.Resources(n.self.Name).Memory,
-		MachineCPUSeconds: machineCPUSeconds(),
+		MajorFaults: used.Majflt, DiskRead: used.Inblock * rusageBlock,
 	}
+	describeMachine(u)
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
 	u.Volume = volumeOf(data)
 	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
@@ -65,14 +66,21 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 	return u, err
 }
 
-func machineCPUSeconds() float64 {
+// rusageBlock is the unit of a process's count of blocks read.
+const rusageBlock = 512
+
+// describeMachine leaves a figure at zero where it cannot be read, as off Linux.
+func describeMachine(u *deploy.Usage) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return
 	}
-	stat, _ := proc.Stat() // zero where it cannot be read
+	stat, _ := proc.Stat()
 	cpu := stat.CPUTotal
-	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+	u.MachineCPUSeconds, u.MachineStolenSeconds = cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Steal
+	if memory, _ := proc.Meminfo(); memory.MemAvailableBytes != nil {
+		u.MachineAvailable = int64(*memory.MemAvailableBytes)
+	}
 }
 
 func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
