@@ -54,6 +54,7 @@ type drillFlags struct {
 	*pflag.FlagSet
 	setting     *drill.Setting
 	spec, model string
+	handIn      bool
 }
 
 func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *cobra.Command {
@@ -80,6 +81,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move, or after the log has grown")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
+	f.BoolVar(&f.handIn, "hand-in", false, "with --spec: send this shard's progress to the barrier, for the command 'progress' to sum")
 	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
 	if d.seals {
@@ -182,6 +184,9 @@ func (f *drillFlags) readSpec() error {
 	fill(f, "memo", &f.setting.Access.MemoEntries, f.memoEntries())
 	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
 	fill(f, "stall-limit", &f.setting.StallLimit, 15*time.Minute)
+	if f.handIn && len(spec.Generators()) > 0 {
+		f.setting.HandIn = handInWindows(spec)
+	}
 	f.Mirror = spec.MirrorDir(f.setting.Dir)
 	machine, err := spec.Prepare(f.setting.Dir, site.NoMachine)
 	if err == nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -16,13 +17,16 @@ func (a *app) machineCommands() *cobra.Command {
 		index     int
 		wait      bool
 	)
+	open := func() (*site.Machine, error) {
+		spec, err := site.ReadSpec(path)
+		if err != nil {
+			return nil, err
+		}
+		return spec.Prepare(dir, index)
+	}
 	step := func(use, short string, take func(*site.Machine, context.Context) error) *cobra.Command {
 		return &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-			spec, err := site.ReadSpec(path)
-			if err != nil {
-				return err
-			}
-			machine, err := spec.Prepare(dir, index)
+			machine, err := open()
 			if err != nil {
 				return err
 			}
@@ -42,6 +46,7 @@ func (a *app) machineCommands() *cobra.Command {
 		start,
 		step("stop", "Stop this machine's nodes, and keep their data", func(m *site.Machine, ctx context.Context) error { return m.Stop(ctx, m.Nodes...) }),
 		step("echo", "Answer the bare command until interrupted, if lookups come to this machine", (*site.Machine).Echo),
+		a.machineFaultsCommand(open),
 		step("nodes", "List this machine's nodes", func(*site.Machine, context.Context) error { return nil }),
 	)
 	flags := machines.PersistentFlags()
@@ -52,6 +57,26 @@ func (a *app) machineCommands() *cobra.Command {
 		cobra.CheckErr(machines.MarkPersistentFlagRequired(name))
 	}
 	return machines
+}
+
+func (a *app) machineFaultsCommand(open func() (*site.Machine, error)) *cobra.Command {
+	var schedule site.Schedule
+	cmd := &cobra.Command{Use: "faults", Short: "Follow the move, and make those faults of a schedule that fall on this machine", Args: cobra.NoArgs}
+	cmd.Flags().Func("schedule", "'story', or a `list` of PERCENT-MOVED:TARGET:LENGTH, such as 30:old-leader:20s,60:voter-machine:20s", func(text string) (err error) {
+		schedule, err = site.ParseSchedule(text)
+		return err
+	})
+	cobra.CheckErr(cmd.MarkFlagRequired("schedule"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		machine, err := open()
+		if err != nil {
+			return err
+		}
+		defer machine.Close()
+		log, err := machine.Follow(cmd.Context(), schedule, a.log)
+		return errors.Join(err, a.print(log))
+	}
+	return cmd
 }
 
 type processes struct {

@@ -82,7 +82,7 @@ func run(ctx context.Context, args []string, out, log io.Writer) int {
 
 func (a *app) rootCommand() *cobra.Command {
 	root := group("keyferry-fleet", "Simulated phones, faults and checks for Keyferry",
-		a.drillCommands(), a.replayCommand(), a.benchCommands(), a.machineCommands(), a.barrierCommands(), a.bareCommand(), a.mergeCommand(), a.checkCommand())
+		a.drillCommands(), a.replayCommand(), a.benchCommands(), a.machineCommands(), a.barrierCommands(), a.progressCommand(), a.bareCommand(), a.mergeCommand(), a.checkCommand())
 	root.Long = root.Short + "\n\nExit codes: 0 done, 1 error, 2 usage, 4 a promise was broken."
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print one JSON object and nothing else")
@@ -118,7 +118,7 @@ func (a *app) conclude(report *measure.Report, err error) error {
 		return err
 	}
 	if err != nil {
-		report.Error = err.Error()
+		report.Fail(err)
 	}
 	if report.Overload != nil && report.StrikesFailed > 0 {
 		err = errors.Join(err, fmt.Errorf("%d of %d strikes failed", report.StrikesFailed, len(report.Strikes)))

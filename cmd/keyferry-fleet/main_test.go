@@ -93,21 +93,22 @@ func TestAReplayRecordsEachCallAndThePast(t *testing.T) {
 
 func TestMistakesStartNothing(t *testing.T) {
 	for line, code := range map[string]int{
-		"drill":                                exitUsage,
-		"drill nap":                            exitUsage,
-		"drill steady --shard 2/2":             exitUsage,
-		"drill overload --triggers owners+nap": exitUsage,
-		"drill overload --phases never":        exitUsage,
-		"drill stages --stages 3000":           exitUsage,
-		"drill growth --rewrites 1":            exitUsage,
-		"drill steady --versions 9000":         exitError,
-		"machine start":                        exitUsage,
-		"drill steady --shard 0/2":             exitError,
-		"drill steady --scale NaN":             exitError,
-		"drill steady --skew 1":                exitError,
-		"bench lookup --labels 0":              exitError,
-		"replay main.go":                       exitError,
-		"merge main.go":                        exitError,
+		"drill":                                       exitUsage,
+		"drill nap":                                   exitUsage,
+		"drill steady --shard 2/2":                    exitUsage,
+		"drill overload --triggers owners+nap":        exitUsage,
+		"drill overload --phases never":               exitUsage,
+		"drill stages --stages 3000":                  exitUsage,
+		"drill growth --rewrites 1":                   exitUsage,
+		"drill steady --versions 9000":                exitError,
+		"machine faults --schedule 30:moon:5s --help": exitUsage,
+		"machine start":                               exitUsage,
+		"drill steady --shard 0/2":                    exitError,
+		"drill steady --scale NaN":                    exitError,
+		"drill steady --skew 1":                       exitError,
+		"bench lookup --labels 0":                     exitError,
+		"replay main.go":                              exitError,
+		"merge main.go":                               exitError,
 	} {
 		if fleet(t, code, line).Error == "" {
 			t.Errorf("%s: no error in the output", line)

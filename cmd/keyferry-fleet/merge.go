@@ -13,7 +13,7 @@ import (
 
 func (a *app) mergeCommand() *cobra.Command {
 	var faults []measure.Fault
-	cmd := &cobra.Command{Use: "merge REPORT...", Short: "Join the JSON reports of a run's shards", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "merge REPORT...", Short: "Join the JSON reports of a run's shards, and its machines' faults", Args: cobra.MinimumNArgs(1)}
 	cmd.Flags().Func("fault", "report apart a fault made from outside, as `FROM:TO:TARGET`, such as 60:75:old-leader (repeatable)", func(text string) error {
 		fault, err := measure.ParseFault(text)
 		faults = append(faults, fault)
@@ -36,9 +36,16 @@ func addReport(merger *measure.Merger, path string) error {
 	if err != nil {
 		return err
 	}
-	var report measure.Report
+	var report struct {
+		measure.Report
+		measure.FaultLog
+	}
 	if err := textfile.UnmarshalJSON(text, &report); err != nil {
 		return errors.Join(errors.New("not a report made with --json"), err)
 	}
-	return merger.Add(&report)
+	if report.Scheduled != nil {
+		merger.AddFaults(&report.FaultLog)
+		return nil
+	}
+	return merger.Add(&report.Report)
 }

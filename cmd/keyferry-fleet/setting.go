@@ -14,6 +14,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+const serverProfilesUsage = "keep in this `folder` profiles of the worst servers from inside each trouble, and of the busiest early in the move"
+
 // settingFlags adds the flags that drills and replays share.
 func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	s := &drill.Setting{Progress: a.log}
@@ -21,6 +23,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.StringVar(&s.History, "history", "", "write what phones sent and got to this `file`")
 	flags.Float64Var(&s.HistoryShare, "history-share", 1, "the share of labels that the history covers")
 	flags.StringVar(&s.Profile, "profile", "", "write a CPU profile of the generator to this `file`")
+	flags.StringVar(&s.Profiles, "server-profiles", "", serverProfilesUsage)
 	flags.Uint64Var(&s.Pace.Rate, "move-rate", 0, "labels moved a second, at most")
 	flags.IntVar(&s.Access.MemoEntries, "memo", 1<<22, "how many VRF and signature checks the phones remember")
 	compactFlag(flags, &s.Access.Compact)

@@ -3,8 +3,13 @@
 # with the same arguments but for the index. See "Many machines" in cmd/keyferry-fleet/README.md.
 set -euo pipefail
 
+faults=
+if [[ ${1-} == --faults && $# -ge 2 ]]; then
+	faults=$2
+	shift 2
+fi
 if (($# < 5)); then
-	echo "usage: $0 SPEC INDEX DATA-FOLDER RESULTS-FOLDER DRILL [FLAG...]" >&2
+	echo "usage: $0 [--faults SCHEDULE] SPEC INDEX DATA-FOLDER RESULTS-FOLDER DRILL [FLAG...]" >&2
 	exit 2
 fi
 given=$1 index=$2 data=$3 results=$4
@@ -13,7 +18,7 @@ drill=("$@")
 fleet=${KEYFERRY_FLEET:-$(dirname "$0")/../../bin/keyferry-fleet}
 cluster=(--spec "$results/spec.toml" --dir "$data/cluster")
 self=(--spec "$given" --index "$index")
-status=0
+status=0 helpers=()
 linger=1m # how long the other machines may take to notice that the run has ended
 
 machine() { "$fleet" machine "$@" "${cluster[@]}" --index "$index"; }
@@ -24,7 +29,7 @@ begin() {
 }
 
 # await waits until the other machines have finished this step too, and prints the time when the last one did.
-await() { "$fleet" barrier await "$step" "${self[@]}" --settings "${drill[*]}" "$@"; }
+await() { "$fleet" barrier await "$step" "${self[@]}" --settings "$faults ${drill[*]}" "$@"; }
 
 # build makes this machine's files. Phones hold the last day's heads, so the past must end now.
 build() {
@@ -57,7 +62,34 @@ prepare() {
 	done
 }
 
-# measure starts the prepared load on all generators at once, and merges their reports on the first.
+# start_helpers has each machine follow the move and make its own part of the faults, and the first generator sum the progress.
+start_helpers() {
+	if [[ $shard == 0/* ]]; then
+		"$fleet" progress "$data/reports" --dir "$data/cluster" --server-profiles "$results/profiles" 2>"$results/progress.log" &
+		helpers+=($!)
+	fi
+	if [[ $faults ]]; then
+		"$fleet" machine faults --schedule "$faults" "${cluster[@]}" --index "$index" --json >"$data/faults-$index.json" 2>"$results/faults.log" &
+		helpers+=($!)
+	fi
+}
+
+# stop_helpers mends any fault that is not over, and hands in this machine's faults. A lost machine holds up the report only briefly.
+stop_helpers() {
+	for helper in "${helpers[@]}"; do
+		kill "$helper" 2>/dev/null || true
+		wait "$helper" || true # its log says why
+	done
+	helpers=()
+	[[ $faults ]] || return 0
+	begin faults
+	if grep -qs faults_scheduled "$data/faults-$index.json"; then # anything else would fail the merge
+		"$fleet" barrier hand-in "$data/faults-$index.json" "${self[@]}" --patience 30s || note $?
+	fi
+	await --patience 1m >/dev/null || true
+}
+
+# measure starts the prepared load on all generators at once, and hands in their reports to the first.
 # A server only waits for the end, and nobody waits for it, so a fault may take it away.
 measure() {
 	begin "$1-start"
@@ -74,9 +106,17 @@ measure() {
 	rm "$results/$1.pid"
 	"$fleet" barrier hand-in "$data/$1-$index.json" "${self[@]}" --patience 2m || note $?
 	await --generators >/dev/null || note $?
-	if [[ $shard == 0/* ]]; then
-		"$fleet" merge "$data/reports/$1"-*.json --json >"$results/$1.json" || note $?
-	fi
+}
+
+# report merges a load's reports on the first generator.
+report() {
+	[[ $shard == 0/* ]] || return 0
+	reports=("$data/reports/$1"-*.json)
+	for made in "$data/reports"/faults-*.json; do
+		[[ $1 == drill && -e $made ]] && reports+=("$made")
+	done
+	"$fleet" merge "${reports[@]}" --json >"$results/$1.json" || note $?
+	"$fleet" merge "${reports[@]}" &>"$results/$1.txt" || note $?
 }
 
 # note keeps the highest exit code, so that no lesser failure hides a broken promise.
@@ -129,6 +169,7 @@ trap leave EXIT
 trap 'exit 1' INT TERM
 trap '' HUP
 "$fleet" drill "${drill[@]}" --help | grep -- --shard >/dev/null || { echo "there is no such drill or flag: ${drill[*]}" >&2 && exit 2; }
+[[ -z $faults ]] || "$fleet" machine faults --schedule "$faults" --help >/dev/null || exit 2
 now=$(await --patience 5m)
 
 begin build
@@ -146,7 +187,7 @@ await >/dev/null
 
 begin prepare
 if [[ $shard ]]; then
-	prepare drill "${drill[@]}"
+	prepare drill "${drill[@]}" --hand-in
 	await >/dev/null
 	machine stop >/dev/null # every generator has made its devices, so none needs the mirror
 else
@@ -154,13 +195,17 @@ else
 	"$fleet" machine echo "${cluster[@]}" --index "$index" &>"$results/echo.log" &
 	await >/dev/null
 fi
+start_helpers
 measure drill
+stop_helpers
+report drill
 
 if [[ $shard ]]; then
 	bytes=$(grep -o '"bytes_per_lookup":[1-9][0-9]*' "$data/drill-$index.json" | sed -n '1s/.*://p') || true
 	prepare bare ${bytes:+--bytes "$bytes"} || note $?
 fi
 measure bare
+report bare
 
 begin stop
 stop_nodes

@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -65,5 +66,14 @@ func (s *Server) store(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(s.reports, name), report, 0o600)
+	// Another process may be reading the report that this one replaces.
+	partial, err := os.CreateTemp(s.reports, ".partial-")
+	if err != nil {
+		return err
+	}
+	_, err = partial.Write(report)
+	if err := errors.Join(err, partial.Close()); err != nil {
+		return errors.Join(err, os.Remove(partial.Name()))
+	}
+	return os.Rename(partial.Name(), filepath.Join(s.reports, name))
 }

@@ -141,6 +141,7 @@ func (d *Drill) playAndCheck(ctx, interrupt context.Context, scenario *Scenario)
 	if !d.moveBegan.IsZero() || scenario.ChecksUnwritten {
 		unwritten = d.CheckShare
 	}
+	d.Record.Note(func(run *measure.Run) { run.Sampled = unwritten < 1 })
 	return errors.Join(err, d.Audit(ctx, d.Phones, d.Traffic.Labels(unwritten)))
 }
 

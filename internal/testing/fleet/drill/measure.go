@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	// progressPeriod is the time between lines of progress, and progressDelay how long the
-	// seconds that a line describes have had for their updates to end.
+	// progressPeriod is the time between lines of progress, in seconds.
 	progressPeriod = 10
-	progressDelay  = 3
 	// nodesPerSecond limits how fast the nodes are asked what they have used.
 	nodesPerSecond = 100
 )
@@ -57,6 +55,7 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 	}
 	endProfile := s.startProfile()
 	before := site.OwnCPU()
+	usage.own = before
 	stop := Background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
 	err := play()
 	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
@@ -75,36 +74,61 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 
 func (s *Session) eachSecond(ctx context.Context, usage *meter) {
 	samplePeriod := 1 + len(s.Site.Watched())/nodesPerSecond
-	usage.describe()
+	var sharing sync.WaitGroup
+	defer sharing.Wait()
+	profiler := &site.Profiler{Dir: s.Profiles, Layout: s.Site.Layout(), Progress: s.Progress}
 	for t := 0; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
 		census := s.Watch.State().Census
 		s.Record.Moved(measure.Progress{Moved: census.Labels - census.Live, Labels: census.Labels})
 		if t%samplePeriod == 0 {
 			usage.sample(context.WithoutCancel(ctx)) // or the end of the run would make every node look down
 		}
-		if end := t - progressDelay; end > 0 && end%progressPeriod == 0 {
-			s.Say("%s%s; cores:%s", s.Record.Describe(end-progressPeriod, end), s.describeBacklog(), usage.describe())
-			for _, trouble := range slices.Concat(s.Record.Troubles(), usage.Troubles()) {
-				s.Say("    ! %s", trouble)
-			}
+		if t == 0 || t%progressPeriod != 0 {
+			continue
+		}
+		window := s.window(t, usage)
+		fmt.Fprint(s.Progress, window)
+		if s.HandIn != nil {
+			sharing.Go(func() { s.handIn(ctx, window) })
+		}
+		if s.Profiles != "" {
+			sharing.Go(func() { profiler.Consider(ctx, measure.Windows{window}) })
 		}
 	}
 }
 
-func (s *Session) describeBacklog() string {
-	if s.backlog == nil {
-		return ""
+// window returns what this generator has seen in the period that ends at second t.
+func (s *Session) window(t int, usage *meter) *measure.Window {
+	w, own := s.Record.Window(t, time.Now()), site.OwnCPU()
+	w.Nodes, w.Troubles = map[string]measure.Node{}, append(w.Troubles, usage.Troubles()...)
+	for name, node := range usage.Nodes {
+		node.CPU, node.Read = node.CPU-usage.told[name].CPU, node.Read-usage.told[name].Read
+		w.Nodes[name] = node
 	}
-	return fmt.Sprintf("; %d devices monitoring", s.backlog())
+	w.GeneratorCPU, usage.told, usage.own = own-usage.own, maps.Clone(usage.Nodes), own
+	if s.backlog != nil {
+		w.Monitoring = s.backlog()
+	}
+	return w
+}
+
+// handIn gives up when the next window is due. The run does not depend on it, and the sum names a shard that is missing.
+func (s *Session) handIn(ctx context.Context, w *measure.Window) {
+	ctx, cancel := context.WithTimeout(ctx, progressPeriod*time.Second)
+	defer cancel()
+	if err := s.HandIn(ctx, w); err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		s.Say("handing in the progress: %v", err)
+	}
 }
 
 // meter follows the processor time of a generator, and of the machines that it watches.
 type meter struct {
 	site.Usage
-	record *measure.Recorder
-
-	sampled, described time.Time
-	atDescribed        map[string]float64
+	record  *measure.Recorder
+	sampled time.Time
+	// told and own are what the nodes and the generator had used at the end of the last window.
+	told map[string]measure.Node
+	own  time.Duration
 }
 
 // sample records what the servers have used since the last call.
@@ -113,17 +137,6 @@ func (m *meter) sample(ctx context.Context) {
 	m.Sample(ctx)
 	m.record.Used(now.Add(-now.Sub(cmp.Or(m.sampled, now))/2), m.Total().Since(before))
 	m.sampled = now
-}
-
-// describe returns the cores that each has used since the last call.
-func (m *meter) describe() (text string) {
-	used, elapsed := m.Total().Machines, time.Since(m.described).Seconds()
-	used["generator"] = site.OwnCPU().Seconds()
-	for _, name := range slices.Sorted(maps.Keys(used)) {
-		text += fmt.Sprintf(" %s %.1f", name, (used[name]-m.atDescribed[name])/elapsed)
-	}
-	m.described, m.atDescribed = time.Now(), used
-	return text
 }
 
 // Audit makes the final check of the labels, and says how far it has come.

@@ -47,8 +47,12 @@ type Setting struct {
 	History      string
 	HistoryShare float64
 	// Profile, if set, is the file for a CPU profile of the generator while the load runs.
-	Profile  string
+	Profile string
+	// Profiles, if set, is the folder for profiles of the servers: see site.Profiler.
+	Profiles string
 	Progress io.Writer
+	// HandIn, if set, passes each window of progress on, to be summed with the other shards'.
+	HandIn func(context.Context, *measure.Window) error
 }
 
 // Session is one run on one cluster: what drills and replays have in common.

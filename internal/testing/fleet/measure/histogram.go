@@ -46,6 +46,16 @@ func (h Histogram) Count() (n uint64) {
 	return n
 }
 
+// Above returns how many of the durations were longer than d.
+func (h Histogram) Above(d time.Duration) (n uint64) {
+	for bucket, count := range h {
+		if bucket > uint64(d.Microseconds()) {
+			n += count
+		}
+	}
+	return n
+}
+
 // Millis returns a quantile in milliseconds, or zero if the histogram is empty.
 func (h Histogram) Millis(quantile float64) float64 {
 	rank := uint64(math.Ceil(quantile * float64(h.Count())))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -12,6 +13,7 @@ import (
 type Merger struct {
 	run      *Run
 	failures []error
+	logs     []*FaultLog
 }
 
 // Add takes one shard's report, or an earlier merger's.
@@ -32,11 +34,55 @@ func (m *Merger) Add(r *Report) error {
 	return m.run.Merge(r.Raw)
 }
 
-// Report returns the whole run's, with any faults that the shards did not know of. It needs at least
-// one Add. A shard that failed or is missing gives an error beside the report.
+// FaultLog is one machine's account of a schedule of faults.
+type FaultLog struct {
+	// Scheduled names every fault of the schedule, on whichever machine.
+	Scheduled []string    `json:"faults_scheduled"`
+	Made      []MadeFault `json:"faults_made,omitempty"`
+}
+
+// MadeFault is a fault that a machine has made. Its Span counts from Began.
+type MadeFault struct {
+	Scheduled string    `json:"scheduled"`
+	Began     time.Time `json:"began"`
+	Fault
+}
+
+func (l *FaultLog) String() (text string) {
+	for _, f := range l.Made {
+		text += fmt.Sprintf("%s, for %.0f s from %s\n", f.What, (f.To - f.From).Seconds(), f.Began.Add(f.From).UTC().Format(time.RFC3339))
+	}
+	return text
+}
+
+// AddFaults takes one machine's faults.
+func (m *Merger) AddFaults(log *FaultLog) { m.logs = append(m.logs, log) }
+
+// placeFaults adds the machines' faults to the run, and returns those that none has made.
+func (m *Merger) placeFaults() (notMade []string) {
+	var made []string
+	for _, log := range m.logs {
+		notMade = slices.Clone(log.Scheduled)
+		for _, f := range log.Made {
+			began := f.Began.Sub(m.run.Zero)
+			f.Span = Span{max(began+f.From, 0), began + f.To}
+			m.run.Faults, made = append(m.run.Faults, f.Fault), append(made, f.Scheduled)
+		}
+	}
+	return slices.DeleteFunc(notMade, func(name string) bool { return slices.Contains(made, name) })
+}
+
+// Report returns the whole run's, with any faults that the shards did not know of.
+// A shard that failed or is missing gives an error beside the report.
 func (m *Merger) Report(faults []Fault) (*Report, error) {
+	if m.run == nil {
+		return nil, errors.New("there is no shard's report to merge")
+	}
+	notMade := m.placeFaults()
 	m.run.Faults = append(m.run.Faults, faults...)
+	slices.SortStableFunc(m.run.Faults, func(a, b Fault) int { return cmp.Compare(a.From, b.From) })
 	report := m.run.Report()
+	report.FaultsNotMade = notMade
 	if missing := m.run.Shards - len(m.run.Merged); missing > 0 {
 		report.WaveProof, report.WaveClosed, report.SleeperCPU = 0, 0, 0 // their sleepers may never have finished
 		m.failures = append(m.failures, fmt.Errorf("%d of the %d shards are missing", missing, m.run.Shards))

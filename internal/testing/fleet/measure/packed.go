@@ -76,3 +76,9 @@ func (h *Histogram) GobDecode(encoded []byte) error {
 	}
 	return nil
 }
+
+// GobEncode writes the figures in the order of their names, so that the names compress to almost nothing.
+func (f Figures) GobEncode() ([]byte, error) { return json.Marshal(f) }
+
+// GobDecode reads what GobEncode wrote.
+func (f *Figures) GobDecode(encoded []byte) error { return json.Unmarshal(encoded, f) }

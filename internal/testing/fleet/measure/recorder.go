@@ -3,13 +3,9 @@ package measure
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 )
-
-// maxCauses bounds the distinct causes of misses that a generator keeps.
-const maxCauses = 40
 
 // Recorder collects one generator's Run. It is safe for concurrent use.
 type Recorder struct {
@@ -21,11 +17,10 @@ type Recorder struct {
 	mu     sync.Mutex
 	run    Run
 	onMiss func(Sample)
-	// told is the troubles that have been described.
-	told struct {
-		examples int
-		misses   map[string]uint64
-	}
+	// recent is what has ended or been used since the last Window, and told how many violations the windows have described.
+	recent Second
+	since  time.Time // the end of the last Window, if there was one
+	told   int
 }
 
 // NewRecorder returns an empty recorder for one shard.
@@ -47,6 +42,7 @@ type Sample struct {
 	Ended     time.Time
 	Timeout   time.Duration
 	Missed    string    // the cause, if there was no verified answer
+	Server    string    // the last that refused it or was silent, if it was missed and that is known
 	Bytes     uint64    // of the replies' bodies
 	Head      time.Time // the timestamp of the answer's head, if it has one
 	Searches  [2]uint64 // that a lookup sent to the old log and to the new
@@ -63,45 +59,18 @@ func (s *Sample) TwoLogs() bool { return s.Missed == "" && s.Searches[0] > 0 && 
 func (r *Recorder) Add(s *Sample) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	second := &r.run.WarmUp
-	if !s.Scheduled.Before(r.Start) {
-		second = r.at(s.Scheduled)
-	}
-	second.Ops[s.Kind].add(s)
-	if s.Kind == UpdateMidMove {
-		second.Ops[Update].add(s)
-	}
-	if s.Sent.IsZero() {
-		second.Dropped++
-	} else {
-		second.Lag.Add(s.Sent.Sub(s.Scheduled))
-	}
-	second.Searches[0] += s.Searches[0]
-	second.Searches[1] += s.Searches[1]
-	if s.TwoLogs() {
-		second.TwoLogs++
-	}
-	if s.Kind == Monitor && s.Missed == "" {
-		second.Versions.add(s.Versions)
-	}
-	if s.Followed {
-		second.Followed++
-	}
-	if s.Closed {
-		second.Closed++
-	}
-	if !s.Head.IsZero() {
-		second.HeadAge.Add(s.Ended.Sub(s.Head))
-	}
 	if s.SavedIn != "" {
 		ended := s.Ended.Sub(r.Start)
 		r.at(s.Ended).save(s.SavedIn, Saves{Span{ended, ended}, s.Scheduled.Sub(r.Start)})
 	}
-	if s.Missed != "" && second != &r.run.WarmUp {
-		r.explain(s.Kind.String() + ": " + s.Missed)
-		if r.onMiss != nil {
-			r.onMiss(*s)
-		}
+	if s.Scheduled.Before(r.Start) {
+		r.run.WarmUp.add(s)
+		return
+	}
+	r.at(s.Scheduled).add(s)
+	r.recent.add(s)
+	if s.Missed != "" && r.onMiss != nil {
+		r.onMiss(*s)
 	}
 }
 
@@ -110,6 +79,7 @@ func (r *Recorder) AddTops(bytes int) {
 	r.Note(func(run *Run) {
 		if len(run.Seconds) > 0 && run.Length == 0 { // from time zero until the load ends
 			r.at(time.Now()).Ops[Lookup].Bytes += uint64(bytes)
+			r.recent.Ops[Lookup].Bytes += uint64(bytes)
 		}
 	})
 }
@@ -122,13 +92,6 @@ func (t *Tally) add(s *Sample) {
 	}
 	t.Waits.Add(wait)
 	t.Bytes += s.Bytes
-}
-
-func (r *Recorder) explain(cause string) {
-	if r.run.Misses[cause] == 0 && len(r.run.Misses) >= maxCauses {
-		cause = "other"
-	}
-	r.run.miss(cause, 1)
 }
 
 func (r *Recorder) at(t time.Time) *Second {
@@ -145,12 +108,15 @@ func (r *Recorder) Violate(format string, args ...any) {
 
 // Moved records the move's progress as of now.
 func (r *Recorder) Moved(p Progress) {
-	r.Note(func(*Run) { r.at(time.Now()).Progress = p })
+	r.Note(func(*Run) { r.at(time.Now()).Progress, r.recent.Progress = p, p })
 }
 
 // Used records what the servers have used around a time.
 func (r *Recorder) Used(at time.Time, u Use) {
-	r.Note(func(*Run) { r.at(at).Use.merge(u) })
+	r.Note(func(*Run) {
+		r.at(at).Use.merge(u)
+		r.recent.Use.merge(u)
+	})
 }
 
 // Note lets f read or change the run while nothing else does.
@@ -160,13 +126,6 @@ func (r *Recorder) Note(f func(*Run)) {
 	f(&r.run)
 }
 
-// Describe returns one line about the seconds from the first up to the end, as far as they are known.
-func (r *Recorder) Describe(first, end int) string {
-	var total *Second
-	r.Note(func(run *Run) { total = sum(run.Seconds, func(i int) bool { return first <= i && i < end }) })
-	return fmt.Sprintf("%4d s: %s", end, total.describe(time.Duration(end-first)*time.Second))
-}
-
 // Between summarises the finished operations that were scheduled from the first second up to the end.
 func (r *Recorder) Between(first, end int) *Summary {
 	var total *Second
@@ -174,29 +133,12 @@ func (r *Recorder) Between(first, end int) *Summary {
 	return total.summary(time.Duration(end-first) * time.Second)
 }
 
-// Troubles returns the violations, and the commonest causes of misses, since it was last called.
-func (r *Recorder) Troubles() (lines []string) {
-	const mostCauses = 3
-	r.Note(func(run *Run) {
-		for _, example := range run.Examples[r.told.examples:] {
-			lines = append(lines, "VIOLATION "+example)
-		}
-		recent := map[string]uint64{}
-		for cause, n := range run.Misses {
-			if n > r.told.misses[cause] {
-				recent[cause] = n - r.told.misses[cause]
-			}
-		}
-		for _, cause := range causes(recent)[:min(len(recent), mostCauses)] {
-			lines = append(lines, fmt.Sprintf("%d missed: %s", recent[cause], cause))
-		}
-		r.told.examples, r.told.misses = len(run.Examples), maps.Clone(run.Misses)
-	})
-	return lines
-}
-
 // Report summarises the run. Nothing may be recorded afterwards.
 func (r *Recorder) Report() (report *Report) {
-	r.Note(func(run *Run) { report = run.Report() })
+	r.Note(func(run *Run) {
+		run.Zero = r.Start
+		run.setStallsApart()
+		report = run.Report()
+	})
 	return report
 }

@@ -18,8 +18,8 @@ type Report struct {
 	Examples      []string `json:"violation_examples,omitempty"`
 	LabelsChecked uint64   `json:"labels_checked"`
 	CheckTook     float64  `json:"check_s"`
+	*Verdict
 	Summary
-	MissCauses map[string]uint64 `json:"miss_causes,omitempty"`
 
 	ServerCPU      float64 `json:"server_cpu_s"`
 	ServerCores    float64 `json:"server_cores"`
@@ -54,15 +54,20 @@ type Report struct {
 	Wave   *WaveReport `json:"wave,omitempty"`
 	WarmUp *Summary    `json:"warm_up,omitempty"`
 	// The periods leave out the faults'. AfterWave is the load alone, once the last sleeper has closed.
-	BeforeMove  *Period       `json:"before_move,omitempty"`
-	InMove      *Period       `json:"during_move,omitempty"`
-	InWave      *Period       `json:"during_wave,omitempty"`
-	AfterWave   *Period       `json:"after_wave,omitempty"`
-	Calm        *Summary      `json:"calm,omitempty"`
-	InFaults    *Summary      `json:"during_faults,omitempty"`
-	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
-	Stages      []StageReport `json:"stages,omitempty"`
-	Faults      []FaultReport `json:"faults,omitempty"`
+	BeforeMove  *Period  `json:"before_move,omitempty"`
+	InMove      *Period  `json:"during_move,omitempty"`
+	InWave      *Period  `json:"during_wave,omitempty"`
+	AfterWave   *Period  `json:"after_wave,omitempty"`
+	Calm        *Summary `json:"calm,omitempty"`
+	InFaults    *Summary `json:"during_faults,omitempty"`
+	ReplicaLost *Summary `json:"replica_lost,omitempty"`
+	// Unstalled is the whole run outside its faults, less each generator's stalled seconds. It is there only if Stalls is.
+	Unstalled *Summary      `json:"without_stalls,omitempty"`
+	Stalls    *StallReport  `json:"generator_stalls,omitempty"`
+	Stages    []StageReport `json:"stages,omitempty"`
+	Faults    []FaultReport `json:"faults,omitempty"`
+	// FaultsNotMade lists those of the schedule that no machine has reported.
+	FaultsNotMade []string `json:"faults_not_made,omitempty"`
 
 	Machines map[string]float64 `json:"machine_cores,omitempty"`
 	Nodes    map[string]Node    `json:"nodes,omitempty"`
@@ -103,6 +108,9 @@ type Summary struct {
 	Dropped         uint64  `json:"generator_dropped"`
 
 	MissedVersions VersionsReport `json:"monitor_missed_versions"`
+	// MissCauses counts every miss. MissServers has, for each cause, those misses whose server is known.
+	MissCauses  map[string]uint64 `json:"miss_causes,omitempty"`
+	MissServers Misses            `json:"miss_servers,omitempty"`
 }
 
 // FaultReport describes one fault's period.
@@ -131,10 +139,21 @@ type Point struct {
 
 // Report summarises the run.
 func (r *Run) Report() *Report {
+	report := r.withStalls().totals()
+	r.reportStalls(report)
+	r.judge(report)
+	if r.Shards > 1 {
+		report.Raw = r
+	}
+	return report
+}
+
+// totals summarises a run whose Seconds have every operation.
+func (r *Run) totals() *Report {
 	report := &Report{
 		Setup: r.Setup, ShardsMerged: len(r.Merged), ByShard: r.ByShard,
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
-		Summary: *r.summary(all), MissCauses: r.Misses,
+		Summary:        *r.summary(all),
 		CheckTook:      seconds(r.CheckTook),
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
@@ -142,7 +161,7 @@ func (r *Run) Report() *Report {
 		SleeperBytes:   ratio(float64(r.Wave.Bytes), float64(r.Wave.Closed)),
 		Wave:           r.Wave.report(r.WaveClosed),
 		InMove:         r.period(r.Moving.covers), InWave: r.period(r.Waving.covers),
-		BeforeMove: r.period(func(i int) bool { return time.Duration(i+1)*time.Second <= r.Moving.From }),
+		BeforeMove: r.period(r.beforeMove),
 	}
 	r.reportServers(report)
 	r.reportWaveTimes(report)
@@ -165,16 +184,13 @@ func (r *Run) Report() *Report {
 	if len(r.Faults) > 0 {
 		r.reportFaults(report)
 	}
-	if r.Shards > 1 {
-		report.Raw = r
-	}
 	return report
 }
 
 func (r *Run) reportFaults(report *Report) {
 	faulty := r.during(anyFault)
 	report.InFaults = r.summary(faulty)
-	report.Calm = r.summary(func(i int) bool { return !faulty(i) })
+	report.Calm = r.summary(r.outsideFaults(all))
 	if lost := r.summary(r.during(func(f Fault) bool { return f.Replica })); lost.Seconds > 0 {
 		report.ReplicaLost = lost
 	}
@@ -183,6 +199,16 @@ func (r *Run) reportFaults(report *Report) {
 		report.WriteGap = max(report.WriteGap, gap)
 		report.Faults = append(report.Faults, FaultReport{f.What, seconds(f.From), gap, *r.summary(f.covers)})
 	}
+}
+
+func (r *Run) beforeMove(i int) bool { return time.Duration(i+1)*time.Second <= r.Moving.From }
+
+func (r *Run) afterWave(i int) bool { return time.Duration(i)*time.Second >= r.Waving.To }
+
+// outsideFaults narrows a test for seconds to those of no fault.
+func (r *Run) outsideFaults(keep func(int) bool) func(int) bool {
+	faulty := r.during(anyFault)
+	return func(i int) bool { return keep(i) && !faulty(i) }
 }
 
 func anyFault(Fault) bool { return true }
@@ -218,6 +244,7 @@ func (s *Second) summary(length time.Duration) *Summary {
 		Monitors: monitors.Waits.Count(), MonitorsMissed: monitors.Missed, MonitorP99: monitors.Waits.Millis(0.99),
 		MonitorsMoved: s.Followed, MonitorsClosed: s.Closed, BytesPerMonitor: ratio(float64(monitors.Bytes), float64(monitors.Waits.Count())),
 		LagP99: s.Lag.Millis(0.99), Dropped: s.Dropped, MissedVersions: s.Versions.report(),
+		MissCauses: s.Misses.byCause(), MissServers: s.Misses.withServers(),
 	}
 }
 

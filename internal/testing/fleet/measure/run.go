@@ -1,7 +1,6 @@
 package measure
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -35,8 +34,13 @@ type Fault struct {
 // Run is all that one or more generators recorded.
 type Run struct {
 	Setup
-	Merged  []int   `json:"merged"` // the shards that it includes
-	Seconds Seconds `json:"seconds"`
+	Merged []int     `json:"merged"` // the shards that it includes
+	Zero   time.Time `json:"zero"`   // the time from which its seconds count
+	// Seconds and Stalled together have every operation. Once a generator has reported, Stalled has those of its
+	// stalled seconds, and Stalls lists those seconds by shard.
+	Seconds Seconds       `json:"seconds"`
+	Stalled Seconds       `json:"stalled,omitempty"`
+	Stalls  map[int][]int `json:"stalls,omitempty"`
 	// ByShard is each shard's own summary, once a Merger has taken its report.
 	ByShard map[int]Summary `json:"by_shard,omitempty"`
 	// WarmUp is what was scheduled before time zero.
@@ -48,11 +52,12 @@ type Run struct {
 	Moving Span `json:"moving,omitzero"`
 	Waving Span `json:"waving,omitzero"`
 
-	Violations uint64            `json:"violations"`
-	Examples   []string          `json:"examples,omitempty"`
-	Misses     map[string]uint64 `json:"misses,omitempty"` // by cause
-	Checked    uint64            `json:"checked"`          // labels, in the final check
-	Wave       Wave              `json:"wave,omitzero"`
+	Violations uint64   `json:"violations"`
+	Examples   []string `json:"examples,omitempty"`
+	Checked    uint64   `json:"checked"` // labels, in the final check
+	// Sampled says that the final check was to leave some labels out.
+	Sampled bool `json:"sampled,omitempty"`
+	Wave    Wave `json:"wave,omitzero"`
 
 	// Strikes are those of an overload drill, which has one shard.
 	Strikes []Strike `json:"-"`
@@ -92,19 +97,16 @@ func (r *Run) Merge(other *Run) error {
 		return errors.New("a shard is in more than one report")
 	}
 	r.Merged = append(r.Merged, other.Merged...)
-	for i, s := range other.Seconds {
-		r.second(i).merge(s)
-	}
+	r.Seconds.merge(other.Seconds)
+	r.Stalled.merge(other.Stalled)
+	r.Stalls = union(r.Stalls, other.Stalls)
 	r.WarmUp.merge(&other.WarmUp)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Stages = append(r.Stages, other.Stages[min(len(r.Stages), len(other.Stages)):]...)
 	r.Moving, r.Waving = r.Moving.union(other.Moving), r.Waving.union(other.Waving)
 	r.Violations += other.Violations
 	r.describe(other.Examples...)
-	for cause, n := range other.Misses {
-		r.miss(cause, n)
-	}
-	r.Checked += other.Checked
+	r.Checked, r.Sampled = r.Checked+other.Checked, r.Sampled || other.Sampled
 	r.CheckTook = max(r.CheckTook, other.CheckTook)
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
@@ -126,29 +128,24 @@ func union[K comparable, V any](a, b map[K]V) map[K]V {
 	return both
 }
 
-func (r *Run) second(i int) *Second {
-	for len(r.Seconds) <= i {
-		r.Seconds = append(r.Seconds, new(Second))
+func (r *Run) second(i int) *Second { return r.Seconds.at(i) }
+
+// at returns second i, which it adds if need be.
+func (s *Seconds) at(i int) *Second {
+	for len(*s) <= i {
+		*s = append(*s, new(Second))
 	}
-	return r.Seconds[i]
+	return (*s)[i]
+}
+
+func (s *Seconds) merge(other Seconds) {
+	for i, second := range other {
+		s.at(i).merge(second)
+	}
 }
 
 func (r *Run) describe(examples ...string) {
 	r.Examples = append(r.Examples, examples[:min(len(examples), max(maxExamples-len(r.Examples), 0))]...)
-}
-
-func (r *Run) miss(cause string, n uint64) {
-	if r.Misses == nil {
-		r.Misses = map[string]uint64{}
-	}
-	r.Misses[cause] += n
-}
-
-// causes returns the causes of misses, the commonest first.
-func causes(misses map[string]uint64) []string {
-	return slices.SortedFunc(maps.Keys(misses), func(a, b string) int {
-		return cmp.Or(cmp.Compare(misses[b], misses[a]), cmp.Compare(a, b))
-	})
 }
 
 // covers reports whether any of second i falls in the span.

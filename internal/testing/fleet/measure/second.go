@@ -55,6 +55,7 @@ type Saves struct {
 type Second struct {
 	Ops     [kinds]Tally `json:"ops"`
 	HeadAge Histogram    `json:"head_age,omitempty"`
+	Misses  Misses       `json:"misses,omitempty"`
 	// Lag runs from an operation's scheduled send to its real one. It is the generator's fault.
 	Lag Histogram `json:"lag,omitempty"`
 	// Dropped counts misses that were never sent, because too much was in flight.
@@ -84,12 +85,45 @@ func (p *Progress) merge(other Progress) {
 	p.Moved, p.Labels = max(p.Moved, other.Moved), max(p.Labels, other.Labels)
 }
 
+// add counts an operation. It leaves out the saving of an update, which belongs to the second in which that ended.
+func (s *Second) add(op *Sample) {
+	s.Ops[op.Kind].add(op)
+	if op.Kind == UpdateMidMove {
+		s.Ops[Update].add(op)
+	}
+	if op.Sent.IsZero() {
+		s.Dropped++
+	} else {
+		s.Lag.Add(op.Sent.Sub(op.Scheduled))
+	}
+	s.Searches[0] += op.Searches[0]
+	s.Searches[1] += op.Searches[1]
+	if op.TwoLogs() {
+		s.TwoLogs++
+	}
+	if op.Missed != "" {
+		s.Misses.note(op)
+	} else if op.Kind == Monitor {
+		s.Versions.add(op.Versions)
+	}
+	if op.Followed {
+		s.Followed++
+	}
+	if op.Closed {
+		s.Closed++
+	}
+	if !op.Head.IsZero() {
+		s.HeadAge.Add(op.Ended.Sub(op.Head))
+	}
+}
+
 func (s *Second) merge(other *Second) {
 	for kind := range s.Ops {
 		s.Ops[kind].Waits.Merge(other.Ops[kind].Waits)
 		s.Ops[kind].Missed += other.Ops[kind].Missed
 		s.Ops[kind].Bytes += other.Ops[kind].Bytes
 	}
+	s.Misses.merge(other.Misses)
 	s.HeadAge.Merge(other.HeadAge)
 	s.Lag.Merge(other.Lag)
 	s.Dropped += other.Dropped

@@ -16,6 +16,9 @@ type Node struct {
 	CPU     float64 `json:"cpu_s"`
 	RSS     int64   `json:"rss"` // at the end
 	PeakRSS int64   `json:"peak_rss"`
+	// Faults counts its major page faults, and Read the bytes that disks read for it.
+	Faults int64 `json:"major_faults,omitempty"`
+	Read   int64 `json:"disk_read,omitempty"`
 	// Searches counts those that it answered, and Local those of them that took no call to another server.
 	Searches uint64 `json:"searches,omitempty"`
 	Local    uint64 `json:"searches_local,omitempty"`

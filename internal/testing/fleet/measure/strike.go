@@ -115,7 +115,7 @@ func (s *Strike) String() string {
 	}
 	line("busy", "%s", strings.Join(shares, ", "))
 	commonest := func(name string, counts map[string]uint64) {
-		for _, cause := range causes(counts)[:min(len(counts), mostCauses)] {
+		for _, cause := range commonestFirst(counts)[:min(len(counts), mostCauses)] {
 			line(name, "%d: %s", counts[cause], cause)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 )
 
 // String returns the report for a person to read, without its timeline.
@@ -31,6 +30,7 @@ func (r *Report) printVerdict(line printLine) {
 	for _, example := range r.Examples {
 		line("", "%s", example)
 	}
+	r.printClean(line)
 	if r.ShardsMerged < r.Shards {
 		line("shards", "only %d of %d", r.ShardsMerged, r.Shards)
 	}
@@ -47,9 +47,8 @@ func (r *Report) printTraffic(line printLine) {
 	line("", "%v", r.MissedVersions)
 	line("head age", "p99 %.0f ms", r.HeadAgeP99)
 	line("missed", "%d (%d lookups, %d updates, %d monitors)", r.Missed, r.LookupsMissed, r.UpdatesMissed, r.MonitorsMissed)
-	for _, cause := range causes(r.MissCauses) {
-		line("", "%d: %s", r.MissCauses[cause], cause)
-	}
+	r.printMisses(line, mostCausesInReport)
+	r.printStalls(line)
 	if w := r.WarmUp; w != nil {
 		line("warm-up", "%d lookups, p99 %.2f ms; %d updates; %d missed", w.Lookups, w.LookupP99, w.Updates, w.Missed)
 	}
@@ -102,6 +101,10 @@ func (r *Report) printEvents(line printLine) {
 	for _, f := range r.Faults {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)
+		f.printMisses(line, mostCauses)
+	}
+	for _, fault := range r.FaultsNotMade {
+		line("fault", "%s was scheduled, but no machine has reported it", fault)
 	}
 }
 
@@ -109,20 +112,27 @@ func (p *Period) print(line printLine, name string) {
 	if p == nil {
 		return
 	}
-	var roles []string
-	for _, role := range slices.Sorted(maps.Keys(p.Machines)) {
-		m := p.Machines[role]
-		roles = append(roles, fmt.Sprintf("%s %.1f on %d (busiest %.1f)", role, m.Cores, m.Count, m.Busiest))
-	}
 	line(name, "%v; worst 10 s %.1f ms", p.describe(), p.WorstWindowP99)
+	p.printMisses(line, mostCauses)
+	if u := p.Unstalled; u != nil && u.Lookups < p.Lookups {
+		line("", "without stalls: %s", u.describeLoss())
+	}
 	line("", "searches a lookup: %s", describeByKind(p.Searches, 1))
 	line("", "cores of the processes: %s", describeByKind(p.Cores, 1))
-	line("", "cores of the machines: %.1f in all; %s", p.MachineCores, strings.Join(roles, ", "))
+	line("", "cores of the machines: %.1f in all", p.MachineCores)
+	for _, role := range describeRoles(p.Machines) {
+		line("", "  %s", role)
+	}
 }
 
-// describe returns some seconds as one line of progress.
-func (s *Second) describe(length time.Duration) string {
-	return fmt.Sprintf("%s; %.1f%% moved", s.summary(length).describe(), 100*share(s.Moved, s.Labels))
+func (s *Summary) printMisses(line printLine, most int) {
+	for _, miss := range s.describeMisses(most) {
+		line("", "%s", miss)
+	}
+}
+
+func (s *Summary) describeLoss() string {
+	return fmt.Sprintf("missed %d of %d lookups and %d of %d updates; lookup p99 %.1f ms", s.LookupsMissed, s.Lookups, s.UpdatesMissed, s.Updates, s.LookupP99)
 }
 
 func (s *Summary) describe() string {

@@ -1,36 +1,61 @@
 package measure
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 )
 
-// Use is what the servers used in some seconds, in seconds of processor time.
+// Use is what the servers used in some seconds. Processor time is in seconds.
 type Use struct {
 	// Kinds has that of the nodes' processes, by their log and role.
-	Kinds map[string]float64 `json:"kinds,omitempty"`
+	Kinds Figures `json:"kinds,omitempty"`
 	// Machines has everything that ran on each of their machines.
-	Machines map[string]float64 `json:"machines,omitempty"`
+	Machines Figures `json:"machines,omitempty"`
+	// Stolen has the processor time that each machine's host withheld.
+	Stolen Figures `json:"stolen,omitempty"`
+	// Faults and Read have the major page faults of each machine's nodes, and the megabytes that disks read for them.
+	Faults Figures `json:"faults,omitempty"`
+	Read   Figures `json:"read,omitempty"`
+	// Available has the fewest megabytes of memory that each machine had free, or only caching files.
+	Available Figures `json:"available,omitempty"`
+}
+
+// Figures has a number for each machine, or each kind of node.
+type Figures map[string]float64
+
+// add adds a multiple of another's sums.
+func (u *Use) add(other Use, times float64) {
+	addTo(&u.Kinds, other.Kinds, times)
+	addTo(&u.Machines, other.Machines, times)
+	addTo(&u.Stolen, other.Stolen, times)
+	addTo(&u.Faults, other.Faults, times)
+	addTo(&u.Read, other.Read, times)
 }
 
 func (u *Use) merge(other Use) {
-	addTo(&u.Kinds, other.Kinds, 1)
-	addTo(&u.Machines, other.Machines, 1)
+	u.add(other, 1)
+	for machine, available := range other.Available {
+		if u.Available == nil {
+			u.Available = map[string]float64{}
+		}
+		u.Available[machine] = min(cmp.Or(u.Available[machine], available), available)
+	}
 }
 
 // Since returns what has been used since an earlier reading, to the millisecond.
 func (u Use) Since(earlier Use) (added Use) {
 	added.merge(u)
-	addTo(&added.Kinds, earlier.Kinds, -1)
-	addTo(&added.Machines, earlier.Machines, -1)
+	added.add(earlier, -1)
 	return added
 }
 
 // addTo adds a multiple of each figure to a sum.
-func addTo(sum *map[string]float64, figures map[string]float64, times float64) {
-	if *sum == nil {
+func addTo(sum *Figures, figures map[string]float64, times float64) {
+	if *sum == nil && len(figures) > 0 {
 		*sum = map[string]float64{}
 	}
 	for name, n := range figures {
@@ -63,6 +88,8 @@ type Period struct {
 	Cores        map[string]float64  `json:"server_cores"`
 	Machines     map[string]Machines `json:"role_machines"`
 	MachineCores float64             `json:"server_machine_cores"`
+	// Unstalled leaves out each generator's stalled seconds, if the run has any.
+	Unstalled *Summary `json:"without_stalls,omitempty"`
 }
 
 // Machines describes those of one role.
@@ -70,31 +97,58 @@ type Machines struct {
 	Count   int     `json:"count"`
 	Cores   float64 `json:"busy_cores"`
 	Busiest float64 `json:"busiest_cores"`
+	Stolen  float64 `json:"stolen_cores"`
+	Faults  float64 `json:"major_faults_per_s"`
+	Read    float64 `json:"disk_read_mb_per_s"`
+	// Available is the least memory that any of them had free, or only caching files.
+	Available float64 `json:"least_available_mb"`
+}
+
+// byRole describes the machines of the given nodes, over so many seconds.
+func (u *Use) byRole(nodes map[string]Node, seconds float64) map[string]Machines {
+	roles := map[string]Machines{}
+	for name, cores := range each(u.Machines, seconds) {
+		role := roleOf(nodes, name)
+		m := roles[role]
+		plus := func(rate float64, figures map[string]float64) float64 { return ratio(rate+figures[name]/seconds, 1) }
+		available := cmp.Or(u.Available[name], m.Available) // a machine that is down tells nothing
+		roles[role] = Machines{
+			Count: m.Count + 1, Cores: ratio(m.Cores+cores, 1), Busiest: max(m.Busiest, cores),
+			Stolen: plus(m.Stolen, u.Stolen), Faults: plus(m.Faults, u.Faults), Read: plus(m.Read, u.Read),
+			Available: min(cmp.Or(m.Available, available), available),
+		}
+	}
+	return roles
+}
+
+// describeRoles returns a line for each role.
+func describeRoles(roles map[string]Machines) (lines []string) {
+	for _, role := range slices.Sorted(maps.Keys(roles)) {
+		m := roles[role]
+		lines = append(lines, fmt.Sprintf("%s: %.1f cores on %d (busiest %.1f, stolen %.1f); %.0f major faults/s, %.0f MB/s read; least available %.1f GB",
+			role, m.Cores, m.Count, m.Busiest, m.Stolen, m.Faults, m.Read, m.Available/1000))
+	}
+	return lines
 }
 
 // period describes the seconds that keep accepts, less those of faults. It is nil if there are none.
 func (r *Run) period(keep func(int) bool) *Period {
-	faulty := r.during(anyFault)
-	calm := func(i int) bool { return keep(i) && !faulty(i) }
-	p, s := &Period{Summary: *r.summary(calm), Machines: map[string]Machines{}}, sum(r.Seconds, calm)
+	calm := r.outsideFaults(keep)
+	p, s := &Period{Summary: *r.summary(calm)}, sum(r.Seconds, calm)
 	if p.Seconds == 0 {
 		return nil
 	}
 	p.Searches = each(map[string]float64{"old": float64(s.Searches[0]), "new": float64(s.Searches[1])}, float64(p.Lookups))
 	p.Cores, p.MachineCores = each(s.Use.Kinds, p.Seconds), ratio(total(s.Use.Machines), p.Seconds)
-	for name, cores := range each(s.Use.Machines, p.Seconds) {
-		role := r.roleOf(name)
-		m := p.Machines[role]
-		p.Machines[role] = Machines{m.Count + 1, ratio(m.Cores+cores, 1), max(m.Busiest, cores)}
-	}
+	p.Machines = s.Use.byRole(r.Nodes, p.Seconds)
 	return p
 }
 
 // roleOf names a machine after the weightiest role on it, and the logs that it has that role for.
-func (r *Run) roleOf(machine string) string {
+func roleOf(nodes map[string]Node, machine string) string {
 	for _, role := range []string{"lookup", "replica", "auditor", "sequencer"} {
 		logs := map[string]bool{}
-		for _, node := range r.Nodes {
+		for _, node := range nodes {
 			if node.Machine == machine && node.Role == role {
 				logs[node.Log] = true
 			}

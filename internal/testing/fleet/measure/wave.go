@@ -102,7 +102,7 @@ func (r *Run) reportWaveTimes(report *Report) {
 // reportWaveCost works out what the sleepers cost the servers. The load went on during the wave, so what
 // that takes alone is known from the seconds afterwards.
 func (r *Run) reportWaveCost(report *Report) {
-	report.AfterWave = r.period(func(i int) bool { return time.Duration(i)*time.Second >= r.Waving.To })
+	report.AfterWave = r.period(r.afterWave)
 	var load float64
 	used, length := sum(r.Seconds, r.Waving.covers).Use.Kinds, r.summary(r.Waving.covers).Seconds
 	for kind, cores := range cmp.Or(report.AfterWave, new(Period)).Cores {

@@ -38,7 +38,7 @@ func TestRecoveryStartsAfterTheLastBadSecond(t *testing.T) {
 }
 
 func TestEveryTargetMustBeMet(t *testing.T) {
-	for s, met := range map[measure.Summary]bool{
+	for s, met := range map[*measure.Summary]bool{
 		{LookupP99: 100, UpdateP99: 2500, HeadAgeP99: 2000, MonitorP99: 60_000}: true,
 		{UpdateP99: 6000, MidMove: 1}:                                           true,
 		{UpdateP99: 6001, MidMove: 1}:                                           false,
@@ -48,7 +48,7 @@ func TestEveryTargetMustBeMet(t *testing.T) {
 		{MonitorP99: 60_001}:                                                    false,
 		{Missed: 1}:                                                             false,
 	} {
-		if unmet := targets.unmet(&s); (unmet == "") != met {
+		if unmet := targets.unmet(s); (unmet == "") != met {
 			t.Errorf("%+v: %q", s, unmet)
 		}
 	}

@@ -162,7 +162,7 @@ func (s *strike) describe(row *measure.Strike, watched time.Time) {
 	row.At, row.Length = tenths(s.began.Sub(s.Record.Start)), tenths(s.ended.Sub(s.began))
 	row.Before, row.During, row.After = between(s.Record, s.calm, s.disturbed), between(s.Record, s.began, after), between(s.Record, after, watched)
 	row.Surge, row.Causes, row.BystanderCauses = between(s.aside, s.began, after), map[string]uint64{}, map[string]uint64{}
-	s.aside.Note(func(run *measure.Run) { row.SurgeCauses = run.Misses })
+	row.SurgeCauses = s.aside.Between(0, math.MaxInt32).MissCauses
 	for _, miss := range s.takeMisses() {
 		if s.outage.isBystander(&miss) {
 			row.BystandersMissed++

@@ -41,7 +41,7 @@ func (o *Observer) begin(ctx context.Context, p Phone, kind measure.Kind, schedu
 func (c *call) end(err error) {
 	c.Ended, c.Bytes = time.Now(), c.meter.Bytes.Load()
 	if err != nil {
-		c.Missed = cause(err)
+		c.Missed, c.Server = cause(err), c.meter.Blamed()
 	}
 	if err != nil && c.unconnected {
 		c.Missed = "on a new connection: " + c.Missed

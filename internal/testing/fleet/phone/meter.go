@@ -1,7 +1,9 @@
 package phone
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
@@ -16,6 +18,8 @@ type Meter struct {
 	Bytes atomic.Uint64
 
 	searches [2]atomic.Uint64
+	// failed and awaited name servers: see Blamed.
+	failed, awaited atomic.Pointer[string]
 }
 
 type meterKey struct{}
@@ -26,10 +30,32 @@ func (m *Meter) On(ctx context.Context) context.Context { return context.WithVal
 // Searches returns how many requests the old log and the new were sent. Each part of a batch counts.
 func (m *Meter) Searches() [2]uint64 { return [2]uint64{m.searches[0].Load(), m.searches[1].Load()} }
 
+// Ask sends a request to the named server, and lets the context's meter, if it has one, know how that went.
+func Ask(ctx context.Context, server string, send func() (*api.Reply, error)) (*api.Reply, error) {
+	m, metered := ctx.Value(meterKey{}).(*Meter)
+	if !metered || server == "" {
+		return send()
+	}
+	name := new(server)
+	m.awaited.Store(name)
+	reply, err := send()
+	if err == nil {
+		m.awaited.CompareAndSwap(name, nil)
+	} else if !errors.Is(err, context.Canceled) {
+		m.failed.Store(name)
+	}
+	return reply, err
+}
+
+// Blamed returns the server that last failed a request, or else the last that was asked if it has not answered, or else "".
+func (m *Meter) Blamed() string { return *cmp.Or(m.failed.Load(), m.awaited.Load(), new(string)) }
+
 // Metered makes a transport feed the meters of its requests.
 type Metered struct {
 	api.Transport
 	Logs map[string]int // by URL
+	// Servers names them by URL. It lacks an edge's, since the edge knows which server failed.
+	Servers map[string]string
 }
 
 // RoundTrip implements api.Transport.
@@ -49,7 +75,7 @@ func (t Metered) RoundTrip(ctx context.Context, url string, request *api.Request
 			request.Received(bytes)
 		}
 	}
-	reply, err := t.Transport.RoundTrip(ctx, url, &own)
+	reply, err := Ask(ctx, t.Servers[url], func() (*api.Reply, error) { return t.Transport.RoundTrip(ctx, url, &own) })
 	if err == nil && m.LastMile && own.Op == api.OpSearch {
 		length = len(api.AppendCompact(nil, reply.Body))
 	}

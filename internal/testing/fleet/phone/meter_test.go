@@ -2,6 +2,7 @@ package phone
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -25,9 +26,23 @@ func TestOnlyASleepersSearchCountsInFull(t *testing.T) {
 		bytes, searches uint64
 	}{{true, api.OpSearch, uint64(len(api.AppendCompact(nil, plain))), 1}, {true, api.OpBatch, 1, 2}, {false, api.OpSearch, 1, 1}} {
 		m := &Meter{LastMile: c.lastMile}
-		_, err := Metered{packer{}, map[string]int{"new": 1}}.RoundTrip(m.On(t.Context()), "new", &api.Request{Op: c.op, Body: batch})
+		_, err := Metered{Transport: packer{}, Logs: map[string]int{"new": 1}}.RoundTrip(m.On(t.Context()), "new", &api.Request{Op: c.op, Body: batch})
 		if err != nil || m.Bytes.Load() != c.bytes || m.Searches() != [2]uint64{0, c.searches} {
 			t.Errorf("%+v: %d bytes and %v searches, with the error %v", c, m.Bytes.Load(), m.Searches(), err)
+		}
+	}
+}
+
+func TestARefusalOutweighsARequestThatWasGivenUp(t *testing.T) {
+	m := new(Meter)
+	ctx := m.On(t.Context())
+	for _, step := range []struct {
+		server string
+		err    error
+		want   string
+	}{{"", errors.New("an edge's"), ""}, {"z", nil, ""}, {"a", context.Canceled, "a"}, {"b", errors.New("refused"), "b"}, {"c", context.Canceled, "b"}} {
+		if _, err := Ask(ctx, step.server, func() (*api.Reply, error) { return nil, step.err }); !errors.Is(err, step.err) || m.Blamed() != step.want {
+			t.Errorf("after %+v: %q", step, m.Blamed())
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/edge"
 	"keyferry.example/keyferry/internal/relay"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/pipeline"
 )
 
@@ -51,7 +52,7 @@ func (s *Site) startEdge(region string, carry link) (e *Edge, err error) {
 			if count := e.tops.Load(); request.Op == api.OpTop && count != nil && pipeline.FetchesTop(ctx) {
 				request.Received = *count
 			}
-			return carry(ctx, url, request, next)
+			return phone.Ask(ctx, s.servers[url], func() (*api.Reply, error) { return carry(ctx, url, request, next) })
 		},
 	})
 	return e, err

@@ -50,6 +50,7 @@ type Site struct {
 	options    client.Options
 	access     Access
 	placements []epoch.PlacementKey // by log
+	servers    map[string]string    // the processes' names, by URL
 	http       *api.HTTPTransport
 	pipes      *pipeline.Transport
 	viaEdge    api.Transport
@@ -110,6 +111,10 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
 		options:  cluster.ClientOptions(),
 		access:   access,
+		servers:  map[string]string{},
+	}
+	for _, n := range cluster.Layout().NodesAndInstances() {
+		s.servers[n.URL()] = n.Process()
 	}
 	for _, log := range cluster.Layout().Logs {
 		keys, err := deploy.ReadKeys(cluster.Dir, log.Name)
@@ -153,9 +158,9 @@ func (s *Site) connect() (err error) {
 	s.http = api.NewHTTPTransport(http)
 	kept := phone.Kept{Transport: s.http}
 	s.pipes = pipeline.New(pipeline.Options{Roots: http.Roots, Plain: http.Plain, Others: kept})
-	s.options.Transport = phone.Metered{Transport: s.pipes, Logs: logs}
+	s.options.Transport = phone.Metered{Transport: s.pipes, Logs: logs, Servers: s.servers}
 	if s.access.Scatter {
-		s.options.Transport = phone.Metered{Transport: phone.Dialing{Transport: s.http, Options: http, Server: anyServer}, Logs: logs}
+		s.options.Transport = phone.Metered{Transport: phone.Dialing{Transport: s.http, Options: http, Server: anyServer}, Logs: logs, Servers: s.servers}
 	}
 	return nil
 }

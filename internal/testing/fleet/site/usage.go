@@ -25,8 +25,9 @@ type Usage struct {
 	Site  *Site
 	Nodes map[string]measure.Node
 
-	last    map[string]*deploy.Usage
-	machine map[string]float64 // as each node has seen it
+	last map[string]*deploy.Usage
+	// machine and stolen are the processor time of each node's machine, as that node has seen it.
+	machine, stolen map[string]float64
 }
 
 // Watched returns the nodes whose use this generator records. The generators take the machines in turn.
@@ -49,7 +50,8 @@ func hostOf(n *layout.Node) string {
 // Sample asks the watched nodes.
 func (u *Usage) Sample(ctx context.Context) {
 	if u.Nodes == nil {
-		u.Nodes, u.last, u.machine = map[string]measure.Node{}, map[string]*deploy.Usage{}, map[string]float64{}
+		u.Nodes, u.last = map[string]measure.Node{}, map[string]*deploy.Usage{}
+		u.machine, u.stolen = map[string]float64{}, map[string]float64{}
 	}
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
@@ -58,7 +60,10 @@ func (u *Usage) Sample(ctx context.Context) {
 		if !node.Down {
 			before := cmp.Or(u.last[name], now)
 			addUse(&node, before, now)
-			u.machine[name] += max(now.MachineCPUSeconds-before.MachineCPUSeconds, 0) // it may have rebooted
+			if before.Started.Equal(now.Started) { // or all that the machine did while the node was dead would count in this second
+				u.machine[name] += now.MachineCPUSeconds - before.MachineCPUSeconds
+				u.stolen[name] += now.MachineStolenSeconds - before.MachineStolenSeconds
+			}
 			u.last[name] = now
 		}
 		u.Nodes[name] = node
@@ -70,6 +75,8 @@ func addUse(node *measure.Node, before, now *deploy.Usage) {
 		before = new(deploy.Usage)
 	}
 	node.CPU += now.CPUSeconds - before.CPUSeconds
+	node.Faults += now.MajorFaults - before.MajorFaults
+	node.Read += now.DiskRead - before.DiskRead
 	node.Searches += now.Traffic.Searches - before.Traffic.Searches
 	node.Local += now.Traffic.SearchesLocal - before.Traffic.SearchesLocal
 	node.Updates += now.Traffic.Updates - before.Traffic.Updates
@@ -92,12 +99,19 @@ func (u *Usage) Troubles() (lines []string) {
 
 // Total returns what has been used so far.
 func (u *Usage) Total() measure.Use {
-	byHost := map[string]float64{}
+	byHost := func() map[string]float64 { return map[string]float64{} }
+	total := measure.Use{Kinds: measure.CPUByKind(u.Nodes), Machines: byHost(), Stolen: byHost(), Faults: byHost(), Read: byHost(), Available: byHost()}
 	for name, used := range u.machine {
-		host := u.Nodes[name].Machine
-		byHost[host] = max(byHost[host], used)
+		node := u.Nodes[name]
+		host := node.Machine
+		total.Machines[host], total.Stolen[host] = max(total.Machines[host], used), max(total.Stolen[host], u.stolen[name])
+		total.Faults[host] += float64(node.Faults)
+		total.Read[host] += float64(node.Read / 1e6) // whole numbers keep the report small
+		if !node.Down {
+			total.Available[host] = float64(u.last[name].MachineAvailable / 1e6)
+		}
 	}
-	return measure.Use{Kinds: measure.CPUByKind(u.Nodes), Machines: byHost}
+	return total
 }
 
 // DiskBytes returns the size of the stores of the watched replicas that answer.
