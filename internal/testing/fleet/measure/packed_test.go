@@ -39,10 +39,14 @@ func fullSizeRun(length int, share float64) *Run {
 			s.Ops[kind] = Tally{Waits: spread(random, share*c[0], c[1], 1), Missed: random.Uint64N(9), Bytes: random.Uint64N(1e9)}
 		}
 		s.Lag, s.HeadAge = spread(random, share*200_000, 500, 1.5), spread(random, share*200_000, 7e5, 0.5)
-		s.Use.Machines = map[string]float64{}
-		for machine := range int(math.Ceil(share * 55)) {
-			s.Use.Machines[fmt.Sprint("machine", machine)] = float64(random.IntN(8000)) / 1000
+		figures := func(most int, unit float64) map[string]float64 {
+			byMachine := map[string]float64{}
+			for machine := range int(math.Ceil(share * 55)) {
+				byMachine[fmt.Sprint("machine", machine)] = float64(random.IntN(most)) / unit
+			}
+			return byMachine
 		}
+		s.Use = Use{Machines: figures(8000, 1000), Stolen: figures(200, 100), Faults: figures(5000, 1), Read: figures(500, 1), Available: figures(8000, 1)}
 		for _, log := range []string{"old", "new"} {
 			at := func() time.Duration { return time.Duration(i)*time.Second + time.Duration(random.IntN(1e9)) }
 			s.save(log, Saves{Span{at(), at()}, at()})
