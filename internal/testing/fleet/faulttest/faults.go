@@ -18,6 +18,7 @@ type timing int
 const (
 	sudden   timing = iota // at any time, the seal included
 	prepared               // before or during the move, since it takes a while to set up
+	resting                // only before the move
 	moving                 // only during the move
 	sealed                 // only after the seal
 )
@@ -60,6 +61,8 @@ var faults = []fault{
 	{"flip-log-tree", prepared, func(t *trial) { t.flip(t.anyOf(t.old.Replicas()), store.LogFile) }},
 	{"flip-partition", prepared, (*trial).flipPartition},
 	{"strand-replica", moving, func(t *trial) { t.strand(t.anyOf(t.old.Replicas())) }},
+	// This move is so short that no lease covers a label in it. So only a replica at rest shows that a lease ends.
+	{"strand-at-rest", resting, func(t *trial) { t.strand(t.anyOf(t.old.Replicas())) }},
 	{"lose-new-log", moving, (*trial).loseNewLog},
 	{"pause-movers", moving, func(t *trial) { t.pause(outage, layout.Names(t.old.Movers)...); t.kill(t.anyOf(t.old.Movers)) }},
 	{"kill-lookups", moving, func(t *trial) { t.kill(t.processes(t.lookupServers())...); t.sleep(outage) }},

@@ -168,7 +168,7 @@ func (o *faultTest) schedule() (before, during, after []fault) {
 		switch f := find(o.Faults[i]); {
 		case f.when == sealed:
 			after = append(after, f)
-		case f.when == moving || o.random.IntN(2) == 0:
+		case f.when == moving || f.when != resting && o.random.IntN(2) == 0:
 			during = append(during, f)
 		default:
 			before = append(before, f)
