@@ -9,9 +9,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +25,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/backup"
 	"keyferry.example/keyferry/internal/admin/backup/bucket"
+	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/retry"
 )
@@ -39,16 +40,16 @@ func startS3(t *testing.T) map[string]string {
 	server := exec.CommandContext(t.Context(), *weed, "server", "-ip=127.0.0.1", "-dir=.", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64",
 		"-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0",
 		"-s3.cert.file=s3.pem", "-s3.key.file=s3.key")
-	var reserved []net.Listener
-	for _, port := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		reserved, server.Args = append(reserved, l), append(server.Args, fmt.Sprintf("-%s=%d", port, l.Addr().(*net.TCPAddr).Port))
+	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
+	// The ports are reserved for a cluster that never starts. Any other test could take one that the system chose.
+	draft, err := local.Prepare(t.TempDir(), local.Shape{Logs: 1, Replicas: len(flags)})
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, l := range reserved {
-		l.Close()
+	defer draft.Close()
+	reserved := draft.Layout().Nodes()
+	for i, name := range flags {
+		server.Args = append(server.Args, fmt.Sprintf("-%s=%d", name, netip.MustParseAddrPort(reserved[i].Address).Port()))
 	}
 	log := new(bytes.Buffer)
 	server.Dir, server.Env, server.Stdout, server.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, log, log
@@ -60,7 +61,7 @@ func startS3(t *testing.T) map[string]string {
 			t.Log(log)
 		}
 	})
-	settings["AWS_ENDPOINT_URL"], settings["AWS_CA_BUNDLE"] = "https://"+reserved[0].Addr().String(), filepath.Join(dir, "s3.pem")
+	settings["AWS_ENDPOINT_URL"], settings["AWS_CA_BUNDLE"] = "https://"+reserved[0].Address, filepath.Join(dir, "s3.pem")
 	return settings
 }
 
