@@ -3,7 +3,26 @@ package deploy
 import (
 	"cmp"
 	"slices"
+
+	"keyferry.example/keyferry/internal/layout"
 )
+
+// carryFormerWitnesses sets FormerWitnesses in each log that can still sign. Before is nil for a new cluster.
+func carryFormerWitnesses(before, after *layout.Cluster) {
+	for _, was := range cmp.Or(before, new(layout.Cluster)).Logs {
+		log := after.Log(was.Name)
+		if log == nil || len(log.Sequencers) == 0 {
+			continue
+		}
+		if log.FormerWitnesses = was.FormerWitnesses; removesWitness(was, log) {
+			log.FormerWitnesses = layout.Names(was.Witnesses)
+		}
+	}
+}
+
+func removesWitness(before, after *layout.Log) bool {
+	return slices.ContainsFunc(before.Witnesses, func(w *layout.Node) bool { return !slices.Contains(layout.Names(after.Witnesses), w.Name) })
+}
 
 // formerFolders returns manifest.FormerFolders for the revision after one.
 func formerFolders(before, next *manifest) map[string][]string {

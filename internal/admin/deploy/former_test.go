@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -20,6 +21,29 @@ func TestANodeIsToldEachSecondFolderThatItHasHad(t *testing.T) {
 		must(0, initText(dir, Options{}, `public = "b:2"`, "public = \"b:2\"\n"+step.setting))
 		if got := open(t, Bundle(dir, "b-1")).FormerFolders("b-1"); !slices.Equal(got, step.former) {
 			t.Errorf("after %q the former folders are %q, want %q", step.setting, got, step.former)
+		}
+	}
+}
+
+func TestALogNamesItsWitnessesFromBeforeTheLastRemoval(t *testing.T) {
+	dir := t.TempDir()
+	for _, step := range []struct {
+		listed string
+		former []string
+	}{
+		{"tuv", nil},
+		{"tuvwx", nil},
+		{"tuv", []string{"t", "u", "v", "w", "x"}},
+		{"tuv", []string{"t", "u", "v", "w", "x"}},
+		{"tuy", []string{"t", "u", "v"}},
+	} {
+		setting := "witnesses = ["
+		for _, name := range step.listed {
+			setting += fmt.Sprintf(`{ name = "%c", address = "%[1]c:1" },`, name)
+		}
+		must(0, initText(dir, Options{}, `period = "1s"`, setting+"]"))
+		if got := open(t, dir).Layout().Log("old").FormerWitnesses; !slices.Equal(got, step.former) {
+			t.Errorf("after %q the former witnesses are %q, want %q", step.listed, got, step.former)
 		}
 	}
 }

@@ -71,6 +71,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 			return err
 		}
 		d.carryRetirements(before)
+		carryFormerWitnesses(before, d.manifest.Layout)
 		if err := d.refuseEarlyRelease(before); err != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ func checkVotes(survey move.Survey, before, after *layout.Log) error {
 // checkHandOver is checkVotes for witnesses that leave.
 func (d *deployment) checkHandOver(before, after *layout.Log) error {
 	former := before.Witnesses
-	if !slices.ContainsFunc(former, func(w *layout.Node) bool { return !slices.Contains(layout.Names(after.Witnesses), w.Name) }) {
+	if !removesWitness(before, after) {
 		return nil
 	}
 	answering := layout.Names(former)

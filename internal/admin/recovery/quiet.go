@@ -55,7 +55,7 @@ func (r *Recovery) closeLog(ctx context.Context, log *layout.Log) ([]*protocol.W
 		return nil, err
 	}
 	states := r.setClosure(ctx, log, protocol.Closed)
-	if since > 0 || !stopsSigning(states) {
+	if since > 0 || !stopsSigning(log, states) {
 		return states, nil
 	}
 	_, latest, err := r.readClocks(ctx)
@@ -67,14 +67,16 @@ func (r *Recovery) closeLog(ctx context.Context, log *layout.Log) ([]*protocol.W
 
 // stopsSigning reports whether most of a log's witnesses hold it closed, and are known to have been asked for its heads.
 // One that holds no reservation shows nothing, since release 0.6.1 can run a log that signs without its witnesses.
-func stopsSigning(states []*protocol.WitnessState) bool {
-	closed := 0
-	for _, state := range states {
+// The same must hold of its former witnesses, since a log that is cut off may never have had the revision that removed some.
+func stopsSigning(log *layout.Log, states []*protocol.WitnessState) bool {
+	var closed []string
+	for i, state := range states {
 		if state != nil && state.Closure != protocol.Open && state.Reserved.Size > 0 {
-			closed++
+			closed = append(closed, log.Witnesses[i].Name)
 		}
 	}
-	return 2*closed > len(states)
+	former := slices.DeleteFunc(slices.Clone(closed), func(name string) bool { return !slices.Contains(log.FormerWitnesses, name) })
+	return 2*len(closed) > len(states) && (len(log.FormerWitnesses) == 0 || 2*len(former) > len(log.FormerWitnesses))
 }
 
 // readClocks returns the operator's time and that of the target's latest head, in order.

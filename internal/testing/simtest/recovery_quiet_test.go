@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,6 +94,32 @@ func TestNoWaitEndsALogThatSignsWithoutWitnesses(t *testing.T) {
 	r, notice := fillBesideARunningLog(t, 0)
 	r.Sleep(2 * quietAfter)
 	r.failsWith(r.tryToPublish(notice), "add --is-off old")
+}
+
+// Two of five witnesses have left the operator's cluster file, and the log has yet to get that revision.
+// The operator reaches two of the three that are left, and the log signs on with the other three of its five.
+func TestNoWaitEndsALogThatSignsWithItsFormerWitnesses(t *testing.T) {
+	s := lean
+	s.witnesses, s.maxBehind = 5, 2*time.Minute
+	r := startRescueOf(t, 1, s)
+	r.set("alice", "replaced")
+	old := *r.Layout.Log("old")
+	reached := old.Witnesses[:2]
+	old.Witnesses, old.FormerWitnesses = old.Witnesses[:3], layout.Names(old.Witnesses)
+	r.Net.Partition(r.keepersOf("old"), r.machines(reached))
+	last := r.backUp("old")
+	last.running = false
+	r.Net.Intercept = func(m sim.Message) bool {
+		return m.From.Name != r.Operator.Self.Name || m.To.Log != "old" || slices.Contains(layout.Names(reached), m.To.Name) || m.Method == protocol.Ask.Name
+	}
+	job := unsure(r.job("new", last))
+	job.Layout = func() *layout.Cluster { return &layout.Cluster{Logs: []*layout.Log{&old, job.Target}} }
+	notice := r.fill(job).Notice
+	r.need(notice.Sign(holderKey))
+	if r.Sleep(2 * quietAfter); !r.acceptsOldLog() {
+		t.Fatal("the old log does not serve, so this test shows nothing")
+	}
+	r.failsWith(second(job.Publish(ctx, notice)), "add --is-off old")
 }
 
 func TestTheWordThatALogIsOffIsRefusedWhileItsReplicaAnswers(t *testing.T) {
