@@ -234,3 +234,15 @@ func TestTwoRunsThatPauseAtAnyCallsLeaveAWholeBackup(t *testing.T) {
 		}
 	}
 }
+
+// At a quota, release 0.6.1 removes an unfinished run's objects if their numbers are 1<<62 or more, and takes that run to be stopped.
+func TestARunUsesNumbersThatAnEarlierReleaseLeavesAlone(t *testing.T) {
+	r := &rig{T: t}
+	unfinished, err := openRun(t.Context(), Folder(t.TempDir()))
+	r.must(errors.Join(err, unfinished.begin(t.Context())))
+	chunk, err := unfinished.putAndCheck(t.Context(), []byte("a chunk"))
+	r.must(err)
+	if _, number, _ := parseObjectName(chunk.Name); number >= 1<<62 {
+		t.Errorf("the run wrote %s", chunk.Name)
+	}
+}

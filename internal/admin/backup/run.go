@@ -39,8 +39,9 @@ type run struct {
 	unreadable atomic.Int64 // how often mayKeep has refused
 }
 
-// The numbers of a run's objects lie in a span of its own. Release 0.6.0 used the numbers below firstSpan.
-const spanLength, firstSpan = 1 << 32, 1 << 62
+// The numbers of a run's objects lie in a span of its own, above those of release 0.6.0. They stay below spansEnd,
+// since release 0.6.1 takes a run with greater numbers to need a permit, and at a quota removes its objects.
+const spanLength, spansEnd = 1 << 32, 1 << 62
 
 // wrote reports whether an object is this run's own.
 func (r *run) wrote(name string) bool {
@@ -54,7 +55,7 @@ func openRun(ctx context.Context, place Place) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{place: place, found: listed, span: firstSpan + rand.Uint64N(firstSpan/spanLength)*spanLength}
+	r := &run{place: place, found: listed, span: (1 + rand.Uint64N(spansEnd/spanLength-1)) * spanLength}
 	if r.root, r.encoded, err = readRoot(ctx, place); err != nil {
 		return nil, err
 	}
