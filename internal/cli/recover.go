@@ -247,15 +247,15 @@ func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (*recover
 	if r.cluster == nil {
 		return r.fillFromCopies(ctx, job)
 	}
-	running := slices.DeleteFunc(layout.Names(r.folder.Layout().NodesAndInstances()), func(name string) bool { return r.cluster.PID(name) == 0 })
+	restart := r.cluster.Restarter(ctx)
 	if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
 		return nil, err
 	}
 	outcome, err := r.fillFromCopies(ctx, job)
 	// A refusal changes nothing, and neither does a failure once the notice is out.
 	published := err != nil && job.Target != nil && (&deploy.Recovery{Notice: job.Shipped}).LeadsTo(job.Target)
-	if (published || errors.As(err, new(recovery.Refusal))) && len(running) > 0 {
-		err = errors.Join(err, r.during("starting the old nodes again", func() error { return r.cluster.Start(ctx, running...) }))
+	if published || errors.As(err, new(recovery.Refusal)) {
+		err = errors.Join(err, r.during("starting the old nodes again", restart))
 	}
 	return outcome, err
 }

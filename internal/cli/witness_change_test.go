@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -52,5 +53,35 @@ func TestUpReplacesAnOnlyWitnessOfALogThatKeptRunning(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.destroy("old-witness-1")
 	d.run(0, "up")
+	d.run(0, "update", "--device=phone", "alice", "key")
+}
+
+// The log has stopped for lack of its witness, and a copy of its folder has gone on from there, on other ports.
+func TestUpDoesNotVouchForRunningSequencersThatACopyHasOvertaken(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.kill("old-witness-1")
+	d.kill("new-witness-1")
+	d.eventually("bring back old-witness-1", d.status)
+	d.eventually("bring back new-witness-1", d.status)
+	work := t.TempDir()
+	t.Cleanup(func() { stopClusters(t, work, "copy") })
+	copied := &recoveryDrill{T: t, dir: filepath.Join(work, "copy")}
+	running := []string{"old-seq", "old-a", "old-mover", "new-seq", "new-a", "registrar"}
+	for _, prefix := range running {
+		d.each(prefix, (*local.Cluster).Pause)
+	}
+	d.must(exec.CommandContext(t.Context(), "cp", "-a", d.dir, copied.dir).Run())
+	for _, prefix := range running {
+		d.each(prefix, (*local.Cluster).Resume)
+	}
+	copied.run(0, "up", "--vouch")
+	copied.run(0, "update", "--device=phone", "alice", "key")
+	copied.run(0, "update", "--device=phone", "alice", "later key")
+	d.says(1, "has gone back", "up")
+}
+
+func TestARefusedRecoveryLeavesAWorkingTrialClusterWorking(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(1, "recover", "--stolen", "--head=old=1000000")
 	d.run(0, "update", "--device=phone", "alice", "key")
 }

@@ -69,6 +69,23 @@ func (c *Cluster) Working(ctx context.Context, log *layout.Log) bool {
 	return state.Leader != "" && state.Halted == "" && state.Waiting == ""
 }
 
+// Restarter returns a function that starts the nodes which run now. If those are all the nodes, and every log is working,
+// it also waits until they are ready, since the witnesses will have restarted with their logs.
+func (c *Cluster) Restarter(ctx context.Context) func() error {
+	all := layout.Names(c.Layout().NodesAndInstances())
+	running := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return c.PID(name) == 0 })
+	sound := len(running) == len(all) && !slices.ContainsFunc(c.Layout().Logs, func(log *layout.Log) bool { return len(log.Sequencers) > 0 && !c.Working(ctx, log) })
+	return func() error {
+		if len(running) == 0 {
+			return nil
+		}
+		if err := c.Start(ctx, running...); err != nil || !sound {
+			return err
+		}
+		return c.awaitUnrestored(ctx, running...)
+	}
+}
+
 // NextLog returns the name that AddLog would give.
 func (c *Cluster) NextLog() string { return Shape{}.log(len(c.Layout().Logs)).Name }
 

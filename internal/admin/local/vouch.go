@@ -55,9 +55,9 @@ func (c *Cluster) awaitLogs(ctx context.Context, vouch bool) error {
 // checkNotRestored fails with ErrUnwitnessed unless the sequencers' processes or the witnesses' disks can stand in for the operator's word.
 func (c *Cluster) checkNotRestored(ctx context.Context, log *layout.Log, state *protocol.SequencerState) error {
 	switch forgotten := c.forgottenHead(log); {
-	case c.keptRunning(ctx, log):
 	case forgotten > state.Head.Size:
 		return GoneBackError{fmt.Errorf("log %s has gone back to size %d, from %d when it last ran on this machine, so going on would fork it and lose updates", log.Name, state.Head.Size, forgotten)}
+	case c.keptRunning(ctx, log):
 	case !witnessesAgree(log, state):
 		return fmt.Errorf("log %s stopped at size %d, and %w", log.Name, state.Head.Size, ErrUnwitnessed)
 	case !state.Unused && !c.witnessesInPlace(log, state):
@@ -67,7 +67,7 @@ func (c *Cluster) checkNotRestored(ctx context.Context, log *layout.Log, state *
 }
 
 // keptRunning reports whether most of a log's sequencers have run without a break since it last worked. Only its witnesses
-// have then restarted. No second copy of the log can have used them meanwhile, since those sequencers hold its ports on this machine.
+// have then restarted. A copy of the folder may still have gone on meanwhile, on other ports, which only forgottenHead shows.
 func (c *Cluster) keptRunning(ctx context.Context, log *layout.Log) bool {
 	var warm atomic.Int64
 	_ = host.Each(host.OS{}, len(log.Sequencers), len(log.Sequencers), func(i int) error { // silence counts as cold
