@@ -2,9 +2,11 @@ package cli_test
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"testing"
 
+	"keyferry.example/keyferry/internal/admin/backup"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
@@ -36,4 +38,29 @@ func TestOnlyARecoveryFromATheftBringsBackWhatAThiefErased(t *testing.T) {
 			d.says(0, "was erased", "lookup", "--device=contact", "account-2")
 		})
 	}
+}
+
+// Some of the accounts that the thief erases have moved, so he erases them in both logs.
+func TestARecoveryInAMoveBringsBackWhatAThiefErasedInBothLogs(t *testing.T) {
+	const stolen = 20
+	d, place := startRecoveryDrill(t), t.TempDir()
+	d.run(0, "migrate", "start", "--percent=50")
+	d.run(0, "migrate", "wait")
+	var trusted backup.Summary
+	d.must(json.Unmarshal([]byte(d.run(0, "backup", "--json", "--to", place)), &trusted))
+	thief, err := local.Open(d.dir)
+	d.must(err)
+	defer thief.Close()
+	for i := range stolen {
+		_, err = move.Operator{Host: host.OS{}, Net: thief.Net(), Layout: thief.Layout}.Erase(t.Context(), fmt.Append(nil, "account-", i))
+		d.must(err)
+	}
+	d.run(0, "erase", fmt.Sprint("account-", stolen))
+	d.run(0, "backup", "--full", "--to", place)
+
+	d.run(0, "recover", "--backup", place, "--to=log3", "--stolen", "--revive", fmt.Sprint("--head=old=", trusted.Logs[0].Size), fmt.Sprint("--head=new=", trusted.Logs[1].Size))
+	for i := range stolen {
+		d.says(0, fmt.Sprintf(`"imported key %d"`, i), "lookup", "--allow-reverted", "--device=contact", fmt.Sprint("account-", i))
+	}
+	d.says(0, "was erased", "lookup", "--device=contact", fmt.Sprint("account-", stolen))
 }
