@@ -50,6 +50,7 @@ type Answer struct {
 	// revived value or an edit of it. Every call sets it until the label's [CaveatReverted] is acknowledged, except on that last
 	// value, and on a new one of this device's. If the directory itself says that the value had been replaced, it is set for
 	// any device, and only a new value clears it. Lookup and Sync return such an answer only inside a [*RevertedError].
+	// Those two go on flagging a recovery's copy after its caveat, until that answer is acknowledged too.
 	Reverted bool
 	// Unconfirmed is always false.
 	//

@@ -91,11 +91,12 @@ func (*ConflictError) Code() api.Code { return api.Conflict }
 // a revoked key, so do not use the label's keys until the user has checked them with their owner.
 type RevertedError struct {
 	// Answer is the verified answer, for showing to the user, or for use once the user has checked it.
+	// Pass it to [Client.Acknowledge] to record that check.
 	Answer Answer
 }
 
 func (*RevertedError) Error() string {
-	return "a recovery may have brought back a revoked key for this label; have its owner check the keys, or save them again"
+	return "a recovery may have brought back a revoked key for this label; have its owner check the keys, or replace them"
 }
 
 // Code implements [api.Verdict].

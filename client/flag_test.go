@@ -183,6 +183,11 @@ func TestAFlagOutlastsAnUpgrade(t *testing.T) {
 				p := d.phoneFrom("state-6-"+name, withRecoveryKey)
 				p.expectReverted("a stolen key", 0, true)
 				p.heed()
+				flagged := p.expect("alice", "a stolen key", 0)
+				if !flagged.Reverted {
+					t.Error("the report's acknowledgement has ended the flag")
+				}
+				check(t, p.Acknowledge(ctx, flagged))
 				p.expectReverted("a stolen key", 0, false)
 			})
 		})

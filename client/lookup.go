@@ -21,13 +21,14 @@ func (c *Client) Lookup(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	result := withheldIfReverted(c.lookUp(ctx, label))
+	result := c.withheldIfReverted(c.lookUp(ctx, label))
 	return result.Answer, result.Err
 }
 
 // withheldIfReverted moves a flagged answer into an error, so that no app uses it by accident.
-func withheldIfReverted(answer Answer, err error) Result {
-	if err == nil && answer.Reverted {
+func (c *Client) withheldIfReverted(answer Answer, err error) Result {
+	if err == nil && (answer.Reverted || read(c.d, func(s *state.State) bool { return state.Distrusts(s, answer.Label, answer.Value) })) {
+		answer.Reverted = true
 		return Result{Answer{Label: answer.Label}, &RevertedError{answer}}
 	}
 	return Result{answer, err}
@@ -68,7 +69,7 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 		return resolve(fetch.During(ctx, fetch.Batch), c.d, fetch.Batch, queries)
 	})
 	for i, result := range results {
-		results[i] = withheldIfReverted(result.Answer, result.Err)
+		results[i] = c.withheldIfReverted(result.Answer, result.Err)
 		err = cmp.Or(err, results[i].Err)
 	}
 	for _, label := range labels[len(results):] { // the call did not begin

@@ -161,13 +161,13 @@ func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, er
 
 // trustSent exempts from the flag a value that the device is about to send in place of the latest. It first compares
 // that one, since a device's first update of a label may be its only sight of the loss.
-func trustSent(ctx context.Context, d *device, latest monitor.Sighting, stored []byte) error {
+func trustSent(ctx context.Context, d *device, latest monitor.Sighting, value []byte) error {
 	if read(d, func(s *state.State) bool { return s.Recovery.Marks[string(latest.Label)].Uncompared() }) {
 		if _, err := ownersAnswer(ctx, d, latest); err != nil {
 			return err
 		}
 	}
-	d.edit(func(s *state.State) { s.TrustSent(latest.Label, sha256.Sum256(stored)) })
+	d.edit(func(s *state.State) { s.TrustSent(latest.Label, value) })
 	return nil
 }
 

@@ -38,6 +38,46 @@ func TestNoLookupReturnsARevivedKeyWithoutAnError(t *testing.T) {
 		}
 
 		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
-		check(t, second(p.Client.Lookup(ctx, alice)))
+		expectWithheld(p.Client.Lookup(ctx, alice))
 	})
+}
+
+// Every app must acknowledge its reports, so that alone cannot make a revoked key usable.
+func TestARevivedKeyIsWithheldUntilItIsReplacedOrChecked(t *testing.T) {
+	alice := []byte("alice")
+	withheld := func(p *phone) client.Answer {
+		p.t.Helper()
+		answer, err := p.Client.Lookup(ctx, alice)
+		_, errSync := p.Client.Sync(ctx, [][]byte{alice})
+		reverted, ok := errors.AsType[*client.RevertedError](err)
+		if !ok || !reverted.Answer.Reverted || !errors.As(errSync, new(*client.RevertedError)) {
+			p.t.Fatalf("got %q, and %v, and from Sync %v", answer.Value, err, errSync)
+		}
+		return reverted.Answer
+	}
+	for name, end := range map[string]func(*directory, *phone){
+		"the user checks it":   func(_ *directory, p *phone) { check(p.t, p.Acknowledge(ctx, withheld(p))) },
+		"its owner repairs it": func(d *directory, _ *phone) { d.set("alice", "repaired") },
+		"this device saves it": func(_ *directory, p *phone) { check(p.t, second(p.Replace(ctx, withheld(p), []byte("stolen")))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				d.set("alice", "stolen")
+				kept := d.fork()
+				d.set("alice", "revoked")
+				p.expect("alice", "revoked", 0)
+				p.recoverTo(kept)
+				p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+				p.restart()
+				withheld(p)
+				kept.migrate()
+				withheld(p)
+
+				end(kept, p)
+				p.restart()
+				check(t, second(p.Client.Lookup(ctx, alice)))
+			})
+		})
+	}
 }

@@ -258,7 +258,7 @@ func (w *writer) send(ctx context.Context, slot update.Place, again bool) error 
 			return err
 		}
 	}
-	if err := trustSent(ctx, w.d, w.Answers[update.Place{Log: slot.Log, Versions: slot.Versions - 1}], w.stored); err != nil {
+	if err := trustSent(ctx, w.d, w.Answers[update.Place{Log: slot.Log, Versions: slot.Versions - 1}], w.value); err != nil {
 		return err
 	}
 	r, err := w.d.plan(slot.Log, w.Offer(slot, w.stored, w.header), false)

@@ -111,7 +111,8 @@ func (m *messenger) keep(change client.Change) error {
 	return nil
 }
 
-// distrustFile exists until the user has checked that value in another way, and removes it.
+// distrustFile exists until this device saves over that value. An app would also let the user check the value in another way,
+// and would then remove the file and acknowledge the RevertedError's answer.
 func (m *messenger) distrustFile(label, value []byte) string {
 	return filepath.Join(m.home, fmt.Sprintf("distrusted-%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", label, value))))
 }

@@ -322,7 +322,7 @@ func TestRecoverFromAHaltedLog(t *testing.T) {
 	alice.isTold("recovered", "lost", "reverted alice")
 	joiner.isTold("recovered", "lost", "reverted joe")
 	leaver.isTold("recovered", "changed leaver").sees("leaver", "erased")
-	contact.sees("alice", "1, reverted").sees("sam", "1").isTold("recovered", "lost", "reverted alice", "reverted joe").sees("alice", "1")
+	contact.sees("alice", "1, reverted").sees("sam", "1").isTold("recovered", "lost", "reverted alice", "reverted joe").sees("alice", "1, reverted")
 	bystander.isTold("recovered", "lost")
 	d.carryOn(sleeper, alice, joiner, contact, bystander)
 
@@ -384,7 +384,7 @@ func TestRecoverAtAHeadFromBeforeTheMove(t *testing.T) {
 	d.run(0, "migrate", "wait")
 	d.kill("old-")
 	d.says(0, `"diverged":1,`, "recover", "--json", fmt.Sprint("--head=old=", head.Size))
-	d.carryOn(alice.isTold("recovered", "lost"), contact.isTold("recovered", "reverted alice").sees("alice", "2"))
+	d.carryOn(alice.isTold("recovered", "lost"), contact.isTold("recovered", "reverted alice").sees("alice", "2, reverted"))
 }
 
 func TestRecoverFromLostSequencersMidMove(t *testing.T) {

@@ -209,7 +209,8 @@ func (c *Client) Acknowledge(report *Report) error {
 }
 
 // AcknowledgeAnswer says that the app has recorded the answer of Replace, or a conflict's winner, and
-// will not repeat that call. It is Acknowledge for an answer, since gomobile has no overloading.
+// will not repeat that call. Given the answer of a failure of KindReverted, it says that the user has checked that value.
+// It is Acknowledge for an answer, since gomobile has no overloading.
 func (c *Client) AcknowledgeAnswer(answer *Answer) error {
 	recorded, err := answer.unwrapped()
 	if err != nil {

@@ -2,11 +2,9 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 // Mark says that a recovery may have taken a label back. It is made in the save that adopts the notice, and ends once
@@ -53,9 +51,10 @@ func (s *State) Compared(label string) {
 	}
 }
 
-// TrustSent notes the digest of a value that the device is about to send for a label, if that is marked.
-func (s *State) TrustSent(label []byte, digest kt.Hash) {
-	if m := s.Recovery.Marks[string(label)]; s.Recovery.Suspects(label, digest) {
+// TrustSent notes a value that the device is about to send for a label, if that is marked or distrusted.
+func (s *State) TrustSent(label, value []byte) {
+	TrustValue(s, label, value)
+	if m, digest := s.Recovery.Marks[string(label)], digestOfValue(value); s.Recovery.Suspects(label, digest) {
 		setMark(s, string(label), Mark{m.Last, append(slices.Clip(m.Trusted), digest), m.Met, m.Copy})
 	}
 }
@@ -115,7 +114,7 @@ func (s *State) TellOwner(a *Account, n Notice) {
 		s.Notify(n)
 		return
 	}
-	if n.Lie != "" || n.Erased || m.Last != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode()) {
+	if n.Lie != "" || n.Erased || m.Last != digestOfValue(n.Value) {
 		TellReverted(s, n)
 	} else { // a lookup has shown the device that value, so it is another device's change
 		s.Notify(n)

@@ -19,15 +19,16 @@ import (
 
 // A record's key starts with its kind. They are loaded in this order.
 const (
-	kindFormat    = "0" // the format, and the first log's ID; or one of the labels below
-	kindLog       = "1" // then the index
-	kindContact   = "2" // then the log's index and the label
-	kindAccount   = "3" // then the label
-	kindNotice    = "4" // then the serial
-	kindMark      = "5" // then the label
-	kindUnowned   = "6" // no longer written
-	kindSighted   = "7" // no longer written
-	kindAddresses = "a"
+	kindFormat     = "0" // the format, and the first log's ID; or one of the labels below
+	kindLog        = "1" // then the index
+	kindContact    = "2" // then the log's index and the label
+	kindAccount    = "3" // then the label
+	kindNotice     = "4" // then the serial
+	kindMark       = "5" // then the label
+	kindUnowned    = "6" // no longer written
+	kindSighted    = "7" // no longer written
+	kindDistrusted = "8" // then the label
+	kindAddresses  = "a"
 
 	serialLabel   = "n" // the last notice's serial, so that an old report never acknowledges a new notice
 	recoveryLabel = "r"
@@ -43,6 +44,9 @@ var formats = []string{
 
 // legacyFormats is how many of them have other records for accounts.
 const legacyFormats = 2
+
+// formatsWithoutDistrust is how many of them have no records of kindDistrusted.
+const formatsWithoutDistrust = 10
 
 // ErrUncompared is why a comparison is owed after a restart. The duty is stored, but not why it is undone.
 var ErrUncompared = api.Errorf(api.Unavailable, "the device has heads that it has yet to compare")
@@ -125,6 +129,9 @@ func (s *State) Keys() []string {
 	for label := range s.Recovery.Marks {
 		keys = append(keys, kindMark+label)
 	}
+	for label := range s.Distrusted {
+		keys = append(keys, kindDistrusted+label)
+	}
 	slices.Sort(keys)
 	return keys
 }
@@ -154,6 +161,10 @@ func (s *State) Encode(key string) []byte {
 		if m, ok := s.Recovery.Marks[label]; ok {
 			return wire.Append(nil, &m)
 		}
+	case kind == kindDistrusted:
+		if digest, ok := s.Distrusted[label]; ok {
+			return digest[:]
+		}
 	case kind == kindAddresses:
 		return s.Addresses
 	}
@@ -182,6 +193,11 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 		previous, count = key, count+1
 	}
 	s.Reverted = revertedIn(s.Notices)
+	if format < formatsWithoutDistrust {
+		for _, n := range s.Notices {
+			distrustCopy(s, n)
+		}
+	}
 	switch {
 	case count == 0:
 		s.touch(kindFormat, 0, "")
@@ -240,6 +256,9 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 		err := wire.Parse(value, &m)
 		put(&s.Recovery.Marks, label, m)
 		return err == nil && s.Recovery.Notice != nil
+	case kind == kindDistrusted && len(value) == len(kt.Hash{}):
+		put(&s.Distrusted, label, kt.Hash(value))
+		return true
 	case key == kindAddresses:
 		s.Addresses = value
 		return true

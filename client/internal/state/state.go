@@ -21,6 +21,8 @@ type State struct {
 	Notices  []Notice            // oldest first
 	Reverted Reverted            // an index of those
 	Recovery Recovery
+	// Distrusted has, by label, the digest of a recovery's flagged copy that the user has not checked.
+	Distrusted map[string]kt.Hash
 	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
 	Addresses []byte
 
@@ -42,7 +44,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
-	clone.Reverted = revertedIn(s.Notices)
+	clone.Reverted, clone.Distrusted = revertedIn(s.Notices), maps.Clone(s.Distrusted)
 	clone.Recovery.Heads, clone.Recovery.Marks = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Marks)
 	for _, log := range s.Logs {
 		copied := *log
@@ -130,6 +132,7 @@ func (s *State) Notify(n Notice) {
 	n.Serial, n.Label = s.lastNotice, bytes.Clone(n.Label) // which may be the app's
 	s.Notices = append(s.Notices, n)
 	s.Reverted.add(n)
+	distrustCopy(s, n)
 	s.touch(kindNotice, n.Serial, "")
 	s.touch(kindFormat, 0, serialLabel)
 }

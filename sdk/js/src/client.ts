@@ -136,7 +136,8 @@ export class Client {
 
   /**
    * Given a report, says that the user has been told of its changes, and lifts their alarms. Given the answer of
-   * `replace`, or a conflict's winner, says that the app has recorded it and will not repeat that call.
+   * `replace`, or a conflict's winner, says that the app has recorded it and will not repeat that call. Given the answer
+   * of a `RevertedError`, says that the user has checked that value with its owner.
    */
   async acknowledge(result: Report | Answer): Promise<void> {
     const report = this.#reports.get(result as Report);

@@ -18,23 +18,27 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
 
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
-        val answer = try {
-            client.lookup(null, user.toByteArray())
-        } catch (thrown: Exception) {
-            Keyferry.explain(thrown).answer ?: throw thrown // a flagged answer, which is suspect
-        }
+        val answer = lookUp(user)
         if (suspect(answer)) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }
 
     /** Says that the user has checked a key in another way, after [catchUp] showed that a recovery may have revived it. */
     fun trust(user: String, key: ByteArray?) {
+        val answer = lookUp(user)
+        if (answer.value.contentEquals(key)) client.acknowledgeAnswer(answer)
         distrust(user.toByteArray(), key).delete()
+    }
+
+    private fun lookUp(user: String): Answer = try {
+        client.lookup(null, user.toByteArray())
+    } catch (thrown: Exception) {
+        Keyferry.explain(thrown).answer ?: throw thrown // a flagged answer, which is suspect
     }
 
     private fun suspect(answer: Answer) = answer.reverted || distrust(answer.label, answer.value).exists()
 
-    /** This file outlasts the acknowledgement, which clears the answers' flag. */
+    /** This file outlasts the report's acknowledgement, after which only a lookup of the recovered copy is flagged. */
     private fun distrust(label: ByteArray, value: ByteArray?): File {
         val digest = MessageDigest.getInstance("SHA-256").digest(byteArrayOf(label.size.toByte()) + label + (value ?: ByteArray(0)))
         return File("${state.path}.distrusted-${digest.joinToString("") { "%02x".format(it) }}")

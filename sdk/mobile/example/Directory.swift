@@ -26,27 +26,32 @@ final class Directory {
 
     /// Returns a user's key, or nil if the directory proves that there is none.
     func key(of user: String) throws -> Data? {
-        let answer: KeyferryAnswer
-        do {
-            answer = try client.lookup(nil, label: Data(user.utf8))
-        } catch {
-            guard let flagged = KeyferryExplain(error)?.answer else { throw error } // which is suspect
-            answer = flagged
-        }
+        let answer = try lookUp(user)
         if suspect(answer) { throw Misbehavior(message: "have the user check this key another way") }
         return answer.found ? answer.value ?? Data() : nil
     }
 
     /// Says that the user has checked a key in another way, after catchUp showed that a recovery may have revived it.
-    func trust(_ key: Data?, of user: String) {
+    func trust(_ key: Data?, of user: String) throws {
+        let answer = try lookUp(user)
+        if answer.value == key { try client.acknowledgeAnswer(answer) }
         try? FileManager.default.removeItem(at: distrust(Data(user.utf8), key))
+    }
+
+    private func lookUp(_ user: String) throws -> KeyferryAnswer {
+        do {
+            return try client.lookup(nil, label: Data(user.utf8))
+        } catch {
+            guard let flagged = KeyferryExplain(error)?.answer else { throw error } // which is suspect
+            return flagged
+        }
     }
 
     private func suspect(_ answer: KeyferryAnswer) -> Bool {
         answer.reverted || FileManager.default.fileExists(atPath: distrust(answer.label!, answer.value).path)
     }
 
-    /// This file outlasts the acknowledgement, which clears the answers' flag.
+    /// This file outlasts the report's acknowledgement, after which only a lookup of the recovered copy is flagged.
     private func distrust(_ label: Data, _ value: Data?) -> URL {
         let digest = SHA256.hash(data: Data([UInt8(label.count)]) + label + (value ?? Data()))
         return state.appendingPathExtension("distrusted-" + digest.map { String(format: "%02x", $0) }.joined())
