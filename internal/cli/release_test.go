@@ -195,7 +195,7 @@ func TestServersThatLackTheTokenKeysAreAnOutage(t *testing.T) {
 	d.run(0, "down")
 	d.must(os.WriteFile(d.path("local.toml"), fmt.Appendf(d.read("local.toml"), "\n[tokens]\nkeys = %q\naudience = \"a\"\nissuer = \"i\"\n", provider.URL), 0o600))
 	d.run(0, "up")
-	d.says(3, "fresh token keys", "status")
+	d.says(3, "lookups and updates fail: no server that phones call has fresh token keys", "status")
 	d.says(3, "fresh token keys", "migrate", "start", "--percent=1")
 }
 

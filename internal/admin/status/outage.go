@@ -74,10 +74,12 @@ func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes 
 	return cmp.Or(outage, lackOfTokenKeys(of, nodes))
 }
 
+const noTokenKeys = "no server that phones call has fresh token keys: check the cluster file's keys URL, and that the servers can reach it"
+
 // lackOfTokenKeys is an outage that no probe shows, since the operator's own tokens need no fetch.
 func lackOfTokenKeys(of *layout.Log, nodes map[string]*Node) string {
 	hasKeys := func(n *layout.Node) bool { return nodes[n.Name].Usage != nil && !nodes[n.Name].Usage.LacksTokenKeys }
-	return onlyIf(!slices.ContainsFunc(of.Entrances(), hasKeys), "no server that phones call has fresh token keys: check the cluster file's keys URL, and that the servers can reach it")
+	return onlyIf(!slices.ContainsFunc(of.Entrances(), hasKeys), noTokenKeys)
 }
 
 // survey has what the servers said.

@@ -154,7 +154,7 @@ func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
 		}
 	}
 	switch {
-	case l.Halted != "", l.unreached, !leased && !unleased:
+	case l.Halted != "", l.unreached, l.Outage == noTokenKeys, !leased && !unleased:
 		return everything
 	case !leased && l.Census.Live < l.Census.Labels:
 		return everything + " of labels that have not moved"
