@@ -171,7 +171,7 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 	}
 	var problems []string
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		problems = append(problems, fmt.Sprintf("erasure %s did not complete, was withdrawn from another folder or may be a thief's, and the recovery would destroy values that it named, or cannot date them. "+
+		problems = append(problems, fmt.Sprintf("erasure %s did not complete, was withdrawn from another folder or may be a thief's, and the recovery would destroy values that it named. "+
 			"To erase them, say --erasure %[1]s. To keep them, run 'keyferry erasures --withdraw %[1]s'", id))
 	}
 	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))

@@ -27,6 +27,7 @@ type firstValue struct {
 	epoch.OpenedValue
 	label   []byte
 	current bool
+	silent  bool // a log that is neither lost nor retired has not shown its original
 }
 
 // original is a label's last value in a log, which is the one that a mover copies. It is zero if the label had none there.
@@ -59,6 +60,7 @@ func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 			firsts = slices.DeleteFunc(firsts, func(a firstValue) bool {
 				o, known := originals[string(a.label)]
 				if !known {
+					a.silent = len(log.Cells) > 0 && !r.isLost(log.Name) && p.source(log.Name) == nil && !slices.Contains(p.abandoned, log.Name)
 					untraced = append(untraced, a)
 				}
 				return o == original{} || r.judgeCopy(s, a, log, o) || o.version > 0 // a first version may be a copy in its turn
@@ -83,7 +85,7 @@ func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
 		if err == nil && (s.filling == nil || record.Position(0) <= s.filledFrom) && !r.erased(s, v, l.label, &record, 0) {
 			last, hasValue := lastBeforeTombstone(&record)
 			if opening, value, opens := s.openLast(l.label, &record, 0); opens && !bytes.Equal(value, erasedMark) && hasValue {
-				firsts = append(firsts, firstValue{epoch.OpenedValue{Opening: opening, Value: bytes.Clone(value)}, l.label, last == 0 && !s.counted(l.label)})
+				firsts = append(firsts, firstValue{epoch.OpenedValue{Opening: opening, Value: bytes.Clone(value)}, l.label, last == 0 && !s.counted(l.label), false})
 			}
 		}
 		if record.Release(); err != nil || v.Err() != nil {
@@ -180,17 +182,13 @@ func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []b
 }
 
 // checkTraced refuses to pass over a value in silence, if the operator wants an erasure that may have been meant for it.
-// The operator is first asked about any such erasure that did not complete.
+// While a log that could tell is only silent, it also refuses for a failed erasure that the operator has not named.
 func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 	var labels, ids []string
 	for _, a := range untraced {
-		if !a.current || r.Revive || r.KeepUntraced {
-			continue
-		}
-		if wanted := slices.DeleteFunc(r.Trail.Incomplete(a.label), func(id string) bool { return !r.Wants(id) }); len(wanted) > 0 {
-			labels, ids = append(labels, string(a.label)), append(ids, wanted...)
-		} else {
-			s.unasked = append(s.unasked, slices.DeleteFunc(r.Trail.Incomplete(a.label), r.Trail.IsComplete)...)
+		atStake := slices.DeleteFunc(r.Trail.Incomplete(a.label), func(id string) bool { return !r.Wants(id) && (!a.silent || r.Trail.IsComplete(id)) })
+		if a.current && !r.Revive && !r.KeepUntraced && len(atStake) > 0 {
+			labels, ids = append(labels, string(a.label)), append(ids, atStake...)
 		}
 	}
 	if slices.Sort(labels); len(labels) == 0 {
@@ -204,7 +202,7 @@ func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 			reasons = append(reasons, "Erasure "+id+" did not complete, so the values may be the ones that it was meant for.")
 		}
 	}
-	return api.Errorf(api.Invalid, "the values of %q came to log %q after an erasure that you want applied, and no earlier log shows when they were saved. %s\n"+
+	return api.Errorf(api.Invalid, "the values of %q came to log %q after an erasure that you want applied or have not withdrawn, and no earlier log shows when they were saved. %s\n"+
 		"Start those logs' replicas, or give their latest copies. Otherwise ask the account service about each label, since its value may be a key that is in use. To keep the values, say --revive. "+
 		"Only if it confirms that a current value is to go, first erase that label with --including-later, which exits with 3, and name that erasure with --erasure",
 		labels, s.log.Name, strings.Join(reasons, " "))

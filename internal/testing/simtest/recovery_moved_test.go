@@ -105,7 +105,7 @@ func TestAFailedErasureIsTracedThroughSealedLogs(t *testing.T) {
 			job := r.job(r.addLog(), copies...)
 			if old == "is lost" {
 				r.stop("old")
-				r.refuses(losing(job, "old"), "--erasure "+id)
+				r.refuses(job, "Erasure "+id+" did not complete")
 				r.refuses(wanting(losing(job, "old"), recovery.AllErasures), `["alice" "bob" "cy"]`)
 				r.refuses(wanting(job, id), `["alice" "bob" "cy"]`)
 				id, job.Revive = r.attemptToErase("alice"), true
