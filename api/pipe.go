@@ -12,6 +12,8 @@ import (
 const (
 	// PipelineProtocol is what a caller offers in the TLS handshake, in place of HTTP, to get a pipeline.
 	PipelineProtocol = "keyferry-pipeline/1"
+	// NamedPipelineProtocol is the same, except that the caller's hello is its name. Servers before 0.7.0 lack it.
+	NamedPipelineProtocol = "keyferry-pipeline/2"
 	// MaxPipedRequest bounds a request on a pipeline, its token included.
 	MaxPipedRequest = 8 << 10
 )

@@ -3,11 +3,14 @@
 // It keeps a few connections to each replica, with any number of requests in progress on each. They
 // share packets and system calls, which cost both ends more than a proof does. Each request still
 // carries its own token, and is admitted, charged and answered by itself, in any order.
+//
+// Each Transport gives servers a random name for itself, by which they are fair to the edges that share one token.
 package pipeline
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -30,7 +33,7 @@ const (
 	lifetime = 50 * time.Second
 	// slowTimeout bounds an update, or monitoring.
 	slowTimeout = 20 * time.Second
-	hello       = string(api.OpSearch)
+	method      = string(api.OpSearch)
 )
 
 // Options configures a Transport.
@@ -59,6 +62,7 @@ type Options struct {
 // Transport is an api.Transport. It is safe for concurrent use.
 type Transport struct {
 	options   Options
+	name      string // outlasts its connections
 	pipes     atomic.Pointer[rpc.Client]
 	http      *api.HTTPTransport
 	tops      *tops
@@ -69,7 +73,7 @@ type Transport struct {
 
 // New returns a transport that has no connections yet.
 func New(o Options) *Transport {
-	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout})}
+	t := &Transport{name: rand.Text(), http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout})}
 	t.tops = newTops(cmp.Or(o.Memory, 1<<30))
 	t.landmarks.most = landmarksWithin(t.tops.memory)
 	t.tops.reserved = int64(t.landmarks.most) * landmarkBytes
@@ -84,7 +88,16 @@ func (t *Transport) newPipes() *rpc.Client {
 	pipes := rpc.Reaching(t.reach)
 	pipes.Gather, pipes.MaxAnswer = cmp.Or(t.options.Gather, 8*time.Millisecond), api.MaxReply
 	pipes.Connections, pipes.Lifetime = mostConnections, lifetime
+	pipes.Hello = t.hello
 	return pipes
+}
+
+// hello implements rpc.Client.Hello.
+func (t *Transport) hello(protocol string) string {
+	if protocol == api.NamedPipelineProtocol {
+		return t.name
+	}
+	return method
 }
 
 // Forget implements api.Forgetter. It ends the requests in progress, which a client repeats.
@@ -102,7 +115,7 @@ func (t *Transport) reach(replica string) (string, *tls.Config) {
 		return "", nil
 	}
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")), &tls.Config{
-		RootCAs: t.options.Roots, ServerName: u.Hostname(), NextProtos: []string{api.PipelineProtocol},
+		RootCAs: t.options.Roots, ServerName: u.Hostname(), NextProtos: []string{api.NamedPipelineProtocol, api.PipelineProtocol},
 		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
 }
@@ -141,7 +154,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}
-	answer, err := t.pipes.Load().CallAs(ctx, server, hello, encoded, manner)
+	answer, err := t.pipes.Load().CallAs(ctx, server, method, encoded, manner)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)

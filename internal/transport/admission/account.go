@@ -21,8 +21,11 @@ const (
 	usualRate       = 1000
 )
 
-// Account is what one token has used of one server.
+// Account is what one token has used of one server, or one named caller's part of that. See Named.
 type Account struct {
+	// parent is the token's account if this is a named caller's, which then uses only the rate and the fields from held to favour.
+	parent *Account
+
 	rate     float64       // requests a second
 	interval time.Duration // between them, at that rate
 	burst    time.Duration // of intervals
@@ -36,6 +39,12 @@ type Account struct {
 	backlog atomic.Int64 // the cost of its lookups that wait at the gate
 	lookups habit
 	lines   [lanes][]*waiter // all its work that waits there, guarded by each lane's queue
+	favour  [lanes]int32     // the weight of each of those lines among its token's; likewise
+
+	callers [lanes]atomic.Int32 // counts the token's lines that are not empty
+	favours [lanes]int32        // sums their weights, guarded by each lane's queue
+	names   names
+	shared  atomic.Bool // it has had more than one name
 
 	prepare  sync.Once
 	awaiting *host.Slots // see Await
@@ -55,6 +64,7 @@ func (a *Account) Rate() float64 { return a.rate }
 // Guests returns the account of the requests with unverified tokens on the pipelines that this account's token opened.
 // A forged token costs its sender nothing, so forgeries must share an account with nobody else's requests.
 func (a *Account) Guests() *Account {
+	a = a.token()
 	if a.guests.Load() == nil {
 		a.guests.CompareAndSwap(nil, NewAccount(a.rate, 0))
 	}
@@ -64,6 +74,7 @@ func (a *Account) Guests() *Account {
 // Spend counts n requests against the rate, and returns zero. Otherwise it counts none, and returns how
 // long they would have to wait. The time is on any one clock that never jumps.
 func (a *Account) Spend(now time.Duration, n int) time.Duration {
+	a = a.token()
 	for {
 		before := a.requests.Load()
 		after := max(time.Duration(before), now) + time.Duration(n)*a.interval
@@ -81,9 +92,9 @@ func (a *Account) share() float64 { return a.rate * costPerRequest.Seconds() }
 
 func (a *Account) meter(class Class) *atomic.Int64 {
 	if class.bulk() {
-		return &a.bulk
+		return &a.token().bulk
 	}
-	return &a.short
+	return &a.token().short
 }
 
 // overdrawn returns the uptime until which the account is overdrawn, or zero if it is not.

@@ -10,7 +10,7 @@ const refusalsPerRound = 128
 // would not slow down, such as a pipeline. One account may fill half of the backlog. Accounts are served
 // side by side, so one with little waiting is not refused for what the others have.
 func (s *Scheduler) Backlogged(account *Account) error {
-	own, all := account.backlog.Load(), s.gate.backlog[Urgent].Load()+s.gate.backlog[Lookup].Load()
+	own, all := account.countedBacklog(), s.gate.backlog[Urgent].Load()+s.gate.backlog[Lookup].Load()
 	if !s.tooLong(Lookup, own+min(all, 8*own)) {
 		return nil
 	}

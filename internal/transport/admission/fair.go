@@ -11,13 +11,13 @@ import (
 // rotation is the virtual time in which an account of the typical rate is served once.
 const rotation = float64(time.Millisecond)
 
-// fairQueue serves the accounts that wait in proportion to their rates, by self-clocked fair queueing.
+// fairQueue serves the tokens that wait in proportion to their rates, by self-clocked fair queueing. A token's named callers divide its turns.
 // Each account has a line, of which only the first is in the heap. So a request that gives up costs its account nothing.
 type fairQueue struct {
 	queue
 	clock time.Duration // the key of the last waiter released
-	// logRates sums the logarithms of the lines' rates. It is whole, so that it does not drift.
-	logRates int64
+	// tokens counts those that wait, and logRates sums the logarithms of their rates. It is whole, so that it does not drift.
+	tokens, logRates int64
 	// stackFrom, if it is set, is the length from which the newest go first. That suits work whose callers soon try
 	// again. In a long queue all of it would be done late, and then done again, which would keep the queue long.
 	stackFrom int
@@ -35,16 +35,31 @@ func logRate(a *Account) int64 { return int64(math.Log2(a.rate) * logRateUnit) }
 // usualFavour is how many times its share an account gets while its lookups are behind their usual rate.
 const usualFavour = 8
 
-// step returns the virtual time between an account's turns. However the rates differ, each account is served
-// in every other rotation, and one account takes about half at most from a crowd, or else what it usually has.
-func (q *fairQueue) step(w *waiter, now time.Duration) time.Duration {
-	lines := float64(len(q.waiters) + 1)
-	typical := math.Exp2(float64(q.logRates) / logRateUnit / lines)
-	weight := min(max(w.account.rate/typical, 0.5), max(lines, 4))
-	if w.class == Lookup && w.account.lookups.favoured(now) {
-		weight *= usualFavour
+// favourOf returns the weight that an account's usual rate gives it in a class.
+func favourOf(a *Account, class Class, now time.Duration) int32 {
+	if class == Lookup && a.lookups.favoured(now) {
+		return usualFavour
 	}
-	return time.Duration(rotation / weight)
+	return 1
+}
+
+// step returns the virtual time between an account's turns. However the rates differ, each token is served
+// in every other rotation, and one token takes about half at most from a crowd, or else what it usually has.
+// A token's callers divide its weight, by the same favour for their own usual rates.
+func (q *fairQueue) step(w *waiter, now time.Duration) time.Duration {
+	token, tokens := w.account.token(), float64(q.tokens)
+	typical := math.Exp2(float64(q.logRates) / logRateUnit / tokens)
+	weight := min(max(token.rate/typical, 0.5), max(tokens, 4)) * float64(favourOf(token, w.class, now))
+	own := favourOf(w.account, w.class, now)
+	w.setFavour(own)
+	return time.Duration(rotation / weight * float64(token.favours[w.class.lane()]) / float64(own))
+}
+
+// setFavour sets the weight of a waiter's line among its token's.
+func (w *waiter) setFavour(favour int32) {
+	lane := w.class.lane()
+	w.account.token().favours[lane] += favour - w.account.favour[lane]
+	w.account.favour[lane] = favour
 }
 
 func (q *fairQueue) join(w *waiter, now time.Duration) {
@@ -58,10 +73,15 @@ func (q *fairQueue) join(w *waiter, now time.Duration) {
 	if len(q.waiters) == 0 {
 		q.habit.waiting = now
 	}
-	if w.class == Lookup {
+	if token := w.account.token(); token.callers[w.class.lane()].Add(1) == 1 {
+		q.tokens, q.logRates = q.tokens+1, q.logRates+logRate(token)
+		if w.class == Lookup {
+			token.lookups.waiting = now
+		}
+	}
+	if w.class == Lookup && w.account.parent != nil {
 		w.account.lookups.waiting = now
 	}
-	q.logRates += logRate(w.account)
 	w.key = q.clock + q.step(w, now)
 	if q.stackFrom > 0 && len(q.waiters) >= q.stackFrom {
 		w.key = -time.Duration(w.serial)
@@ -113,7 +133,9 @@ func (q *fairQueue) releaseFirst(now time.Duration) time.Duration {
 		if h := &w.account.lookups; h.favoured(now) && now-h.waiting >= overdueLine {
 			q.arrearsUntil.Store(int64(now + arrearsMemory))
 		}
-		w.account.lookups.release(now)
+		for a := w.account; a != nil; a = a.parent {
+			a.lookups.release(now)
+		}
 	}
 	q.clock = max(q.clock, w.key)
 	q.advance(w, w.key+q.step(w, now))
@@ -127,7 +149,10 @@ func (q *fairQueue) advance(first *waiter, key time.Duration) {
 	*first.line = (*first.line)[1:]
 	if len(*first.line) == 0 {
 		*first.line = nil
-		q.logRates -= logRate(first.account)
+		first.setFavour(0)
+		if token := first.account.token(); token.callers[first.class.lane()].Add(-1) == 0 {
+			q.tokens, q.logRates = q.tokens-1, q.logRates-logRate(token)
+		}
 		return
 	}
 	next := (*first.line)[0]

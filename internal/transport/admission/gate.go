@@ -114,8 +114,8 @@ func (s *Scheduler) spendCredit(class Class, account *Account, now time.Duration
 		s.startPacer()
 	}
 	s.gate.queues[class.lane()].habit.pass(now)
-	if class == Lookup && account != nil {
-		account.lookups.pass(now)
+	for a := account; a != nil && class == Lookup; a = a.parent {
+		a.lookups.pass(now)
 	}
 	return true
 }
@@ -140,8 +140,8 @@ func (s *Scheduler) leaveGate(w *waiter) {
 // count adds a waiter to the backlogs, or takes it off them.
 func (g *gate) count(w *waiter, sign int64) {
 	cost := sign * int64(classes[w.class.lane()].cost)
-	if w.class == Lookup {
-		w.account.backlog.Add(cost)
+	for a := w.account; a != nil && w.class == Lookup; a = a.parent {
+		a.backlog.Add(cost)
 	}
 	g.backlog[w.class.lane()].Add(cost)
 }
@@ -240,9 +240,10 @@ func (g *gate) empty() bool {
 func (s *Scheduler) Await(ctx context.Context, class Class, limit time.Duration, wait func(limit time.Duration) error) error {
 	account, deadline := TicketOf(ctx).Account(), s.host.Uptime()+limit
 	if account != nil {
-		account.prepare.Do(func() { account.awaiting = host.NewSlots(s.host, awaitingPerCore*s.cores, math.MaxInt) })
-		if err := account.awaiting.Take(ctx, limit); err == nil { // otherwise wait has only one look
-			defer account.awaiting.Release()
+		token := account.token()
+		token.prepare.Do(func() { token.awaiting = host.NewSlots(s.host, awaitingPerCore*s.cores, math.MaxInt) })
+		if err := token.awaiting.Take(ctx, limit); err == nil { // otherwise wait has only one look
+			defer token.awaiting.Release()
 		}
 	}
 	if err := wait(max(deadline-s.host.Uptime(), 0)); err != nil {

@@ -56,7 +56,7 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 	}
 	m, n := &t.scheduler.memory, int64(bytes)
 	t.add(n)
-	if m.fits(t.class, t.account.held[t.class.pool()].Load(), underWay) {
+	if m.fits(t.class, t.account.countedMemory(t.class.pool()), underWay) {
 		return nil
 	}
 	if all := m.total(); all == t.held.Load() && all <= max(m.capacity/2, n) { // a request too large for the rule must not be refused for ever
@@ -96,7 +96,9 @@ func (t *Ticket) Close() { t.add(-t.held.Load()) }
 
 func (t *Ticket) add(n int64) {
 	t.held.Add(n)
-	t.account.held[t.class.pool()].Add(n)
+	for a := t.account; a != nil; a = a.parent {
+		a.held[t.class.pool()].Add(n)
+	}
 	t.scheduler.memory.held[t.class.pool()].Add(n)
 }
 

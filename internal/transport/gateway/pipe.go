@@ -39,17 +39,37 @@ func (g *Gateway) acceptPipes() {
 	}}
 	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0)
 	g.drained, g.endPipes = context.WithCancel(context.Background())
-	g.server.NextProto(api.PipelineProtocol, func(conn net.Conn) error {
-		ctx, cancel := context.WithCancel(g.ctx)
-		defer cancel()
-		defer context.AfterFunc(g.drained, cancel)()
-		pipe := conn.(*connection)
-		pipe.used.Store(true)
-		g.connections.widen(pipe)
-		return g.pipes.Converse(ctx, pipe.channel.(*tlsconn.Conn), func(method string) (rpc.Clerk, error) {
-			return g.openPipe(pipe, pipe.ConnectionState().ServerName, method, cancel)
-		})
+	g.server.NextProto(api.PipelineProtocol, g.converse)
+	g.server.NextProto(api.NamedPipelineProtocol, g.converse)
+}
+
+func (g *Gateway) converse(conn net.Conn) error {
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	defer context.AfterFunc(g.drained, cancel)()
+	pipe := conn.(*connection)
+	pipe.used.Store(true)
+	g.connections.widen(pipe)
+	return g.pipes.Converse(ctx, pipe.channel.(*tlsconn.Conn), func(hello string) (rpc.Clerk, error) {
+		name, err := callerName(pipe, hello)
+		if err != nil {
+			return nil, err
+		}
+		return g.openPipe(pipe, pipe.ConnectionState().ServerName, name, cancel), nil
 	})
+}
+
+// callerName returns the name by which a pipeline's caller is told from the others that share its token.
+// The first version of the protocol has no names, so there the caller's IP address serves as one.
+func callerName(pipe *connection, hello string) (string, error) {
+	if pipe.ConnectionState().NegotiatedProtocol == api.NamedPipelineProtocol {
+		return hello, nil
+	}
+	if hello != string(api.OpSearch) {
+		return "", errPath
+	}
+	address, _, err := net.SplitHostPort(pipe.RemoteAddr().String())
+	return address, err
 }
 
 // allUnsent is how many bytes of replies may wait on all pipelines before those that do not read are
@@ -69,18 +89,15 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(pipe *connection, serverName, hello string, end func()) (rpc.Clerk, error) {
-	if hello != string(api.OpSearch) {
-		return nil, errPath
-	}
-	search := g.routes[hello] // nil at the registrar, which edges ask for routes
+func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func()) rpc.Clerk {
+	search := g.routes[string(api.OpSearch)] // nil at the registrar, which edges ask for routes
 	var dismissal atomic.Pointer[api.Error]
 	dismiss := func(refusal *api.Error) {
 		if dismissal.CompareAndSwap(nil, refusal) {
 			time.AfterFunc(dismissalDelay, end)
 		}
 	}
-	payer, host := payers{latest: g.strangers}, []byte(serverName)
+	payer, host := payers{caller: caller, latest: g.strangers}, []byte(serverName)
 	return func(request []byte) (rpc.Work, error) {
 		q, err := api.ParsePipedRequest(request)
 		r := search
@@ -109,7 +126,7 @@ func (g *Gateway) openPipe(pipe *connection, serverName, hello string, end func(
 			return nil, x.piped.refuse(err)
 		}
 		return &x.piped, nil
-	}, nil
+	}
 }
 
 // findPiped returns the mount at an address. Pipelines up to release 0.5.0 leave the URL's path out,
@@ -126,6 +143,10 @@ func (g *Gateway) findPiped(at Address) (*Mount, error) {
 
 // payers has the accounts of one pipeline's requests that have no verified token of their own.
 type payers struct {
+	caller string // the name of whoever opened the pipeline
+	// named is the caller's part of the account of edge, which is the last edge's token that the pipeline has shown.
+	edge  *token.Pass
+	named *admission.Account
 	// latest pays for heads. Any stranger can use up the strangers' account, so this becomes that of the latest valid token.
 	latest *admission.Account
 	// guests pays for requests until their tokens are verified. It is nil until the pipeline has shown a valid token.
@@ -146,7 +167,7 @@ func (p *payers) identify(verifier *token.Verifier, credential []byte, now time.
 	if p.guests == nil {
 		pass, err := verifier.Verify(credential, now)
 		if err == nil {
-			p.guests = pass.Account().Guests()
+			p.guests = p.partOf(pass, pass.Account().Guests())
 		}
 		return pass, err
 	}
@@ -157,6 +178,25 @@ func (p *payers) identify(verifier *token.Verifier, credential []byte, now time.
 		}
 	}
 	return pass, nil
+}
+
+// partOf returns the caller's part of an account of an edge's token. Any other token is one phone's, and is not divided.
+func (p *payers) partOf(pass *token.Pass, account *admission.Account) *admission.Account {
+	if !pass.Edge {
+		return account
+	}
+	return account.Named(p.caller)
+}
+
+// accountOf returns the account of a request whose token is verified. Only the pipeline's reader may call it.
+func (p *payers) accountOf(pass *token.Pass) *admission.Account {
+	if !pass.Edge {
+		return pass.Account()
+	}
+	if pass != p.edge {
+		p.edge, p.named = pass, p.partOf(pass, pass.Account())
+	}
+	return p.named
 }
 
 func (p *payers) verify(verifier *token.Verifier, credential []byte, now time.Time) (*token.Pass, error) {
@@ -210,7 +250,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 		}
 	}
 	if p.pass != nil {
-		payer.latest = p.pass.Account()
+		payer.latest = payer.accountOf(p.pass)
 	}
 	p.request = api.Request{
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce, WantsOutcome: q.WantsOutcome,
@@ -249,7 +289,7 @@ func (p *piped) verify() (err error) {
 		return err
 	}
 	p.ticket.Close()
-	p.ticket = p.scheduler.Open(p.class, p.pass.Account())
+	p.ticket = p.scheduler.Open(p.class, p.guestOf.partOf(p.pass, p.pass.Account()))
 	return p.ticket.Grow(held)
 }
 

@@ -46,6 +46,8 @@ type Client struct {
 	Lifetime time.Duration
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
+	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.
+	Hello func(protocol string) string
 	// AwaitNames, if it is set likewise, starts the limit of the first calls to a node only once its name has been looked up.
 	// A node's next call would find the name known, but a command may make only one.
 	AwaitNames bool
@@ -66,7 +68,7 @@ type destination struct {
 const onTrial = -1
 
 // Reach returns a node's address, which is empty if there is no such node, and a new TLS
-// configuration for a connection to it, which names one protocol.
+// configuration for a connection to it, which names the protocols to offer.
 type Reach func(node string) (address string, config *tls.Config)
 
 // NewClient returns a client for mutual TLS, which consults both functions each time it dials.
@@ -262,7 +264,11 @@ func (c *Client) dial(to destination) (*session, error) {
 	}
 	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}}
 	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
-	s.send(frame{kind: kindHello, payload: []byte(to.method)}, 0)
+	hello := to.method
+	if c.Hello != nil {
+		hello = c.Hello(conn.ConnectionState().NegotiatedProtocol)
+	}
+	s.send(frame{kind: kindHello, payload: []byte(hello)}, 0)
 	return s, nil
 }
 
