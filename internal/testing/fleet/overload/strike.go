@@ -41,7 +41,7 @@ type strike struct {
 
 // strike makes one, and records it. It leaves the cluster carrying the base load, so that the next starts afresh.
 func (t *trial) strike(ctx context.Context, p planned) error {
-	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: 1})
+	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: 1, OwnToken: true})
 	if err != nil {
 		return err
 	}

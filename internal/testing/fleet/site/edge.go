@@ -42,7 +42,7 @@ func direct(ctx context.Context, url string, request *api.Request, next api.Tran
 
 func (s *Site) startEdge(region string, carry link) (e *Edge, err error) {
 	e = &Edge{metrics: prometheus.NewRegistry()}
-	file := s.NewEdge(lookupLife, lookupRate)
+	file := s.NewEdge(s.access.lookupLife(), lookupRate)
 	pprof.SetGoroutineLabels(edgeLabels) // the goroutines that the edge starts inherit them
 	defer pprof.SetGoroutineLabels(context.Background())
 	e.edge, err = edge.New(edge.Options{

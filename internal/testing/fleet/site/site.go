@@ -30,6 +30,8 @@ type Access struct {
 	Scatter bool
 	// Compact asks for the short and compact encodings over HTTP. An edge always does.
 	Compact bool
+	// OwnToken gives the edge and its phones tokens of their own. Otherwise all generators share theirs, as a deployment's edges do.
+	OwnToken bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
 	// This generator is number Index of Count.
@@ -129,7 +131,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	if access.MemoEntries > 0 {
 		s.options.Memo = kt.NewGatheringMemo(access.MemoEntries, proofWait)
 	}
-	s.options.Tokens = newTokens(cluster.Minter()).token
+	s.options.Tokens = newTokens(cluster.Minter(), access.lookupLife()).token
 	return s, s.connect()
 }
 

@@ -10,11 +10,22 @@ import (
 )
 
 const (
-	// The edge's one lookup token stands for all its phones, for as long as a run may last.
-	lookupLife = 24 * time.Hour
+	// The edge's one lookup token stands for all its phones.
 	lookupRate = 1e8
 	ownerLife  = 10 * time.Minute
 )
+
+// sharedExpiry is that of every generator's tokens for lookups. It is half way through a second, to which a token rounds it down.
+var sharedExpiry = time.Date(2100, time.January, 1, 0, 0, 0, 5e8, time.UTC)
+
+// lookupLife returns the life of a token for lookups. Two tokens differ only in the second at which they expire, and
+// servers are fair to tokens. So with one life for all, a generator that started a second late would get as much as all the others.
+func (a Access) lookupLife() time.Duration {
+	if a.OwnToken {
+		return 24 * time.Hour // as long as a run may last
+	}
+	return time.Until(sharedExpiry)
+}
 
 // tokens stands in for the account service. It takes no lock, since thousands of updates ask at once.
 type tokens struct {
@@ -30,7 +41,7 @@ type ownerToken struct {
 	minted      time.Time
 }
 
-func newTokens(minter *token.Minter) *tokens {
+func newTokens(minter *token.Minter, lookupLife time.Duration) *tokens {
 	return &tokens{minter: minter, lookup: minter.Lookup(lookupLife, lookupRate), seed: maphash.MakeSeed()}
 }
 
