@@ -80,7 +80,9 @@ func (o *Options) plan(seed uint64, phase string) (strikes []planned) {
 	random := func(subject string) *rand.Rand {
 		return rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(phase+" "+subject)))))
 	}
-	names, all, pairs := slices.Clone(o.Triggers), Triggers(), random("pairs")
+	// sameToken would change the other trigger of a pair too, so it is never drawn.
+	all := slices.DeleteFunc(Triggers(), func(name string) bool { return name == sameToken })
+	names, pairs := slices.Clone(o.Triggers), random("pairs")
 	for range o.Pairs {
 		order := pairs.Perm(len(all))
 		names = append(names, all[order[0]]+"+"+all[order[1]])

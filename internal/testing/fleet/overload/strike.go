@@ -26,7 +26,7 @@ type strike struct {
 	*trial
 	planned
 	target *layout.Log
-	// strangers are the phones of another edge, with another token.
+	// strangers are the phones of another edge. It has another token, except in a strike of sameToken.
 	strangers *load.Readers
 	aside     *measure.Recorder // of the surges
 	surges    sync.WaitGroup
@@ -41,7 +41,7 @@ type strike struct {
 
 // strike makes one, and records it. It leaves the cluster carrying the base load, so that the next starts afresh.
 func (t *trial) strike(ctx context.Context, p planned) error {
-	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: 1, OwnToken: true})
+	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: 1, OwnToken: !slices.Contains(p.triggers(), sameToken)})
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 const (
 	release     = "release"
+	sameToken   = "same-token"
 	pauseLength = time.Minute
 	// extra is how many times the base load is added to it.
 	extra = 2
@@ -40,6 +41,7 @@ var triggers = []struct {
 	{"slow-leader", (*strike).slowLeader},
 	{release, (*strike).releaseLoad},
 	{"restart-lookups", (*strike).restartLookups},
+	{sameToken, (*strike).addLookups},
 }
 
 // Triggers returns their names.
