@@ -33,7 +33,7 @@ const (
 	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
 	BatchPatience = 5 * time.Second
 	// leastStall is the least time that a reply which has begun may stand still before it is hedged.
-	// One TLS record takes half of it at 1 Mbit/s.
+	// A reply that keeps arriving for longer than this is taken to fill the link.
 	leastStall = 250 * time.Millisecond
 	// settling is how long an attempt that opens a connection goes unhedged. A busy server keeps a handshake
 	// waiting for up to 300 ms. A hedge within that time would be one more handshake, and those alone could keep
@@ -183,6 +183,7 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 	defer func() { d.doubtful, d.flying, d.objections = d.doubtful || len(d.flying) > 0, nil, objections{} }()
 	for deadline := d.deadline; ctx.Err() == nil; {
 		arrivals, more := box.take()
+		arrivals = d.forgetDropped(arrivals)
 		if final := d.review(request.Op, arrivals); final != nil {
 			d.replied, d.source = d.replied || final.err == nil, final.url
 			return final.reply, final.err
@@ -336,6 +337,17 @@ func (d *Delivery) lookForArchive(ctx context.Context, box *mailbox) {
 			d.archived.Store(true)
 			box.wake()
 		}
+	})
+}
+
+// forgetDropped returns the arrivals that show something of their replicas. The others' addresses may be asked again.
+func (d *Delivery) forgetDropped(arrivals []arrival) []arrival {
+	return slices.DeleteFunc(arrivals, func(a arrival) bool {
+		if a.dropped {
+			isIts := func(url string) bool { return url == a.url }
+			d.flying, d.tried, d.doubtful = slices.DeleteFunc(d.flying, isIts), slices.DeleteFunc(d.tried, isIts), true
+		}
+		return a.dropped
 	})
 }
 
@@ -501,19 +513,30 @@ func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 		d.tried, d.flying = append(d.tried, url), append(d.flying, url)
 		own := *request
 		own.Reconnect = d.mayBeForgotten(url) || slices.Contains(d.spurned, url) || d.peers.Failed(url)
-		// Cancelling the loser of a hedge would cost its connection, just when the log is busy.
+		// Cancelling the loser of a hedge would cost its connection, just when the log is busy. See attempt for the exception.
 		d.options.Runtime.Go(func() { d.attempt(context.WithoutCancel(ctx), url, &own, box) })
 	}
 	return d.now() + d.hedge
 }
 
 // attempt may outlive the delivery, so it reads only the fields that never change.
+//
+// Copies of a long reply would share a slow link, and each take several times as long. So once the bulk reply
+// that has got furthest is seen to arrive slowly, the other attempts are dropped.
 func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, box *mailbox) {
+	if d.effort.bulk() {
+		var drop context.CancelFunc
+		ctx, drop = context.WithCancel(ctx)
+		defer drop()
+		box.enlist(url, drop)
+	}
 	start, steps := d.now(), 0
 	var began time.Duration // the uptime at which a long reply began to arrive
 	own.Progress = func() {
 		steps, began = steps+1, cmp.Or(began, d.now())
-		box.advance(progress{steps, d.now()})
+		if box.advance(progress{steps, d.now()}) && d.now()-began >= leastStall {
+			box.dropAllBut(url)
+		}
 	}
 	own.Connecting = func() { box.settleBy.Store(int64(start + settling)) }
 	reply, err := d.roundTrip(ctx, url, own)
@@ -521,7 +544,7 @@ func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, bo
 		d.log.Health.trusted.Store(int64(d.now()))
 	}
 	// Only the first reply measures the network: a later one measures a replica's trouble.
-	if box.put(arrival{url, reply, err}) {
+	if box.put(arrival{url, reply, err, err != nil && ctx.Err() != nil}) {
 		d.log.Health.trips[d.effort].Measure(cmp.Or(began, d.now()) - start)
 	}
 }
@@ -542,9 +565,12 @@ func (d *Delivery) roundTrip(ctx context.Context, url string, request *api.Reque
 	if api.ReasonOf(err) == api.UnknownPath { // as when a retired log's address has been given away
 		err = api.Errorf(api.Unavailable, "the log is not at this address: %s", api.AsError(err).Message)
 	}
-	if call != nil {
+	switch {
+	case call != nil && err != nil && ctx.Err() != nil:
+		call.End(d.now(), peer.Abandoned)
+	case call != nil:
 		call.End(d.now(), peer.OutcomeOf(err))
-	} else if err == nil {
+	case err == nil:
 		d.peers.Report(url, d.now(), peer.Answered)
 	}
 	return reply, err

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ type arrival struct {
 	url   string
 	reply *api.Reply
 	err   error
+	// dropped says that the attempt was ended for another's sake, and so shows nothing of its replica.
+	dropped bool
 }
 
 // mailbox passes arrivals to the task that waits for them.
@@ -22,6 +25,12 @@ type mailbox struct {
 	more     chan struct{}
 	replied  bool
 	furthest progress
+	// drops has the function that ends each attempt which may be dropped, by its address.
+	drops map[string]context.CancelFunc
+	// kept is the address for whose sake others were dropped. If its attempt fails, later replies are
+	// credited with the steps that it had made, since the dropped ones would have gone on. That happens once.
+	kept   string
+	credit int
 	// settleBy is the uptime until which an attempt that has had to open a connection is left alone.
 	settleBy atomic.Int64
 }
@@ -31,6 +40,9 @@ func (m *mailbox) put(a arrival) (first bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.arrivals = append(m.arrivals, a)
+	if a.err != nil && a.url == m.kept && m.credit == 0 {
+		m.credit = m.furthest.steps
+	}
 	m.signal()
 	first = a.err == nil && !m.replied
 	m.replied = m.replied || first
@@ -43,13 +55,37 @@ type progress struct {
 	at    time.Duration
 }
 
-// advance counts only the reply that has got furthest. Otherwise a link that always breaks half way
-// would keep a request going for ever.
-func (m *mailbox) advance(p progress) {
+// advance counts only the reply that has got furthest, and reports whether this is that one. Otherwise a link that
+// always breaks half way would keep a request going for ever.
+func (m *mailbox) advance(p progress) (leads bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p.steps > m.furthest.steps {
+	p.steps += m.credit
+	if leads = p.steps > m.furthest.steps; leads {
 		m.furthest = p
+	}
+	return leads
+}
+
+// enlist notes how to drop the attempt at an address.
+func (m *mailbox) enlist(url string, drop context.CancelFunc) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.drops == nil {
+		m.drops = map[string]context.CancelFunc{}
+	}
+	m.drops[url] = drop
+}
+
+// dropAllBut ends the attempts at every other address.
+func (m *mailbox) dropAllBut(url string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for other, drop := range m.drops {
+		if other != url {
+			drop()
+			m.kept = url
+		}
 	}
 }
 

@@ -162,7 +162,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	return g.server.Serve(limitListener{listener, g, shareTickets(&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  protocols,
-		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
+		DynamicRecordSizingDisabled: true, // each connection sets its own size
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
 	}, g.config.TicketSecret)})
 }

@@ -50,7 +50,9 @@ func (g *Gateway) converse(conn net.Conn) error {
 	pipe := conn.(*connection)
 	pipe.used.Store(true)
 	g.connections.widen(pipe)
-	return g.pipes.Converse(ctx, pipe.channel.(*tlsconn.Conn), func(hello string) (rpc.Clerk, error) {
+	secure := pipe.channel.(*tlsconn.Conn)
+	secure.RecordSize = tlsconn.MaxRecord
+	return g.pipes.Converse(ctx, secure, func(hello string) (rpc.Clerk, error) {
 		name, err := callerName(pipe, hello)
 		if err != nil {
 			return nil, err

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	recordSize = 16 << 10
-	burstSize  = 16 * recordSize // bounds the memory that a write borrows, and takes about a quarter of a millisecond
+	// MaxRecord is the longest record that TLS allows.
+	MaxRecord = 16 << 10
+	burstSize = 16 * MaxRecord // bounds the memory that a write borrows, and takes about a quarter of a millisecond
 )
 
 var bursts = sync.Pool{New: func() any { return new([]byte) }}
@@ -21,24 +22,28 @@ var bursts = sync.Pool{New: func() any { return new([]byte) }}
 // Conn is a TLS connection. Only one goroutine at a time may write to it.
 type Conn struct {
 	*tls.Conn
+	// RecordSize is the most bytes that Write puts in one record, none of which can be read until all have arrived.
+	// It starts as MaxRecord, and the goroutine that writes may change it.
+	RecordSize int
+
 	socket *socket
 }
 
 // Client is like tls.Client.
 func Client(raw net.Conn, config *tls.Config) *Conn {
 	s := &socket{Conn: raw}
-	return &Conn{tls.Client(s, config), s}
+	return &Conn{tls.Client(s, config), MaxRecord, s}
 }
 
 // Server is like tls.Server.
 func Server(raw net.Conn, config *tls.Config) *Conn {
 	s := &socket{Conn: raw}
-	return &Conn{tls.Server(s, config), s}
+	return &Conn{tls.Server(s, config), MaxRecord, s}
 }
 
 // Write lets other connections be served between the bursts of a long write.
 func (c *Conn) Write(p []byte) (int, error) {
-	if len(p) <= recordSize {
+	if len(p) <= c.RecordSize {
 		return c.Conn.Write(p)
 	}
 	if err := c.Handshake(); err != nil { // its messages must not be held back
@@ -50,12 +55,22 @@ func (c *Conn) Write(p []byte) (int, error) {
 			host.OS{}.Yield()
 		}
 		c.socket.hold()
-		n, err := c.Conn.Write(burst)
+		n, err := c.writeRecords(burst)
 		if failed := c.socket.release(); failed != nil {
 			return written, failed
 		}
 		written += n
 		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *Conn) writeRecords(p []byte) (written int, err error) {
+	for record := range slices.Chunk(p, c.RecordSize) {
+		n, err := c.Conn.Write(record)
+		if written += n; err != nil {
 			return written, err
 		}
 	}
