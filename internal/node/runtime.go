@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 )
 
@@ -13,19 +14,11 @@ import (
 // that alive, and under a fixed lower limit the collector would run without a pause.
 // A node's budgets do not fall while it runs, so neither does the limit.
 func (n *node) limitRuntime() {
-	r, role := n.folder.Resources(n.self.Name), n.self.Role
+	r := n.folder.Resources(n.self.Name)
 	r.Memory = max(r.Memory, n.memory)
 	n.memory = r.Memory
 	if os.Getenv("GOMEMLIMIT") == "" {
-		plan := memoryPlan(r)
-		limit, least, most := plan.heapLimit(), plan.collectorsRoom(), r.Memory
-		switch role { // their files are better off in the system's cache than garbage is in the heap
-		case layout.Lookup:
-			limit, most = limit-2*least, 3*least
-		case layout.Replica:
-			most = 2 * least
-		}
-		keepCollectorsRoom(limit, least, most, plan.heapCeiling())
+		limitHeap(n.self.Role, r)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
@@ -33,6 +26,20 @@ func (n *node) limitRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" && r.Cores > 0 {
 		runtime.GOMAXPROCS(r.Cores)
 	}
+}
+
+// limitHeap bounds a node's garbage. A store's files are better off in the system's cache than garbage is in the heap,
+// and a lookup server's heap has so few pointers that its collections cost little.
+func limitHeap(role layout.Role, r deploy.Resources) {
+	plan := memoryPlan(r)
+	least, most := plan.collectorsRoom(), r.Memory
+	switch role {
+	case layout.Lookup:
+		most = least
+	case layout.Replica:
+		most = 2 * least
+	}
+	keepCollectorsRoom(plan.heapLimit(), least, most, plan.heapCeiling())
 }
 
 // gatewayMemory is the share for phones' connections and requests. A replica needs the rest for its
