@@ -35,9 +35,12 @@ type pool struct {
 const (
 	modelReplicas = 2
 	// lookupFixed is the part of a lookup server's memory that does not shrink with the accounts: the program's own, and its connections'.
-	lookupFixed = 96 << 20
-	// A spec's machines have this much memory for each core, and each of their volumes makes this many reads a second.
-	memoryPerCore, readsPerVolume = 4 << 30, 20_000
+	// Its machine gets that, but its setting of memory does not, or its budgets would be out of scale.
+	lookupFixed = 48 << 20
+	// fixedCores is the processor time of a node that does not shrink: that of each epoch, each peer and each lone request.
+	fixedCores = 0.1
+	// A spec's machines have 4 GiB for each core, of which Linux leaves this much. Each of their volumes makes this many reads a second.
+	memoryPerCore, readsPerVolume = 33e9 / 8, 20_000
 )
 
 // Model divides the spec down to a smaller scale. Its groups' cores must be those of their machines.
@@ -66,7 +69,7 @@ func (s *Spec) Model(scale float64) (*Model, error) {
 
 func (m *Model) addLookups(servers []*deploy.NodeSpec, g Group, share float64) {
 	for i, n := range servers {
-		n.Memory, n.Reserves = deploy.Bytes(share*float64(g.Memory))+lookupFixed, min(share, 1)
+		n.Memory, n.Reserves = deploy.Bytes(share*float64(g.Memory)), min(share, 1)
 		m.add(n, [2]int{g.Machines[0] + i, g.Machines[0] + i}, share*float64(g.Cores))
 		if g.MirrorData != "" {
 			n.MirrorData = filepath.Join(g.MirrorData+"-model-"+strconv.Itoa(os.Getpid()), n.Name)
@@ -114,7 +117,7 @@ func (m *Model) Limit(ctx context.Context, shares *Shares, cluster *local.Cluste
 	}
 	for machines, p := range m.pools {
 		group := strconv.Itoa(machines[0])
-		err := shares.Hold(group, p.cores)
+		err := shares.Hold(group, p.cores+fixedCores*float64(len(p.nodes)))
 		for _, name := range p.nodes {
 			err = errors.Join(err, shares.Join(group, cluster.PID(name)))
 		}
