@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,7 +103,12 @@ func (r dryRun) write(out io.Writer) {
 	}
 	fmt.Fprintln(out, "Disk, for the server of each log that would have least to spare:")
 	for _, d := range tightest(r.Disks) {
-		fmt.Fprintf(out, "  %s would grow by about %s, and has %s free.\n", d.Node, gigabytes(d.Growth), gigabytes(d.Free))
+		fmt.Fprintf(out, "  %s would grow by about %s, and has %s free.\n", d.Node, status.Gigabytes(d.Growth), status.Gigabytes(d.Free))
+	}
+	if len(r.Memory) > 0 {
+		m := slices.MaxFunc(r.Memory, func(a, b status.Memory) int { return cmp.Compare(a.Lacks(), b.Lacks()) })
+		fmt.Fprintf(out, "Memory, for the lookup server that would have least to spare:\n  %s would need about %s to search without its disk, and has %s.\n",
+			m.Node, status.Gigabytes(m.Needs()), status.Gigabytes(m.Has))
 	}
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(out, "These did not answer: %s.\n", strings.Join(r.Silent, ", "))
@@ -121,5 +127,3 @@ func tightest(nodes []status.Disk) (least []status.Disk) {
 	}
 	return least
 }
-
-func gigabytes(n uint64) string { return fmt.Sprintf("%.2f GB", float64(n)/1e9) }

@@ -42,6 +42,16 @@ type Options struct {
 	Gathers   bool  // see paged.Config. Only tests set it, since a server decides by its free disk
 }
 
+func (o Options) cacheBytes() int64 {
+	return min(o.Budget/cacheShare, cmp.Or(o.MostCache, MostCacheBytes))
+}
+
+// MostHeap returns about how much of the budget is in the heap while the log grows quickly.
+func (o Options) MostHeap() int64 {
+	store := paged.Config{Memory: o.Budget - o.cacheBytes()}
+	return store.MostHeap() + o.cacheBytes() + o.Budget/topShare
+}
+
 // Server is one running lookup server. Its methods are safe for concurrent use.
 type Server struct {
 	follower *follow.Follower
@@ -61,7 +71,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	workers, cacheBytes := max(o.Workers, 1), min(o.Budget/cacheShare, cmp.Or(o.MostCache, MostCacheBytes))
+	workers, cacheBytes := max(o.Workers, 1), o.cacheBytes()
 	held := newHoldings(locator, key, &o.Placement)
 	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, paged.Config{

@@ -6,6 +6,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
 )
 
 var garbage []byte
@@ -105,5 +108,24 @@ func TestAModelServerDividesItsMemoryAsTheRealOneDoes(t *testing.T) {
 		if got, want := part(model)>>20, part(full)/factor>>20; got != want {
 			t.Errorf("%s: %d MiB, want %d", name, got, want)
 		}
+	}
+}
+
+// The figures are those of a lookup server of 0.6.1 at full size, which had 7 GB of heap with two logs.
+func TestALookupServerForeseesItsHeap(t *testing.T) {
+	plan := memoryPlan{Memory: 11 << 30}
+	if got := plan.mostLookupHeap(2) + 2*plan.collectorsRoom(); got < 6.8e9 || got > 7.3e9 {
+		t.Errorf("with 0.6.1's room for garbage, it foresees %d MB", got/1e6)
+	}
+}
+
+func TestALookupServersGarbageLeavesItsMemoryToTheCache(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	resources := deploy.Resources{Memory: 11 << 30}
+	limitHeap(layout.Lookup, resources)
+	if limit, room := debug.SetMemoryLimit(-1), memoryPlan(resources).collectorsRoom(); limit > room*3/2 {
+		t.Errorf("an empty heap may grow to %d MiB, where the collector needs %d", limit>>20, room>>20)
 	}
 }

@@ -41,6 +41,12 @@ func (p memoryPlan) lookupBudget() int64 {
 	return alive - p.lookupGateway() - p.tokens()
 }
 
+// mostLookupHeap is about what a busy lookup server's heap takes, garbage included, with its budget in so many parts.
+func (p memoryPlan) mostLookupHeap(shares int64) int64 {
+	log := lookup.Options{Budget: p.lookupBudget() / shares, MostCache: p.lookupCache()}
+	return shares*log.MostHeap() + p.lookupGateway() + p.tokens() + p.collectorsRoom()
+}
+
 // memoryShares returns into how many equal parts a lookup server divides that budget. A shared server keeps
 // a part for a second log from the start, so that adding the successor takes nothing from the running log.
 func memoryShares(cluster *layout.Cluster, server string) int64 {

@@ -16,6 +16,8 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/gateway"
@@ -47,6 +49,10 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
 	u.Volume = volumeOf(data)
 	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
+	if n.self.Role == layout.Lookup {
+		u.MirrorInMemory, u.UsableMemory = u.HasMirrorData && host.Dir(n.mirror).InMemory(), host.UsableMemory()
+		u.MostHeap = memoryPlan(n.folder.Resources(n.self.Name)).mostLookupHeap(memoryShares(n.folder.Layout(), n.self.Name))
+	}
 	for _, log := range n.folder.Layout().Logs {
 		u.Logs = append(u.Logs, log.Name)
 	}

@@ -31,6 +31,12 @@ type Usage struct {
 	Volume uint64 `json:"volume,omitempty"`
 	// HasMirrorData says that a lookup server has a second folder, and so keeps no history outside its share.
 	HasMirrorData bool `json:"has_mirror_data,omitempty"`
+	// MirrorInMemory says that the second folder is on tmpfs.
+	MirrorInMemory bool `json:"mirror_in_memory,omitempty"`
+	// UsableMemory is that of a lookup server's machine, or its container's limit if that is less. MostHeap is about
+	// what its heap takes of that in a move, garbage included. Release 0.6.1 says neither.
+	UsableMemory int64 `json:"usable_memory,omitempty"`
+	MostHeap     int64 `json:"most_heap,omitempty"`
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
 	// LacksTokenKeys says that it serves phones, and has not fetched the account service's keys for an hour, or ever.

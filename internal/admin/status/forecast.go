@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -29,6 +30,8 @@ type Forecast struct {
 	// Least is the time that the leases and the rate impose. Busy replicas make it longer.
 	Least time.Duration `json:"least_ns"`
 	Disks []Disk        `json:"disks"` // of the replicas and lookup servers that answered
+	// Memory has the lookup servers that answered.
+	Memory []Memory `json:"memory"`
 	// Silent are the replicas and lookup servers that did not.
 	Silent []string `json:"silent"`
 }
@@ -46,7 +49,7 @@ type Disk struct {
 // Spare returns the bytes that would be left, which are negative if the disk would fill.
 func (d Disk) Spare() int64 { return int64(d.Free) - int64(d.Growth) }
 
-// Err refuses a move that would fill a disk, or leave a lookup server's monitoring to the replicas.
+// Err refuses a move that would fill a disk, outgrow a lookup server's memory, or leave a lookup server's monitoring to the replicas.
 func (f *Forecast) Err() error {
 	for _, d := range f.Disks {
 		if d.Trouble != "" {
@@ -56,12 +59,18 @@ func (f *Forecast) Err() error {
 			return api.Errorf(api.Unfinished, "the disk of %s would fill: add room or servers, or move a smaller share", d.Node)
 		}
 	}
+	for _, m := range f.Memory {
+		if !m.fits() {
+			return api.Errorf(api.Unfinished, "%s would lack %s of memory by the end of the move, since it would need %s and has %s: "+
+				"give its machine more, give each log its own lookup servers, or move a smaller share", m.Node, Gigabytes(m.Lacks()), Gigabytes(m.Needs()), Gigabytes(m.Has))
+		}
+	}
 	return nil
 }
 
 // Forecast estimates the move between two logs, given the progress that it would have under its new plan.
 func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
-	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Silent: []string{}}
+	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Memory: []Memory{}, Silent: []string{}}
 	if f.Labels > 0 {
 		f.Least = time.Duration(float64(f.Labels) / float64(p.Limit) * float64(time.Second))
 	}
@@ -77,8 +86,13 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 		record = max(record, meanRecord(to, nodes))
 	}
 	f.addLookups(to, nodes, record, grown)
+	f.addMemory(r, from, 0, p.Limit)
+	f.addMemory(r, to, record, p.Limit)
 	return f
 }
+
+// Gigabytes formats one of a forecast's sizes.
+func Gigabytes[N int64 | uint64](bytes N) string { return fmt.Sprintf("%.2f GB", float64(bytes)/1e9) }
 
 // volume is a disk that several logs of a shared lookup server may fill together.
 type volume struct {

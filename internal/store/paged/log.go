@@ -8,16 +8,18 @@ import (
 )
 
 // The end of the log tree is in the heap, since phones hold any of the last days' heads, and each needs other hashes.
-// It takes up to 400 bytes for each entry of its span while it is trimmed.
 const (
 	longestSpan    = 1 << 19 // six days, at an entry a second
 	shortestSpan   = 4096
 	memoryPerEntry = 2048
+	heapPerEntry   = 400 // of the span, at most, while it is trimmed
 )
 
 // Span returns how many of the log's last entries are always in the heap.
-func (s *Store) Span() kt.Size {
-	return kt.Size(min(max(s.config.Memory/memoryPerEntry, shortestSpan), longestSpan))
+func (s *Store) Span() kt.Size { return s.config.span() }
+
+func (c *Config) span() kt.Size {
+	return kt.Size(min(max(c.Memory/memoryPerEntry, shortestSpan), longestSpan))
 }
 
 // logTree is a kt.LogReader that has the log tree in the heap from some entry on, and reads the rest from the file.

@@ -82,6 +82,11 @@ func (c *Config) heap() int64 { return min(c.Memory/3, mostHeap) }
 // trailBytes returns the heap for the paths that are in demand.
 func (c *Config) trailBytes() int64 { return min(c.Memory/32, 384<<20) }
 
+// MostHeap returns about how much of Memory is in the heap while the log grows quickly. Sweeps then run at full speed, at seven eighths of their budget.
+func (c *Config) MostHeap() int64 {
+	return c.heap()/8*7 + c.trailBytes() + int64(c.span())*heapPerEntry
+}
+
 // Store is an open store.
 type Store struct {
 	coldUntil atomic.Int64 // an uptime; see Warming

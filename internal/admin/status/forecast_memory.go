@@ -1,0 +1,75 @@
+package status
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// journal/a-lookup-servers-memory.md has the measurements behind these figures.
+const (
+	// cachedLeafBytes is what a search may read of a leaf and the hashes above it, in a large log.
+	cachedLeafBytes = 81
+	// freshLabelBytes is the most heap that a moved label takes in one log, until a sweep reaches it.
+	freshLabelBytes = 1500
+	// mostDiskReads is how many reads a second a move may newly ask of a lookup server's disk. It is a tenth of what a slow SSD makes.
+	mostDiskReads = 2000
+)
+
+// Memory is an estimate of what one lookup server's process needs of its machine at the end of a move, for all its logs.
+type Memory struct {
+	Node string `json:"node"`
+	// Has is the machine's memory, or the container's limit if that is less.
+	Has int64 `json:"has_bytes"`
+	// Heap and Mirror cannot leave memory. Mirror is zero unless mirror_data is on tmpfs.
+	Heap   int64 `json:"heap_bytes"`
+	Mirror int64 `json:"mirror_bytes"`
+	// Files is the other leaves and the records, which searches read from the disk if they are not cached.
+	Files int64 `json:"files_bytes"`
+
+	needsNow int64
+	// pace is the searches and the moved labels in a second. Each reads about one page of Files.
+	pace float64
+}
+
+// Needs returns the memory in which no search would wait for the disk.
+func (m Memory) Needs() int64 { return m.Heap + m.Mirror + m.Files }
+
+// Lacks returns how much of that the server would not have. It is negative if there is some to spare.
+func (m Memory) Lacks() int64 { return m.Needs() - m.Has }
+
+// fits reports whether the server would go on answering as it does. One that already searches from its disk is
+// sized for that, and so is one that is too quiet for the reads to matter.
+func (m Memory) fits() bool {
+	if m.Heap+m.Mirror > m.Has {
+		return false
+	}
+	return m.needsNow > m.Has || m.pace*float64(m.Lacks()) <= mostDiskReads*float64(m.Files)
+}
+
+// addMemory gives each lookup server of a log a leaf for every label that moves, and a record of some bytes for those in its share.
+// It passes over a server of 0.6.1, which does not say what it has.
+func (f *Forecast) addMemory(r *Report, log *layout.Log, record int64, limit uint64) {
+	nodes, labels := r.byName(), int64(f.Labels)
+	for _, server := range log.Lookups {
+		room, usage := nodes[server.Name].Memory, nodes[server.Name].Usage
+		if room == nil || usage == nil || usage.UsableMemory == 0 {
+			continue
+		}
+		i := slices.IndexFunc(f.Memory, func(m Memory) bool { return m.Node == server.Process() })
+		if i < 0 {
+			i = len(f.Memory)
+			f.Memory = append(f.Memory, Memory{Node: server.Process(), Has: usage.UsableMemory, Heap: usage.Heap, needsNow: usage.Heap, pace: float64(limit)})
+		}
+		m := &f.Memory[i]
+		inShare := func(bytes int64) int64 { return bytes * int64(room.Share) / int64(room.Partitions) }
+		leaves := (room.Leaves + labels) * cachedLeafBytes
+		if usage.MirrorInMemory {
+			m.Mirror, leaves = m.Mirror+leaves-inShare(leaves), inShare(leaves)
+		}
+		m.Files += leaves + room.RecordBytes + inShare(labels*record)
+		m.Heap = min(m.Heap+labels*freshLabelBytes, max(usage.MostHeap, usage.Heap))
+		m.needsNow += room.Leaves*cachedLeafBytes + room.RecordBytes
+		m.pace += float64(usage.Traffic.Searches) / max(r.Time.Sub(usage.Started).Seconds(), 1)
+	}
+}
