@@ -364,7 +364,7 @@ func TestAYoungConnectionOutlastsItsSixtyFourthRequest(t *testing.T) {
 	replies := bufio.NewReader(conn)
 	for n := 1; n <= 130; n++ {
 		must(fmt.Fprintf(conn, "POST %s%s HTTP/1.1\r\nHost: log\r\nContent-Length: 0\r\n\r\n", api.PathPrefix, api.OpHead))
-		reply := must(http.ReadResponse(replies, nil))
+		reply := must(http.ReadResponse(replies, nil)) //nolint:bodyclose // the next line closes it
 		if reply.Body.Close(); reply.Close {
 			t.Fatalf("the connection was closed at request %d", n)
 		}
