@@ -30,7 +30,7 @@ An erasure may be a thief's, so an erased value stays in the place for at least 
 It is gone within 14 days, if a run succeeds every day.
 
 A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and may need AWS_REGION, AWS_CA_BUNDLE and AWS_SESSION_TOKEN.`,
-		RunE: a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
+		RunE: a.with(a.currentFolder(deploy.RunningNodes), func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			if job.Retain < 0 {
 				return usagef("--retain cannot be negative")
 			}

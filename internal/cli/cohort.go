@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/receipt"
@@ -16,7 +17,7 @@ import (
 
 func (a *app) cohortCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cohort", Short: "Say which devices the old log's retirement waits for"}
-	enrol := a.retiring(confirmedFolder, &cobra.Command{
+	enrol := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "enrol --dir D NAME FILE", Aliases: []string{"enroll"}, Short: "Enrol a roster of device keys as a cohort", Args: cobra.ExactArgs(2),
 		Long: `Enrol a roster of device keys as a cohort, from standard input if FILE is "-".
 
@@ -24,17 +25,17 @@ Each line has one Ed25519 public key, in base64 or hex. Blank lines, and everyth
 are skipped, and a repeated key counts once. After a bad line nothing is enrolled.
 A cohort can be neither changed nor removed: list an exception for it instead.`,
 	}, a.enrol)
-	except := a.retiring(confirmedFolder, &cobra.Command{
+	except := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "except --dir D NAME --reason TEXT", Short: "Sign the decision not to wait for a cohort", Args: cobra.ExactArgs(1),
 	}, a.except)
 	except.Flags().String("reason", "", "why; it is published in the receipt")
 	cobra.CheckErr(except.MarkFlagRequired("reason"))
-	freeze := a.retiring(confirmedFolder, &cobra.Command{
+	freeze := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "freeze --dir D", Short: "End enrolment for good, and record the list of cohorts in the new log", Args: cobra.NoArgs,
 	}, a.freeze)
 	freeze.Flags().Uint16("cohorts", 0, "refuse unless there are exactly this many; needed after a recovery, and in a directory that began before release 0.5.0")
 	cmd.AddCommand(enrol, except, freeze,
-		a.retiring(currentFolder, &cobra.Command{
+		a.retiring(a.currentFolder(deploy.AnyNodes), &cobra.Command{
 			Use: "list --dir D", Aliases: []string{"status"}, Short: "Show each cohort's progress, and what blocks retirement", Args: cobra.NoArgs,
 		}, a.listCohorts),
 		a.deviceKeyCommand(), a.standingCommand())

@@ -35,7 +35,7 @@ const checkPatience = 5 * time.Second
 
 // rehearse returns what a pace would do, and a refusal if labels must not move now. With any other error, the run is nil.
 func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) (*dryRun, error) {
-	if err := f.ConfirmCurrent(ctx); err != nil {
+	if err := f.CheckCurrent(ctx, deploy.MostSequencers); err != nil {
 		return nil, err
 	}
 	p, err := operator(f).Preview(ctx, log, pace)

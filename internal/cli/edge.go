@@ -67,7 +67,7 @@ The token can look up any label, so keep the file as private as a node's bundle.
 	life := cmd.Flags().Duration("life", deploy.EdgeLife, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", deploy.EdgeRate, "the lookups a second that the edges with this token may make of each server")
 	region := cmd.Flags().String("region", "", "the `name` of the region whose servers the edge prefers, if the cluster has regions")
-	cmd.RunE = a.with(currentFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(a.currentFolder(deploy.AnyNodes), func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate > 0) || math.IsInf(*rate, 0) {
 			return usagef("--life and --rate must be positive")
 		}

@@ -49,7 +49,7 @@ label has such a value, it erases nothing. Say --sparing-later to finish the fir
 	cmd.MarkFlagsMutuallyExclusive("including-later", "sparing-later")
 	cmd.Flags().BoolVar(&o.includingUnknown, "including-unknown", false, "also mark labels that the directory does not have, which refuses their rows that are on their way")
 	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
-	cmd.RunE = a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(a.currentFolder(deploy.RunningNodes), func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
 			return usageError{errors.New("give either one label or --file")}
 		}
@@ -108,7 +108,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked again last, when every server that it knows has just answered.
-		entry, erasure, err = trail.Erase(ctx, labels, o.reference, f.ConfirmCurrent)
+		entry, erasure, err = trail.Erase(ctx, labels, o.reference, func(ctx context.Context) error { return f.CheckCurrent(ctx, deploy.MostSequencers) })
 		if err != nil {
 			return err
 		}
@@ -182,7 +182,7 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 		}
 		trail := f.Trail(operator(f))
 		if err == nil && (len(*withdraw) > 0 || *share) {
-			err = a.checkHeard(ctx, f)
+			err = a.checkCurrent(ctx, f, deploy.RunningNodes)
 		}
 		if err == nil && len(*withdraw) > 0 {
 			err = trail.Withdraw(ctx, *withdraw...)

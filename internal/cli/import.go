@@ -45,7 +45,7 @@ records a revision, and publish them.`,
 }
 
 func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker) error {
-	if err := f.ConfirmCurrent(ctx); err != nil {
+	if err := f.CheckCurrent(ctx, deploy.MostSequencers); err != nil {
 		return fmt.Errorf("%w (nothing was imported)", err)
 	}
 	var total int

@@ -31,7 +31,7 @@ func (a *app) describeCommand(name, short string, describe func(*deploy.Folder, 
 	return a.dirFlag(&cobra.Command{
 		Use: name + " --dir D [NODE...]", Short: short,
 		Long: short + ".\n\nWith no node named, it covers all but the witnesses and auditors, which belong elsewhere.",
-		RunE: a.with(currentFolder, func(_ context.Context, f *deploy.Folder, names []string) error {
+		RunE: a.with(a.currentFolder(deploy.AnyNodes), func(_ context.Context, f *deploy.Folder, names []string) error {
 			nodes, err := kube.Select(f, names)
 			if err != nil {
 				return err
@@ -60,7 +60,7 @@ func (a *app) firstStartCommand() *cobra.Command {
 		Long: `Print the Secret that lets a new log's sequencers start it. It is good for an hour, and is printed once.
 
 Apply it before their pods are made, and delete it when they are ready.`,
-		RunE: a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+		RunE: a.with(a.currentFolder(deploy.AnyNodes), func(ctx context.Context, f *deploy.Folder, args []string) error {
 			return a.printManifest(kube.Permit(ctx, f, args[0], time.Now(), again))
 		}),
 	}

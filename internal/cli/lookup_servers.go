@@ -30,7 +30,7 @@ An instance stays stopped until it is started again, even if its server restarts
 	for verb, short := range map[string]string{"stop": "Stop serving a log, as before a recovery", "start": "Serve a log again"} {
 		cmd.AddCommand(&cobra.Command{
 			Use: verb + " --dir D LOG [SERVER...]", Short: short, Args: cobra.MinimumNArgs(1),
-			RunE: a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+			RunE: a.with(a.currentFolder(deploy.RunningNodes), func(ctx context.Context, f *deploy.Folder, args []string) error {
 				return a.stopInstances(ctx, f, node.Stop{Log: args[0], Stopped: verb == "stop"}, args[1:])
 			}),
 		})

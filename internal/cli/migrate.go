@@ -85,7 +85,7 @@ func (a *app) migrateCommand() *cobra.Command {
 	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
 	var now bool
 	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, f *deploy.Folder, log string) error {
-		if err := f.ConfirmCurrent(ctx); err != nil {
+		if err := f.CheckCurrent(ctx, deploy.MostSequencers); err != nil {
 			return err
 		}
 		return a.seal(ctx, operator(f), log, now, f.AddPin)

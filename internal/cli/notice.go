@@ -53,7 +53,7 @@ func (a *app) trustCommand() *cobra.Command {
 	}
 	threshold := cmd.Flags().Int("threshold", 0, "how many of the keys must sign a notice")
 	cobra.CheckErr(cmd.MarkFlagRequired("threshold"))
-	cmd.RunE = a.with(a.answeredFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(a.currentFolder(deploy.MostNodes), func(_ context.Context, f *deploy.Folder, args []string) error {
 		keys := chain.RecoveryKeys{Threshold: *threshold}
 		for i, arg := range args {
 			key, err := base64.StdEncoding.DecodeString(strings.TrimSpace(arg))

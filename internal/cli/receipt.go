@@ -21,7 +21,7 @@ import (
 func (a *app) receiptDir(log string) string { return filepath.Join(a.dir, "receipts", log) }
 
 func (a *app) receiptCommand() *cobra.Command {
-	record := a.retiring(confirmedFolder, &cobra.Command{
+	record := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "record --dir D", Short: "Check every statement, record the receipt in the new log, and write its evidence", Args: cobra.NoArgs,
 		Long: `Check every statement, record the receipt in the new log, and write it to a folder with its evidence.
 

@@ -88,7 +88,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 
 // checkFolder lets a local recovery finish a change of the cluster that it had begun itself: adding its log, or taking the others out.
 func (r *recovering) checkFolder(ctx context.Context, f *deploy.Folder) error {
-	err := r.heardFolder(ctx, f)
+	err := r.currentFolder(deploy.RunningNodes)(ctx, f)
 	if !has[deploy.CutShortError](err) || r.dry || !local.Is(f.Dir) {
 		return err
 	}

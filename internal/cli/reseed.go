@@ -31,7 +31,7 @@ Never use this if the replicas were restored too. Without a witness, nothing can
 		if err != nil {
 			return err
 		}
-		if err := a.checkHeard(ctx, f); err != nil { // it might not ask every replica and witness
+		if err := a.checkCurrent(ctx, f, deploy.RunningNodes); err != nil { // it might not ask every replica and witness
 			return err
 		}
 		return a.reseed(ctx, f, f.Layout().Log(f.Node(names[0]).Log), chosen)

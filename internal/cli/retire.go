@@ -59,7 +59,7 @@ func exporting(run func(context.Context, retirement) error) func(context.Context
 }
 
 func (a *app) retireCommand() *cobra.Command {
-	cmd := a.retiring(confirmedFolder, &cobra.Command{
+	cmd := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "retire --dir D", Short: "Check the receipt, and export the old log's static archive", Args: cobra.NoArgs,
 		Long: `Check the recorded receipt against the frozen list of cohorts, and export the old log's archive.
 

@@ -131,52 +131,30 @@ func operatorsFolder(_ context.Context, f *deploy.Folder) error {
 }
 
 // currentFolder is for a command whose effect lasts, and so must not rest on an outdated folder.
-func currentFolder(ctx context.Context, f *deploy.Folder) error {
-	if err := operatorsFolder(ctx, f); err != nil {
-		return err
+func (a *app) currentFolder(needed deploy.Attendance) func(context.Context, *deploy.Folder) error {
+	return func(ctx context.Context, f *deploy.Folder) error {
+		if err := operatorsFolder(ctx, f); err != nil {
+			return err
+		}
+		return a.checkCurrent(ctx, f, needed)
 	}
-	return f.CheckCurrent(ctx)
 }
 
-// heardFolder is currentFolder for a step that may be a way out of a disaster. It takes the nodes' silence for consent only by the operator's word.
-func (a *app) heardFolder(ctx context.Context, f *deploy.Folder) error {
-	if err := operatorsFolder(ctx, f); err != nil {
-		return err
+// checkCurrent takes the nodes' silence for consent only by the operator's word, and only for a step that may be a way out of a disaster.
+func (a *app) checkCurrent(ctx context.Context, f *deploy.Folder, needed deploy.Attendance) error {
+	switch {
+	case a.nodesDown && needed != deploy.MostSequencers:
+		needed = deploy.AnyNodes
+	case needed == deploy.MostNodes && local.Is(f.Dir): // a trial's nodes run from the bundles in its folder
+		needed = deploy.RunningNodes
 	}
-	return a.checkHeard(ctx, f)
-}
-
-// answeredFolder is heardFolder for a step that makes a revision with no node's help. A trial's nodes need
-// not answer, since they run from the bundles in its folder.
-func (a *app) answeredFolder(ctx context.Context, f *deploy.Folder) error {
-	if a.nodesDown || local.Is(f.Dir) {
-		return a.heardFolder(ctx, f)
-	}
-	if err := operatorsFolder(ctx, f); err != nil {
-		return err
-	}
-	return f.CheckAnswered(ctx)
-}
-
-func (a *app) checkHeard(ctx context.Context, f *deploy.Folder) error {
-	if a.nodesDown {
-		return f.CheckCurrent(ctx)
-	}
-	return f.CheckHeard(ctx)
+	return f.CheckCurrent(ctx, needed)
 }
 
 // heardFlag adds the flag that gives that word to a command and all below it.
 func (a *app) heardFlag(cmd *cobra.Command) *cobra.Command {
 	cmd.PersistentFlags().BoolVar(&a.nodesDown, "nodes-down", false, "your word that the nodes which do not answer are down or lost, and that no operator has a later config/")
 	return cmd
-}
-
-// confirmedFolder is currentFolder for a command that is no way out of a disaster, and so does not take silence for consent.
-func confirmedFolder(ctx context.Context, f *deploy.Folder) error {
-	if err := operatorsFolder(ctx, f); err != nil {
-		return err
-	}
-	return f.ConfirmCurrent(ctx)
 }
 
 // viewersFolder is for a command that only watches. The operator's will do too.

@@ -29,7 +29,7 @@ Turn off any witness that was cloned or replaced, or it could later let a restor
 Never run this from a start-up script.
 
 It refuses if this folder or the record of erasures knows of a later head, or if a seal or a recovery has ended the log.`,
-		RunE: a.with(a.heardFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+		RunE: a.with(a.currentFolder(deploy.RunningNodes), func(ctx context.Context, f *deploy.Folder, args []string) error {
 			return a.vouch(ctx, f, args, voucherDeleted)
 		}),
 	}

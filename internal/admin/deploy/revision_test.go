@@ -334,7 +334,7 @@ func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
 				if path != secretsFile {
 					rotate = func(dir string, step Step) error { return rotateWith(asking, dir, step) }
 					wantError(t, rotate(dir, other), "was cut short")
-					wantError(t, open(t, dir).CheckCurrent(t.Context()), "was cut short")
+					wantError(t, open(t, dir).CheckCurrent(t.Context(), AnyNodes), "was cut short")
 				}
 				rotated(t, dir, rotate, step)
 				for _, node := range must(Bundles(dir)) {

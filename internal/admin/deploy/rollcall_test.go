@@ -23,7 +23,7 @@ func TestNoRevisionIsMadeWhileNodesMayBeRunningUnheard(t *testing.T) {
 	colleague := copied(t, deployed(t, small, text))
 	before := files(colleague)
 	var all sync.WaitGroup
-	all.Go(func() { wantError(t, open(t, colleague).CheckHeard(t.Context()), "--nodes-down") })
+	all.Go(func() { wantError(t, open(t, colleague).CheckCurrent(t.Context(), RunningNodes), "--nodes-down") })
 	wantError(t, initText(colleague, asking, small, text+successor), "seq may be running")
 	if all.Wait(); !maps.Equal(files(colleague), before) {
 		t.Error("the folder changed")
@@ -77,7 +77,7 @@ func TestOnlyItsMachineCanSayThatANodeIsStopped(t *testing.T) {
 			t.Parallel()
 			text := strings.ReplaceAll(strings.Replace(tiny, "127.0.0.1:1", "SEQ", 1), "127.0.0.1", "a-1.test")
 			colleague := copied(t, deployed(t, small, strings.Replace(text, "SEQ", address, 1)))
-			wantError(t, open(t, colleague).CheckHeard(t.Context()), "seq may be running")
+			wantError(t, open(t, colleague).CheckCurrent(t.Context(), RunningNodes), "seq may be running")
 		})
 	}
 }

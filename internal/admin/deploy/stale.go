@@ -150,32 +150,42 @@ func errNoneRunning(dir string) error {
 // CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.
 type CutShortError struct{ error }
 
+// Attendance says which nodes must have answered before a folder counts as current.
+type Attendance int
+
+const (
+	// AnyNodes passes over silent nodes. It is only for a step that changes nothing in the cluster, or that comes before
+	// any node runs, and for an operator who has said that the silent nodes are down.
+	AnyNodes Attendance = iota
+	// RunningNodes is for a step that must work in a disaster. It refuses only if too few nodes answer while some may be running unheard.
+	RunningNodes
+	// MostNodes is for a step that makes a revision with no node's help. Unlike RunningNodes, it also refuses while most nodes are stopped.
+	MostNodes
+	// MostSequencers needs most sequencers of some log. No log saves anything without those, so it asks
+	// no more of the cluster than a step that writes to a log does.
+	MostSequencers
+)
+
 // CheckCurrent fails if a running node, a bundle or the secrets have a revision that the folder lacks. The cluster may then have
 // logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
-// It passes over silent nodes, so it is only for steps that change nothing in the cluster, or that come before any node runs.
-func (f *Folder) CheckCurrent(ctx context.Context) error {
-	_, err := f.checkCurrent(ctx, askLimit)
-	return err
-}
-
-// CheckHeard is CheckCurrent for a step that must work in a disaster. It refuses only if too few nodes answer while some may be running unheard.
-func (f *Folder) CheckHeard(ctx context.Context) error {
-	_, err := f.hear(ctx, f.checkCurrent)
-	return err
-}
-
-// CheckAnswered is CheckHeard for a step that makes a revision with no node's help. It also refuses while most nodes are stopped.
-func (f *Folder) CheckAnswered(ctx context.Context) error {
+// It refuses for now if too few nodes answer.
+func (f *Folder) CheckCurrent(ctx context.Context, needed Attendance) error {
+	switch needed {
+	case AnyNodes:
+		_, err := f.checkCurrent(ctx, askLimit)
+		return err
+	case MostSequencers:
+		return f.hearSequencers(ctx)
+	}
 	call, err := f.hear(ctx, f.checkCurrent)
-	if err == nil && !call.hasCore(f.Layout()) && !f.neverStarted() {
+	if err == nil && needed == MostNodes && !call.hasCore(f.Layout()) && !f.neverStarted() {
 		return errNoneRunning(f.Dir)
 	}
 	return err
 }
 
-// ConfirmCurrent is CheckCurrent, but refuses for now unless most sequencers of some log have told their revision.
-// No log saves anything without those, so this asks no more of the cluster than a step that writes to a log does.
-func (f *Folder) ConfirmCurrent(ctx context.Context) error {
+// hearSequencers repeats the roll call until most sequencers of some log have told their revision.
+func (f *Folder) hearSequencers(ctx context.Context) error {
 	silence := api.Errorf(api.Unavailable, "cannot tell whether %s is out of date, since most sequencers of each log did not answer: "+
 		"run this again once `keyferry status` shows them running", f.Dir)
 	policy := retry.Policy{Pause: askPatience / 40, Patience: askPatience, If: func(err error) bool { return errors.Is(err, silence) }}

@@ -131,8 +131,8 @@ func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
 	rotated(t, dir, Options{}.RotateAuthority, Add, Switch, Drop)
 	must(node.Reload())
 	ahead.opened.Store(true)
-	wantError(t, open(t, backup).CheckCurrent(t.Context()), "an authority that replaced")
-	if err := open(t, dir).CheckCurrent(t.Context()); err != nil {
+	wantError(t, open(t, backup).CheckCurrent(t.Context(), AnyNodes), "an authority that replaced")
+	if err := open(t, dir).CheckCurrent(t.Context(), AnyNodes); err != nil {
 		t.Errorf("with a node that missed the rotation, the latest folder gave %v", err)
 	}
 }
@@ -141,8 +141,8 @@ func TestACommandThatAnInitOvertookIsToldToRunAgain(t *testing.T) {
 	dir := deployed(t, small, tiny)
 	running := open(t, dir)
 	must(0, asking.RenewCertificates(dir))
-	wantError(t, running.CheckCurrent(t.Context()), "while this command ran")
-	must(0, open(t, dir).CheckCurrent(t.Context()))
+	wantError(t, running.CheckCurrent(t.Context(), AnyNodes), "while this command ran")
+	must(0, open(t, dir).CheckCurrent(t.Context(), AnyNodes))
 }
 
 func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
@@ -154,8 +154,8 @@ func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
 	rotated(t, dir, asking.RotateTokenKey, Add)
 	must(node.Reload())
 	replica.opened.Store(true)
-	wantError(t, open(t, backup).CheckCurrent(t.Context()), "the running node a-1 has revision 2")
-	if err := open(t, Bundle(dir, "seq")).CheckCurrent(t.Context()); err != nil {
+	wantError(t, open(t, backup).CheckCurrent(t.Context(), AnyNodes), "the running node a-1 has revision 2")
+	if err := open(t, Bundle(dir, "seq")).CheckCurrent(t.Context(), AnyNodes); err != nil {
 		t.Error(err)
 	}
 }
@@ -173,12 +173,12 @@ func TestOnlyMostSequencersConfirmAFolder(t *testing.T) {
 		g.opened.Store(name == "seq" || name == "a-1")
 		serveVitals(t, open(t, Bundle(dir, name)), g)
 	}
-	must(0, open(t, dir).CheckCurrent(t.Context()))
-	if err := open(t, dir).ConfirmCurrent(t.Context()); !api.Is(err, api.Unavailable) {
+	must(0, open(t, dir).CheckCurrent(t.Context(), AnyNodes))
+	if err := open(t, dir).CheckCurrent(t.Context(), MostSequencers); !api.Is(err, api.Unavailable) {
 		t.Errorf("with one sequencer of three, the folder gave %v", err)
 	}
 	gates["seq-2"].opened.Store(true)
-	must(0, open(t, dir).ConfirmCurrent(t.Context()))
+	must(0, open(t, dir).CheckCurrent(t.Context(), MostSequencers))
 }
 
 func TestInitAsksTheRunningNodes(t *testing.T) {
