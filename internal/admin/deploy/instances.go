@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"path/filepath"
 
@@ -74,18 +73,4 @@ func (f *Folder) OpenInstance(log string) (LogKeys, *rpc.Client, error) {
 	net := rpc.NewClient(credentials, f.addressOf)
 	net.Dial = f.net.Dial
 	return c.keys.Instances[log].LogKeys, net, nil
-}
-
-// refuseEarlySharing fails if the revision brings the first shared lookup servers or regions, and a running node could not read it.
-// Silence does not refuse, since such a node comes to no harm: it keeps its revision, and status says why.
-func (d *deployment) refuseEarlySharing(before *layout.Cluster) error {
-	if !d.asksLogs() || needsSecondFormat(before) || !needsSecondFormat(d.manifest.Layout) {
-		return nil
-	}
-	return eachNode(before.Nodes(), func(n *layout.Node) error {
-		if usage, err := Vitals.Call(context.Background(), d.running.Net(), n.Name, &rpc.None{}, askLimit); err == nil && !usage.KnowsSharing {
-			return fmt.Errorf("%s runs a release that has no shared lookup servers or regions, so nothing was changed: upgrade every node first", n.Name)
-		}
-		return nil
-	})
 }

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"net"
 	"strings"
 	"testing"
 )
@@ -56,12 +55,4 @@ func TestALogsURLMayNotHaveAnothersPath(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), `leads to log "new"`) {
 		t.Errorf("got %v", err)
 	}
-}
-
-func TestNoSharedServerIsAddedBesideANodeThatCouldNotReadThat(t *testing.T) {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	text := strings.Replace(tiny, "127.0.0.1:1", l.Addr().String(), 1)
-	dir := deployed(t, small, text)
-	serveVitals(t, open(t, Bundle(dir, "seq")), l) // without KnowsSharing, as release 0.5.0 answers
-	wantError(t, initText(dir, asking, small, strings.Replace(text, sharing[0], sharing[1], 1)), "upgrade every node first")
 }

@@ -67,7 +67,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseLossOfVotes(before), d.refuseEarlySharing(before), d.refuseUnwitnessed(before)); err != nil {
+		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEndedReturn(before), d.refuseEmptyReturn(before), d.refuseRecutWithoutRoom(before), d.refuseLossOfVotes(before), d.refuseUnwitnessed(before)); err != nil {
 			return err
 		}
 		d.carryRetirements(before)

@@ -41,7 +41,7 @@ type Usage struct {
 	Trouble string `json:"config_trouble,omitempty"`
 	// LacksTokenKeys says that it serves phones, and has not fetched the account service's keys for an hour, or ever.
 	LacksTokenKeys bool `json:"lacks_token_keys,omitempty"`
-	// KnowsSharing says that its release can read a revision that has shared lookup servers.
+	// KnowsSharing is always true. The commands of 0.6.1 take a node that does not say so for one of 0.5.0.
 	KnowsSharing bool `json:"knows_sharing,omitempty"`
 	// Idle is why an instance in a shared lookup server is not running: the operator has stopped it, or it has failed.
 	// An instance reports its own start, readiness, folder and traffic. The other figures are the whole process's.

@@ -203,10 +203,6 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 		if attended = true; n.Usage.Logs != nil && !slices.Contains(n.Usage.Logs, to.Name) { // it keeps its share, and moves none of it
 			return fmt.Sprintf("%s does not know of the %s log: copy its config/ to it", n.Name, to.Name)
 		}
-		// Only a log that reserves has revisions. They came in the same release as shared lookup servers.
-		if r.Log(from.Name).Reserving && !n.Usage.KnowsSharing {
-			return fmt.Sprintf("%s runs an earlier release, which can move no label that has a published revision: upgrade it", n.Name)
-		}
 	}
 	if !attended {
 		return fmt.Sprintf("no mover of the %s log is running", from.Name)
