@@ -24,8 +24,10 @@ func Prefetch([]byte) {}
 // InMemory reports false on this system.
 func (Dir) InMemory() bool { return false }
 
-// Fetch does nothing on this system.
-func Fetch([]byte) {}
+// Every page counts as cached on this system.
+func survey(_, _ uintptr) {}
+func follow([]byte)       {}
+func unfollow([]byte)     {}
 
 // ReadThrough is Prefetch on this system.
 func ReadThrough(mapped []byte) { Prefetch(mapped) }

@@ -26,6 +26,9 @@ func (f *osFile) Evict(offset, length int64) {
 		_ = unix.Madvise(view[min(start, end):end], unix.MADV_DONTNEED)
 	}
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED)
+	for _, view := range f.views {
+		survey(pagesOf(view[min(start, int64(len(view))):min(offset+length, int64(len(view)))]))
+	}
 }
 
 const hugePage = 2 << 20
@@ -42,18 +45,13 @@ func PreferHugePages(start unsafe.Pointer, length int64) {
 	}
 }
 
-// Prefetch advises the system to start reading part of a mapped file, and does not wait for it.
-// For a short part the caller keeps its processor, or it would queue for one again after each of thousands of calls.
-// A long part may fill the disk's queue, so other tasks can run meanwhile.
+// Prefetch has the disk start to read what is not Cached of part of a mapped file, and does not wait for it.
 func Prefetch(mapped []byte) {
-	const most = 128 << 10 // Linux ignores what is beyond a disk's readahead, and this is the usual one
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
-	end, call := start+uintptr(len(mapped)), unix.RawSyscall
-	if len(mapped) > 8*most || AvoidsFaults() {
-		call = unix.Syscall
-	}
-	for from := start &^ uintptr(os.Getpagesize()-1); start < end && from < end; from += most {
-		_, _, _ = call(unix.SYS_MADVISE, from, min(end-from, most), unix.MADV_WILLNEED) // only advice
+	most := uintptr(128<<10) >> pageShift // Linux ignores what is beyond a disk's readahead, and this is the usual one
+	for page, limit := pagesOf(mapped); page < limit; page += most {
+		if first, end := absentPages(page, min(page+most, limit)); first < end {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_WILLNEED) // only advice
+		}
 	}
 }
 
@@ -63,16 +61,6 @@ func (d Dir) InMemory() bool {
 	return unix.Statfs(string(d), &info) == nil && info.Type == unix.TMPFS_MAGIC
 }
 
-// Fetch returns once part of a mapped file is in memory, if the kernel is 5.14 or later. Unlike a fault, its wait
-// holds up no other task. An error is left for the read that follows to meet.
-func Fetch(mapped []byte) {
-	if len(mapped) > 0 {
-		start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
-		from := start &^ uintptr(os.Getpagesize()-1)
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, start-from+uintptr(len(mapped)), unix.MADV_POPULATE_READ)
-	}
-}
-
 // ReadThrough reads a long part of a mapped file into memory, in as few reads as the disk allows, and waits for the last.
 func ReadThrough(mapped []byte) {
 	for size := 1 << 20; size >= 128<<10; size /= 2 { // Linux ignores what is beyond the disk's longest read, and skips what it has
@@ -80,5 +68,8 @@ func ReadThrough(mapped []byte) {
 			_ = unix.Madvise(piece, unix.MADV_WILLNEED) // only advice
 		}
 	}
-	Fetch(mapped[max(len(mapped)-1, 0):])
+	if first, end := pagesOf(mapped); first < end { // unlike Resident, this is safe once the file has been closed
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, (end-1)<<pageShift, uintptr(pageSize), unix.MADV_POPULATE_READ)
+		survey(first, end)
+	}
 }

@@ -1,38 +1,76 @@
 package host
 
-import "sync/atomic"
-
-// The Go runtime cannot stop a thread that waits in a page fault. So one fault on a hung disk
-// halts the whole process at its next garbage collection, whereas a system call halts only its own task.
-
-var (
-	fetcher  atomic.Pointer[func([]byte)]
-	fetching atomic.Int64
+import (
+	"runtime/metrics"
+	"sync/atomic"
+	"unsafe"
 )
 
-// AvoidFaults has Resident call fetch, which is Fetch outside tests. Nil turns that off again.
-// It is off because it costs a system call for each piece
-// that is read. Turn it on if the process has work to do while one of its disks hangs. See journal/bugs/one-logs-hung-disk-froze-the-server.md.
-func AvoidFaults(fetch func([]byte)) {
-	if fetch == nil {
-		fetcher.Store(nil)
-	} else {
-		fetcher.Store(&fetch)
+// The Go runtime knows nothing of a thread that waits in a page fault. The thread keeps its processor, and the next
+// garbage collection stops all other tasks until the disk answers. So no part of a mapped file is read before Resident or
+// Touch has brought it in. They take their faults in the state of a system call, which the runtime does not wait for,
+// but enter the kernel only for a page that is not cached. See journal/a-disks-wait-holds-no-processor.md.
+
+// Resident returns part of a mapped file that is about to be read, once that is in memory.
+// If the disk cannot read it, Resident panics as a fault does under debug.SetPanicOnFault.
+func Resident(mapped []byte) []byte {
+	if len(mapped) == 0 {
+		return mapped
+	}
+	if fetch := standIn.Load(); fetch != nil {
+		(*fetch)(mapped)
+		return mapped
+	}
+	waits := !Cached(mapped)
+	if waits {
+		Prefetch(mapped) // in one read, where faults would make one for each page
+	}
+	var pages [8]*byte
+	for at, count := 0, 0; at < len(mapped); {
+		pages[count] = &mapped[at]
+		at += pageSize - int(addressOf(mapped[at:]))&(pageSize-1)
+		if count++; count == len(pages) || at >= len(mapped) {
+			touch(pages[:count], waits)
+			count = 0
+		}
+	}
+	if waits {
+		markPresent(mapped)
+	}
+	return mapped
+}
+
+// Touch reads some bytes, so that the processor's cache has them. Those in mapped files are expected to be Cached.
+// It panics as Resident does.
+func Touch(bytes []*byte) {
+	if fetch := standIn.Load(); fetch != nil {
+		for _, b := range bytes {
+			(*fetch)(unsafe.Slice(b, 1))
+		}
+	} else if len(bytes) > 0 {
+		touch(bytes, false)
 	}
 }
 
-// AvoidsFaults reports whether that is on.
-func AvoidsFaults() bool { return fetcher.Load() != nil }
+// Blocked returns how many tasks are in Resident, Touch or a system call. Each holds a thread.
+func Blocked() int64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/not-in-go:goroutines"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
 
-// Fetching returns how many tasks wait in Resident. Each holds a thread.
-func Fetching() int64 { return fetching.Load() }
+// unreadablePage has the method by which the runtime marks a panic that a fault has caused.
+type unreadablePage struct{}
 
-// Resident returns part of a mapped file that is about to be read. After AvoidFaults, it first brings that part into memory.
-func Resident(mapped []byte) []byte {
-	if fetch := fetcher.Load(); fetch != nil {
-		fetching.Add(1)
-		(*fetch)(mapped)
-		fetching.Add(-1)
-	}
-	return mapped
+func (unreadablePage) Error() string { return "a mapped page cannot be read" }
+func (unreadablePage) Addr() uintptr { return 0 }
+
+func addressOf(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
+
+var standIn atomic.Pointer[func([]byte)]
+
+// StandInForDisk is for tests. It has Resident and Touch call fetch, and read nothing themselves, until undo is called.
+func StandInForDisk(fetch func([]byte)) (undo func()) {
+	standIn.Store(&fetch)
+	return func() { standIn.Store(nil) }
 }

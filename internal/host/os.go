@@ -132,11 +132,13 @@ func (f *osFile) Size() (int64, error) {
 }
 
 func (f *osFile) Map(length int) ([]byte, error) {
+	catchBusErrors()
 	view, err := unix.Mmap(int(f.Fd()), 0, length, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
 	_ = unix.Madvise(view, unix.MADV_RANDOM) // only advice
+	follow(view)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.views = append(f.views, view)
@@ -148,6 +150,7 @@ func (f *osFile) Close() error {
 	defer f.mu.Unlock()
 	err := f.File.Close()
 	for _, view := range f.views {
+		unfollow(view)
 		err = errors.Join(err, unix.Munmap(view))
 	}
 	f.views = nil

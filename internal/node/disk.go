@@ -29,7 +29,8 @@ func onOwnDisk(instance, server string) bool {
 // so unless the server stopped taking that log's, they would come to hold the memory and threads that all its logs share.
 type ownDisk struct {
 	host.Disk
-	hung atomic.Bool
+	waiting func() int64 // host.Blocked, outside tests
+	hung    atomic.Bool
 	// excused is how many tasks already waited for some disk when the last probe that has ended began.
 	excused atomic.Int64
 }
@@ -38,12 +39,12 @@ type ownDisk struct {
 const mostUnexcused, mostExcused = 1000, 4000
 
 // suspect reports whether many more tasks have come to wait for some disk since this one was last seen to work.
-func (d *ownDisk) suspect() bool { return host.Fetching() >= d.excused.Load()+mostUnexcused }
+func (d *ownDisk) suspect() bool { return d.waiting() >= d.excused.Load()+mostUnexcused }
 
 // watch returns when ctx ends.
 func (d *ownDisk) watch(ctx context.Context) {
 	for host.Sleep(ctx, host.OS{}, probeInterval) == nil {
-		read, waiting := make(chan struct{}), host.Fetching()
+		read, waiting := make(chan struct{}), d.waiting()
 		go func() {
 			defer close(read)
 			readUncached(d)
@@ -60,10 +61,10 @@ type ownDisks []*ownDisk
 // findOwnDisks returns the disks that are mounted at an instance's folders, given its server's data and mirror_data.
 func findOwnDisks(self *layout.Node, data, mirrorData string) (all ownDisks) {
 	if folder := deploy.InstanceData(data, self.Log); onOwnDisk(folder, data) {
-		all = append(all, &ownDisk{Disk: host.Dir(folder)})
+		all = append(all, &ownDisk{Disk: host.Dir(folder), waiting: host.Blocked})
 	}
 	if folder := MirrorFolder(mirrorData, self); onOwnDisk(folder, mirrorData) {
-		all = append(all, &ownDisk{Disk: host.Dir(folder)})
+		all = append(all, &ownDisk{Disk: host.Dir(folder), waiting: host.Blocked})
 	}
 	return all
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +31,7 @@ func (d stuckDisk) Open(string) (host.File, error) {
 func TestADiskCountsAsHungOnlyWhileItHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := stuckDisk{released: make(chan struct{})}
-		watched := &ownDisk{Disk: disk}
+		watched := &ownDisk{Disk: disk, waiting: host.Blocked}
 		hung := &watched.hung
 		go watched.watch(t.Context())
 		if time.Sleep(hungLimit); hung.Load() {
@@ -55,19 +56,20 @@ func TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		released := make(chan struct{})
 		defer close(released)
-		host.AvoidFaults(func([]byte) { <-released })
-		defer host.AvoidFaults(nil)
-		stuck := ownDisks{new(ownDisk)}.guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
-			return api.Reply{Body: host.Resident(nil)}, nil
+		var blocked atomic.Int64
+		stuck := ownDisks{{waiting: blocked.Load}}.guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+			blocked.Add(1)
+			<-released
+			return api.Reply{}, nil
 		})
 		for range 3 * mostUnexcused {
 			go stuck(t.Context(), nil, nil, nil)
 			synctest.Wait()
 		}
-		if waiting := host.Fetching(); waiting > mostUnexcused {
+		if waiting := blocked.Load(); waiting > mostUnexcused {
 			t.Errorf("%d requests hold a thread each", waiting)
 		}
-		sound := ownDisks{new(ownDisk)}.guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) { return api.Reply{}, nil })
+		sound := ownDisks{{waiting: blocked.Load}}.guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) { return api.Reply{}, nil })
 		if _, err := sound(t.Context(), nil, nil, nil); err != nil {
 			t.Errorf("another log's request got %v", err)
 		}

@@ -88,7 +88,6 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for _, disk := range i.disks {
-			host.AvoidFaults(host.Fetch)
 			go disk.watch(ctx)
 		}
 		s.running.Store(self.Log, i)

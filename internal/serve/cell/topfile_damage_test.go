@@ -64,8 +64,7 @@ func TestARecordOfTheFileOfTopsIsFetchedBeforeItIsRead(t *testing.T) {
 	w.add(top)
 	file.add(file.claim(0, 1, true), w)
 	fetched := 0
-	host.AvoidFaults(func(piece []byte) { fetched += len(piece) })
-	defer host.AvoidFaults(nil)
+	defer host.StandInForDisk(func(piece []byte) { fetched += len(piece) })()
 	if _, found := file.descend(0, new(kt.SearchKey), new(kt.Path)); !found || fetched != topRecordSize {
 		t.Errorf("found is %v after %d bytes were fetched", found, fetched)
 	}

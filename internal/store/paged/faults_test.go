@@ -73,8 +73,7 @@ func openGuarded(t *testing.T) (*model, *Store, *guardedDisk) {
 
 func TestSearchesAndScrubsFetchEveryPageThatTheyRead(t *testing.T) {
 	m, s, disk := openGuarded(t)
-	host.AvoidFaults(disk.fetch)
-	defer host.AvoidFaults(nil)
+	defer host.StandInForDisk(disk.fetch)()
 	for range 100 {
 		disk.guard()
 		m.compare(s, m.frontier.Size, 1)
@@ -90,8 +89,7 @@ func TestAPageThatIsEvictedAfterItsFetchCausesNoFault(t *testing.T) {
 	const symptom = "the store touched a page that was no longer in memory"
 	knownbug.Expect(t, symptom)
 	_, s, disk := openGuarded(t)
-	host.AvoidFaults(func(piece []byte) { disk.fetch(piece); disk.guard() })
-	defer host.AvoidFaults(nil)
+	defer host.StandInForDisk(func(piece []byte) { disk.fetch(piece); disk.guard() })()
 	if err := s.tree.Check(0, checked.Unpaced); err != nil {
 		t.Errorf("%s: %v", symptom, err)
 	}

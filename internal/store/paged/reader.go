@@ -19,6 +19,8 @@ type Reader struct {
 	Record
 	// Yield, if it is set, is called between the steps of reading a top. Close unsets it.
 	Yield func()
+	// Turn is set for a search, which may then be refused if it needs a disk that has too much to do. Close unsets it.
+	Turn tree.Turn
 
 	store *Store
 	hash  epoch.LabelHash
@@ -47,7 +49,7 @@ func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) (err error) 
 		return ErrPassed
 	}
 	r.hash = hash
-	if r.encoded, err = s.tree.AppendFront(r.encoded[:0], hash, size); s.Share() != share { // the partition may have lost its records
+	if r.encoded, err = r.tree.AppendFront(r.encoded[:0], hash, size); s.Share() != share { // the partition may have lost its records
 		return r.Open(s, hash, size)
 	}
 	if len(r.encoded) > 0 && wire.Parse(r.encoded, &r.Record) != nil {
@@ -56,7 +58,10 @@ func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) (err error) 
 	return refusal(err)
 }
 
-var errUnreadable = api.Errorf(api.Unavailable, "this lookup server cannot read its files")
+var (
+	errUnreadable = api.Errorf(api.Unavailable, "this lookup server cannot read its files")
+	errDiskBusy   = &api.Error{Code: api.Overloaded, Message: "too many searches wait for this lookup server's disk", RetryAfter: tree.DiskPatience}
+)
 
 // refusal returns what a client is told of a failure to read the tree. The follower reports the failure itself.
 func refusal(err error) error {
@@ -65,6 +70,8 @@ func refusal(err error) error {
 		return nil
 	case errors.Is(err, tree.ErrNotKept):
 		return ErrPassed
+	case errors.Is(err, tree.ErrDiskBusy):
+		return errDiskBusy
 	}
 	return errUnreadable
 }
@@ -85,12 +92,13 @@ func (s *Store) Outline(hash epoch.LabelHash, size kt.Size) (count int, tombston
 func (r *Reader) OpenTree(s *Store, size kt.Size) {
 	r.store, r.size = s, size
 	r.tree.Reset(s.tree)
+	r.tree.Turn = r.Turn
 }
 
 // Close drops what r holds of the store, which could otherwise outlive its replacement.
 func (r *Reader) Close() {
 	clear(r.found)
-	r.found, r.store, r.Yield = r.found[:0], nil, nil
+	r.found, r.store, r.Yield, r.Turn = r.found[:0], nil, nil, nil
 	r.clear()
 	r.tree.Reset(nil)
 }

@@ -73,7 +73,6 @@ func (t *Tree) applyTo(p *partition, entry stamp, slice *epoch.Slice, h horizon)
 		h = p.pinned
 	}
 	return work(func(w *workspace) error {
-		w.cold = t.sharesCache || t.mayWait(p)
 		if err := t.applyWrites(p, entry, slice.Writes, w); err != nil || len(leaves) == 0 {
 			return err
 		}
@@ -110,7 +109,6 @@ func (t *Tree) pressure() int64 {
 
 // workspace is the memory in which one task changes shards.
 type workspace struct {
-	cold  bool  // pages may have to come from the disk
 	grown int64 // the heap that insert has added to shards
 
 	plan    stamped.Plan
@@ -176,9 +174,7 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 			w.pages = append(w.pages, page)
 		}
 	}
-	if w.cold {
-		s.ask(w.pages...)
-	}
+	s.ask(w.pages...)
 	w.plan.Entries = append(w.plan.Entries[:0], entry)
 	for from := 0; from < len(leaves); {
 		to := w.endOfPage(min(from+batch, len(leaves)) - 1)
@@ -209,8 +205,8 @@ func (w *workspace) endOfPage(i int) int {
 
 // hashPages gives some of w.fresh their hashes. They must be all the new leaves of at most a batch of pages.
 func (w *workspace) hashPages(s *shard, from, to int) error {
-	w.lines.touchBuckets(w.spots[from:to])
-	var planned [batch][pageBuckets + 1]*kt.Hash // each page's buckets, and then itself
+	_ = w.lines.touchBuckets(w.spots[from:to], nil) // only a reader is refused
+	var planned [batch][pageBuckets + 1]*kt.Hash    // each page's buckets, and then itself
 	for i, first := 0, from; first < to; i, first = i+1, w.endOfPage(first) {
 		added := w.fresh[first:w.endOfPage(first)]
 		w.page.open(s, w.spots[first].page)

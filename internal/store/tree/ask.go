@@ -1,24 +1,15 @@
 package tree
 
 import (
-	"os"
 	"slices"
-	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 )
 
-// A fault in a mapped file reads one page, and holds up a processor meanwhile. So whoever will read several pages that
-// may not be cached first asks the disk for all of them. Nothing here affects a result.
-
-// askWhole is for a piece that is read at once. Asking saves a wait only if it lies in several of the system's pages.
-func askWhole(piece []byte) {
-	if page := uintptr(os.Getpagesize()); uintptr(unsafe.Pointer(unsafe.SliceData(piece)))&(page-1)+uintptr(len(piece)) > page {
-		host.Prefetch(piece)
-	}
-}
+// A fault in a mapped file reads one page. So whoever will read several pages first asks the disk for all those that are
+// not cached. Nothing here affects a result.
 
 // asking joins the pieces of one mapped file that are asked for in turn, if they ascend and are close together.
 type asking struct {
@@ -79,7 +70,7 @@ const aheadBlocks = 64
 // askBlocks has the disk start to read so many of a tile's full blocks, from one on.
 func (s *shard) askBlocks(tile, first int) {
 	a := asking{file: s.coldMapped}
-	for i := first; i < min(first+aheadBlocks, len(s.pieces(s.indexPiece(tile), 1))/indexSize); i++ {
+	for i := first; i < min(first+aheadBlocks, len(s.unfetched(s.indexPiece(tile), 1))/indexSize); i++ {
 		block, offset := s.fullBlock(tile, i)
 		a.addBytes(offset, offset+len(block))
 	}

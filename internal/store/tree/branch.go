@@ -97,7 +97,7 @@ func (b *branch) appendLeaves(to []stamped.Leaf, node int, entry stamp) []stampe
 		return b.appendLeaves(b.appendLeaves(to, 2*node, entry), 2*node+1, entry)
 	}
 	if above := b.shard.pageDepth() - depthOf(node); above > 0 {
-		host.Prefetch(b.shard.pieces(node<<above&(b.shard.pages()-1), 1<<above))
+		host.Prefetch(b.shard.unfetched(node<<above&(b.shard.pages()-1), 1<<above))
 	}
 	for _, l := range b.shard.appendUnder(nil, within(node, depthOf(node)-b.shard.depth()), entry, new(page)) {
 		to = append(to, *l)

@@ -171,7 +171,6 @@ func (w *workspace) checkTail(s *shard, pace checked.Pace) error {
 		return err
 	}
 	size := s.entries.size()
-	w.cold = true
 	err := read.fresh.eachEntry(0, func(entry stamp, leaves []kt.Leaf) error {
 		for i := range leaves {
 			if kt.Size(entry) < size || nodeOf(&leaves[i].Key, s.depth()) != s.node || i > 0 && compareKeys(&leaves[i-1].Key, &leaves[i].Key) >= 0 {

@@ -100,8 +100,6 @@ func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []kt.Hash) {
 }
 
 func (r *Reader) tileLevel(s *shard, tile int, entry stamp, nodes []kt.Hash) {
-	block, _ := s.locate(tile, entry)
-	host.Prefetch(block)
 	slots, hashed := r.past.slots[:s.slots(tile)], &r.past.lower
 	s.readTile(slots, tile, entry)
 	hashed.set(slots, &r.plan)
@@ -291,7 +289,7 @@ func (r *Reader) walk(b *branch, w *walker, entry stamp) {
 func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) {
 	s := root.find(nodeOf(key, deepestPage)).shard
 	page, _ := s.place(key)
-	if !r.Prefetched && r.tree.historyOutgrowsCache() {
+	if !r.Prefetched {
 		s.askWay(page, r.entries)
 	}
 	way := &r.past.way
@@ -321,10 +319,7 @@ func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) 
 	extend(paths[ended:], whole, s.pageDepth())
 }
 
-// historyOutgrowsCache reports whether history may well be on the disk alone. It takes about twice what hot files do.
-func (t *Tree) historyOutgrowsCache() bool { return 3*t.hotBytes.Load() > t.config.Cache }
-
-// PrefetchPaths has the disk start to read what Reader.Paths will need of history, if that may not be cached.
+// PrefetchPaths has the disk start to read what Reader.Paths will need of history, if that is not cached.
 func (t *Tree) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
 	t.prefetch(t.config.Bits.OfKey(key), entries, func(root *branch, entries []stamp) {
 		s := root.find(nodeOf(key, deepestPage)).shard
@@ -342,7 +337,7 @@ func (t *Tree) PrefetchRoots(p epoch.Partition, entries []kt.Position) {
 }
 
 func (t *Tree) prefetch(p epoch.Partition, entries []kt.Position, ask func(root *branch, entries []stamp)) {
-	if !t.historyOutgrowsCache() || t.holds(p) != nil || t.view.Load().admit(entries) != nil {
+	if t.holds(p) != nil || t.view.Load().admit(entries) != nil {
 		return
 	}
 	stamps := make([]stamp, len(entries))
@@ -364,7 +359,7 @@ func (b *branch) askRoots(entries []stamp) {
 
 // askWay has the disk start to read a page, and the way down to it at some entries.
 func (s *shard) askWay(page int, entries []stamp) {
-	host.Prefetch(s.pieces(page, 1))
+	host.Prefetch(s.unfetched(page, 1))
 	if slices.ContainsFunc(entries, s.table.has) {
 		s.askTable(page)
 	}
@@ -379,10 +374,10 @@ func (s *shard) askTile(tile int, entries []stamp) {
 		if s.table.has(entry) {
 			continue
 		}
-		if block, _ := s.locate(tile, entry); len(block) > 0 && &block[0] != asked {
+		if block, _ := s.unfetchedBlock(tile, entry); len(block) > 0 && &block[0] != asked {
 			asked = &block[0]
 			host.Prefetch(block)
-			if last, _ := s.locate(tile, entries[len(entries)-1]); len(last) > 0 && &last[0] == asked {
+			if last, _ := s.unfetchedBlock(tile, entries[len(entries)-1]); len(last) > 0 && &last[0] == asked {
 				return
 			}
 		}

@@ -23,6 +23,15 @@ var ErrNoFronts = errors.New("the tree has no fronts for that partition")
 // AppendFront appends the front that a label had at a size from Settled to Size, or nothing if it had none.
 // It fails with ErrNotKept if an erasure has replaced that front since.
 func (t *Tree) AppendFront(to []byte, hash epoch.LabelHash, size kt.Size) ([]byte, error) {
+	return t.appendFront(to, hash, size, nil)
+}
+
+// AppendFront is Tree.AppendFront for a request, which may fail with ErrDiskBusy.
+func (r *Reader) AppendFront(to []byte, hash epoch.LabelHash, size kt.Size) ([]byte, error) {
+	return r.tree.appendFront(to, hash, size, r)
+}
+
+func (t *Tree) appendFront(to []byte, hash epoch.LabelHash, size kt.Size, r *Reader) ([]byte, error) {
 	if size > t.Size() {
 		return nil, ErrNotKept
 	}
@@ -30,7 +39,7 @@ func (t *Tree) AppendFront(to []byte, hash epoch.LabelHash, size kt.Size) ([]byt
 	err := t.read(index, func(*branch) {
 		if s := t.partitions[index-t.config.Range.First].frontsOf(hash); s != nil {
 			var front []byte
-			front, refusal = s.find(hash, size, t.outgrowsCache())
+			front, refusal = s.find(hash, size, r)
 			to = append(to, front...)
 		}
 	})
@@ -85,15 +94,13 @@ func (t *Tree) applyWrites(p *partition, entry stamp, writes []epoch.Write, w *w
 			return ErrBadFront
 		}
 	}
-	if w.cold {
-		p.askFronts(writes)
-	}
+	p.askFronts(writes)
 	for i := range writes {
 		write, s := &writes[i], p.frontsOf(writes[i].Hash)
 		if write.OnlyRevises() || p.takes != nil && !p.takes(write.Hash) { // only voters keep revisions
 			continue
 		}
-		front, _ := s.find(write.Hash, MaxSize, false) // no erasure follows the latest
+		front, _ := s.find(write.Hash, MaxSize, nil) // no erasure follows the latest
 		if w.encoded, err = t.config.Follow(w.encoded[:0], front, write); err != nil || len(w.encoded) == 0 {
 			return cmp.Or(err, ErrBadFront)
 		}
@@ -210,13 +217,18 @@ func (s *frontShard) pages(first, count int) []byte {
 	return cutPieces(s.mapped, s.offsets, first, count)
 }
 
+// unfetched is pages for a caller that does not read them.
+func (s *frontShard) unfetched(first, count int) []byte {
+	return locatePieces(s.mapped, s.offsets, first, count)
+}
+
 // items returns a page without its checksum.
 func (s *frontShard) items(page int) []byte {
 	return checked.Open(s.pages(page, 1), pieceTag(s.seed, page))
 }
 
-// find returns a label's front at a size, or nil. It holds for as long as the hot file is open.
-func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte, error) {
+// find returns a label's front at a size, or nil. It holds for as long as the hot file is open. The reader may be nil.
+func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, r *Reader) ([]byte, error) {
 	for f := range s.freshOf(hash) {
 		if kt.Size(f.entry) < size {
 			return f.front, nil
@@ -224,8 +236,10 @@ func (s *frontShard) find(hash epoch.LabelHash, size kt.Size, cold bool) ([]byte
 			return nil, ErrNotKept
 		}
 	}
-	if cold {
-		askWhole(s.pages(s.pageOf(hash), 1))
+	if page := s.unfetched(s.pageOf(hash), 1); !host.Cached(page) {
+		if err := r.fetch(page); err != nil {
+			return nil, err
+		}
 	}
 	return s.stored(hash).front, nil
 }
@@ -254,7 +268,7 @@ func (s *frontShard) under(node int, size kt.Size) []freshFront {
 	fresh = slices.CompactFunc(fresh, func(a, b freshFront) bool { return a.hash == b.hash })
 	level := depthOf(node) - depthOf(s.node)
 	first, count := (node<<s.levels>>level)&(1<<s.levels-1), max(1<<s.levels>>level, 1)
-	host.Prefetch(s.pages(first, count))
+	host.Prefetch(s.unfetched(first, count))
 	all := make([]freshFront, 0, s.labels>>level+len(fresh))
 	for page := first; page < first+count; page++ {
 		for items := s.items(page); len(items) > 0; {
@@ -330,14 +344,14 @@ func (s *frontShard) check(pace checked.Pace) error {
 	paced := comparison{file: s.mapped, at: headerSize, pace: pace}
 	for page := 0; page < 1<<s.levels && paced.err == nil; page++ {
 		if page%scanAhead == 0 {
-			host.Prefetch(s.pages(page, min(scanAhead, 1<<s.levels-page)))
+			host.Prefetch(s.unfetched(page, min(scanAhead, 1<<s.levels-page)))
 		}
 		for items := s.items(page); len(items) > 0; {
 			var it item
 			it, items = cutItem(items)
 			index := parseIndex(it.versions)
 			for v := range index.count {
-				record, _ := s.versions.record(&it.hash, index, v, true)
+				record, _ := s.versions.record(&it.hash, index, v)
 				paced.paced -= len(record) // which counts it as read
 			}
 		}
@@ -363,8 +377,9 @@ func (s *frontShard) open(disk host.Disk, p epoch.Partition) (err error) {
 	if s.file, s.mapped, err = mapListed(disk, hotName(p, s.number), s.header(frontsFormat), s.length); err != nil {
 		return err
 	}
-	s.offsets = checked.Cut(s.mapped, len(s.mapped)-4*(1<<s.levels+1), len(s.mapped))
-	host.Prefetch(s.offsets)
+	if s.offsets, err = readOffsets(s.file, hotName(p, s.number), s.length, 4*(1<<s.levels+1)); err != nil {
+		return err
+	}
 	if v, l := &s.versions, s.versionsListing(); s.versionsLength > 0 {
 		v.salt = l.salt()
 		if v.file, v.mapped, err = mapListed(disk, versionsName(p, l.number), l.header(versionsFormat), s.versionsLength); err != nil {

@@ -89,6 +89,7 @@ func (t *Tree) rewriteFronts(p *partition, b *builder, old *frontShard, source V
 
 // versionSweep carries a shard's earlier versions into the shards that replace it. It must run under checked.Catch.
 type versionSweep struct {
+	asked  bool // the disk has been asked for the whole of the old file
 	tree   *Tree
 	old    *frontShard
 	rest   []freshFront // the labels that have yet to be added
@@ -108,9 +109,9 @@ func (c *versionSweep) open(b *builder, l *frontListing) (err error) {
 		!b.shouldMove(versionsName(b.partition, c.old.versionsNumber), c.old.versionsLength)
 	if c.extends {
 		l.versionsNumber, l.versionsLength = c.old.versionsNumber, c.old.versionsLength
-	} else if !c.label.cached {
+	} else if !c.asked {
 		host.Prefetch(c.old.versions.mapped)
-		c.label.cached = true
+		c.asked = true
 	}
 	c.out.salt = l.versionsListing().salt()
 	c.out.coldWriter, err = newColdWriter(b.disk, versionsName(b.partition, l.versionsNumber), l.versionsListing().header(versionsFormat), l.versionsLength, b.config.Pace)

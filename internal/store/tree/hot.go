@@ -168,15 +168,28 @@ func (h *hot) open(disk host.Disk, name string, listed *listing) (err error) {
 	if h.file, h.mapped, err = mapListed(disk, name, listed.header(hotFormat), listed.length); err != nil {
 		return err
 	}
-	h.offsets = h.mapped[len(h.mapped)-h.offsetsSize():]
-	host.Prefetch(h.offsets)
-	return nil
+	h.offsets, err = readOffsets(h.file, name, listed.length, h.offsetsSize())
+	return err
+}
+
+// readOffsets copies the end of a file to the heap, so that finding a piece never waits for the disk.
+func readOffsets(file host.File, name string, length int64, size int) ([]byte, error) {
+	if int64(size) > length {
+		return nil, checked.Damaged("%s has no room for its offsets", name)
+	}
+	offsets := make([]byte, size)
+	return offsets, checked.Read(file, name, offsets, length-int64(size))
 }
 
 func (id *identity) offsetsSize() int { return 4 * (3*id.pages() + 2*id.tiles()) }
 
 // pieces returns some neighbouring pages or nodes, unverified. The nodes' numbers follow the pages'.
 func (h *hot) pieces(first, count int) []byte { return cutPieces(h.mapped, h.offsets, first, count) }
+
+// unfetched is pieces for a caller that does not read them.
+func (h *hot) unfetched(first, count int) []byte {
+	return locatePieces(h.mapped, h.offsets, first, count)
+}
 
 func cutPieces(file, offsets []byte, first, count int) []byte {
 	return host.Resident(locatePieces(file, offsets, first, count))
@@ -188,12 +201,12 @@ func locatePieces(file, offsets []byte, first, count int) []byte {
 }
 
 func offsetOf(offsets []byte, piece int) int {
-	return int(le.Uint32(host.Resident(offsets[4*piece:][:4])))
+	return int(le.Uint32(offsets[4*piece:]))
 }
 
 // afterPages returns all the pieces that are not pages, unverified.
 func (h *hot) afterPages() []byte {
-	return locatePieces(h.mapped, h.offsets, h.pages(), 2*h.pages()-1+2*h.tiles())
+	return h.unfetched(h.pages(), 2*h.pages()-1+2*h.tiles())
 }
 
 // verified returns such a piece without its checksum.
@@ -206,6 +219,12 @@ func (h *hot) stored(ordinal int) series {
 	return inPlace[stamped.Change](h.verified(h.pages() + ordinal))
 }
 
+// touched is stored for values that have just been touched. It saves making sure of them again.
+func (h *hot) touched(ordinal int) series {
+	piece := h.pages() + ordinal
+	return inPlace[stamped.Change](checked.Open(h.unfetched(piece, 1), pieceTag(h.seed, piece)))
+}
+
 // storedPage is a page of a hot file.
 type storedPage struct {
 	head    []byte // verified
@@ -214,17 +233,16 @@ type storedPage struct {
 }
 
 func (h *hot) page(index int) storedPage {
-	p := h.unverifiedPage(index)
+	p := h.splitPage(index, h.pieces(index, 1))
 	p.head = checked.Open(p.head, p.tag)
 	return p
 }
 
-// unverifiedPage is page for a caller that only touches its memory. The head still ends in its checksum.
-func (h *hot) unverifiedPage(index int) storedPage {
-	piece, tag := h.pieces(index, 1), pieceTag(h.seed, index)
+// splitPage verifies nothing of a page's piece, so the head still ends in its checksum. It reads only the counts.
+func (h *hot) splitPage(index int, piece []byte) storedPage {
 	values := int(le.Uint16(checked.Cut(piece, countsSize-2, countsSize)))
 	head := checked.Cut(piece, 0, countsSize+values*valueSize+checked.Overhead)
-	return storedPage{head, piece[len(head):], tag}
+	return storedPage{head, piece[len(head):], pieceTag(h.seed, index)}
 }
 
 func (p *storedPage) values(bucket int) series {

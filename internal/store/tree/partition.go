@@ -14,11 +14,10 @@ import (
 )
 
 type partition struct {
-	index    epoch.Partition
-	inMemory atomic.Bool // the disk is tmpfs
-	root     atomic.Pointer[branch]
-	fronts   atomic.Pointer[[]*frontShard] // in order of hash
-	hold     atomic.Pointer[hold]          // nil unless the partition is open
+	index  epoch.Partition
+	root   atomic.Pointer[branch]
+	fronts atomic.Pointer[[]*frontShard] // in order of hash
+	hold   atomic.Pointer[hold]          // nil unless the partition is open
 
 	// mu makes its holder the partition's writer, and guards the fields below. Readers never take it.
 	mu    sync.Mutex
@@ -133,12 +132,6 @@ func (p *partition) neededFrom() kt.Size {
 		return min(p.saved.size(), p.recording.from)
 	}
 	return p.saved.size()
-}
-
-func (p *partition) setDisk(disk host.Disk) {
-	folder, _ := disk.(host.Dir)
-	p.disk = disk
-	p.inMemory.Store(folder.InMemory())
 }
 
 // PartitionError is a failure that was met in one partition.

@@ -14,6 +14,10 @@ import (
 type Reader struct {
 	// Prefetched says that Tree.PrefetchPaths comes before each call of Paths, which then need not ask the disk again.
 	Prefetched bool
+	// Turn, if set, makes the reader a search's: see fetch. Reset unsets it.
+	Turn Turn
+
+	admitted bool // the search has passed the queue for the disk
 
 	tree *Tree
 	view *view // while it descends
@@ -26,10 +30,6 @@ type Reader struct {
 	descents []descent
 	spots    []spot
 	trails   [batch]stamped.Trail
-
-	// A search finds its keys' leaves, and then reads their paths. It need ask the disk for their pages only once.
-	asked [batch]uint64 // the starts of the last keys that were asked for
-	asks  uint
 
 	plan   stamped.Plan
 	lines  lines
@@ -55,7 +55,7 @@ type descent struct {
 func (t *Tree) NewReader() *Reader { return &Reader{tree: t} }
 
 // Reset has r read another tree, or with nil lets go of the one that it has. A zero Reader needs it.
-func (r *Reader) Reset(t *Tree) { r.tree = t }
+func (r *Reader) Reset(t *Tree) { r.tree, r.Turn, r.admitted = t, nil, false }
 
 var errPartial = errors.New("a tree that lacks some partitions has no paths from the root")
 
@@ -192,14 +192,13 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 	r.spots = r.spots[:0]
 	for i := range some {
 		d := &some[i]
-		var p *partition
-		if p, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
+		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
 			return err
 		}
 		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
-		if at.page, at.bucket = at.shard.place(d.key); r.tree.mayWait(p) && !slices.Contains(r.asked[:], keyStart(d.key)) && !at.slot.has(d.key) {
-			at.shard.ask(at.page)
-			r.asked[r.asks%batch], r.asks = keyStart(d.key), r.asks+1
+		at.page, at.bucket = at.shard.place(d.key)
+		if len(d.entries) > 0 {
+			at.earliest = d.entries[0]
 		}
 		for k, known := range d.known {
 			if at.siblings = max(at.siblings, min(at.shard.levels, at.shard.pageDepth()-known)); kt.Size(d.entries[k]) < at.shard.entries.size() {
@@ -208,7 +207,9 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		}
 		r.spots = append(r.spots, at)
 	}
-	r.lines.touchBuckets(r.spots)
+	if err := r.lines.touchBuckets(r.spots, r); err != nil {
+		return err
+	}
 	read(some)
 	return nil
 }
@@ -258,7 +259,12 @@ func (d *descent) readAbovePage(at *spot) {
 	defer s.mu.RUnlock()
 	for level := range at.siblings {
 		depth, ordinal := s.pageDepth()-1-level, s.ordinal((s.pages()+at.page)>>level^1)
-		if earlier := d.setRecentSiblings(depth, len(d.paths), s.recent(ordinal)); earlier > 0 {
+		recent := s.recent(ordinal)
+		switch earlier := d.setRecentSiblings(depth, len(d.paths), recent); {
+		case earlier == 0:
+		case len(recent) == 0 || level < at.stored: // as in wantSeries
+			d.setSiblings(depth, earlier, s.touched(ordinal))
+		default:
 			d.setSiblings(depth, earlier, s.stored(ordinal))
 		}
 	}

@@ -164,7 +164,7 @@ func (r *Replacement) swap(next *Single, replayed int, followAt func(kt.Position
 	for s := range n.parts {
 		t.count(s, 1)
 	}
-	p.setDisk(r.disk)
+	p.disk = r.disk
 	p.saved, p.nextFile, p.note, p.takes, p.recording = n.saved, n.nextFile, n.note, n.takes, nil
 	p.root.Store(n.root.Load())
 	p.fronts.Store(n.fronts.Load())

@@ -33,7 +33,7 @@ func (s *Single) Label(hash epoch.LabelHash, l *Label) (err error) {
 	}
 	l.tree, l.shard, l.hash, l.loaded = t, s.partition.frontsOf(hash), hash, false
 	return t.fail(s.partition.blame(guard(func() (err error) {
-		l.Front, err = l.shard.find(hash, MaxSize, t.outgrowsCache())
+		l.Front, err = l.shard.find(hash, MaxSize, nil)
 		return err
 	})))
 }
@@ -42,7 +42,6 @@ func (s *Single) Label(hash epoch.LabelHash, l *Label) (err error) {
 // It must run under checked.Catch. The record holds until Close.
 func (l *Label) Record(v kt.Version) []byte {
 	if !l.loaded {
-		l.versions.cached = l.asked == l.shard || !l.tree.historyOutgrowsCache()
 		l.versions.load(l.tree, l.shard, l.hash, MaxSize)
 		l.loaded = true
 	}
@@ -145,7 +144,7 @@ func (s *frontShard) eachFront(first, last epoch.LabelHash, yield func(epoch.Lab
 	start, end := max(labelNode(first, depth)-base, 0), min(labelNode(last, depth)-base+1, 1<<s.levels)
 	for page := start; page < end; page++ {
 		if (page-start)%scanAhead == 0 {
-			host.Prefetch(s.pages(page, min(scanAhead, end-page)))
+			host.Prefetch(s.unfetched(page, min(scanAhead, end-page)))
 		}
 		for items := s.items(page); len(items) > 0; {
 			var stored item

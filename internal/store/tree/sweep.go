@@ -309,7 +309,6 @@ func (t *Tree) install(p *partition, old, next *branch, h horizon) error {
 	defer p.mu.Unlock()
 	fresh := &old.shard.fresh
 	err := work(func(w *workspace) error {
-		w.cold = false
 		return fresh.eachEntry(fresh.below(h.size()), func(entry stamp, leaves []kt.Leaf) (err error) {
 			next, err = w.insert(next, entry, leaves, h)
 			return err

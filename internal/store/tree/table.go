@@ -100,9 +100,9 @@ func (t *table) open(disk host.Disk, p epoch.Partition, shard *identity, l table
 	if t.file, t.mapped, err = mapListed(disk, tableName(p, l.number), id.header(tableFormat), l.length); err != nil {
 		return err
 	}
-	t.offsets = checked.Cut(t.mapped, len(t.mapped)-4*2*shard.pages(), len(t.mapped))
-	host.Prefetch(t.offsets)
-	host.Prefetch(locatePieces(t.mapped, t.offsets, 0, 1))
+	if t.offsets, err = readOffsets(t.file, tableName(p, l.number), l.length, 4*2*shard.pages()); err != nil {
+		return err
+	}
 	t.root = slices.Clone(t.stored(0))
 	return nil
 }

@@ -105,23 +105,29 @@ func replay(slots []stamped.Change, block []byte, entry stamp) (until stamp) {
 	return le.Uint32(block[at:])
 }
 
-// fullBlock returns a tile's i-th block, unverified.
+// fullBlock returns a tile's i-th block, unverified and unfetched.
 func (s *shard) fullBlock(tile, i int) (block []byte, offset int) {
-	listed := checked.Cut(s.pieces(s.indexPiece(tile), 1), i*indexSize, (i+1)*indexSize)
+	listed := host.Resident(checked.Cut(s.unfetched(s.indexPiece(tile), 1), i*indexSize, (i+1)*indexSize))
 	offset = int(le.Uint32(listed[4:]))
 	return checked.Cut(s.coldMapped, offset, offset+int(le.Uint32(listed[8:]))), offset
 }
 
-// locate returns the block that should serve an entry, unverified. An index is too long to verify for each read.
+// locate returns the block that should serve an entry, unverified.
 func (s *shard) locate(tile int, entry stamp) (block []byte, tag checked.Tag) {
+	block, tag = s.unfetchedBlock(tile, entry)
+	return host.Resident(block), tag
+}
+
+// unfetchedBlock is locate for a caller that does not read the block. An index is too long to verify for each read.
+func (s *shard) unfetchedBlock(tile int, entry stamp) (block []byte, tag checked.Tag) {
 	piece := s.indexPiece(tile)
-	index := s.pieces(piece, 1)
+	index := s.unfetched(piece, 1)
 	count := len(index) / indexSize
-	if i := sort.Search(count, func(i int) bool { return entry < le.Uint32(index[i*indexSize:]) }); i < count {
+	if i := sort.Search(count, func(i int) bool { return entry < le.Uint32(host.Resident(index[i*indexSize:][:4])) }); i < count {
 		block, _ = s.fullBlock(tile, i)
-		return host.Resident(block), pieceTag(s.coldSeed, tile)
+		return block, pieceTag(s.coldSeed, tile)
 	}
-	return s.pieces(piece+1, 1), pieceTag(s.seed, piece+1)
+	return s.unfetched(piece+1, 1), pieceTag(s.seed, piece+1)
 }
 
 // readTile sets a tile's slots to their values at any entry that the shard has reached.

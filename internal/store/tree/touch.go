@@ -20,8 +20,8 @@ const (
 
 // lines is memory that is about to be used, by one byte of each line of the processor's cache.
 type lines struct {
-	bytes []*byte
-	sum   byte // means nothing, but keeps the reads from being compiled away
+	bytes   []*byte
+	missing [][]byte // pieces that must first come from the disk
 }
 
 func (l *lines) want(b []byte) {
@@ -35,18 +35,28 @@ func (l *lines) want(b []byte) {
 
 func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(value))) }
 
-// touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
-//
-//go:norace
-func (l *lines) touch() {
-	sum := l.sum
-	if !host.AvoidsFaults() {
-		for _, b := range l.bytes {
-			sum += *b
-		}
+// wantStored adds the first bytes of a piece of a mapped file. All of it is fetched if it is not cached.
+func (l *lines) wantStored(piece []byte, first int) {
+	if l.want(piece[:min(len(piece), first)]); !host.Cached(piece) {
+		l.missing = append(l.missing, piece)
 	}
+}
+
+// fetch has a reader, or nil, bring in the missing pieces. The caller holds no shard's lock.
+func (l *lines) fetch(r *Reader) error {
+	if len(l.missing) == 0 {
+		return nil
+	}
+	err := r.fetch(l.missing...)
+	l.missing = l.missing[:0]
+	return err
+}
+
+// touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
+func (l *lines) touch() {
+	host.Touch(l.bytes)
 	clear(l.bytes)
-	l.bytes, l.sum = l.bytes[:0], sum
+	l.bytes = l.bytes[:0]
 }
 
 // wantOffset adds what says where a node's series is. The caller holds the shard's lock, or is its writer.
@@ -58,12 +68,14 @@ func (l *lines) wantOffset(s *shard, node int) {
 }
 
 // wantSeries adds a node's values since the hot file, and those in the file if it has none or if the whole series is wanted.
-// The first are taken to be one more for each level above the pages.
-func (l *lines) wantSeries(s *shard, node int, whole bool) {
+// The first are taken to be one more for each level above the pages. No entry before the earliest will be read.
+func (l *lines) wantSeries(s *shard, node int, whole bool, earliest stamp) {
 	ordinal := s.ordinal(node)
-	b := s.changedAt(ordinal)
+	b, stored := s.changedAt(ordinal), s.unfetched(s.pages()+ordinal, 1)
 	if l.want(b[:min(len(b), 4+(1+min(s.levels-depthOf(node), 7))*valueSize)]); b == nil || whole {
-		l.want(s.pieces(s.pages()+ordinal, 1))
+		l.wantStored(stored, len(stored))
+	} else if !host.Cached(stored) && len(s.recent(ordinal).upTo(earliest)) == 0 {
+		l.missing = append(l.missing, stored)
 	}
 }
 
@@ -71,11 +83,12 @@ func (l *lines) wantSeries(s *shard, node int, whole bool) {
 func (l *lines) touchPairs(s *shard, nodes []int) {
 	for _, node := range nodes {
 		if node > 1 {
-			l.wantSeries(s, node, false)
-			l.wantSeries(s, node^1, false)
+			l.wantSeries(s, node, false, stamp(MaxSize))
+			l.wantSeries(s, node^1, false, stamp(MaxSize))
 			l.wantOffset(s, node/2)
 		}
 	}
+	_ = l.fetch(nil) // only a reader is refused
 	l.touch()
 }
 
@@ -87,27 +100,32 @@ type spot struct {
 	stored       int // how many of those will be read at an entry that the hot file has
 
 	// These are unset for a writer.
-	key    *kt.SearchKey
-	slot   *trailSlot
-	state  pageState // as of the touch
-	cached bool      // the slot had the key's trail then
-	keep   bool      // the slot is to get the trail that is planned
+	earliest stamp // of the entries that will be read
+	key      *kt.SearchKey
+	slot     *trailSlot
+	state    pageState // as of the touch
+	cached   bool      // the slot had the key's trail then
+	keep     bool      // the slot is to get the trail that is planned
 
 	fresh freshLeaves
 	next  int // the number of the page's next fresh leaf to touch
 }
 
 // touchBuckets touches the spots' pages, buckets and siblings. Each round finds the addresses for the next.
-func (l *lines) touchBuckets(spots []spot) {
+// The reader is nil for a writer.
+func (l *lines) touchBuckets(spots []spot, r *Reader) error {
 	for _, round := range [...]func(*lines, *spot){(*lines).wantPlaces, (*lines).wantHead} {
 		for i := range spots {
 			l.locked(round, &spots[i])
+		}
+		if err := l.fetch(r); err != nil {
+			return err
 		}
 		l.touch()
 	}
 	for i := range spots {
 		if at := &spots[i]; !at.cached {
-			page := at.shard.unverifiedPage(at.page)
+			page := at.shard.splitPage(at.page, at.shard.unfetched(at.page, 1)) // the last round has touched its counts
 			l.want(page.bucket(at.bucket))
 		}
 	}
@@ -122,6 +140,7 @@ func (l *lines) touchBuckets(spots []spot) {
 		}
 	}
 	l.touch()
+	return nil
 }
 
 func (l *lines) locked(round func(*lines, *spot), at *spot) {
@@ -147,13 +166,12 @@ func (l *lines) wantHead(at *spot) {
 	s := at.shard
 	at.state = s.stateOf(at.page)
 	if at.cached = at.slot != nil && l.wantTrail(at.slot, at.key, at.state); !at.cached {
-		page := s.pieces(at.page, 1)
-		l.want(page[:min(len(page), usualHead)])
+		l.wantStored(s.unfetched(at.page, 1), usualHead)
 		at.fresh = s.fresh
 		l.wantFresh(at, at.state.fresh)
 	}
 	for level := range at.siblings {
-		l.wantSeries(s, (s.pages()+at.page)>>level^1, level < at.stored)
+		l.wantSeries(s, (s.pages()+at.page)>>level^1, level < at.stored, at.earliest)
 	}
 }
 

@@ -65,16 +65,6 @@ func (l *lines) wantTrail(s *trailSlot, key *kt.SearchKey, page pageState) bool 
 	return true
 }
 
-// has reports whether a key is in demand, so that the system's cache is likely to have its page.
-func (s *trailSlot) has(key *kt.SearchKey) bool {
-	if s == nil {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.key == keyStart(key)
-}
-
 // find sets l to a key's leaf, if its trail ends there. A leaf never changes, so the trail may be out of date.
 func (s *trailSlot) find(key *kt.SearchKey, l *stamped.Leaf) bool {
 	s.mu.Lock()

@@ -41,8 +41,7 @@ type Config struct {
 	Range epoch.Range
 	// Budget is the most heap, in bytes, for fresh leaves and fronts, and the values that they have changed.
 	Budget int64
-	// Cache is how many bytes of hot files the system can keep in memory. While the files are larger, every
-	// read asks the disk for all its pages before it touches any, which costs a system call for each.
+	// Cache is how many bytes of hot files the system can keep in memory. While the files are smaller, it reads around each fault.
 	Cache int64
 	// TrailBytes is heap, beside the budget, for the lower ends of the paths that are in demand.
 	TrailBytes int64
@@ -93,6 +92,7 @@ type Tree struct {
 	config     Config
 	partitions []partition
 	trails     trails
+	diskQueue  *host.Slots // see Reader.fetch
 	// sharesCache says that other processes may take the room that Config.Cache counts on.
 	sharesCache bool
 
@@ -133,6 +133,7 @@ type Disks func(epoch.Partition) host.Disk
 // Size on, and must compare the roots with a signed head's before it serves them.
 func Open(h host.Host, disks Disks, config Config) (*Tree, error) {
 	t := &Tree{host: h, config: config.withDefaults(), trails: newTrails(config.TrailBytes), partitions: make([]partition, config.Range.Len())}
+	t.diskQueue = host.NewSlots(h, diskPlaces, diskQueueLength)
 	if err := t.open(disks); err != nil {
 		t.Close()
 		return nil, err
@@ -145,7 +146,7 @@ func (t *Tree) open(disks Disks) (err error) {
 	for i := range t.partitions {
 		p := &t.partitions[i]
 		p.index, p.saving = t.config.Range.First+epoch.Partition(i), host.NewSlots(t.host, 1, math.MaxInt)
-		if p.setDisk(disks(p.index)); names[p.disk] != nil {
+		if p.disk = disks(p.index); names[p.disk] != nil {
 			continue
 		}
 		// A killed process may have left a manifest that a power cut would still undo. No litter may go before it is durable.
@@ -302,7 +303,7 @@ func guard(run func() error) (err error) {
 type Usage struct {
 	Shards        int
 	Leaves, Fresh int64 // the fresh leaves are among the leaves
-	// FreshBytes is the heap that the budget bounds. IndexBytes is the rest, which grows with the leaves.
+	// FreshBytes is the heap that the budget bounds. IndexBytes is what finds the fresh leaves, which grows with all the leaves.
 	FreshBytes, IndexBytes         int64
 	HotBytes, TailBytes, ColdBytes int64
 }
@@ -330,9 +331,6 @@ func (t *Tree) Fullness() float64 { return float64(t.pressure()) / float64(t.con
 
 // outgrowsCache reports whether a page that is about to be read may well be on the disk alone.
 func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }
-
-// mayWait is outgrowsCache for a partition's leaves.
-func (t *Tree) mayWait(p *partition) bool { return !p.inMemory.Load() && t.outgrowsCache() }
 
 // Err returns the failure that has ended the tree's use, if any has.
 func (t *Tree) Err() error {

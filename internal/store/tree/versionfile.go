@@ -67,8 +67,8 @@ func parseIndex(encoded []byte) versionIndex {
 	return versionIndex{kt.Version(count), pointers}
 }
 
-// record returns one of a label's records, if the file has it. Unless the file is cached, it asks the disk for each piece.
-func (f *versionFile) record(hash *epoch.LabelHash, index versionIndex, v kt.Version, cached bool) (_ []byte, held bool) {
+// record returns one of a label's records, if the file has it.
+func (f *versionFile) record(hash *epoch.LabelHash, index versionIndex, v kt.Version) (_ []byte, held bool) {
 	if v >= index.count {
 		return nil, false
 	}
@@ -83,9 +83,6 @@ func (f *versionFile) record(hash *epoch.LabelHash, index versionIndex, v kt.Ver
 			return nil, false
 		}
 		piece := host.Resident(checked.Cut(f.mapped, int(pointer>>lengthBits), int(pointer>>lengthBits+pointer%(1<<lengthBits))))
-		if !cached {
-			askWhole(piece)
-		}
 		if pointers = checked.Open(piece, versionTag(f.salt, hash, v, shift)); shift == 0 {
 			return pointers, true
 		}

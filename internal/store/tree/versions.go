@@ -74,7 +74,6 @@ type labelVersions struct {
 	stored versionIndex
 	fresh  []supersession // those that have records, in order of version
 	erased kt.Version     // the records below it are given only as redacted
-	cached bool           // the system has the whole file, or has been asked for it
 }
 
 // allVersions is greater than the number of any version.
@@ -131,7 +130,7 @@ func (l *labelVersions) record(v kt.Version) (_ []byte, held bool) {
 
 func (l *labelVersions) unredacted(v kt.Version) (record []byte, held bool) {
 	// The file comes first. If it has a fresh version too, a donor gave that, and may have known of its erasure.
-	if record, held = l.shard.versions.record(&l.hash, l.stored, v, l.cached); held {
+	if record, held = l.shard.versions.record(&l.hash, l.stored, v); held {
 		return record, true
 	}
 	i := sort.Search(len(l.fresh), func(i int) bool { return l.fresh[i].first > v })
@@ -165,7 +164,6 @@ func (r *Versions) Open(t *Tree, hash epoch.LabelHash, size kt.Size) (err error)
 	if s == nil {
 		return ErrNoFronts
 	}
-	r.label.cached = !t.historyOutgrowsCache()
 	return r.read(func() { r.label.load(t, s, hash, size) })
 }
 
@@ -226,7 +224,7 @@ func (t *Tree) EachVersion(from Place, size kt.Size, visit func(at Place, record
 }
 
 func (t *Tree) eachVersionIn(s *frontShard, from Place, size kt.Size, visit func(Place, []byte) bool) (more bool, _ error) {
-	label, levels := labelVersions{cached: true}, max(s.levels-scannedPages, 0)
+	label, levels := labelVersions{}, max(s.levels-scannedPages, 0)
 	first := max(s.node<<levels, labelNode(from.Hash, depthOf(s.node)+levels))
 	if first == s.node<<levels { // a label's records may be anywhere in the file
 		host.Prefetch(s.versions.mapped)

@@ -208,7 +208,7 @@ const aheadPages = 256
 
 func (r *readAhead) reach(page int) {
 	for r.asked = max(r.asked, page); r.asked < min(page+2*aheadPages, r.pages()); r.asked += aheadPages {
-		host.Prefetch(r.pieces(r.asked, min(aheadPages, r.pages()-r.asked)))
+		host.Prefetch(r.unfetched(r.asked, min(aheadPages, r.pages()-r.asked)))
 	}
 }
 

@@ -1,0 +1,146 @@
+//go:build amd64 || arm64
+
+package host
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// hungPage returns a page whose first read waits, as on a hung disk, until the test ends.
+func hungPage(t *testing.T) []byte {
+	const userModeOnly, api, ioctlAPI, ioctlRegister, missing = 1, 0xaa, 0xc018aa3f, 0xc020aa00, 1 // of userfaultfd(2)
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|userModeOnly, 0, 0)
+	if errno != 0 {
+		t.Skipf("this system has no userfaultfd: %v", errno)
+	}
+	t.Cleanup(func() { unix.Close(int(fd)) })
+	page, err := unix.Mmap(-1, 0, pageSize, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ioctl := func(request uintptr, arguments [4]uintptr) {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&arguments))); errno != 0 {
+			t.Fatal(errno)
+		}
+	}
+	ioctl(ioctlAPI, [4]uintptr{api})
+	ioctl(ioctlRegister, [4]uintptr{addressOf(page), uintptr(len(page)), missing})
+	return page
+}
+
+// A failure shows as a hang, since nothing in the process can run any more.
+func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
+	known, unforeseen, before := hungPage(t), hungPage(t), Blocked()
+	survey(pagesOf(known))
+	if Cached(known) || !Cached(unforeseen) {
+		t.Fatal("the pages are not in the states that this test needs")
+	}
+	tasks := runtime.GOMAXPROCS(0)
+	for range tasks {
+		go Resident(known)
+		go Resident(unforeseen)
+		go Touch([]*byte{&unforeseen[0]})
+	}
+	for Blocked() < before+int64(3*tasks) {
+		time.Sleep(time.Millisecond)
+	}
+	runtime.GC()
+}
+
+// mapFile returns a file of some pages, all of which are cached, and its view.
+func mapFile(t testing.TB, pages int) (File, []byte) {
+	file, err := Dir(t.TempDir()).Create("file")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { file.Close() })
+	for i := range pages {
+		_, failure := file.WriteAt(make([]byte, pageSize), int64(i*pageSize))
+		err = errors.Join(err, failure)
+	}
+	view, failure := file.Map(pages * pageSize)
+	if err := errors.Join(err, failure, file.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	return file, view
+}
+
+func TestAPageThatCannotBeReadIsAPanicAndNoCrash(t *testing.T) {
+	file, view := mapFile(t, 2)
+	if err := file.Truncate(int64(pageSize)); err != nil {
+		t.Fatal(err)
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	for name, read := range map[string]func(){
+		"Resident":     func() { Resident(view) },
+		"Touch":        func() { Touch([]*byte{&view[0], &view[pageSize]}) },
+		"a known miss": func() { survey(pagesOf(view)); Resident(view) },
+		"a plain read": func() { t.Log(view[pageSize]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if _, ok := recover().(interface{ Addr() uintptr }); !ok {
+					t.Error("there was no panic for a fault")
+				}
+			}()
+			debug.SetPanicOnFault(true)
+			read()
+		})
+	}
+}
+
+func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
+	file, view := mapFile(t, 4)
+	first, last := view[:pageSize], view[3*pageSize:]
+	if !Cached(view) {
+		t.Fatal("pages that were just written are not cached")
+	}
+	var system unix.Statfs_t
+	if err := unix.Statfs(os.TempDir(), &system); err != nil || system.Type == unix.TMPFS_MAGIC {
+		t.Skip("the temporary folder is not on a disk")
+	}
+	if err := unix.Fadvise(int(file.(*osFile).Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		t.Fatal(err)
+	}
+	Resident(first)
+	for deadline := time.Now().Add(time.Minute); Cached(last); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("an evicted page still counts as cached")
+		}
+	}
+	if Resident(last); !Cached(last) {
+		t.Error("a page that has been read does not count as cached")
+	}
+}
+
+// BenchmarkCachedPiece compares ways of making sure of a cached piece of a page and a half.
+func BenchmarkCachedPiece(b *testing.B) {
+	const pages = 1 << 10
+	file, view := mapFile(b, pages+1)
+	copied := make([]byte, pageSize*3/2)
+	for _, way := range []struct {
+		name string
+		use  func(offset int)
+	}{
+		{"Cached", func(offset int) { Cached(view[offset:][:len(copied)]) }},
+		{"Resident", func(offset int) { Resident(view[offset:][:len(copied)]) }},
+		{"mincore", func(offset int) { survey(pagesOf(view[offset:][:len(copied)])) }},
+		{"willneed", func(offset int) { _ = unix.Madvise(view[offset:][:len(copied)], unix.MADV_WILLNEED) }},
+		{"populate", func(offset int) { _ = unix.Madvise(view[offset:][:len(copied)], unix.MADV_POPULATE_READ) }},
+		{"pread", func(offset int) { _, _ = file.ReadAt(copied, int64(offset)) }},
+	} {
+		b.Run(way.name, func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				way.use(i * 389 % pages * pageSize)
+			}
+		})
+	}
+}

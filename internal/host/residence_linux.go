@@ -1,0 +1,90 @@
+package host
+
+import (
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// surveyPages is the most that one system call is asked about.
+const surveyPages = 512
+
+// survey asks the system which of some pages are in memory, and records that. It waits for no disk.
+func survey(first, end uintptr) {
+	for ; first < end; first += surveyPages {
+		var present [surveyPages]byte
+		count := min(end-first, surveyPages)
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, first<<pageShift, count<<pageShift, uintptr(unsafe.Pointer(&present)))
+		for i := range count {
+			setAbsent(first+i, errno == 0 && present[i]&1 == 0) // it fails if the file has been closed
+		}
+	}
+}
+
+// views has the end of each open view, by its start. Both are numbers of pages.
+var views sync.Map
+
+// follow keeps Cached informed of a new view, until unfollow.
+func follow(view []byte) {
+	first, end := pagesOf(view)
+	survey(first, end)
+	views.Store(first, end)
+	startWatching()
+}
+
+func unfollow(view []byte) {
+	first, _ := pagesOf(view)
+	views.Delete(first)
+	markPresent(view)
+}
+
+// watchEvictions works for surveyStep at a time, and then rests.
+const surveyStep, surveyRest = 250 * time.Microsecond, 10 * time.Millisecond
+
+// watchEvictions surveys all views again whenever the process has waited in a fault, since the system tells nobody what it evicts.
+func watchEvictions() {
+	for seen := int64(0); ; time.Sleep(10 * surveyRest) {
+		var used unix.Rusage
+		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)       // only a bad argument fails
+		if faults := int64(used.Majflt); faults != seen { //nolint:unconvert // it is narrower on some processors
+			seen = faults
+			surveyViews()
+		}
+	}
+}
+
+func surveyViews() {
+	rested := time.Now()
+	for start, limit := range views.Range {
+		for page, limit := start.(uintptr), limit.(uintptr); page < limit; page += surveyPages {
+			if first, end := page, min(page+surveyPages, limit); anyPresent(first, end) {
+				survey(first, end)
+			}
+			if time.Since(rested) > surveyStep {
+				time.Sleep(surveyRest)
+				rested = time.Now()
+			}
+		}
+	}
+}
+
+func anyPresent(first, end uintptr) bool {
+	for first < end && isAbsent(first) {
+		first++
+	}
+	return first < end
+}
+
+// firstView wakes the watcher. That task is older than any test, so that no bubble of package synctest waits for it.
+var firstView = make(chan struct{})
+
+var startWatching = sync.OnceFunc(func() { close(firstView) })
+
+func init() {
+	go func() {
+		<-firstView
+		watchEvictions()
+	}()
+}
