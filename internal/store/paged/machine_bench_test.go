@@ -34,6 +34,7 @@ var (
 	machineMemory  = flag.Int64("memory", 4<<30, "each log's Config.Memory at full size")
 	machineRate    = flag.Int("rate", 33_000, "labels moved in each entry at full size")
 	machineEntries = flag.Int("entries", math.MaxInt, "the most entries of the move to apply")
+	machineHeads   = flag.Uint64("heads", uint64(fullLogs[0].size), "the old log's size before the move")
 	machinePeriod  = flag.Duration("period", time.Second, "the least time between entries")
 )
 
@@ -56,6 +57,7 @@ type machine struct {
 	bits     epoch.Bits
 	popular  population.Zipf
 	swept    atomic.Uint64 // the rank below which labels have moved
+	lookUp   func(searches *[2]waits) (stop func())
 }
 
 func (m *machine) logs() []*machineLog { return []*machineLog{m.old, m.new} }
@@ -66,7 +68,8 @@ func (m *machine) part(full int) int { return max(full*int(m.old.people.Accounts
 func newMachine(b *testing.B) *machine {
 	people := population.New(1, benchsize.Of(float64(int(1)<<*machineBits)/256, 0.0001))
 	m := &machine{bits: epoch.Bits(*machineBits), popular: population.NewZipf(people.Accounts, skew)}
-	m.old = &machineLog{name: "old", drawnLog: drawnLog{people, epoch.PlacementKey{0}, vrf.P256ProofSize, benchsize.Of(fullLogs[0].size, 5000), 0}}
+	m.lookUp = m.lookUpPart
+	m.old = &machineLog{name: "old", drawnLog: drawnLog{people, epoch.PlacementKey{0}, vrf.P256ProofSize, benchsize.Of(kt.Size(*machineHeads), 5000), 0}}
 	m.new = &machineLog{name: "new", drawnLog: drawnLog{people, epoch.PlacementKey{1}, 80, 1, 0}}
 	data, mirror := cmp.Or(*machineData, b.TempDir()), cmp.Or(*machineMirror, b.TempDir())
 	for _, l := range m.logs() {
@@ -208,8 +211,8 @@ func (l *machineLog) commit() {
 	must(0, l.Confirm(&epoch.Head{Header: e.Header, States: statesOf(top, l.config.Bits), Root: kt.LogRoot(&log, size+1)}))
 }
 
-// lookUp makes this server's part of the lookups, until stop is called. Half of those for a moved label ask both logs.
-func (m *machine) lookUp(searches *[2]waits) (stop func()) {
+// lookUpPart makes this server's part of the lookups, until stop is called. Half of those for a moved label ask both logs.
+func (m *machine) lookUpPart(searches *[2]waits) (stop func()) {
 	caches := [2]*kt.ProofCache{kt.NewProofCache(32 << 20), kt.NewProofCache(32 << 20)}
 	return atRate(m.part(lookupRate), func() func() {
 		searchers := [2]searcher{{cache: caches[0]}, {cache: caches[1]}}
@@ -260,6 +263,12 @@ type searcher struct {
 }
 
 func (s *searcher) search(l *machineLog, a population.Account) {
+	if err := s.try(l, a); s.source.Head.Size >= l.tree.Settled() { // or a crowded machine has kept the search past its head
+		must(0, err)
+	}
+}
+
+func (s *searcher) try(l *machineLog, a population.Account) error {
 	if log := &l.confirmed.Load().log; s.source.Head.Size != log.size() {
 		s.source = kt.Source{Head: kt.TreeHead{Size: log.size(), Signature: make([]byte, 64)}, Window: week, Log: log, Prefix: &s.reader, Cache: s.cache}
 		s.held = kt.HeldTops{0}
@@ -278,9 +287,7 @@ func (s *searcher) search(l *machineLog, a population.Account) {
 		q := kt.SearchRequest{Label: label, Last: size - min(size, kt.Size(2*math.Pow(43200, rand.Float64())))}
 		s.out, _, err = s.prover.SearchShort(s.out[:0], &s.source, q, &s.reader, s.held)
 	}
-	if size >= l.tree.Settled() { // or a crowded machine has kept the search past its head
-		must(0, err)
-	}
+	return err
 }
 
 // wave restarts the server after a whole move. Under the lookups, it then reads what sleepers need of its share of
@@ -330,7 +337,10 @@ type waits struct {
 func (w *waits) time(job func()) {
 	began := time.Now()
 	job()
-	took := time.Since(began)
+	w.add(time.Since(began))
+}
+
+func (w *waits) add(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.all = append(w.all, took)
