@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	dialLimit   = 3 * time.Second
-	redialPause = 50 * time.Millisecond
+	dialLimit = 3 * time.Second
+	// nodePause is the LongestPause between nodes.
+	nodePause = 500 * time.Millisecond
 	// interest is how long after the last call a node that is down is still redialled.
 	interest   = time.Second
 	renewalGap = time.Second
@@ -44,6 +45,8 @@ type Client struct {
 	// Lifetime, if it is set likewise, is the longest that a busy connection is kept. A balancer
 	// that forwards connections can then lead the next one to a server that has since been added.
 	Lifetime time.Duration
+	// LongestPause, if it is set likewise, lets the redials to a node that stays down back off until they are that far apart.
+	LongestPause time.Duration
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
 	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.
@@ -52,11 +55,12 @@ type Client struct {
 	// A node's next call would find the name known, but a command may make only one.
 	AwaitNames bool
 
-	reach  Reach
-	named  sync.Map // has each node whose name has been awaited
-	links  sync.Map // of *link, by destination
-	ctx    context.Context
-	cancel context.CancelFunc
+	reach   Reach
+	named   sync.Map // has each node whose name has been awaited
+	links   sync.Map // of *link, by destination
+	outages sync.Map // of *outage, by node
+	ctx     context.Context
+	cancel  context.CancelFunc
 }
 
 type destination struct {
@@ -74,11 +78,13 @@ type Reach func(node string) (address string, config *tls.Config)
 // NewClient returns a client for mutual TLS, which consults both functions each time it dials.
 // The address of an unknown node is empty.
 func NewClient(credentials func() *pki.Credentials, address func(node string) string) *Client {
-	return Reaching(func(node string) (string, *tls.Config) {
+	c := Reaching(func(node string) (string, *tls.Config) {
 		config := credentials().Dialling(node)
 		config.NextProtos = []string{protocolName}
 		return address(node), config
 	})
+	c.LongestPause = nodePause
+	return c
 }
 
 // Reaching returns a client that consults reach each time it dials.
@@ -94,6 +100,7 @@ func (c *Client) Connect(node, method string) {
 
 // Forget has later calls to a node dial afresh, as they must once its address has changed.
 func (c *Client) Forget(node string) {
+	c.Heard(node)
 	for to, l := range c.links.Range {
 		if to.(destination).node == node && c.links.CompareAndDelete(to, l) {
 			go l.(*link).retire()

@@ -74,8 +74,10 @@ func (l *link) state() (s *session, dialling <-chan struct{}, down error) {
 
 // keep connects the link, and does so again after each failure for as long as calls want it.
 func (l *link) keep(dialled func()) {
+	outage := l.client.outage(l.to.node)
 	for {
 		s, err := l.client.dial(l.to)
+		outage.note(time.Now(), err)
 		l.set(s, err)
 		dialled()
 		if err == nil {
@@ -87,10 +89,23 @@ func (l *link) keep(dialled func()) {
 			stop()
 			l.set(nil, err)
 		}
-		time.Sleep(redialPause)
-		if l.forget(errors.Is(err, errSilent)) {
+		if !l.awaitRedial(outage, errors.Is(err, errSilent)) {
 			return
 		}
+	}
+}
+
+// awaitRedial waits for the link's turn to dial, and reports whether it is still wanted.
+func (l *link) awaitRedial(o *outage, silent bool) bool {
+	for {
+		if time.Sleep(redialPause); l.forget(silent) {
+			return false
+		}
+		down := o.claim(time.Now(), l.client.LongestPause)
+		if down == nil {
+			return true
+		}
+		l.set(nil, down)
 	}
 }
 

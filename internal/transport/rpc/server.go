@@ -26,6 +26,8 @@ type Server struct {
 	// Instance, if set, returns the calls and the credentials of an instance that shares this address, or else nils.
 	// A caller names the instance in its TLS handshake.
 	Instance func(name string) (*Mux, *pki.Credentials)
+	// Heard, if set, is told the name of each caller that opens a connection. It must not block.
+	Heard func(caller string)
 
 	dispatcher Dispatcher
 }
@@ -66,6 +68,9 @@ func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Se
 		unproven.Remove(raw)
 		state := conn.ConnectionState()
 		caller, err := pki.Identify(state.PeerCertificates[0])
+		if err == nil && s.Heard != nil {
+			s.Heard(caller.Name)
+		}
 		return s.clerk(caller, pki.Dialled(state.ServerName), method), err
 	})
 }
