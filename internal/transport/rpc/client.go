@@ -22,6 +22,8 @@ const (
 	dialLimit = 3 * time.Second
 	// nodePause is the LongestPause between nodes.
 	nodePause = 500 * time.Millisecond
+	// nodeIdle is the Idle between nodes. It is longer than the pause between any of their regular calls.
+	nodeIdle = 15 * time.Second
 	// interest is how long after the last call a node that is down is still redialled.
 	interest   = time.Second
 	renewalGap = time.Second
@@ -47,6 +49,8 @@ type Client struct {
 	Lifetime time.Duration
 	// LongestPause, if it is set likewise, lets the redials to a node that stays down back off until they are that far apart.
 	LongestPause time.Duration
+	// Idle, if it is set likewise, closes a connection that has had neither a call nor a Connect for that long, or up to twice as long.
+	Idle time.Duration
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
 	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.
@@ -59,6 +63,7 @@ type Client struct {
 	named   sync.Map // has each node whose name has been awaited
 	links   sync.Map // of *link, by destination
 	outages sync.Map // of *outage, by node
+	sweeper sync.Once
 	ctx     context.Context
 	cancel  context.CancelFunc
 }
@@ -83,7 +88,7 @@ func NewClient(credentials func() *pki.Credentials, address func(node string) st
 		config.NextProtos = []string{protocolName}
 		return address(node), config
 	})
-	c.LongestPause = nodePause
+	c.LongestPause, c.Idle = nodePause, nodeIdle
 	return c
 }
 
@@ -227,6 +232,9 @@ func (c *Client) link(to destination) *link {
 	l, known := c.links.Load(to)
 	if !known {
 		l, _ = c.links.LoadOrStore(to, &link{client: c, to: to, made: time.Now()})
+		if c.Idle > 0 {
+			c.sweeper.Do(func() { go c.closeIdle() })
+		}
 	}
 	return l.(*link)
 }

@@ -54,7 +54,8 @@ var (
 )
 
 // reassure tells a client that awaits an answer, or is sending a long request, that all is well.
-func (c *conversation) reassure() {
+// It reports whether it has more to do: a stranger's connection is watched until it is closed as idle.
+func (c *conversation) reassure() (again bool) {
 	heard := c.heard.Swap(false)
 	if answered := c.answered.Swap(false); !answered && (heard || c.inFlight.Load() > 0) {
 		c.send(frame{kind: kindHeartbeat}, 0)
@@ -65,6 +66,7 @@ func (c *conversation) reassure() {
 	} else if c.quiet > c.dispatcher.limits().Idle {
 		c.close(errIdle)
 	}
+	return c.inFlight.Load() > 0 || c.dispatcher.Limits != nil
 }
 
 func (c *conversation) settle(p *packet) {
@@ -107,6 +109,7 @@ func (call Call) Refuse(err error) {
 func (call Call) end(f frame) {
 	c := call.on
 	f.call = call.number
+	c.answered.Store(true) // before the write, whose stir brings the tick that clears it
 	switch others := c.inFlight.Add(-1); {
 	case call.inline.keepsReader():
 		c.enqueue(f, 0)
@@ -119,7 +122,6 @@ func (call Call) end(f frame) {
 	default:
 		c.send(f, 0)
 	}
-	c.answered.Store(true)
 	c.dispatcher.inFlight.Add(-1)
 }
 

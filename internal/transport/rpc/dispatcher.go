@@ -102,7 +102,7 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 	if err != nil {
 		return err
 	}
-	go r.everyHeartbeat(r.reassure)
+	r.everyHeartbeat(r.reassure)
 	r.Do(r.ctx, Call{})
 	<-r.closed // a worker may be reading by now
 	return r.cause

@@ -24,6 +24,7 @@ type link struct {
 	session  *session
 	down     error
 	retired  bool
+	used     bool          // since the last sweep for idle connections
 	wanted   time.Time     // when a call last found it down
 	dialling chan struct{} // closed when the first dial ends; nil while keep is not running
 }
@@ -62,12 +63,13 @@ func (l *link) connect(ctx context.Context, w *waiter) (*session, error) {
 func (l *link) state() (s *session, dialling <-chan struct{}, down error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.session == nil {
+	if l.used = true; l.session == nil {
 		l.wanted = time.Now()
 	}
 	if l.dialling == nil {
-		l.dialling = make(chan struct{})
-		go l.keep(sync.OnceFunc(func() { close(l.dialling) }))
+		dialling := make(chan struct{})
+		l.dialling = dialling
+		go l.keep(sync.OnceFunc(func() { close(dialling) }))
 	}
 	return l.session, l.dialling, l.down
 }
@@ -86,8 +88,9 @@ func (l *link) keep(dialled func()) {
 				go l.client.replaceInTime(l, s)
 			}
 			err = s.run()
-			stop()
-			l.set(nil, err)
+			if stop(); !l.lose(s, err) {
+				return
+			}
 		}
 		if !l.awaitRedial(outage, errors.Is(err, errSilent)) {
 			return
@@ -115,6 +118,17 @@ func (l *link) set(s *session, down error) {
 	if l.session, l.down = s, down; l.retired && s != nil {
 		s.close(net.ErrClosed)
 	}
+}
+
+// lose notes that a session has ended. It reports false if the link had already let it go as idle.
+func (l *link) lose(s *session, cause error) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session != s {
+		return false
+	}
+	l.session, l.down = nil, cause
+	return true
 }
 
 // retire closes a link that no new call will find, once those in progress have ended.

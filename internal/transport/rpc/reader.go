@@ -83,6 +83,7 @@ func (r *reader) room() int64 {
 func (r *reader) dispatch(f frame) error {
 	r.dispatcher.inFlight.Add(1)
 	work, err := r.admit(f, r.inFlight.Add(1))
+	r.pulse.stir() // the read's own tick may have come before the count
 	call := Call{on: r.conversation, number: f.call}
 	if _, refusal := errors.AsType[*api.Error](err); refusal {
 		call.packet, r.delegated = r.joinPacket(), true

@@ -43,16 +43,18 @@ type session struct {
 // run delivers answers until the connection fails, then fails the calls that remain.
 func (s *session) run() error {
 	silence := 0
-	go s.everyHeartbeat(func() {
+	s.everyHeartbeat(func() bool {
 		if silence++; silence > 1 && !s.heard.Load() {
 			host.OS{}.Yield() // a timer jumps the queue in which a busy process keeps its reader
 		}
 		// A server owes nothing for a request that is still in this process's queue.
-		if s.heard.Swap(false) || s.answers.Load() >= s.asked.Load() {
+		owed := s.answers.Load() < s.asked.Load()
+		if s.heard.Swap(false) || !owed {
 			silence = 0
 		} else if silence >= silentHeartbeats {
 			s.close(errSilent)
 		}
+		return owed
 	})
 	s.close(s.deliver())
 	s.callsMu.Lock()
@@ -110,6 +112,13 @@ func (s *session) enter(w *waiter) (call uint32, open bool) {
 	s.lastCall++
 	s.calls[s.lastCall] = w
 	return s.lastCall, true
+}
+
+// isOwed reports whether some call has not been answered, even one that was given up.
+func (s *session) isOwed() bool {
+	s.callsMu.Lock()
+	defer s.callsMu.Unlock()
+	return s.lastCall != uint32(s.answers.Load())
 }
 
 func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {

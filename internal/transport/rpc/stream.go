@@ -46,6 +46,7 @@ type stream struct {
 	in       *bufio.Reader
 	heard    atomic.Bool  // set by every read; its watcher clears it
 	lastRead atomic.Int64 // the time since firstHeartbeat
+	pulse    pulse
 
 	unsent     atomic.Int64  // bytes that are queued or being written
 	total      *tally        // of this stream and others
@@ -85,6 +86,7 @@ func (s *stream) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
 	s.heard.Store(true)
 	s.lastRead.Store(int64(time.Since(firstHeartbeat)))
+	s.pulse.stir()
 	return n, err
 }
 
@@ -226,28 +228,23 @@ func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
 	defer s.mu.Unlock()
 	s.due.Stop()
 	s.asked.Store(s.requests)
+	s.pulse.stir()
 	ahead, queue = s.ahead, s.queue
 	s.ahead, s.queue, s.leaves, s.ended = nil, nil, 0, s.ended || last
 	return ahead, queue
 }
 
-var firstHeartbeat = time.Now()
-
-// everyHeartbeat calls tick until the stream closes. All streams keep the same heartbeat, so that an idle
-// process wakes once for them all.
-func (s *stream) everyHeartbeat(tick func()) {
-	next := func() time.Duration { return heartbeat - time.Since(firstHeartbeat)%heartbeat }
-	ticker := time.NewTimer(next())
-	defer ticker.Stop()
-	for {
+// everyHeartbeat calls tick at each heartbeat, until the stream closes. Once tick has returned false,
+// it is not called again until the stream reads or writes, or its pulse is stirred.
+func (s *stream) everyHeartbeat(tick func() (again bool)) {
+	s.pulse.start(func() bool {
 		select {
 		case <-s.closed:
-			return
-		case <-ticker.C:
-			tick()
-			ticker.Reset(next())
+			return false
+		default:
+			return tick()
 		}
-	}
+	})
 }
 
 func (s *stream) close(cause error) {
