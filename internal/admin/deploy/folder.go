@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -53,9 +54,16 @@ func newFolder(dir string, c *config) (*Folder, error) {
 	}
 	f := &Folder{Dir: absolute}
 	f.config.Store(c)
-	f.net = rpc.NewClient(f.Credentials, f.addressOf)
+	f.net = f.newClient(f.Credentials)
 	f.net.AwaitNames = f.Credentials().Identity.Role.IsPerson()
 	return f, nil
+}
+
+// newClient keeps the connections for leases and votes, or a new leader would begin by shaking hands with every server.
+func (f *Folder) newClient(credentials func() *pki.Credentials) *rpc.Client {
+	c := rpc.NewClient(credentials, f.addressOf)
+	c.Lasting = []string{protocol.Lease.Name, protocol.Vote.Name}
+	return c
 }
 
 func (f *Folder) addressOf(name string) string {

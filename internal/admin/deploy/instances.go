@@ -70,7 +70,7 @@ func (f *Folder) OpenInstance(log string) (LogKeys, *rpc.Client, error) {
 	}
 	// An instance runs for a moment after a revision has taken its keys away.
 	credentials := func() *pki.Credentials { return cmp.Or(f.InstanceCredentials(log), first) }
-	net := rpc.NewClient(credentials, f.addressOf)
+	net := f.newClient(credentials)
 	net.Dial = f.net.Dial
 	return c.keys.Instances[log].LogKeys, net, nil
 }

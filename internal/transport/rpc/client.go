@@ -22,7 +22,7 @@ const (
 	dialLimit = 3 * time.Second
 	// nodePause is the LongestPause between nodes.
 	nodePause = 500 * time.Millisecond
-	// nodeIdle is the Idle between nodes. It is longer than the pause between any of their regular calls.
+	// nodeIdle is the Idle between nodes. Their regular calls to one peer are ten seconds apart at most.
 	nodeIdle = 15 * time.Second
 	// interest is how long after the last call a node that is down is still redialled.
 	interest   = time.Second
@@ -31,7 +31,7 @@ const (
 	busyCalls = 64
 )
 
-// Client is the Network of real sockets. It keeps one connection for each node and method,
+// Client is the Network of real sockets. It keeps one connection for each node and method that is in use,
 // so a bulk transfer never delays a heartbeat.
 type Client struct {
 	// Dial opens a socket. It may be replaced before the first call.
@@ -51,6 +51,8 @@ type Client struct {
 	LongestPause time.Duration
 	// Idle, if it is set likewise, closes a connection that has had neither a call nor a Connect for that long, or up to twice as long.
 	Idle time.Duration
+	// Lasting, if it is set likewise, names the methods whose connections stay open however idle they are.
+	Lasting []string
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
 	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.

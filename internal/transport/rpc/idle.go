@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"slices"
 	"time"
 )
 
@@ -20,8 +21,10 @@ func (c *Client) closeIdle() {
 }
 
 func (c *Client) sweep() {
-	for _, l := range c.links.Range {
-		l.(*link).closeIfIdle()
+	for to, l := range c.links.Range {
+		if !slices.Contains(c.Lasting, to.(destination).method) {
+			l.(*link).closeIfIdle()
+		}
 	}
 }
 

@@ -84,6 +84,9 @@ func TestAConnectionInUseIsKept(t *testing.T) {
 	close(r.release)
 	sweeps("calls came", func() { hold.Call(t.Context(), c, "server", new(blob), patience) })
 	sweeps("it was held ready", func() { c.Connect("server", hold.Name) })
+	c.Lasting = []string{hold.Name}
+	sweeps("its method was a lasting one", func() {})
+	c.Lasting = []string{echo.Name}
 	eventually(t, "the idle connection is closed", func() bool { c.sweep(); return count.open.Load() == 0 })
 }
 
