@@ -15,7 +15,7 @@ A window counts operations by when they ended. The earlier line counted them by 
 Five figures for each machine and second took an hour's report to 20.6 MB in its test, over the limit of 20. Rounding reads to whole megabytes gave 20.5. The names were the cost, since gob writes a map in random order. In sorted order they fit.
 
 **A miss's server** is the last that refused one of its requests, or else the last that was asked and had not answered. Our first version recorded only failures. In an overloaded trial that named a server for under a tenth of the time-outs,
-since the phone gives up before the attempt returns. We did not repeat that trial with the second version. A lookup that the edge refuses in its own queue is never sent, and has no server.
+since the phone gives up before the attempt returns. The second version named one for all 3,427 misses while two lookup servers were paused. A lookup that the edge refuses in its own queue is never sent, and has no server.
 
 **Stalls.** A second is stalled if the p99 of that generator's lag passes 100 ms. The greatest lag would excuse more seconds. Misses in the following seconds are not excused, though the last run had some.
 A collapse of the servers can stall the generators too, so the report gives the verdict both with and without those seconds. A run with nothing but stalls is not clean.
@@ -31,13 +31,14 @@ The 3 s count toward the 60.
 
 ## Rehearsals
 
-All ran on four cores of one machine, with 1,000 lookups a second.
+All ran on four cores of one machine, with 1,000 lookups a second unless they say otherwise.
 
 | Run | Result |
 | --- | --- |
 | `small.toml`, the schedule `story`, a move of 216 s | Clean, with no miss in any fault. Writes resumed after 1.2 and 1.3 s. |
 | The same with a second volume and `mirror_data`, both leaders at once, and a lookup server that was dead through the seal | Clean. The end of the run restarted that server. |
 | `steady` on those files, with `story` | No fault was made, and the report named all four. |
+| `story` at 600 lookups a second, with both lookup servers paused for 6 s before the move | Not clean, for those misses alone. The progress named both servers, and both were profiled, though only after the pause. |
 | `grown-small.toml`, `stages` | No miss. |
 
 The first showed a machine at three times its cores just after its nodes came back, since all that it had done meanwhile counted in one second. That time is now left out.
