@@ -46,8 +46,8 @@ func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 	}
 	snapshot := state.Resume(q.log, tip)
 	witnesses, err := q.askWitnesses(ctx, tip.Head.Signed(), snapshot.Cursor().Epochs)
-	if err == nil && len(tip.Pending) == 0 {
-		err = q.withdrawVotes(ctx, tip.Head.Size())
+	if err == nil {
+		err = q.withdrawVotes(ctx, snapshot.Cursor().Epochs)
 	}
 	if err == nil {
 		snapshot.Reconvene(layout.Names(q.log.Witnesses), witnesses)
@@ -119,7 +119,7 @@ func (q inquiry) retract(ctx context.Context, replicas []*layout.Node, stillborn
 	})
 }
 
-// withdrawVotes is retract for replicas that have voted on the epoch after a head with borrowed states, and do not hold it.
+// withdrawVotes is retract for replicas that have voted with borrowed states on the epoch after the last that any replica holds.
 func (q inquiry) withdrawVotes(ctx context.Context, size kt.Size) error {
 	voters := votingReplicas(q.log)
 	return host.Each(q.host, len(voters), len(voters), func(i int) error {

@@ -176,10 +176,12 @@ func runBorrowSeed(t *testing.T, seed uint64) {
 func (c *cluster) isSealed() bool { return status(c, protocol.ReplicaStatus, "old-c-1").Sealed }
 
 // The other cells are down, so only the lender gets the last epoch. Its borrower votes on that, and the sequencer is then lost.
+// In about one seed of four, the other cells are lost just before a head reaches them, and so are two epochs behind that vote.
 func TestAReseedFollowsABorrowedVoteOnAnEpochWithNoHead(t *testing.T) {
-	for _, lenderIsLost := range []bool{false, true} {
-		t.Run(fmt.Sprint("the lender is lost too: ", lenderIsLost), func(t *testing.T) {
-			c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 2})
+	for seed := range uint64(13) {
+		lenderIsLost := seed > 0
+		t.Run(fmt.Sprint("seed ", max(seed, 1), ", the lender is lost too: ", lenderIsLost), func(t *testing.T) {
+			c := start(t, max(seed, 1), shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 2})
 			c.accounts(20)
 			c.alsoLose(func(m sim.Message) bool {
 				return m.From.Name == "old-a-2" && !m.Answer && (strings.HasPrefix(m.Method, "clone-") || m.Method == protocol.Pull.Name)
