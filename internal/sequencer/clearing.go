@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -37,13 +38,18 @@ const (
 
 // clearing is what a leader has heard from the lessees and from the other sequencers.
 type clearing struct {
-	mu          sync.Mutex
-	acks        map[string]ack        // by server
-	outlasted   map[string]epoch.Rank // by sequencer, this one included
-	silent      []string              // see protocol.Clearing
-	unconfirmed []string
+	mu              sync.Mutex
+	acks            map[string]ack            // by server
+	voterAcks       map[incarnation.ID]uint64 // the serial number of voters that each voting process has acknowledged
+	outlasted       map[string]epoch.Rank     // by sequencer, this one included
+	outlastedVoters map[string]uint64         // likewise
+	silent          []string                  // see protocol.Clearing
+	unconfirmed     []string
+	awaitsLeases    bool
 
-	advanced time.Duration // the uptime at which no acknowledgement was last missing; only keepClearing uses it
+	// Only keepClearing uses these uptimes.
+	advanced   time.Duration // at which no acknowledgement was last missing
+	unhindered time.Duration // at which the fence last had no lease to wait out again
 }
 
 // ack is the most that any process of a server has acknowledged. A later process gets no lease that goes back on it.
@@ -52,12 +58,18 @@ type ack struct {
 	voters  uint64
 }
 
+func (c *clearing) begin(uptime time.Duration) {
+	c.acks, c.voterAcks, c.advanced, c.unhindered = map[string]ack{}, map[incarnation.ID]uint64{}, uptime, uptime
+	c.outlasted, c.outlastedVoters = map[string]epoch.Rank{}, map[string]uint64{}
+}
+
 func (c *clearing) hear(lessees []protocol.Lessee) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range lessees {
 		if before := c.acks[l.Name]; l.Name != "" {
 			c.acks[l.Name] = ack{max(before.horizon, l.Horizon), max(before.voters, l.Voters)}
+			c.voterAcks[l.Incarnation] = max(c.voterAcks[l.Incarnation], l.Voters)
 		}
 	}
 }
@@ -83,11 +95,15 @@ func (c *clearing) count(g *state.Clearing) (cleared epoch.Rank, missing []strin
 func (c *clearing) outlastedByMost(sequencers int) epoch.Rank {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ranks, most := slices.Sorted(maps.Values(c.outlasted)), sequencers/2+1
-	if len(ranks) < most {
+	return reachedByMost(c.outlasted, sequencers)
+}
+
+func reachedByMost[V ~uint64](bySequencer map[string]V, sequencers int) V {
+	values, most := slices.Sorted(maps.Values(bySequencer)), sequencers/2+1
+	if len(values) < most {
 		return 0
 	}
-	return ranks[len(ranks)-most]
+	return values[len(values)-most]
 }
 
 // fenceLimit returns how far the lessees and their leases let the fence go.
@@ -138,6 +154,7 @@ func (l *leader) askSequencers(ctx context.Context) []string {
 		if err == nil && status.Clearing != nil {
 			l.clearing.mu.Lock()
 			defer l.clearing.mu.Unlock()
+			l.clearing.outlastedVoters[names[i]] = max(l.clearing.outlastedVoters[names[i]], status.Clearing.OutlastedVoters)
 			l.clearing.outlasted[names[i]], names[i] = max(l.clearing.outlasted[names[i]], status.Clearing.Outlasted), ""
 		}
 		return err
@@ -155,15 +172,23 @@ func (l *leader) clear(ctx context.Context, now *view) (err error) {
 	if uptime-l.clearing.advanced < now.Leases.Idle/4+slackIntervals*interval(log.Period) {
 		missing = nil
 	}
-	l.clearing.mu.Lock()
-	l.clearing.silent = missing
-	l.clearing.mu.Unlock()
+	formerVoters := l.clearing.formerVotersMaySpeak(g, log)
+	if formerVoters {
+		cleared = g.Cleared
+	}
 	if horizon := nextHorizon(&now.Snapshot, log.Period); horizon > g.Horizon || cleared > g.Cleared {
 		_, err = l.propose(ctx, &state.Clear{Horizon: horizon, Cleared: cleared, Voters: g.Voters.Serial})
 	}
-	if l.clearing.outlastedByMost(len(log.Sequencers)) < g.Horizon {
+	if formerVoters || l.clearing.outlastedByMost(len(log.Sequencers)) < g.Horizon {
 		l.askSequencers(ctx)
 	}
+	fenced := now.Last().Marks.Fenced
+	if fenced == 0 || fenced >= g.Horizon || (!formerVoters || fenced < g.Cleared) && fenced <= l.clearing.outlastedByMost(len(log.Sequencers)) {
+		l.clearing.unhindered = uptime
+	}
+	l.clearing.mu.Lock()
+	defer l.clearing.mu.Unlock()
+	l.clearing.silent, l.clearing.awaitsLeases = missing, uptime-l.clearing.unhindered > slackIntervals*interval(log.Period)
 	return err
 }
 
@@ -210,14 +235,6 @@ func (l *leader) enrolled(ctx context.Context, lessees []protocol.Lessee) (*view
 	return now, now.refusal()
 }
 
-// recordVoters commits which replicas vote in a layout, if they have changed.
-func (l *leader) recordVoters(ctx context.Context, log *layout.Log) (err error) {
-	if g, digest := &l.machine.view().Clearing, protocol.VotersDigest(log); g.Started && g.Voters.Digest != digest {
-		_, err = l.propose(ctx, &state.ChangeVoters{Digest: digest})
-	}
-	return err
-}
-
 // declareOff implements protocol.DeclareOff. A server that does run is enrolled again at its next renewal.
 func (l *leader) declareOff(ctx context.Context, names *[]string) (*rpc.None, error) {
 	for _, name := range *names {
@@ -244,5 +261,6 @@ func (c *clearing) describe(status *protocol.Clearing, now *view) {
 	if !now.Clearing.Started {
 		status.Unconfirmed = c.unconfirmed
 	}
+	status.AwaitsLeases = c.awaitsLeases
 	status.Silent = slices.DeleteFunc(slices.Clone(c.silent), func(name string) bool { return !now.Clearing.Has(state.Lessee{Name: name}) })
 }

@@ -8,7 +8,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -62,7 +61,7 @@ func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outco
 	now := s.env.Host.Uptime()
 	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), amending: host.NewSlots(s.env.Host, 1, maxAmendments), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
 	l.canvass.calls = map[string]witnessCall{}
-	l.clearing.acks, l.clearing.outlasted, l.clearing.advanced = map[string]ack{}, map[string]epoch.Rank{}, now
+	l.clearing.begin(now)
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
@@ -107,6 +106,9 @@ func (l *leader) proposeEncoded(ctx context.Context, command []byte, linger time
 func (l *leader) endEpoch(ctx context.Context) error {
 	h := l.env.Host
 	if err := host.Sleep(ctx, h, l.due-h.Uptime()); err != nil {
+		return err
+	}
+	if err := l.recordVoters(ctx, l.env.Log()); err != nil { // between epochs, no frozen label has to be cleared again
 		return err
 	}
 	log, now, uptime := l.env.Log(), l.machine.view(), h.Uptime()
@@ -154,8 +156,10 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 	if err := l.checkForetold(ctx, now, roots.States); err != nil {
 		return err
 	}
-	if err := l.recordVoters(ctx, log); err != nil {
-		return err
+	if !recorded(&now.Clearing, log, l.tally.voters()) {
+		if err := l.recordVoters(ctx, log); err != nil {
+			return err
+		}
 	}
 	voted := l.env.Host.Uptime()
 	head, _ := now.NextHead(roots.States)

@@ -24,7 +24,8 @@ type machine struct {
 	encoder  encoder      // likewise
 	feed     feed
 	pacer    pacer
-	horizons horizons
+	horizons leaseTerm[epoch.Rank]
+	voters   leaseTerm[uint64]
 	latest   atomic.Pointer[view]
 }
 
@@ -55,6 +56,11 @@ func newMachine(env *role.Env, config *kt.Configuration, signer Signer) *machine
 
 func (m *machine) view() *view { return m.latest.Load() }
 
+func (m *machine) noteLeaseTerms(committed *state.Clearing) {
+	m.horizons.note(committed.Horizon, m.env.Host.Uptime)
+	m.voters.note(committed.Voters.Serial, m.env.Host.Uptime)
+}
+
 // noteMove shows the pacer the latest epoch.
 func (m *machine) noteMove() {
 	now := m.view()
@@ -73,7 +79,7 @@ func (m *machine) Restore(encoded []byte) error {
 	m.state, m.encoder = state.Restore(&snapshot), encoder{}
 	m.latest.Store(&view{Snapshot: snapshot, warm: m.view().warm})
 	m.feed.reset(snapshot.Cursor())
-	m.horizons.note(snapshot.Clearing.Horizon, m.env.Host.Uptime())
+	m.noteLeaseTerms(&snapshot.Clearing)
 	return nil
 }
 
@@ -105,8 +111,8 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		m.latest.Store(after)
 		m.state.HandOver(m.encoder.add)
 	}
-	if after.Clearing.Horizon > before.Clearing.Horizon {
-		m.horizons.note(after.Clearing.Horizon, m.env.Host.Uptime())
+	if after.Clearing.Horizon != before.Clearing.Horizon || after.Clearing.Voters != before.Clearing.Voters {
+		m.noteLeaseTerms(&after.Clearing)
 	}
 	if after.halted != before.halted {
 		m.env.Logger.Error("the log has halted for good", "reason", after.halted)

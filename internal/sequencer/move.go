@@ -66,6 +66,9 @@ func (l *leader) lease(ctx context.Context, q *protocol.Renewal) (*protocol.Prom
 	if err != nil {
 		return nil, err
 	}
+	if err := l.admitLessee(q.Lessees); err != nil {
+		return nil, err
+	}
 	if now.Inherits() || uint64(now.Frontier.Size) < l.clearance.reserved.Load() { // a phone may hold that head, and tombstones in it
 		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}

@@ -11,10 +11,10 @@ import (
 
 func TestAHorizonIsOutlastedOnlyAfterAWholeLeaseAndItsDrift(t *testing.T) {
 	const lease = 64 * time.Second
-	var h horizons
-	h.note(100, time.Second)
-	h.note(100, 5*time.Second)
-	h.note(200, 10*time.Second)
+	var h leaseTerm[epoch.Rank]
+	h.note(100, func() time.Duration { return time.Second })
+	h.note(100, func() time.Duration { return 5 * time.Second })
+	h.note(200, func() time.Duration { return 10 * time.Second })
 	for _, c := range []struct {
 		at   time.Duration
 		want epoch.Rank
@@ -38,7 +38,8 @@ func TestOneSequencersUptimeOutlastsNoLease(t *testing.T) {
 
 func TestARankIsClearedOnlyByEveryLessee(t *testing.T) {
 	g := &state.Clearing{Lessees: []state.Lessee{{Name: "a"}, {Name: "b"}}, Voters: protocol.VoterSet{Serial: 7}, Horizon: 300, Cleared: 100}
-	c := clearing{acks: map[string]ack{}}
+	var c clearing
+	c.begin(0)
 	for _, step := range []struct {
 		heard   protocol.Lessee
 		cleared epoch.Rank

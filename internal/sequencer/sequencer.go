@@ -94,8 +94,8 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Amend, (*leader).amend)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
 	whileLeading(s, protocol.DeclareOff, (*leader).declareOff)
-	protocol.Resign.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, size *kt.Size) (*rpc.None, error) {
-		return asLeader(ctx, s, (*leader).release, &state.Release{Name: caller.Name, Before: *size})
+	protocol.Resign.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *protocol.Resignation) (*rpc.None, error) {
+		return asLeader(ctx, s, (*leader).release, &state.Release{Name: caller.Name, Process: q.Process, Before: q.Size})
 	})
 	protocol.Renew.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *protocol.Renewal) (*protocol.Promise, error) {
 		s.contacts.note(caller, s.env.Host.Uptime())
@@ -150,7 +150,8 @@ func (s *sequencer) status() *protocol.SequencerState {
 	}
 	status.Clearing = &protocol.Clearing{
 		Horizon: now.Clearing.Horizon, Cleared: now.Clearing.Cleared,
-		Outlasted: s.machine.horizons.outlasted(s.env.Host.Uptime(), now.Leases.Idle),
+		Outlasted:       s.machine.horizons.outlasted(s.env.Host.Uptime(), now.Leases.Idle),
+		OutlastedVoters: s.machine.voters.outlasted(s.env.Host.Uptime(), now.Leases.Idle),
 	}
 	status.CanReserve, status.Reserving, status.Unused = true, now.Panel.Reserving, now.Unused()
 	status.Seatless = len(now.Panel.Seats) == 0

@@ -19,10 +19,11 @@ import (
 type tally struct {
 	cast host.Signal
 
-	mu       sync.Mutex
-	position kt.Position
-	chain    kt.Hash
-	cells    map[string][]*epoch.State // by partition; nil where the cell has not voted
+	mu        sync.Mutex
+	position  kt.Position
+	chain     kt.Hash
+	cells     map[string][]*epoch.State // by partition; nil where the cell has not voted
+	processes []incarnation.ID          // whose ballots those are
 }
 
 // add records a ballot on the epoch at a position. A cell's later vote replaces its earlier one.
@@ -34,7 +35,10 @@ func (t *tally) add(position kt.Position, b *protocol.Ballot, partitions int) {
 		return
 	}
 	if t.chain != b.Chain {
-		t.position, t.chain, t.cells = position, b.Chain, map[string][]*epoch.State{}
+		t.position, t.chain, t.cells, t.processes = position, b.Chain, map[string][]*epoch.State{}, nil
+	}
+	if !slices.Contains(t.processes, b.Incarnation) {
+		t.processes = append(t.processes, b.Incarnation)
 	}
 	if t.cells[b.Cell] == nil {
 		t.cells[b.Cell] = make([]*epoch.State, partitions)
@@ -42,6 +46,13 @@ func (t *tally) add(position kt.Position, b *protocol.Ballot, partitions int) {
 	for i := range b.States {
 		t.cells[b.Cell][int(b.Range.First)+i] = &b.States[i]
 	}
+}
+
+// voters returns the processes that have voted so far.
+func (t *tally) voters() []incarnation.ID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clip(t.processes)
 }
 
 // agreed returns every partition's state, or nil unless a majority of the voting cells agree on each.

@@ -17,6 +17,8 @@ func uncleared(leader *protocol.SequencerState) string {
 	case len(c.Silent) > 0 && c.Cleared <= leader.Move.Marks.Fenced:
 		return fmt.Sprintf("%s may still answer for the next labels, and must first acknowledge the move: start, reconnect or upgrade each, "+
 			"or switch its machine off and run `keyferry migrate resume --is-off %s`", strings.Join(c.Silent, ", "), strings.Join(c.Silent, ","))
+	case c.AwaitsLeases:
+		return "the voting cells have changed, or most of them or of the sequencers have restarted, so earlier leases must end, which takes up to idle_lease"
 	}
 	return ""
 }

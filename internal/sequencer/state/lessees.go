@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -18,6 +19,8 @@ type Clearing struct {
 	Started bool
 	Lessees []Lessee // sorted by name
 	Voters  protocol.VoterSet
+	// Processes has the process of each of those voters, in the layout's order. It is empty until the first ChangeVoters.
+	Processes []Voter
 	// Horizon only rises, and no lease covers a rank below it.
 	Horizon epoch.Rank
 	// Cleared is at most Horizon. No lessee answers for a lower rank without the word of the leader, or of most of Voters.
@@ -32,10 +35,20 @@ type Lessee struct {
 	Since   kt.Size // of the log, when that process enrolled
 }
 
+// Voter is the latest process of a voting replica.
+type Voter struct {
+	Incarnation incarnation.ID
+	Since       uint64 // the serial number of the first VoterSet that had this process and this layout
+}
+
 // Code implements wire.Message.
 func (g *Clearing) Code(c *wire.Codec) {
 	codeLessees(c, &g.Lessees)
 	g.Voters.Code(c)
+	wire.Slice(c, &g.Processes, func(v *Voter, c *wire.Codec) {
+		v.Incarnation.Code(c)
+		wire.Uint(c, &v.Since)
+	})
 	wire.Uint(c, &g.Horizon)
 	wire.Uint(c, &g.Cleared)
 	c.Require(g.Cleared <= g.Horizon)
@@ -97,20 +110,16 @@ func (m *StartClearing) Code(c *wire.Codec) {
 
 func (m *StartClearing) apply(s *State) Outcome {
 	if !s.Clearing.Started {
-		s.startClearing(m, s.Last().Marks.Announced)
+		s.startClearing(m, s.Last().Marks.Announced, s.Last().Marks.Fenced)
 	}
 	return Outcome{}
 }
 
-func (s *Snapshot) startClearing(m *StartClearing, horizon epoch.Rank) {
-	s.Clearing = Clearing{Started: true, Horizon: horizon, Cleared: s.Last().Marks.Fenced}
-	s.setVoters(m.Voters)
+func (s *Snapshot) startClearing(m *StartClearing, horizon, cleared epoch.Rank) {
+	// The first serial number leaves room for every change so far, so that serial numbers go on rising after a reseed.
+	voters := protocol.VoterSet{Serial: uint64(s.Open()+1) << 24, Digest: m.Voters}
+	s.Clearing = Clearing{Started: true, Voters: voters, Horizon: horizon, Cleared: cleared}
 	s.enrol(m.Servers)
-}
-
-// setVoters counts from the log's position, so that serial numbers go on rising after a reseed.
-func (s *Snapshot) setVoters(digest uint64) {
-	s.Clearing.Voters = protocol.VoterSet{Serial: max(s.Clearing.Voters.Serial, uint64(s.Open())) + 1, Digest: digest}
 }
 
 // Enrol adds lessees, or records a new process of one. It is proposed only once clearing has started.
@@ -124,23 +133,29 @@ func (m *Enrol) apply(s *State) Outcome {
 	return Outcome{}
 }
 
-// Release removes a lessee, unless it enrolled at the size Before or later. So a stopped
-// process's request, however late it comes, cannot release the process that was started after it.
+// Release removes a lessee, unless another process than Process has enrolled under its name, or it enrolled at the
+// size Before or later. So a process cannot release the one that was started after it. A Process of zero stands for any.
 type Release struct {
-	Name   string
-	Before kt.Size
+	Name    string
+	Process uint64
+	Before  kt.Size
 }
 
 // Code implements wire.Message.
 func (m *Release) Code(c *wire.Codec) {
 	wire.String(c, &m.Name)
+	wire.Uint(c, &m.Process)
 	wire.Uint(c, &m.Before)
 }
 
 // Changes reports whether the command would change s.
 func (m *Release) Changes(s *Snapshot) bool {
 	i, found := s.Clearing.find(m.Name)
-	return found && s.Clearing.Lessees[i].Since < m.Before
+	if !found {
+		return false
+	}
+	lessee := s.Clearing.Lessees[i]
+	return lessee.Since < m.Before && (m.Process == 0 || lessee.Process == 0 || lessee.Process == m.Process)
 }
 
 func (m *Release) apply(s *State) Outcome {
@@ -150,16 +165,36 @@ func (m *Release) apply(s *State) Outcome {
 	return Outcome{}
 }
 
-// ChangeVoters must precede the first head for which other replicas have voted. Most of the former voters know the
+// ChangeVoters must precede the first head for which other replicas, or other processes of them, have voted. Most of the former voters know the
 // fence of the latest head, and may never hear of a later one. So the ranks above it must be cleared again.
-type ChangeVoters struct{ Digest uint64 }
+type ChangeVoters struct {
+	Digest       uint64
+	Incarnations []incarnation.ID // of the voting replicas, in the layout's order
+}
 
 // Code implements wire.Message.
-func (m *ChangeVoters) Code(c *wire.Codec) { wire.Uint(c, &m.Digest) }
+func (m *ChangeVoters) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Digest)
+	wire.Slice(c, &m.Incarnations, (*incarnation.ID).Code)
+}
+
+// Changes reports whether the command names other voters than g has.
+func (m *ChangeVoters) Changes(g *Clearing) bool {
+	return m.Digest != g.Voters.Digest ||
+		!slices.EqualFunc(g.Processes, m.Incarnations, func(v Voter, id incarnation.ID) bool { return v.Incarnation == id })
+}
 
 func (m *ChangeVoters) apply(s *State) Outcome {
-	s.setVoters(m.Digest)
-	s.Clearing.Cleared = min(s.Clearing.Cleared, s.Move().Marks.Fenced)
+	g, before := &s.Clearing, s.Clearing
+	g.Voters, g.Processes = protocol.VoterSet{Serial: g.Voters.Serial + 1, Digest: m.Digest}, nil
+	for i, id := range m.Incarnations {
+		voter := Voter{id, g.Voters.Serial}
+		if m.Digest == before.Voters.Digest && i < len(before.Processes) && before.Processes[i].Incarnation == id {
+			voter = before.Processes[i]
+		}
+		g.Processes = append(g.Processes, voter)
+	}
+	g.Cleared = min(g.Cleared, s.Move().Marks.Fenced)
 	return Outcome{}
 }
 

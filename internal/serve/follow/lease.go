@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -47,13 +48,19 @@ func (f *Follower) RequestLease(renewal *protocol.Renewal) (*protocol.Promise, e
 
 // Resign gives up this process's lease for good, and tells the leader, so that no move waits for a server that was stopped.
 func (f *Follower) Resign(ctx context.Context) error {
-	held := f.State()
-	if held.Sealed {
+	if f.State().Sealed {
 		return nil
 	}
-	f.Leases.Resign()
-	_, err := ToLeader(ctx, f, protocol.Resign, new(max(held.Cursor.Heads, f.Leases.LogSize())), callLimit)
+	_, err := ToLeader(ctx, f, protocol.Resign, f.Leases.Resign(), callLimit)
 	return err
+}
+
+// Incarnation implements lease.Server.
+func (f *Follower) Incarnation() incarnation.ID {
+	if stamp := f.roster.Stamp(); stamp.Joined {
+		return stamp.ID
+	}
+	return incarnation.ID{}
 }
 
 // Incoming implements lease.Server.

@@ -147,7 +147,8 @@ func (k *Keeper) askFence() (epoch.Rank, error) {
 	return fence, nil
 }
 
-// askVoters returns the furthest fence of a majority. Once there is a horizon, it asks only the voters that the leader counts.
+// askVoters returns the furthest fence of a majority. Once there is a horizon, it asks only the voters that the leader counts,
+// and takes only words that are given under the same serial number, which no process gets after it has been superseded.
 func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
 	q, s := k.quorum(), k.state.Load()
 	if s.resigned || s.lease.horizon > 0 && s.voters.Digest != q.digest {
@@ -160,7 +161,7 @@ func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
 		} else {
 			word, err = protocol.ReadFence.Call(context.Background(), k.env.Net, voter, &rpc.None{}, pollLimit)
 		}
-		if err != nil {
+		if err != nil || s.lease.horizon > 0 && word.Voters != s.voters.Serial {
 			return nil
 		}
 		return word
@@ -179,6 +180,9 @@ func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
 func (k *Keeper) ServeFence(context.Context, *rpc.None) (*protocol.VotersFence, error) {
 	held, s := k.server.State(), k.state.Load()
 	word, epochs := &protocol.VotersFence{Rank: max(held.Marks.Fenced, s.fenced), Heads: held.Cursor.Heads}, held.Cursor.Heads
+	if s.speaksUnder == s.voters.Serial { // it may have acknowledged a later one
+		word.Voters = s.speaksUnder
+	}
 	if e := k.server.Incoming(); e != nil {
 		word.Rank, epochs = max(word.Rank, e.Marks.Fenced), max(epochs, e.Position.Size())
 	}

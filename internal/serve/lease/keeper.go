@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -33,6 +34,8 @@ const (
 type Server interface {
 	Place() *cell.Place
 	State() protocol.ReplicaState
+	// Incarnation returns the ID under which this process has joined as a voter, or else zero.
+	Incarnation() incarnation.ID
 	// RequestLease asks the leader, perhaps through other cells. It has time limits of its own.
 	RequestLease(*protocol.Renewal) (*protocol.Promise, error)
 	// CheckErasures has a sealed log's server withhold every value whose erasure was recorded before the call.
@@ -48,6 +51,8 @@ type Server interface {
 type Keeper struct {
 	env    *role.Env
 	server Server
+	// process is the random number by which the leader tells this start of a server from the last.
+	process uint64
 
 	changing sync.Mutex
 	state    atomic.Pointer[state]
@@ -70,8 +75,10 @@ type state struct {
 	lease  lease
 	fenced epoch.Rank // the furthest that the fence is known to have come
 	voters protocol.VoterSet
+	// speaksUnder is the last serial number of voters that the leader has sent this process as its node's latest incarnation.
+	speaksUnder uint64
 	// These are for protocol.Lessee.
-	process  uint64
+	enrolled bool
 	resigned bool
 	relayed  []*protocol.Renewal
 
@@ -90,8 +97,8 @@ type state struct {
 
 // NewKeeper returns a Keeper that holds no lease.
 func NewKeeper(env *role.Env, server Server) *Keeper {
-	k := &Keeper{env: env, server: server, successors: env.Peers()}
-	k.state.Store(&state{process: newProcess()})
+	k := &Keeper{env: env, server: server, process: newProcess(), successors: env.Peers()}
+	k.state.Store(new(state))
 	k.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, k.renew)
 	k.fences = newQuestions(env.Host, pacing{}, k.askFence)
 	k.fences.rounds.Rest = func(time.Duration) time.Duration { return k.quorum().gap }
@@ -177,7 +184,8 @@ func (k *Keeper) KeepRenewing(ctx context.Context) error {
 func (k *Keeper) renew() (protocol.Promise, error) {
 	// The clocks are read first: the promise runs from some instant after this one, and after the head that is held now.
 	asked, held := readClocks(k.env.Host), k.server.State()
-	promise, err := k.server.RequestLease(k.renewal())
+	renewal := k.renewal()
+	promise, err := k.server.RequestLease(renewal)
 	// Until its store is open, a server does not know whether its log is sealed. It takes no lease, and only acknowledges.
 	if held.Phase == protocol.Opening || held.Phase == protocol.Copying {
 		if err != nil {
@@ -197,7 +205,9 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 	k.learnTokenKeys(promise) // before the lease lets anything be served
 	promise.TokenKeys = k.env.TokenKeys.Get()
 	k.update(func(s *state) {
-		s.grant(promise, asked, held.Timestamp)
+		if s.grant(promise, asked, held.Timestamp); renewal.Lessees[0].Incarnation != (incarnation.ID{}) {
+			s.speaksUnder = max(s.speaksUnder, promise.Voters.Serial)
+		}
 		s.dues.add(promise, asked.uptime, period)
 		s.roundTrip, s.renewedAt, s.lostAt = now-asked.uptime, now, 0
 	})
@@ -206,7 +216,7 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 
 // adopt never goes back on a horizon or on a set of voters, since renewals overlap, and either may have been acknowledged.
 func (s *state) adopt(promise *protocol.Promise) {
-	s.lease.horizon, s.fenced, s.process = max(s.lease.horizon, promise.Horizon), max(s.fenced, promise.Fenced), 0
+	s.lease.horizon, s.fenced, s.enrolled = max(s.lease.horizon, promise.Horizon), max(s.fenced, promise.Fenced), true
 	if promise.Voters.Serial > s.voters.Serial {
 		s.voters = promise.Voters
 	}

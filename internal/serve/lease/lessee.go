@@ -14,7 +14,7 @@ import (
 
 // Each request for a lease names the servers that will hold it, and acknowledges the horizon that each has adopted.
 
-// newProcess returns the number, never zero, by which the leader tells this start of a server from the last.
+// newProcess returns a random number that is not zero.
 func newProcess() uint64 {
 	var number [8]byte
 	rand.Read(number[:])
@@ -24,10 +24,14 @@ func newProcess() uint64 {
 // Lessee returns what this server tells the leader of itself. Every later lookup is decided accordingly.
 func (k *Keeper) Lessee() protocol.Lessee {
 	s := k.state.Load()
-	return protocol.Lessee{Name: k.env.Self.Name, Process: s.process, Horizon: s.lease.horizon, Voters: s.voters.Serial, Resigned: s.resigned}
+	lessee := protocol.Lessee{Name: k.env.Self.Name, Horizon: s.lease.horizon, Voters: s.voters.Serial, Resigned: s.resigned, Incarnation: k.server.Incarnation()}
+	if !s.enrolled {
+		lessee.Process = k.process
+	}
+	return lessee
 }
 
-// renewal returns a request for this server, and for every call of Relay that is under way.
+// renewal returns a request for this server first, and then for every call of Relay that is under way.
 func (k *Keeper) renewal() *protocol.Renewal {
 	lessees := []protocol.Lessee{k.Lessee()}
 	for _, relayed := range k.state.Load().relayed {
@@ -55,5 +59,8 @@ func (k *Keeper) RelaySealed(ctx context.Context, _ *rpc.None) (*protocol.Promis
 	return &promise, err
 }
 
-// Resign makes this process answer alone for no label from now on.
-func (k *Keeper) Resign() { k.update(func(s *state) { s.resigned = true }) }
+// Resign makes this process answer alone for no label from now on, and returns what to tell the leader.
+func (k *Keeper) Resign() *protocol.Resignation {
+	k.update(func(s *state) { s.resigned = true })
+	return &protocol.Resignation{Process: k.process, Size: max(k.server.State().Cursor.Heads, k.LogSize())}
+}

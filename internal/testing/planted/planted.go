@@ -58,7 +58,7 @@ var Clearing = []Bug{
 		{"internal/sequencer/clearing.go", "case !lessee.Resigned:", "case false:"},
 	}},
 	{"unrecorded-voters", []Edit{
-		{"internal/sequencer/clearing.go", "g.Started && g.Voters.Digest != digest", "false && g.Voters.Digest != digest"},
+		{"internal/sequencer/voters.go", "g.Started && change.Changes(g)", "false && change.Changes(g)"},
 	}},
 }
 

@@ -31,10 +31,13 @@ type VotersFence struct {
 	// Rank is at least the fence of every epoch that the replica has voted on.
 	Rank  epoch.Rank
 	Heads kt.Size
+	// Voters is the serial number of the VoterSet under which this process speaks.
+	Voters uint64
 }
 
 // Code implements wire.Message.
 func (f *VotersFence) Code(c *wire.Codec) {
 	wire.Uint(c, &f.Rank)
 	wire.Uint(c, &f.Heads)
+	wire.Uint(c, &f.Voters)
 }

@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -15,9 +16,9 @@ import (
 var (
 	// Renew is Lease for callers that will answer lookups under it. The leader commits their names before it answers.
 	Renew = rpc.Method[Renewal, Promise]{Name: Lease.Name, Callers: followers}
-	// Resign tells the leader that the caller is stopping, and answers alone for no label. The request is a size that the log
-	// has reached. A server is usually removed from the cluster file before it is stopped.
-	Resign = rpc.Method[kt.Size, rpc.None]{Name: "resign", Callers: followers, Unlisted: true}
+	// Resign tells the leader that the caller is stopping, and answers alone for no label.
+	// A server is usually removed from the cluster file before it is stopped.
+	Resign = rpc.Method[Resignation, rpc.None]{Name: "resign", Callers: followers, Unlisted: true}
 	// DeclareOff gives the leader the operator's word that some servers' machines are off, so that a move need not wait for them.
 	DeclareOff = rpc.Method[[]string, rpc.None]{Name: "declare-off"}
 )
@@ -33,10 +34,24 @@ type Lessee struct {
 	Process uint64
 	// Horizon acknowledges that the server will never again answer alone for a label of a lower rank.
 	Horizon epoch.Rank
-	// Voters acknowledges that the server will never again take the word of a VoterSet with a lower serial number.
+	// Voters acknowledges that the server will never again take or give a word on the fence under a VoterSet with a lower serial number.
 	Voters uint64
 	// Resigned says that the process has called Resign, and must not be enrolled again.
 	Resigned bool
+	// Incarnation is zero until the process has joined as a voter. The leader gives a superseded one no lease.
+	Incarnation incarnation.ID
+}
+
+// Resignation names the process that resigns, and a size that the log had reached by then.
+type Resignation struct {
+	Process uint64
+	Size    kt.Size
+}
+
+// Code implements wire.Message.
+func (r *Resignation) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Process)
+	wire.Uint(c, &r.Size)
 }
 
 // Code implements wire.Message. Release 0.6.1 sends an empty request.
@@ -50,6 +65,7 @@ func (r *Renewal) Code(c *wire.Codec) {
 		wire.Uint(c, &l.Horizon)
 		wire.Uint(c, &l.Voters)
 		c.Bool(&l.Resigned)
+		l.Incarnation.Code(c)
 	})
 }
 
@@ -63,7 +79,7 @@ func (r *Renewal) From(caller layout.Identity) []Lessee {
 
 // VoterSet identifies the replicas whose votes the leader counts.
 type VoterSet struct {
-	Serial uint64 // rises with each change
+	Serial uint64 // rises with each change of the replicas, and with each new process of one
 	Digest uint64 // see VotersDigest
 }
 
@@ -90,6 +106,10 @@ type Clearing struct {
 	Cleared epoch.Rank `json:"cleared"`
 	// Outlasted is the horizon of one whole lease ago, by this sequencer's uptime.
 	Outlasted epoch.Rank `json:"outlasted"`
+	// OutlastedVoters is likewise the serial number of the voters of one whole lease ago.
+	OutlastedVoters uint64 `json:"outlasted_voters"`
+	// AwaitsLeases says that the fence stands until leases have run out, since voters have changed or most sequencers have restarted. Only a leader sets it.
+	AwaitsLeases bool `json:"awaits_leases,omitempty"`
 	// Silent names the servers whose acknowledgement is overdue. Only a leader sets it.
 	Silent []string `json:"silent,omitempty"`
 	// Unconfirmed names the sequencers that must say that they run this release before any rank is cleared. Only a leader sets it.
