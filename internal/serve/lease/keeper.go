@@ -187,7 +187,8 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 	renewal := k.renewal()
 	promise, err := k.server.RequestLease(renewal)
 	// Until its store is open, a server does not know whether its log is sealed. It takes no lease, and only acknowledges.
-	if held.Phase == protocol.Opening || held.Phase == protocol.Copying {
+	// The store may also open, and show the seal, just after the request was decided on.
+	if held.Phase == protocol.Opening || held.Phase == protocol.Copying || held.Sealed && err == nil {
 		if err != nil {
 			return protocol.Promise{}, err
 		}
