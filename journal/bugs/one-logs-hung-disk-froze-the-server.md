@@ -22,3 +22,7 @@ The first test does not cover monitoring or sweeps.
 | The file of tops was read with no system call first, so owners' monitoring still froze the server. | It is fetched too. No other mapping is read while a lookup server serves. | `TestARecordOfTheFileOfTopsIsFetchedBeforeItIsRead`, which fails without the fix |
 | Each request that waits holds a thread. At 9,000 lookups a second there were 10,000 before the probe's 2 s were up, and Go ended the process. | A log's requests are refused once 1,000 more tasks wait than when its disk last worked, if it has 500 in progress. Peers' calls are refused once the disk counts as hung. | `TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused` |
 | A disk that was mounted at one log's folder in `mirror_data` went unnoticed. | It is watched like the other. | `TestADiskAtALogsFolderInMirrorDataIsWatched`, which fails without the fix. A link stands in for the mount. |
+
+## Since then
+
+The system calls and their cost are gone: see [a disk's wait holds no processor](../a-disks-wait-holds-no-processor.md). The page that is evicted after its fetch remains.
