@@ -63,6 +63,9 @@ func Cached(mapped []byte) bool {
 		survey(first, end)
 		first, end = absentPages(first, end)
 	}
+	if first == end {
+		sampleUse(mapped)
+	}
 	return first == end
 }
 

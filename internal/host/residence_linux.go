@@ -1,7 +1,9 @@
 package host
 
 import (
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -50,8 +52,23 @@ func watchEvictions() {
 		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)       // only a bad argument fails
 		if faults := int64(used.Majflt); faults != seen { //nolint:unconvert // it is narrower on some processors
 			seen = faults
+			evicting.Store(true)
 			surveyViews()
+		} else {
+			evicting.Store(false)
 		}
+	}
+}
+
+// evicting is set while the process waits in faults.
+var evicting atomic.Bool
+
+// sampleUse tells the system of one use in sixteen, while pages are being evicted. It counts no read through a
+// view as use, so it would evict the busiest pages as soon as any others.
+func sampleUse(mapped []byte) {
+	if evicting.Load() && rand.N(16) == 0 {
+		first, end := pagesOf(mapped)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_POPULATE_READ) // only advice
 	}
 }
 
