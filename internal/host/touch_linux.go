@@ -46,7 +46,7 @@ func loadBytes(first **byte, count int) (ok bool)
 // busHandler returns the address of a handler of SIGBUS that makes loadBytes return. It passes any other to runtimesHandler.
 func busHandler() uintptr
 
-var runtimesHandler uintptr
+var runtimesHandler uintptr //nolint:unused // the assembly reads it
 
 // catchBusErrors must be called before a file is mapped. The runtime would end the process at a SIGBUS in the state
 // of a system call, and a disk that fails a read raises one.
