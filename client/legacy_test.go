@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -87,7 +88,6 @@ func TestAnUpdateInFlightOutlastsTheRemovalOfUpdate(t *testing.T) {
 		landed, revoked bool
 		want            []string
 	}{
-		{"unowned", false, false, []string{"first", "mine"}},
 		{"unsent", false, false, []string{"first", "mine"}},
 		{"unsent", false, true, []string{"first", "revoked"}},
 		{"sent", false, false, []string{"first", "mine"}},
@@ -123,14 +123,58 @@ func TestAnUpdateInFlightOutlastsTheRemovalOfUpdate(t *testing.T) {
 	}
 }
 
+// In testdata/state-10-unowned, that Update was the device's first of the label, and had sent nothing. Any version may be later than it.
+func TestAnUnsentFirstUpdateUndoesNoRevocationAfterTheUpgrade(t *testing.T) {
+	upgraded := func(t *testing.T, d *directory) *phone {
+		state, err := os.ReadFile("testdata/state-10-unowned")
+		check(t, err)
+		restored, err := d.phone().Restore(state)
+		check(t, err)
+		restored, err = restored.Restore(restored.Export())
+		check(t, err)
+		return &phone{Client: restored, t: t}
+	}
+	t.Run("conflicts once with a version", func(t *testing.T) {
+		run(t, func(t *testing.T, d *directory) {
+			d.set("alice", "first")
+			d.set("alice", "revoked")
+			p := upgraded(t, d)
+			p.own("alice")
+			expectConflict(t, p.try("mine"), "revoked")
+			d.expectWritten("alice", "first", "revoked")
+			p.update("alice", "mine")
+			d.expectWritten("alice", "first", "revoked", "mine")
+		})
+	})
+	t.Run("is saved over an absence, and is then forgotten", func(t *testing.T) {
+		run(t, func(t *testing.T, d *directory) {
+			d.set("bob", "first") // the exported device has seen a log with alice in it, so another device is given its note
+			state, err := os.ReadFile("testdata/state-10-unowned")
+			check(t, err)
+			p := d.phone()
+			p.expect("bob", "first", 0)
+			_, note, _ := strings.Cut(string(state), "6alice\xed\x01")
+			p.disk.records["6alice"] = []byte(note[:0xed])
+			p.restart()
+			p.own("alice")
+			for _, value := range []string{"mine", "next", "mine"} {
+				check(t, p.Acknowledge(ctx, p.update("alice", value)))
+			}
+			if d.expectWritten("alice", "mine", "next", "mine"); p.disk.records["6alice"] != nil {
+				t.Error("the storage still has the note")
+			}
+		})
+	})
+}
+
 func TestTheRecordsThatOnlyUpdateNeededAreDeleted(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.expect("bob", "", 0)
-		p.disk.records["6alice"], p.disk.records["7\x01"] = []byte("a note"), make([]byte, 64)
+		p.disk.records["7\x01"] = make([]byte, 64)
 		p.restart()
 		p.own("alice")
-		if p.disk.records["6alice"] != nil || p.disk.records["7\x01"] != nil {
+		if p.disk.records["7\x01"] != nil {
 			t.Error("the storage still has them")
 		}
 	})

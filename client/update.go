@@ -104,6 +104,7 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 func (w *writer) noteOutcome(answer Answer) {
 	w.d.edit(func(s *state.State) {
 		s.Amend(w.Label, func(a *state.Account) { w.Call.Return(&a.Writes, placed(s, &a.Writes, answer).Place) })
+		state.DropUnsent(s, w.Label, w.value)
 	})
 }
 
@@ -162,6 +163,9 @@ func (w *writer) begin(ctx context.Context) (err error) {
 		a := state.NewAccount(w.Label, first)
 		a.Provisional = true
 		s.SetAccount(a)
+	}
+	if w.previous.Found || w.previous.Erased { // an absence cannot be a revocation
+		state.GuardUnsent(s, w.Label, w.value)
 	}
 	writes := &s.Accounts[string(w.Label)].Writes
 	w.Call.Forget(max(len(writes.Forgotten)-w.forgotten, 0)) // those that a recovery has ended since the call began, or last started

@@ -25,7 +25,7 @@ const (
 	kindAccount    = "3" // then the label
 	kindNotice     = "4" // then the serial
 	kindMark       = "5" // then the label
-	kindUnowned    = "6" // no longer written
+	kindUnowned    = "6" // then the label; only releases up to 0.6.1 made these
 	kindSighted    = "7" // no longer written
 	kindDistrusted = "8" // then the label
 	kindAddresses  = "a"
@@ -129,6 +129,9 @@ func (s *State) Keys() []string {
 	for label := range s.Recovery.Marks {
 		keys = append(keys, kindMark+label)
 	}
+	for label := range s.Unowned {
+		keys = append(keys, kindUnowned+label)
+	}
 	for label := range s.Distrusted {
 		keys = append(keys, kindDistrusted+label)
 	}
@@ -153,6 +156,8 @@ func (s *State) Encode(key string) []byte {
 		}
 	case kind == kindAccount && s.Accounts[label] != nil:
 		return wire.Append(nil, s.Accounts[label])
+	case kind == kindUnowned && s.Unowned[label] != nil:
+		return wire.Append(nil, s.Unowned[label])
 	case kind == kindNotice:
 		if i, ok := slices.BinarySearchFunc(s.Notices, n, func(x Notice, n uint64) int { return cmp.Compare(x.Serial, n) }); ok {
 			return wire.Append(nil, &s.Notices[i])
@@ -245,7 +250,11 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 			a.Last = update.Content{}
 		}
 		return err == nil && s.plausible(a)
-	case kind == kindUnowned, kind == kindSighted: // releases up to 0.6.1 kept these to choose the base of a first Update
+	case kind == kindUnowned:
+		a := &Account{Label: []byte(label)}
+		put(&s.Unowned, label, a)
+		return parseAccount(value, a, legacy) == nil
+	case kind == kindSighted: // releases up to 0.6.1 kept these to choose the base of a first Update
 		s.touch(kind, 0, label) // so the next save deletes it
 		return true
 	case kind == kindNotice && label == "":

@@ -21,6 +21,8 @@ type State struct {
 	Notices  []Notice            // oldest first
 	Reverted Reverted            // an index of those
 	Recovery Recovery
+	// Unowned has, by label, the notes that [GuardUnsent] reads. Only their attempts mean anything.
+	Unowned map[string]*Account
 	// Distrusted has, by label, the digest of a recovery's flagged copy that the user has not checked.
 	Distrusted map[string]kt.Hash
 	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
@@ -44,7 +46,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
-	clone.Reverted, clone.Distrusted = revertedIn(s.Notices), maps.Clone(s.Distrusted)
+	clone.Reverted, clone.Distrusted, clone.Unowned = revertedIn(s.Notices), maps.Clone(s.Distrusted), maps.Clone(s.Unowned)
 	clone.Recovery.Heads, clone.Recovery.Marks = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Marks)
 	for _, log := range s.Logs {
 		copied := *log
