@@ -56,11 +56,6 @@ func (a Answers) Whole(cluster *layout.Cluster) bool {
 	return voters > 0 && serving == voters
 }
 
-// HasReplica reports whether any replica answered.
-func (a Answers) HasReplica(cluster *layout.Cluster) bool {
-	return slices.ContainsFunc(cluster.Logs, func(log *layout.Log) bool { return len(a.silent(log.Replicas())) < len(log.Replicas()) })
-}
-
 func (a Answers) refilled(keepers []*layout.Node) (count int) {
 	for _, n := range keepers {
 		if a[n.Name].Refilled {

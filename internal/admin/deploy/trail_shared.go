@@ -46,10 +46,9 @@ type Trail struct {
 	operator move.Operator
 	gathered *erasures.Set
 	partial  bool // the nodes that answered may lack some erasures
-	unread   bool // and none of them was a replica
 }
 
-var errUnread = api.Errorf(api.Unavailable, "no replica answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
+var errUnread = api.Errorf(api.Unavailable, "too few nodes answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
 
 // Trail returns the trail as an operator reaches it from this folder.
 func (f *Folder) Trail(o move.Operator) *Trail {
@@ -96,9 +95,9 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 	return entry, erasure, err
 }
 
-// send holds an erasure back if the record could not be read, since a log that has come back since would destroy a later value.
+// send holds an erasure back if the record could not be read whole, since a log that has come back since would destroy a later value.
 func (t *Trail) send(ctx context.Context, labels [][]byte) (move.Erasure, error) {
-	if t.unread {
+	if t.partial {
 		return t.operator.Unsent(errUnread), errUnread
 	}
 	return t.operator.EraseSparing(ctx, labels, t.Spared)
@@ -208,7 +207,7 @@ func (t *Trail) Browse(ctx context.Context) (whole bool, err error) {
 	if browsed.gathered, err = t.withNotes(records); err == nil {
 		whole, err = browsed.addOthers(ctx, nil, false)
 	}
-	t.TrailIndex, t.partial, t.unread = browsed.TrailIndex, browsed.partial, browsed.unread
+	t.TrailIndex, t.partial = browsed.TrailIndex, browsed.partial
 	return whole, err
 }
 
@@ -241,7 +240,7 @@ func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool)
 		return record != nil || errFormat != nil
 	})
 	whole = answers.Whole(cluster)
-	t.partial, t.unread = !whole, !whole && !answers.HasReplica(cluster)
+	t.partial = !whole
 	var records []sourced
 	for _, sealed := range t.gathered.Records() {
 		record, err := c.open(sealed)

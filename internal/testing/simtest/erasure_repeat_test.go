@@ -125,6 +125,26 @@ func TestAnErasureThatCouldNotReadTheRecordDestroysNoLaterValue(t *testing.T) {
 	}
 }
 
+// The only node that answers is a replica that has just lost its disk, and with it the record.
+func TestAnEmptiedReplicaDoesNotMakeARepeatPassForAFirstErasure(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	r.need(r.eraseFrom(r.folder, "alice"))
+	r.set("alice", "later")
+	emptied := r.replica("new").Name
+	others := slices.DeleteFunc(r.machines(r.Layout.Nodes()), func(m *sim.Machine) bool { return m.Name == emptied })
+	r.Net.Partition([]*sim.Machine{r.Machine("operator"), r.Machine(emptied)}, others)
+	r.empty(emptied)
+	r.Sleep(time.Second)
+	trail := r.colleague().Trail(r.operator)
+	r.need(second(trail.Browse(ctx)))
+	r.Net.Heal()
+	if _, _, err := trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
+		t.Errorf("the erasure gave %v", err)
+	}
+	r.expect("alice", "later")
+}
+
 // The command's clock is an hour ahead, and no log tells it where the erasure ended. Bob saves nothing afterwards.
 func TestAFastClockMakesNoLaterValuePassForAnErasedOne(t *testing.T) {
 	for _, story := range []string{"kill save", "fail save", "fail save move", "fail move save", "move fail save", "fail move seal add move save", "cut spare save"} {
