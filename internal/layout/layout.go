@@ -97,9 +97,9 @@ type Log struct {
 	Auditor    *Node   `json:"auditor,omitempty"` // run by another organisation, if the log has one
 	Lookups    []*Node `json:"lookups,omitempty"` // its own lookup servers, and its instance in each shared one
 
-	// FormerWitnesses names the witnesses as they were before the last change that removed one.
-	// A sequencer that the change has not reached still signs with most of those.
-	FormerWitnesses []string `json:"former_witnesses,omitempty"`
+	// FormerWitnesses has each list of witnesses that the log had before a change.
+	// A sequencer that the change has not reached still signs with most of that list.
+	FormerWitnesses [][]string `json:"former_witnesses,omitempty"`
 
 	// Retired says that the logs recorded this one's retirement before its cells went, so shared lookup servers may delete it.
 	Retired bool `json:"retired,omitempty"`

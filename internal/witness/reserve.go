@@ -23,6 +23,9 @@ func reserved(held protocol.WitnessState, r *protocol.Reservation) protocol.Witn
 		return held
 	}
 	held.Reserved, held.Voted, held.Warm = r.Last(), r.At(r.Voted()), true
+	for _, entry := range r.Entries {
+		held.Dated = max(held.Dated, entry.Timestamp)
+	}
 	if r.Signed.Size > held.Head.Size && contains(r, held.Head) {
 		held.Head = r.Signed
 	}

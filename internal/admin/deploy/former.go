@@ -14,8 +14,9 @@ func carryFormerWitnesses(before, after *layout.Cluster) {
 		if log == nil || len(log.Sequencers) == 0 {
 			continue
 		}
-		if log.FormerWitnesses = was.FormerWitnesses; removesWitness(was, log) {
-			log.FormerWitnesses = layout.Names(was.Witnesses)
+		log.FormerWitnesses = slices.Clip(was.FormerWitnesses)
+		if names := layout.Names(was.Witnesses); len(names) > 0 && !slices.Equal(names, layout.Names(log.Witnesses)) {
+			log.FormerWitnesses = append(log.FormerWitnesses, names)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package deploy
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -25,24 +26,28 @@ func TestANodeIsToldEachSecondFolderThatItHasHad(t *testing.T) {
 	}
 }
 
-func TestALogNamesItsWitnessesFromBeforeTheLastRemoval(t *testing.T) {
+func TestALogNamesEachListOfWitnessesThatItHasHad(t *testing.T) {
 	dir := t.TempDir()
 	for _, step := range []struct {
 		listed string
 		former []string
 	}{
 		{"tuv", nil},
-		{"tuvwx", nil},
-		{"tuv", []string{"t", "u", "v", "w", "x"}},
-		{"tuv", []string{"t", "u", "v", "w", "x"}},
-		{"tuy", []string{"t", "u", "v"}},
+		{"tuvwx", []string{"tuv"}},
+		{"tuw", []string{"tuv", "tuvwx"}},
+		{"tuw", []string{"tuv", "tuvwx"}},
+		{"tuy", []string{"tuv", "tuvwx", "tuw"}},
 	} {
 		setting := "witnesses = ["
 		for _, name := range step.listed {
 			setting += fmt.Sprintf(`{ name = "%c", address = "%[1]c:1" },`, name)
 		}
 		must(0, initText(dir, Options{}, `period = "1s"`, setting+"]"))
-		if got := open(t, dir).Layout().Log("old").FormerWitnesses; !slices.Equal(got, step.former) {
+		var got []string
+		for _, names := range open(t, dir).Layout().Log("old").FormerWitnesses {
+			got = append(got, strings.Join(names, ""))
+		}
+		if !slices.Equal(got, step.former) {
 			t.Errorf("after %q the former witnesses are %q, want %q", step.listed, got, step.former)
 		}
 	}

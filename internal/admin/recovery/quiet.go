@@ -24,7 +24,7 @@ import (
 // only once each abandoned log is quiet: either the operator says that it is off, or its witnesses have kept it from signing
 // for so long that phones refuse its last head. See journal/an-abandoned-log-must-be-quiet.md.
 
-// closedSince is a time after which a log has had no head reserved, or zero if none is known.
+// closedSince is a time after which no head of a log was reserved or is dated, or zero if none is known.
 // The operator's folder keeps one for each target and abandoned log. Losing it only starts the wait again.
 type closedSince kt.Timestamp
 
@@ -62,21 +62,29 @@ func (r *Recovery) closeLog(ctx context.Context, log *layout.Log) ([]*protocol.W
 	if err != nil {
 		return nil, err
 	}
+	for _, state := range states {
+		if state != nil {
+			latest = max(latest, state.Dated)
+		}
+	}
 	return states, r.closedFile(log).Save(r.State, new(closedSince(latest)))
 }
 
-// stopsSigning reports whether most of a log's witnesses hold it closed, and are known to have been asked for its heads.
-// One that holds no reservation shows nothing, since release 0.6.1 can run a log that signs without its witnesses.
-// The same must hold of its former witnesses, since a log that is cut off may never have had the revision that removed some.
+// stopsSigning reports whether most of a log's witnesses hold it closed, and can date the last head that they reserved.
+// One that has reserved none since it started shows nothing: the log may sign without witnesses, or have dated its heads far ahead.
+// The same must hold of each former list, since a log that is cut off may have had none of the revisions since.
 func stopsSigning(log *layout.Log, states []*protocol.WitnessState) bool {
 	var closed []string
 	for i, state := range states {
-		if state != nil && state.Closure != protocol.Open && state.Reserved.Size > 0 {
+		if state != nil && state.Closure != protocol.Open && state.Dated > 0 {
 			closed = append(closed, log.Witnesses[i].Name)
 		}
 	}
-	former := slices.DeleteFunc(slices.Clone(closed), func(name string) bool { return !slices.Contains(log.FormerWitnesses, name) })
-	return 2*len(closed) > len(states) && (len(log.FormerWitnesses) == 0 || 2*len(former) > len(log.FormerWitnesses))
+	maySign := func(list []string) bool {
+		open := slices.DeleteFunc(slices.Clone(list), func(name string) bool { return slices.Contains(closed, name) })
+		return 2*len(open) >= len(list)
+	}
+	return !maySign(layout.Names(log.Witnesses)) && !slices.ContainsFunc(log.FormerWitnesses, maySign)
 }
 
 // readClocks returns the operator's time and that of the target's latest head, in order.

@@ -18,11 +18,22 @@ const quietAfter = 3 * time.Minute
 
 // fillBesideARunningLog fills the new log while the old one runs on, reached by phones but by no witness and no operator.
 func fillBesideARunningLog(t *testing.T, witnesses int) (*rescue, *chain.Notice) {
+	return fillBesideALogThatIsAhead(t, witnesses, 0)
+}
+
+// fillBesideALogThatIsAhead is fillBesideARunningLog after all of that log's clocks have leapt forward.
+func fillBesideALogThatIsAhead(t *testing.T, witnesses int, by time.Duration) (*rescue, *chain.Notice) {
 	s := lean
 	s.witnesses, s.maxBehind = witnesses, 2*time.Minute
 	r := startRescueOf(t, 1, s)
 	r.shape = s
 	r.set("alice", "replaced")
+	if by > 0 {
+		for _, m := range r.machines(r.nodesOf("old")) {
+			m.Skew = by
+		}
+		r.Sleep(3 * time.Minute) // for the leader to follow them
+	}
 	r.Net.Partition(r.keepersOf("old"), r.machines(r.Layout.Log("old").Witnesses))
 	last := r.backUp("old")
 	last.running = false
@@ -72,6 +83,20 @@ func TestNoPhoneAcceptsAReplacedKeyFromAnAbandonedLogThatStillRuns(t *testing.T)
 	r.expect("alice", "replacement")
 }
 
+// Phones refuse such a log's last head at first, and accept it once its date has come.
+func TestTheWaitForAnAbandonedLogOutlastsAHeadThatIsDatedAhead(t *testing.T) {
+	const ahead = 2 * quietAfter
+	r, notice := fillBesideALogThatIsAhead(t, 3, ahead)
+	if r.Sleep(ahead); !r.acceptsOldLog() {
+		t.Fatal("the old log does not serve, so this test shows nothing")
+	}
+	r.failsWith(r.tryToPublish(notice), "for another")
+	r.Sleep(quietAfter)
+	if r.need(r.tryToPublish(notice)); r.acceptsOldLog() {
+		t.Error("the new log took over while a phone still accepts the old log's key")
+	}
+}
+
 func TestTheWaitForAnAbandonedLogStartsAgainIfItsWitnessesWereOpen(t *testing.T) {
 	r, notice := fillBesideARunningLog(t, 3)
 	r.Sleep(quietAfter)
@@ -105,7 +130,7 @@ func TestNoWaitEndsALogThatSignsWithItsFormerWitnesses(t *testing.T) {
 	r.set("alice", "replaced")
 	old := *r.Layout.Log("old")
 	reached := old.Witnesses[:2]
-	old.Witnesses, old.FormerWitnesses = old.Witnesses[:3], layout.Names(old.Witnesses)
+	old.Witnesses, old.FormerWitnesses = old.Witnesses[:3], [][]string{layout.Names(old.Witnesses)}
 	r.Net.Partition(r.keepersOf("old"), r.machines(reached))
 	last := r.backUp("old")
 	last.running = false

@@ -61,6 +61,8 @@ type WitnessState struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Warm says that this incarnation has taken a reservation.
 	Warm bool `json:"warm,omitempty"`
+	// Dated is the timestamp of the last head that this incarnation has reserved. A witness of 0.6.1 sends none.
+	Dated kt.Timestamp `json:"dated_ms,omitempty"`
 	// Joined says that this incarnation has been seated, or that its log had no use for a seat. Only readiness depends on it.
 	Joined bool `json:"joined,omitempty"`
 	// ClosureStamp is drawn each time that this incarnation is told to close the log, and is zero while the log is open.
