@@ -81,12 +81,20 @@ func (all ownDisks) refusal() error {
 	return nil
 }
 
+// unwatched stands for disks that no probe watches, such as a node's only one. They are suspect once mostExcused tasks wait,
+// so a stall neither ends the process nor casts suspicion on another log's own disk.
+func unwatched(waiting func() int64) ownDisks {
+	disk := &ownDisk{waiting: waiting}
+	disk.excused.Store(mostExcused - mostUnexcused)
+	return ownDisks{disk}
+}
+
 var errDiskBusy = &api.Error{Code: api.Overloaded, Message: "too many requests wait for this log's disk", RetryAfter: probeInterval}
 
 // guard refuses a log's requests while one of its disks is suspect, unless too few are in progress to be the cause.
 func (all ownDisks) guard(backend gateway.Backend) gateway.Backend {
 	if len(all) == 0 {
-		return backend
+		all = unwatched(host.Blocked)
 	}
 	var inProgress atomic.Int64
 	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {

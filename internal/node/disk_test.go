@@ -76,6 +76,32 @@ func TestAHungDiskTakesBoundedThreadsAndGetsNoOtherLogRefused(t *testing.T) {
 	})
 }
 
+func TestAStallOfANodesOnlyDiskTakesBoundedThreads(t *testing.T) {
+	const goThreadLimit = 10_000
+	synctest.Test(t, func(t *testing.T) {
+		released := make(chan struct{})
+		var blocked atomic.Int64
+		backend := unwatched(blocked.Load).guard(func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+			blocked.Add(1)
+			defer blocked.Add(-1)
+			<-released
+			return api.Reply{}, nil
+		})
+		for range goThreadLimit {
+			go backend(t.Context(), nil, nil, nil)
+			synctest.Wait()
+		}
+		if waiting := blocked.Load(); waiting != mostExcused {
+			t.Errorf("%d requests hold a thread each, want %d", waiting, mostExcused)
+		}
+		close(released)
+		synctest.Wait()
+		if _, err := backend(t.Context(), nil, nil, nil); err != nil {
+			t.Errorf("a request after the stall got %v", err)
+		}
+	})
+}
+
 // A link to another file system stands in for a mount, which would need root.
 func TestADiskAtALogsFolderInMirrorDataIsWatched(t *testing.T) {
 	data, mirror, self := t.TempDir(), t.TempDir(), &layout.Node{Identity: layout.Identity{Name: "lookup.old", Log: "old"}}

@@ -162,7 +162,7 @@ func (n *node) assemble(held *closers) (err error) {
 		return err
 	}
 	n.peers = &rpc.Server{Mux: n.mux, Credentials: n.folder.Credentials, Node: n.folder.Node, Logger: n.Logger, Heard: n.folder.Net().Heard}
-	mount, useful := mountOf(n.self.Log, n.service.backend), n.service.ready
+	mount, useful := mountOf(n.self.Log, unwatched(host.Blocked).guard(n.service.backend)), n.service.ready
 	if n.shared != nil {
 		// One connection carries every log's requests, so it is kept while the server is ready for any.
 		n.peers.Instance, mount, useful = n.shared.callee, n.shared.mount, n.shared.ReadyForAny
