@@ -1,0 +1,4 @@
+package host
+
+// Favour does nothing on this system.
+func Favour([]byte) {}
