@@ -180,7 +180,7 @@ demo-portable:
 	$(PORTABLE) GOBIN='$(CURDIR)/bin/portable' go install ./cmd/...
 	cd / && '$(CURDIR)/bin/portable/keyferry' demo
 
-MODEL  ?= deploy/fleet/200.toml
+MODEL  ?= deploy/fleet/256.toml
 FACTOR ?= 32
 
 # The scale model. It needs root and 35 GB of disk. See cmd/keyferry-fleet/README.md.

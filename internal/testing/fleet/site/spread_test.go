@@ -107,19 +107,19 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestASpecCanShareItsLookupServers(t *testing.T) {
-	spec, err := ReadSpec("../../../../deploy/fleet/155.toml")
+	spec, err := ReadSpec("../../../../deploy/fleet/200.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := spec.Prepare(t.TempDir(), 54)
+	m, err := spec.Prepare(t.TempDir(), 48)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer m.Close()
-	if urls := layout.URLs(m.Layout().Instances(m.Nodes[0])); len(m.Nodes) != 1 || !slices.Equal(urls, []string{"https://machine54:7002/old", "https://machine54:7002/new"}) {
+	if urls := layout.URLs(m.Layout().Instances(m.Nodes[0])); len(m.Nodes) != 1 || !slices.Equal(urls, []string{"https://machine48:7002/old", "https://machine48:7002/new"}) {
 		t.Errorf("the last lookup machine has %v, at %v", m.Nodes, urls)
 	}
-	if model, err := spec.Model(0.01); err != nil || len(model.machines) != 13 {
+	if model, err := spec.Model(0.01); err != nil || len(model.machines) != 16 {
 		t.Errorf("its model is %v (%v)", model, err)
 	}
 }
