@@ -50,7 +50,7 @@ func (t *Tree) sweepAndSave(ctx context.Context) error {
 	for turn, due := 0, t.host.Uptime()+pause; ; {
 		changed, now := t.changed.Next(), t.host.Uptime()
 		for due = max(due, now-savePeriod); due <= now && t.host.Uptime() < now+saveTurn; due += pause {
-			if err := cmp.Or(t.favourLeaves(&t.partitions[turn]), t.saveInTurn(&t.partitions[turn])); err != nil {
+			if err := t.saveInTurn(&t.partitions[turn]); err != nil {
 				return err
 			}
 			turn = (turn + 1) % len(t.partitions)

@@ -1,4 +1,0 @@
-package host
-
-// Favour does nothing on this system.
-func Favour([]byte) {}
