@@ -62,7 +62,7 @@ func (f *Forecast) Err() error {
 	for _, m := range f.Memory {
 		if !m.fits() {
 			return api.Errorf(api.Unfinished, "%s would lack %s of memory by the end of the move, since it would need %s and has %s: "+
-				"give its machine more, give each log its own lookup servers, or move a smaller share", m.Node, Gigabytes(m.Lacks()), Gigabytes(m.Needs()), Gigabytes(m.Has))
+				"give its machine more, lower its setting memory, give each log its own lookup servers, or move a smaller share or more slowly", m.Node, Gigabytes(m.Lacks()), Gigabytes(m.Needs()), Gigabytes(m.Has))
 		}
 	}
 	return nil

@@ -27,7 +27,8 @@ type Memory struct {
 	// Files is the other leaves and the records, which searches read from the disk if they are not cached.
 	Files int64 `json:"files_bytes"`
 
-	needsNow int64
+	// lacksNow and filesNow are Lacks and Files before the move.
+	lacksNow, filesNow int64
 	// pace is the searches and the moved labels in a second. Each reads about one page of Files.
 	pace float64
 }
@@ -38,13 +39,14 @@ func (m Memory) Needs() int64 { return m.Heap + m.Mirror + m.Files }
 // Lacks returns how much of that the server would not have. It is negative if there is some to spare.
 func (m Memory) Lacks() int64 { return m.Needs() - m.Has }
 
-// fits reports whether the server would go on answering as it does. One that already searches from its disk is
-// sized for that, and so is one that is too quiet for the reads to matter.
+// fits reports whether the server would go on answering as it does. One that already reads a third as much of its files
+// from the disk is sized for that, and so is one that is too quiet for the reads to matter.
 func (m Memory) fits() bool {
 	if m.Heap+m.Mirror > m.Has {
 		return false
 	}
-	return m.needsNow > m.Has || m.pace*float64(m.Lacks()) <= mostDiskReads*float64(m.Files)
+	uncached, uncachedNow := float64(m.Lacks())/float64(m.Files+1), float64(m.lacksNow)/float64(m.filesNow+1)
+	return m.pace*uncached <= mostDiskReads || uncached <= 3*uncachedNow
 }
 
 // addMemory gives each lookup server of a log a leaf for every label that moves, and a record of some bytes for those in its share.
@@ -59,17 +61,18 @@ func (f *Forecast) addMemory(r *Report, log *layout.Log, record int64, limit uin
 		i := slices.IndexFunc(f.Memory, func(m Memory) bool { return m.Node == server.Process() })
 		if i < 0 {
 			i = len(f.Memory)
-			f.Memory = append(f.Memory, Memory{Node: server.Process(), Has: usage.UsableMemory, Heap: usage.Heap, needsNow: usage.Heap, pace: float64(limit)})
+			f.Memory = append(f.Memory, Memory{Node: server.Process(), Has: usage.UsableMemory, Heap: usage.Heap, lacksNow: usage.Heap - usage.UsableMemory, pace: float64(limit)})
 		}
 		m := &f.Memory[i]
 		inShare := func(bytes int64) int64 { return bytes * int64(room.Share) / int64(room.Partitions) }
-		leaves := (room.Leaves + labels) * cachedLeafBytes
+		leaves, leavesNow := (room.Leaves+labels)*cachedLeafBytes, room.Leaves*cachedLeafBytes
+		m.lacksNow += leavesNow + room.RecordBytes
 		if usage.MirrorInMemory {
-			m.Mirror, leaves = m.Mirror+leaves-inShare(leaves), inShare(leaves)
+			m.Mirror, leaves, leavesNow = m.Mirror+leaves-inShare(leaves), inShare(leaves), inShare(leavesNow)
 		}
 		m.Files += leaves + room.RecordBytes + inShare(labels*record)
 		m.Heap = min(m.Heap+labels*freshLabelBytes, max(usage.MostHeap, usage.Heap))
-		m.needsNow += room.Leaves*cachedLeafBytes + room.RecordBytes
+		m.filesNow += leavesNow + room.RecordBytes
 		m.pace += float64(usage.Traffic.Searches) / max(r.Time.Sub(usage.Started).Seconds(), 1)
 	}
 }

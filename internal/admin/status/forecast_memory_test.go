@@ -47,6 +47,7 @@ func TestAMoveMustFitTheLookupServersMemory(t *testing.T) {
 		"slowly and busily":        {func(m *machine) { m.limit = 5000 }, false},
 		"a mirror on disk":         {func(m *machine) { m.usage.MirrorInMemory, m.usage.UsableMemory = false, 24e9 }, false},
 		"already searching a disk": {func(m *machine) { m.usage.MirrorInMemory, m.usage.UsableMemory = false, 16e9 }, true},
+		"only just short already":  {func(m *machine) { m.usage.MirrorInMemory, m.usage.UsableMemory = false, 21.5e9 }, false},
 		"no room for tmpfs":        {func(m *machine) { m.usage.UsableMemory, m.limit, m.searches = 20e9, 1, 0 }, false},
 		"it does not say":          {func(m *machine) { m.usage.UsableMemory = 0 }, true},
 		"a trial, on a machine with less than its setting": {func(m *machine) {
