@@ -31,8 +31,6 @@ const (
 
 var shardsFlag = flag.Int("shards", 512, "how many of a full-size store's 4096 shards the benchmarks fill, a multiple of 16")
 
-var cacheFlag = flag.Int64("cache", 29<<30, "the bytes that the store takes the system's cache to have")
-
 // filledShards is usually an eighth of the shards, which is far more than any processor's cache holds. The others have a few leaves.
 func filledShards() int { return benchsize.Of(*shardsFlag, 16) }
 
@@ -155,7 +153,7 @@ func newBenchStore(t *testing.B, l fullLog) *benchStore {
 	loader := loader{host: b.host, config: b.config, from: from, size: c.head.Size(), entries: kt.SearchEntries(b, l.size, week)}
 	must(0, host.Each(b.host, 256, 4, func(p int) error { return loader.loadPartition(t.Context(), epoch.Partition(p)) }))
 	b.tree = must(tree.Open(b.host, b.config.diskOf, tree.Config{
-		Bits: 8, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, Cache: *cacheFlag, TrailBytes: config.trailBytes(), Workers: 1,
+		Bits: 8, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, TrailBytes: config.trailBytes(), Workers: 1,
 	}))
 	t.Cleanup(b.tree.Close)
 	for _, entry := range loader.entries {

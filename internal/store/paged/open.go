@@ -55,7 +55,7 @@ func (s *Store) open(held *span) (err error) {
 	}
 	pace := s.pace(sweepRate, func() float64 { return s.tree.Urgency() })
 	config := tree.Config{
-		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(), Cache: s.config.Memory - s.config.heap(),
+		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(),
 		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1),
 		Pace:    func(bytes int) error { s.purges.Step(); return pace(bytes) },
 		Applied: s.applied, Follow: s.follow, Takes: takes, Supersede: supersede, Redact: redact,

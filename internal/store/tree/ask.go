@@ -84,7 +84,7 @@ func (s *Single) Warm(pace checked.Pace) error {
 	for shard := range s.partition.parts {
 		views = append(views, shard.hotView())
 	}
-	for i := 0; i < len(views) && !s.tree.outgrowsCache(); i++ {
+	for i := 0; i < len(views) && s.tree.hotBytes.Load() <= s.tree.config.Cache; i++ {
 		for stretch := range slices.Chunk(views[i], checked.Stretch) {
 			host.Prefetch(stretch)
 			if err := pace(len(stretch)); err != nil {

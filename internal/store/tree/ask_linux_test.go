@@ -22,8 +22,8 @@ func readsAround(t *testing.T, folder host.Dir) bool {
 	return !strings.Contains(string(flags[1]), " rr")
 }
 
-func TestATreeReadsAroundFaultsOnlyIfItFitsTheCache(t *testing.T) {
-	for cache, want := range map[int64]bool{1: false, 1 << 20: true} {
+func TestATreeNeverReadsAroundFaults(t *testing.T) {
+	for _, cache := range []int64{1, 1 << 20} {
 		disk, config := host.Dir(t.TempDir()), Config{Cache: cache}
 		config.Range = config.Bits.All()
 		if err := Build(disk, config, 0, Content{}); err != nil {
@@ -34,8 +34,8 @@ func TestATreeReadsAroundFaultsOnlyIfItFitsTheCache(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(tree.Close)
-		if got := readsAround(t, disk); got != want {
-			t.Errorf("with a cache of %d bytes, reading around is %v", cache, got)
+		if readsAround(t, disk) {
+			t.Errorf("with a cache of %d bytes, a fault reads around its page", cache)
 		}
 	}
 }

@@ -206,15 +206,6 @@ func (t *Tree) openPartition(p *partition, names []string) error {
 func (t *Tree) count(s part, sign int64) {
 	t.freshBytes.Add(sign * s.freshBytes())
 	t.hotBytes.Add(sign * int64(len(s.hotView())))
-	t.advise(s)
-}
-
-// advise lets the system read around each fault in a hot file, but only if the cache is sure to hold them all. That
-// warms it after a restart. In a cache that is too small, each fault would evict megabytes and so cause more.
-func (t *Tree) advise(s part) {
-	if allCounted := t.view.Load() != nil; allCounted && !t.sharesCache && !t.outgrowsCache() {
-		host.ExpectAll(s.hotView())
-	}
 }
 
 // openShards opens the shards that cover a node, with the fresh leaves that their tails have up to a horizon.

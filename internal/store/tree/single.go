@@ -31,7 +31,7 @@ type Single struct {
 
 func newSingle(h host.Host, disk host.Disk, config Config, index epoch.Partition) *Single {
 	config.Range = index.Range()
-	s := &Single{tree: Tree{host: h, config: config.withDefaults(), partitions: make([]partition, 1), sharesCache: true}, disk: disk}
+	s := &Single{tree: Tree{host: h, config: config.withDefaults(), partitions: make([]partition, 1)}, disk: disk}
 	s.partition = &s.tree.partitions[0]
 	s.partition.index, s.partition.saving = index, host.NewSlots(h, 1, math.MaxInt)
 	return s

@@ -41,7 +41,7 @@ type Config struct {
 	Range epoch.Range
 	// Budget is the most heap, in bytes, for fresh leaves and fronts, and the values that they have changed.
 	Budget int64
-	// Cache is how many bytes of hot files the system can keep in memory. While the files are smaller, it reads around each fault.
+	// Cache is how many bytes of hot files the system can keep in memory. Single.Warm reads none if they are larger.
 	Cache int64
 	// TrailBytes is heap, beside the budget, for the lower ends of the paths that are in demand.
 	TrailBytes int64
@@ -93,8 +93,6 @@ type Tree struct {
 	partitions []partition
 	trails     trails
 	diskQueue  *host.Slots // see Reader.fetch
-	// sharesCache says that other processes may take the room that Config.Cache counts on.
-	sharesCache bool
 
 	view       atomic.Pointer[view]
 	freshBytes atomic.Int64
@@ -182,11 +180,6 @@ func (t *Tree) open(disks Disks) (err error) {
 		}
 	}
 	t.view.Store(v)
-	for i := range t.partitions {
-		for s := range t.partitions[i].parts {
-			t.advise(s) // now that all are counted
-		}
-	}
 	return nil
 }
 
@@ -328,9 +321,6 @@ func (t *Tree) Usage() Usage {
 
 // Fullness returns the part of the budget that is in use.
 func (t *Tree) Fullness() float64 { return float64(t.pressure()) / float64(t.config.Budget) }
-
-// outgrowsCache reports whether a page that is about to be read may well be on the disk alone.
-func (t *Tree) outgrowsCache() bool { return t.hotBytes.Load() > t.config.Cache }
 
 // Err returns the failure that has ended the tree's use, if any has.
 func (t *Tree) Err() error {
