@@ -26,7 +26,7 @@ func (Dir) InMemory() bool { return false }
 
 // Every page counts as cached on this system.
 func survey(_, _ uintptr) {}
-func sampleUse([]byte)    {}
+func markUsed([]byte)     {}
 func follow([]byte)       {}
 func unfollow([]byte)     {}
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math/rand/v2"
 	"runtime/metrics"
 	"sync/atomic"
 	"unsafe"
@@ -9,7 +10,7 @@ import (
 // The Go runtime knows nothing of a thread that waits in a page fault. The thread keeps its processor, and the next
 // garbage collection stops all other tasks until the disk answers. So no part of a mapped file is read before Resident or
 // Touch has brought it in. They take their faults in the state of a system call, which the runtime does not wait for,
-// but enter the kernel only for a page that is not cached. See journal/a-disks-wait-holds-no-processor.md.
+// but enter the kernel only while pages are missing. See journal/a-disks-wait-holds-no-processor.md.
 
 // Resident returns part of a mapped file that is about to be read, once that is in memory.
 // If the disk cannot read it, Resident panics as a fault does under debug.SetPanicOnFault.
@@ -36,6 +37,8 @@ func Resident(mapped []byte) []byte {
 	}
 	if waits {
 		markPresent(mapped)
+	} else if evicting.Load() && rand.N(piecesPerSample) == 0 {
+		markUsed(mapped)
 	}
 	return mapped
 }
@@ -48,7 +51,11 @@ func Touch(bytes []*byte) {
 			(*fetch)(unsafe.Slice(b, 1))
 		}
 	} else if len(bytes) > 0 {
-		touch(bytes, false)
+		if touch(bytes, false); evicting.Load() {
+			for i := rand.N(bytesPerSample); i < len(bytes); i += bytesPerSample {
+				markUsed(unsafe.Slice(bytes[i], 1))
+			}
+		}
 	}
 }
 

@@ -63,11 +63,15 @@ func Cached(mapped []byte) bool {
 		survey(first, end)
 		first, end = absentPages(first, end)
 	}
-	if first == end {
-		sampleUse(mapped)
-	}
 	return first == end
 }
+
+// evicting is set while the process waits in faults.
+var evicting atomic.Bool
+
+// Linux counts no read through a view as use, so it would evict the busiest pages as soon as any others.
+// While it evicts, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.
+const piecesPerSample, bytesPerSample = 16, 64
 
 func markPresent(mapped []byte) {
 	for page, end := pagesOf(mapped); page < end; page++ {

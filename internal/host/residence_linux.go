@@ -1,9 +1,7 @@
 package host
 
 import (
-	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -45,12 +43,15 @@ func unfollow(view []byte) {
 // watchEvictions works for surveyStep at a time, and then rests.
 const surveyStep, surveyRest = 250 * time.Microsecond, 10 * time.Millisecond
 
+// manyBlocked tasks suggest a disk that hangs. Its faults are counted only once they end.
+const manyBlocked = 100
+
 // watchEvictions surveys all views again whenever the process has waited in a fault, since the system tells nobody what it evicts.
 func watchEvictions() {
 	for seen := int64(0); ; time.Sleep(10 * surveyRest) {
 		var used unix.Rusage
-		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)       // only a bad argument fails
-		if faults := int64(used.Majflt); faults != seen { //nolint:unconvert // it is narrower on some processors
+		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)                                  // only a bad argument fails
+		if faults := int64(used.Majflt); faults != seen || Blocked() > manyBlocked { //nolint:unconvert // it is narrower on some processors
 			seen = faults
 			evicting.Store(true)
 			surveyViews()
@@ -60,16 +61,10 @@ func watchEvictions() {
 	}
 }
 
-// evicting is set while the process waits in faults.
-var evicting atomic.Bool
-
-// sampleUse tells the system of one use in sixteen, while pages are being evicted. It counts no read through a
-// view as use, so it would evict the busiest pages as soon as any others.
-func sampleUse(mapped []byte) {
-	if evicting.Load() && rand.N(16) == 0 {
-		first, end := pagesOf(mapped)
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_POPULATE_READ) // only advice
-	}
+// markUsed has the system count some pages as used. They must just have been read, or it would wait for the disk.
+func markUsed(mapped []byte) {
+	first, end := pagesOf(mapped)
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_POPULATE_READ) // only advice
 }
 
 func surveyViews() {

@@ -45,8 +45,10 @@ func openOnDisk(t *testing.T) (*Tree, []kt.SearchKey) {
 
 func TestABusyDiskRefusesOnlyTheSearchesThatNeedIt(t *testing.T) {
 	tree, keys := openOnDisk(t)
+	r := new(Reader)
 	search := func(turn Turn, key kt.SearchKey) error {
-		r, found := tree.NewReader(), false
+		found := false
+		r.Reset(tree)
 		r.Turn = turn
 		err := r.Find([]kt.SearchKey{key}, tree.Size(), func(int, *stamped.Leaf) { found = true })
 		if err == nil && !found {

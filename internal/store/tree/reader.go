@@ -160,7 +160,9 @@ func (r *Reader) eachBatch(read func([]descent)) error {
 		for i := range some {
 			partitions[i] = r.tree.config.Bits.OfKey(some[i].key)
 		}
-		if err := guard(func() error { return r.readBatch(some, read) }); err != nil {
+		if err := guard(func() error { return r.readBatch(some, read) }); errors.Is(err, ErrDiskBusy) {
+			return err // before any plan was begun
+		} else if err != nil {
 			*r = Reader{tree: r.tree} // its plan may be half made
 			return r.tree.failIfDamaged(blameAll(partitions[:len(some)], err))
 		}

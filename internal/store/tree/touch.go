@@ -55,6 +55,10 @@ func (l *lines) fetch(r *Reader) error {
 // touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
 func (l *lines) touch() {
 	host.Touch(l.bytes)
+	l.forget()
+}
+
+func (l *lines) forget() {
 	clear(l.bytes)
 	l.bytes = l.bytes[:0]
 }
@@ -119,6 +123,7 @@ func (l *lines) touchBuckets(spots []spot, r *Reader) error {
 			l.locked(round, &spots[i])
 		}
 		if err := l.fetch(r); err != nil {
+			l.forget()
 			return err
 		}
 		l.touch()
