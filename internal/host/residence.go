@@ -8,7 +8,7 @@ import (
 
 var (
 	pageSize  = os.Getpagesize()
-	pageShift = bits.TrailingZeros(uint(pageSize))
+	pageShift = uint(bits.TrailingZeros(uint(pageSize)))
 )
 
 // absent has a bit for each page of the address space, which is set if that was last seen not to be in memory.
@@ -39,10 +39,10 @@ func setAbsent(page uintptr, is bool) {
 
 // pagesOf returns the numbers of the first page that some bytes lie in, and of the one after the last.
 func pagesOf(b []byte) (first, end uintptr) {
-	if first = addressOf(b) >> pageShift; len(b) == 0 {
+	if first = addressOf(b) >> (pageShift % 64); len(b) == 0 {
 		return first, first
 	}
-	return first, (addressOf(b)+uintptr(len(b))-1)>>pageShift + 1
+	return first, (addressOf(b)+uintptr(len(b))-1)>>(pageShift%64) + 1
 }
 
 // absentPages narrows some pages to those from the first that is absent to the last.
@@ -58,8 +58,11 @@ func absentPages(first, end uintptr) (_, _ uintptr) {
 
 // Cached reports whether part of a mapped file is expected to be in memory. It makes no system call if that was so when last seen.
 func Cached(mapped []byte) bool {
-	first, end := absentPages(pagesOf(mapped))
-	if first < end {
+	first, end := pagesOf(mapped)
+	if word, _ := absentBit(first); first%64+end-first <= 64 && word.Load()>>(first%64)&(1<<(end-first)-1) == 0 {
+		return true // the usual case, with one load
+	}
+	if first, end = absentPages(first, end); first < end {
 		survey(first, end)
 		first, end = absentPages(first, end)
 	}
