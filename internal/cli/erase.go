@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/importer"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
@@ -87,7 +88,7 @@ func (a *app) eraseFile(ctx context.Context, f *deploy.Folder, path string, o er
 // erasedJSON is the result of erase.
 type erasedJSON struct {
 	Erased bool `json:"erased"`
-	deploy.TrailEntry
+	erasurelog.Entry
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
@@ -104,7 +105,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	var entry *deploy.TrailEntry
+	var entry *erasurelog.Entry
 	var erasure move.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked again last, when every server that it knows has just answered.
@@ -132,7 +133,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	return checkKnownAfter(labels, erasure.Known, unchecked)
 }
 
-func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string, sparing bool) string {
+func describeErasure(entry *erasurelog.Entry, erasure move.Erasure, subject string, sparing bool) string {
 	var lines []string
 	if entry.Complete && sparing {
 		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more, except a current one that was saved after the first erasure.", subject))
@@ -199,7 +200,7 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 }
 
 // shareTrail also shares which erasures the folder's recoveries applied, so that no other folder takes those for missed.
-func shareTrail(ctx context.Context, f *deploy.Folder, trail *deploy.Trail) error {
+func shareTrail(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log) error {
 	past, err := pastRecoveries(f, trail)
 	if err == nil {
 		_, err = trail.Gather(ctx, nil, false)
@@ -215,11 +216,11 @@ func shareTrail(ctx context.Context, f *deploy.Folder, trail *deploy.Trail) erro
 
 // erasuresJSON is the result of erasures.
 type erasuresJSON struct {
-	Erasures []deploy.TrailEntry `json:"erasures"`
-	Partial  bool                `json:"partial,omitempty"` // those from other folders may be missing
+	Erasures []erasurelog.Entry `json:"erasures"`
+	Partial  bool               `json:"partial,omitempty"` // those from other folders may be missing
 }
 
-func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, label []byte) error {
+func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, label []byte) error {
 	read := trail.Browse
 	if label != nil {
 		read = func(ctx context.Context) (bool, error) { return trail.Gather(ctx, nil, false) }
@@ -238,12 +239,12 @@ func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *deploy.
 	}
 	ids, err := unapplied(f, trail)
 	return cmp.Or(err, recovery.ErrUnapplied(slices.DeleteFunc(ids, func(id string) bool {
-		return !slices.ContainsFunc(entries, func(e deploy.TrailEntry) bool { return e.ID == id })
+		return !slices.ContainsFunc(entries, func(e erasurelog.Entry) bool { return e.ID == id })
 	})))
 }
 
 // pastRecoveries returns what judges the recoveries that have been made, by a trail that has been read.
-func pastRecoveries(f *deploy.Folder, gathered *deploy.Trail) (*recovery.Recovery, error) {
+func pastRecoveries(f *deploy.Folder, gathered *erasurelog.Log) (*recovery.Recovery, error) {
 	shipped, err := deploy.ReadRecovery(f.Dir)
 	if err != nil {
 		return nil, err
@@ -252,7 +253,7 @@ func pastRecoveries(f *deploy.Folder, gathered *deploy.Trail) (*recovery.Recover
 }
 
 // unapplied returns the erasures that a recovery was made without, so that their values may be served again.
-func unapplied(f *deploy.Folder, gathered *deploy.Trail) ([]string, error) {
+func unapplied(f *deploy.Folder, gathered *erasurelog.Log) ([]string, error) {
 	past, err := pastRecoveries(f, gathered)
 	if err != nil {
 		return nil, err
@@ -270,7 +271,7 @@ func checkApplied(ctx context.Context, f *deploy.Folder) error {
 	return cmp.Or(err, recovery.ErrUnapplied(ids))
 }
 
-func describeTrail(entries []deploy.TrailEntry) string {
+func describeTrail(entries []erasurelog.Entry) string {
 	var text strings.Builder
 	for _, e := range entries {
 		outcome := "complete"

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
 )
@@ -14,7 +15,7 @@ const eraseAnew = "To make a new erasure, which destroys all values, say --inclu
 
 // planRepeat returns what an erasure is to keep of the labels for which it repeats an earlier one.
 // It fails if one of them has a later value, unless the operator has asked to spare those.
-func planRepeat(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, labels [][]byte, o eraseOptions) (move.Spared, error) {
+func planRepeat(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, labels [][]byte, o eraseOptions) (move.Spared, error) {
 	if _, err := trail.Browse(ctx); err != nil {
 		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\nMend a damaged file, or move it out of erasures/", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/publish"
 )
 
@@ -13,7 +14,7 @@ const labelsPerComparison = 16 << 10
 
 // checkKnown refuses to erase a label that is probably mistyped, since no log has it and it has never been erased.
 // It returns the labels about which the logs did not answer. Their erasure must not wait, since a log may be lost.
-func checkKnown(ctx context.Context, f *deploy.Folder, trail *deploy.Trail, labels [][]byte) (unchecked map[string]bool, _ error) {
+func checkKnown(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, labels [][]byte) (unchecked map[string]bool, _ error) {
 	labels = slices.DeleteFunc(slices.Clone(labels), trail.HasErased)
 	if len(labels) == 0 {
 		return nil, nil

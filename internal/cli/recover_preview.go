@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/layout"
@@ -38,7 +39,7 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 	if _, err := trail.Gather(ctx, nil, false); err != nil {
 		return nil, err
 	}
-	for _, e := range slices.DeleteFunc(trail.List(nil), func(e deploy.TrailEntry) bool { return e.Complete || e.Withdrawn }) {
+	for _, e := range slices.DeleteFunc(trail.List(nil), func(e erasurelog.Entry) bool { return e.Complete || e.Withdrawn }) {
 		fate := "What a log took of it stays erased."
 		if job.Wants(e.ID) {
 			fate = "It is applied to every value that is copied. Repeat it afterwards, for labels that had moved."

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // dismiss is "dismiss FILE": it marks the first log of a cluster file that has cells as sealed, and removes its nodes.
@@ -28,7 +29,7 @@ func age(ts *testscript.TestScript, _ bool, args []string) {
 	}
 	text, err := json.Marshal(fields)
 	ts.Check(err)
-	ts.Check(deploy.Save(ts.MkAbs(args[0]), text))
+	ts.Check(durable.Save(ts.MkAbs(args[0]), text))
 }
 
 // crash is "crash DIR NODE": it kills one node of a local cluster.

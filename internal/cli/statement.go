@@ -15,7 +15,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -26,7 +26,7 @@ func (h handset) deviceKey() (ed25519.PrivateKey, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
-		err = deploy.Save(path, seed)
+		err = durable.Save(path, seed)
 	}
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/store"
 )
 
@@ -17,7 +18,7 @@ const shardFile = "tree-0001.1.versions"
 func wantRefusalFor(t *testing.T, check func() error, path ...string) {
 	t.Helper()
 	file := filepath.Join(path...)
-	if err := deploy.Save(file, nil); err != nil {
+	if err := durable.Save(file, nil); err != nil {
 		t.Fatal(err)
 	}
 	if check() == nil {
@@ -35,8 +36,8 @@ func TestAReplicaConfirmsNoErasureBesideFilesThatItDoesNotUse(t *testing.T) {
 	check := func() error { return checkFolders(cluster, self, data, "", []string{former, data, passedOn}) }
 	neighbour := &layout.Node{Identity: layout.Identity{Name: "b-1", Role: layout.Replica, Log: "old"}}
 	if err := errors.Join(pair(data, second, filepath.Join(data, store.OverflowFolder)),
-		Claim(former, cluster, self), Claim(passedOn, cluster, neighbour), deploy.Save(filepath.Join(passedOn, shardFile), nil),
-		deploy.Save(filepath.Join(data, shardFile), nil), deploy.Save(filepath.Join(second, shardFile), nil)); err != nil {
+		Claim(former, cluster, self), Claim(passedOn, cluster, neighbour), durable.Save(filepath.Join(passedOn, shardFile), nil),
+		durable.Save(filepath.Join(data, shardFile), nil), durable.Save(filepath.Join(second, shardFile), nil)); err != nil {
 		t.Fatal(err)
 	}
 	wantRefusalFor(t, check, former, shardFile)
@@ -56,7 +57,7 @@ func TestALookupServerConfirmsNoErasureBesideFilesThatItDoesNotUse(t *testing.T)
 	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "abandoned"}, running}}
 	data, mirror, former := t.TempDir(), t.TempDir(), t.TempDir()
 	check := func() error { return checkFolders(cluster, self, data, mirror, []string{former}) }
-	if err := errors.Join(deploy.Save(filepath.Join(deploy.InstanceData(data, "new"), shardFile), nil), deploy.Save(filepath.Join(mirror, "l.new", shardFile), nil)); err != nil {
+	if err := errors.Join(durable.Save(filepath.Join(deploy.InstanceData(data, "new"), shardFile), nil), durable.Save(filepath.Join(mirror, "l.new", shardFile), nil)); err != nil {
 		t.Fatal(err)
 	}
 	wantRefusalFor(t, check, deploy.InstanceData(data, "abandoned"), shardFile)

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -37,7 +38,7 @@ func IsStopped(data string) bool {
 func MarkStopped(data string, stopped bool) error {
 	switch {
 	case stopped:
-		return deploy.Save(stopMark(data), nil)
+		return durable.Save(stopMark(data), nil)
 	case IsStopped(data):
 		return cmp.Or(os.Remove(stopMark(data)), host.Dir(filepath.Dir(data)).Sync())
 	}

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -63,7 +64,7 @@ func TestARetiredLogGoesOnlyOnceTheBackupHasItsWholeArchive(t *testing.T) {
 	files, dir := r.archiveOfSealedLog(), filepath.Join(r.cluster.Dir, deploy.ArchiveDir)
 	publish := func() {
 		for _, f := range files {
-			r.must(deploy.Save(filepath.Join(dir, f.Name), f.Content))
+			r.must(durable.Save(filepath.Join(dir, f.Name), f.Content))
 		}
 	}
 	for _, spoilt := range []archive.File{files[0], files[len(files)-1]} {
@@ -74,7 +75,7 @@ func TestARetiredLogGoesOnlyOnceTheBackupHasItsWholeArchive(t *testing.T) {
 			} else {
 				flipped := slices.Clone(spoilt.Content)
 				flipped[len(flipped)-1] ^= 1
-				r.must(deploy.Save(path, flipped))
+				r.must(durable.Save(path, flipped))
 			}
 			if r.backUp(job, place); !missing {
 				if _, err := r.open(place).Rehearse(t.Context(), r.cluster.Folder); err == nil || !strings.Contains(err.Error(), "is not whole") {

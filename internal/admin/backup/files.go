@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/retire"
 )
 
@@ -180,5 +181,5 @@ func writeFile(dir, name string, fill func(io.Writer) error) error {
 	if err := fill(&content); err != nil {
 		return err
 	}
-	return deploy.Save(filepath.Join(dir, filepath.FromSlash(name)), content.Bytes())
+	return durable.Save(filepath.Join(dir, filepath.FromSlash(name)), content.Bytes())
 }

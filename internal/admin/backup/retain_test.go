@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -149,7 +150,7 @@ func TestALogThatHasLeftIsRetainedForSevenDays(t *testing.T) {
 	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
 	r.moveAndSeal()
 	for _, f := range r.archiveOfSealedLog() {
-		r.must(deploy.Save(filepath.Join(r.cluster.Dir, deploy.ArchiveDir, f.Name), f.Content))
+		r.must(durable.Save(filepath.Join(r.cluster.Dir, deploy.ArchiveDir, f.Name), f.Content))
 	}
 	job := r.job()
 	r.backUp(job, place)

@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -46,7 +47,7 @@ func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 	err := load(path, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		key = &auditorKey{suite, o.draw(filepath.Base(dir) + " auditor")}
-		err = Save(path, encode(key))
+		err = durable.Save(path, encode(key))
 	}
 	if err != nil {
 		return "", err

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/pki"
 )
 
@@ -16,7 +17,7 @@ func TestARunningSequencerRefusesACertificateFromTheFuture(t *testing.T) {
 	authority := must(pki.ParseAuthority([]byte(must(readSecrets(dir)).Authority.trusted()[0])))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(later))
-		if err := Save(filepath.Join(f.Dir, identityFile), must(authority.Issue(f.Credentials().Identity))); err != nil {
+		if err := durable.Save(filepath.Join(f.Dir, identityFile), must(authority.Issue(f.Credentials().Identity))); err != nil {
 			t.Fatal(err)
 		}
 	})

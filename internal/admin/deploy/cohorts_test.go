@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -12,7 +13,7 @@ func TestOnlyADirectoryThatThisReleaseMadeIsKnownToHaveEveryCohort(t *testing.T)
 	for _, earlier := range []bool{false, true} {
 		dir := deployed(t)
 		if earlier {
-			must(0, Save(filepath.Join(dir, manifestFile), asLastRelease(files(dir)[manifestFile])))
+			must(0, durable.Save(filepath.Join(dir, manifestFile), asLastRelease(files(dir)[manifestFile])))
 		}
 		for range 3 {
 			if f := open(t, dir); f.MayHaveLostCohorts(f.Layout().Logs[0]) != earlier {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -229,7 +230,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 			if !replaced {
 				content = good[path]
 			}
-			Save(filepath.Join(bundle, path), []byte(content))
+			durable.Save(filepath.Join(bundle, path), []byte(content))
 		}
 		f.stamp = "" // the file system's clock is too coarse for changes this quick
 		_, err := f.Reload()
@@ -284,7 +285,7 @@ func TestMachinesWithOneSeedAgree(t *testing.T) {
 
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "c.toml")
-	Save(path, []byte("\uFEFF"+strings.ReplaceAll(strings.TrimSpace(small), "\n", "\r\n")))
+	durable.Save(path, []byte("\uFEFF"+strings.ReplaceAll(strings.TrimSpace(small), "\n", "\r\n")))
 	if spec := must(ReadSpec(path)); spec.Logs[0].Cells[1].Replicas[0].Public != "b:2" {
 		t.Errorf("read %+v", spec)
 	}

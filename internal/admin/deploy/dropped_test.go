@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
@@ -98,7 +99,7 @@ func robbed(t *testing.T, suite string) (dir, stolen string, shipped []byte) {
 		list.Logs = append(list.Logs, addresses.Log{ID: new(l.ID())[:], URLs: []string{"https://thief.example"}, Withdrawn: l.PhoneURLs()})
 	}
 	stolenKey := kt.NewSigningKey(logs[0].Config().Suite, thief.secrets.Logs["old"].Signing)
-	must(0, Save(path, must(list.Sign(key, map[kt.Hash]*kt.SigningKey{logs[0].ID(): stolenKey, logs[1].ID(): stolenKey}))))
+	must(0, durable.Save(path, must(list.Sign(key, map[kt.Hash]*kt.SigningKey{logs[0].ID(): stolenKey, logs[1].ID(): stolenKey}))))
 	return dir, stolen, shipped
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/pki"
 )
 
@@ -58,7 +59,7 @@ func ReadEdge(dir string) (*Edge, error) {
 
 // Save writes the file of an edge's folder, and makes its data folder.
 func (e *Edge) Save(dir string) error {
-	return cmp.Or(Save(filepath.Join(dir, EdgeFile), encode(e)), os.MkdirAll(Data(dir), 0o700))
+	return cmp.Or(durable.Save(filepath.Join(dir, EdgeFile), encode(e)), os.MkdirAll(Data(dir), 0o700))
 }
 
 // NewEdge returns the file for an edge of the operator's cluster, with a new token.
@@ -144,5 +145,5 @@ func (f *Folder) CertifyEdge(dir string, e *EdgeSpec) error {
 	if err != nil {
 		return err
 	}
-	return Save(path, pair)
+	return durable.Save(path, pair)
 }

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +10,7 @@ import (
 	"slices"
 	"syscall"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 )
 
@@ -132,17 +129,6 @@ func loadIfThere(path string, d document) error {
 		return err
 	}
 	return nil
-}
-
-// Save replaces a private file durably, unless it has that content already.
-func Save(path string, content []byte) error {
-	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
-		return nil
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.Replace(host.Dir(filepath.Dir(path)), filepath.Base(path), content)
 }
 
 // Flush makes a folder's files, and its own name, survive a loss of power. It skips subfolders.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // keptFile is in a node's data folder. It has a folder of its own, because every file there is the role's.
@@ -63,7 +64,7 @@ func (f *Folder) keep() error {
 		return nil
 	}
 	c, path := f.config.Load(), filepath.Join(f.data, keptFile)
-	if err := Save(path, encode(&kept{Node: c.credentials.Identity, Manifest: c.manifestText, Authorities: string(c.authorities)})); err != nil {
+	if err := durable.Save(path, encode(&kept{Node: c.credentials.Identity, Manifest: c.manifestText, Authorities: string(c.authorities)})); err != nil {
 		return fmt.Errorf("revision %d is in force, but could not be recorded: %w", c.Revision, err)
 	}
 	return flushPath(f.data)

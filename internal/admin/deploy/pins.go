@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 )
@@ -113,5 +114,5 @@ func (f *Folder) AddPin(pin Pin) error {
 		return fmt.Errorf("log %s shows another final head than the one that %s pins, so its key may have been stolen", pin.Name, PublicFile)
 	}
 	public.Pins = append(others, pin)
-	return Save(path, encode(public))
+	return durable.Save(path, encode(public))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -284,7 +285,7 @@ func (d *deployment) asOperator(cluster *layout.Cluster) (*Folder, error) {
 }
 
 func (d *deployment) saveSecrets() error {
-	return Save(filepath.Join(d.dir, secretsFile), encode(d.secrets))
+	return durable.Save(filepath.Join(d.dir, secretsFile), encode(d.secrets))
 }
 
 func (d *deployment) writeConfig(folder string, n *layout.Node) error {
@@ -301,7 +302,7 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 		name    string
 		content []byte
 	}{{authoritiesFile, d.authorities}, {identityFile, identity}, {keysFile, encode(keys)}, {manifestFile, d.encoded}} {
-		if err := Save(filepath.Join(folder, file.name), file.content); err != nil {
+		if err := durable.Save(filepath.Join(folder, file.name), file.content); err != nil {
 			return err
 		}
 	}

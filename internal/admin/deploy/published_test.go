@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -71,9 +72,9 @@ func TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey(t *test
 	keyless := must(ReadPublic(filepath.Join(dir, PublicFile)))
 	keyless.AddressKey, keyless.Revision = nil, 0 // as release 0.2.0 wrote it
 	deliver(files(dir), colleague)
-	must(0, Save(filepath.Join(colleague, manifestFile), asLastRelease(files(dir)[manifestFile])))
+	must(0, durable.Save(filepath.Join(colleague, manifestFile), asLastRelease(files(dir)[manifestFile])))
 	for cause, file := range map[string]string{"has no address_key": string(encode(keyless)), "another directory": files(deployed(t))[PublicFile]} {
-		must(0, Save(filepath.Join(colleague, PublicFile), []byte(file)))
+		must(0, durable.Save(filepath.Join(colleague, PublicFile), []byte(file)))
 		if wantError(t, publishers["trust"](open(t, colleague)), cause); files(colleague)[PublicFile] != file {
 			t.Errorf("a file of which %q is true was renewed", cause)
 		}
@@ -99,7 +100,7 @@ func TestAListOfTheLastReleaseStaysWhileItIsTheLatest(t *testing.T) {
 	dir := deployed(t, "[[log]]", withArchive)
 	d := &deployment{dir: dir, secrets: must(readSecrets(dir)), manifest: &open(t, dir).config.Load().manifest}
 	must(0, d.writeAddresses()) // with no authorities
-	must(0, Save(filepath.Join(dir, manifestFile), asLastRelease(files(dir)[manifestFile])))
+	must(0, durable.Save(filepath.Join(dir, manifestFile), asLastRelease(files(dir)[manifestFile])))
 	list := files(dir)[AddressesFile]
 	if must(0, publishers["trust"](open(t, dir))); files(dir)[AddressesFile] != list {
 		t.Error("it was removed")
@@ -125,7 +126,7 @@ func TestAColleaguesFolderPublishesNoEarlierNotice(t *testing.T) {
 			t.Error("a notice came before its archives")
 		}
 		for i, c := range [][2][]byte{{signed(1, 3), latest}, {signed(2, 1), latest}, {signed(2, 3), signed(2, 3)}, {signed(3, 1), signed(3, 1)}} {
-			must(0, Save(filepath.Join(dir, noticeFile), c[0]))
+			must(0, durable.Save(filepath.Join(dir, noticeFile), c[0]))
 			if must(0, run(open(t, dir))); files(dir)[noticeFile] != string(c[1]) {
 				t.Errorf("%s left the wrong notice in case %d", command, i)
 			}

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -141,10 +142,10 @@ func spread(dir string, m *manifest) error {
 	for _, n := range m.Layout.Nodes() {
 		folders = append(folders, Bundle(dir, n.Name))
 	}
-	err := Save(filepath.Join(dir, manifestFile), encoded)
+	err := durable.Save(filepath.Join(dir, manifestFile), encoded)
 	for _, folder := range folders {
 		if err == nil && m.Recovery.Revision == m.Revision && revisionOf(folder) == m.Revision-1 {
-			err = Save(filepath.Join(folder, manifestFile), encoded)
+			err = durable.Save(filepath.Join(folder, manifestFile), encoded)
 		}
 	}
 	return err
@@ -163,11 +164,11 @@ func (d *deployment) carryRecovery() error {
 func publish(dir string, public *Public, r *Recovery) error {
 	public.Pins = readPins(dir)
 	if public.Recovery = r; r != nil {
-		if err := Save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
+		if err := durable.Save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
 			return err
 		}
 	}
-	return Save(filepath.Join(dir, PublicFile), encode(public))
+	return durable.Save(filepath.Join(dir, PublicFile), encode(public))
 }
 
 type recoveryKey struct {
@@ -183,7 +184,7 @@ func NewRecoveryKey(path string) (ed25519.PublicKey, error) {
 	}
 	var key recoveryKey
 	rand.Read(key.Seed[:])
-	return ed25519.NewKeyFromSeed(key.Seed[:]).Public().(ed25519.PublicKey), Save(path, encode(&key))
+	return ed25519.NewKeyFromSeed(key.Seed[:]).Public().(ed25519.PublicKey), durable.Save(path, encode(&key))
 }
 
 // ReadRecoveryKey reads what NewRecoveryKey wrote.
@@ -217,5 +218,5 @@ func WriteNotice(path string, notice *chain.Notice) error {
 	if err != nil {
 		return err
 	}
-	return Save(path, encoded)
+	return durable.Save(path, encoded)
 }

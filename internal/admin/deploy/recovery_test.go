@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -40,7 +41,7 @@ func TestNothingThatTheLastReleaseWroteOfARecoveryIsLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, number := range []uint64{2, 1} { // a later recovery, and then an old backup
-		Save(filepath.Join(dir, recoveryFile), encode(&Recovery{RecoveryKeys: keysOf(1), Notice: notice(number)}))
+		durable.Save(filepath.Join(dir, recoveryFile), encode(&Recovery{RecoveryKeys: keysOf(1), Notice: notice(number)}))
 		if err := initText(dir, Options{}); err != nil {
 			t.Fatal(err)
 		}

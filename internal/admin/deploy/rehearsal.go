@@ -1,10 +1,7 @@
 package deploy
 
 import (
-	"io/fs"
-	"os"
-	"path/filepath"
-
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 )
@@ -29,21 +26,12 @@ func InitRehearsal(dir string, spec *Spec, live *Folder) error {
 		}
 		d.manifest.Layout.Logs[0].Predecessor = logs[len(logs)-1].Name
 		d.manifest.Layout.Logs = append(logs, d.manifest.Layout.Logs...)
-		return linkTrailKeys(live.Dir, dir)
+		return erasurelog.LinkKeys(live.Dir, dir)
 	})
 }
 
-// linkTrailKeys lets one folder read the erasures that release 0.4.0 or earlier recorded in another.
-func linkTrailKeys(from, to string) error {
-	names, err := fs.Glob(os.DirFS(from), trailKeyFiles)
-	for i := 0; i < len(names) && err == nil; i++ {
-		err = os.Symlink(filepath.Join(from, names[i]), filepath.Join(to, names[i]))
-	}
-	return err
-}
-
 // TrailOf is Trail for a rehearsal's folder, which holds a live deployment's records. It takes only their key from that deployment.
-func (f *Folder) TrailOf(live *Folder, o move.Operator) *Trail {
+func (f *Folder) TrailOf(live *Folder, o move.Operator) *erasurelog.Log {
 	keyed := &Folder{Dir: f.Dir}
 	keyed.config.Store(&config{manifest: f.config.Load().manifest, keys: heldKeys{Operator: live.config.Load().keys.Operator}})
 	return keyed.Trail(o)

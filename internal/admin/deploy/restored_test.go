@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // The secrets are kept offline, so they are often from another day than the rest of a restored folder.
@@ -108,7 +110,7 @@ func TestANodeRefusesOtherKeysEvenInARevisionThatComesFromItsOwn(t *testing.T) {
 	next := f.config.Load().manifest
 	next.Layout = open(t, rival).Layout()
 	next.advance(next.Revision + 1)
-	Save(filepath.Join(f.Dir, manifestFile), encode(&next))
+	durable.Save(filepath.Join(f.Dir, manifestFile), encode(&next))
 	_, err := f.Reload()
 	wantError(t, err, `give log "new" other keys`)
 }

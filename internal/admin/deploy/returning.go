@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt/chain"
@@ -56,7 +57,7 @@ func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error
 		return slices.IndexFunc(before.Logs, func(l *layout.Log) bool { return l.Name == name })
 	}
 	passedOver := false
-	err := d.running.readTrail(func(e *TrailEntry) error { // it did not ask this log, and did ask a later one
+	err := d.running.erasures().EachEntry(func(e *erasurelog.Entry) error { // it did not ask this log, and did ask a later one
 		i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return place(l.Log) >= place(log.Name) })
 		passedOver = passedOver || i >= 0 && e.Logs[i].Log != log.Name
 		return nil

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // start opens a bundle as its node does.
@@ -31,7 +33,7 @@ func start(t *testing.T, bundle string) *Folder {
 func deliver(from map[string]string, to string, paths ...string) {
 	for path, content := range from {
 		if slices.Contains(paths, path) || paths == nil && filepath.Dir(path) == configDir {
-			Save(filepath.Join(to, path), []byte(content))
+			durable.Save(filepath.Join(to, path), []byte(content))
 		}
 	}
 }
@@ -83,14 +85,14 @@ func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
 	dir := deployed(t)
 	bundle := Bundle(dir, "a-1")
 	earlier := asLastRelease(files(dir)[manifestFile])
-	Save(filepath.Join(dir, manifestFile), earlier)
-	Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"end":256`), []byte(`"end":254`), 1))
+	durable.Save(filepath.Join(dir, manifestFile), earlier)
+	durable.Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"end":256`), []byte(`"end":254`), 1))
 	_, err := Open(bundle)
 	wantError(t, err, "not its share")
 
-	Save(filepath.Join(bundle, manifestFile), earlier)
+	durable.Save(filepath.Join(bundle, manifestFile), earlier)
 	f := start(t, bundle)
-	Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"period":1`), []byte(`"period":31`), 1))
+	durable.Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"period":1`), []byte(`"period":31`), 1))
 	_, err = f.Reload()
 	wantError(t, err, "another revision 1")
 	if err := initText(dir, Options{}); err != nil || !must(f.Reload()) || f.Revision() != 2 {
@@ -107,8 +109,8 @@ func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	start(t, away)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	rewritten := asLastRelease(files(dir)[manifestFile])
-	Save(filepath.Join(dir, manifestFile), rewritten)
-	Save(filepath.Join(bundle, manifestFile), rewritten)
+	durable.Save(filepath.Join(dir, manifestFile), rewritten)
+	durable.Save(filepath.Join(bundle, manifestFile), rewritten)
 	if err := open(t, dir).CheckNode("a-1", running); err != nil || start(t, bundle).Trouble() != "" {
 		t.Errorf("the folder gave %v, and the node %q", err, start(t, bundle).Trouble())
 	}
@@ -127,7 +129,7 @@ func TestNodesThatWereGivenTheLastReleasesCopyFollowTheFolderThatWasNot(t *testi
 	}
 	bundle := copied(t, Bundle(dir, "a-1"))
 	start(t, bundle)
-	Save(filepath.Join(bundle, manifestFile), asLastRelease(files(dir)[manifestFile]))
+	durable.Save(filepath.Join(bundle, manifestFile), asLastRelease(files(dir)[manifestFile]))
 	node := start(t, bundle)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	if err := open(t, dir).CheckNode("a-1", running); err != nil || node.Trouble() != "" {
@@ -154,7 +156,7 @@ func TestTwoFoldersThatEachAddAnAuthorityAreToldApart(t *testing.T) {
 
 func TestALogKeepsALongPeriodThatAnEarlierReleaseGaveIt(t *testing.T) {
 	dir := deployed(t)
-	Save(filepath.Join(dir, manifestFile), bytes.Replace(asLastRelease(files(dir)[manifestFile]), []byte(`"period":1`), []byte(`"period":5`), 1))
+	durable.Save(filepath.Join(dir, manifestFile), bytes.Replace(asLastRelease(files(dir)[manifestFile]), []byte(`"period":1`), []byte(`"period":5`), 1))
 	if err := initText(dir, Options{}, `"1s"`, `"5s"`); err != nil {
 		t.Error(err)
 	}
@@ -228,7 +230,7 @@ func TestANodeStartsAfterMissingRevisionsAndOnAnothersData(t *testing.T) {
 	if regexp.MustCompile(`PRIVATE|signing`).MatchString(record) {
 		t.Errorf("a secret is in the data folder:\n%s", record)
 	}
-	Save(filepath.Join(Data(behind), keptFile), []byte(record))
+	durable.Save(filepath.Join(Data(behind), keptFile), []byte(record))
 	if f := start(t, behind); f.Revision() != 1 || f.Trouble() != "" {
 		t.Errorf("on another's data it started at revision %d, with the trouble %q", f.Revision(), f.Trouble())
 	}
@@ -318,7 +320,7 @@ func TestSecretsFromBeforeARotationDoNotUndoIt(t *testing.T) {
 		if wantError(t, initText(dir, Options{}), "from before a rotation"); !maps.Equal(files(dir), before) {
 			t.Error("the folder changed")
 		}
-		Save(filepath.Join(dir, manifestFile), asLastRelease(before[manifestFile]))
+		durable.Save(filepath.Join(dir, manifestFile), asLastRelease(before[manifestFile]))
 		wantError(t, asking.RenewCertificates(dir), "from before a rotation")
 	}
 }

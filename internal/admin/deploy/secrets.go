@@ -14,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/kt"
 )
@@ -188,7 +189,7 @@ func (d *deployment) writeTickets(folder string, n *layout.Node) error {
 		called = []string{n.URL()}
 	}
 	secret := Options{Seed: []byte(d.secrets.Authority.Current)}.draw(fmt.Sprint("tickets ", n.Log, hostsOf(called)))
-	return Save(filepath.Join(folder, ticketsFile), encode(&tickets{secret}))
+	return durable.Save(filepath.Join(folder, ticketsFile), encode(&tickets{secret}))
 }
 
 // TicketSecret returns the secret that the server uses for TLS session tickets, or zeros.

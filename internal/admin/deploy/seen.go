@@ -59,26 +59,6 @@ func (f *Folder) knownHead(log *layout.Log) (known kt.Size, source string, _ err
 	return known, source, err
 }
 
-// lastErasedAt returns the largest head of a log that one of some erasures records, and that erasure's ID.
-// It passes over heads from before a time, since an earlier log may have had the same name.
-func lastErasedAt(entries []TrailEntry, log *layout.Log, since kt.Timestamp) (size kt.Size, id string) {
-	for _, e := range entries {
-		for _, in := range e.Logs {
-			if in.Log == log.Name && in.Size > size && since > 0 && in.Time >= since {
-				size, id = in.Size, e.ID
-			}
-		}
-	}
-	return size, id
-}
-
-// LastHead implements recovery.Trail.
-func (t *Trail) LastHead(log *layout.Log, since kt.Timestamp) (kt.Size, error) {
-	known, _, err := t.folder.knownHead(log)
-	erased, _ := lastErasedAt(t.List(nil), log, since)
-	return max(known, erased), err
-}
-
 // noteHead remembers a head, if the log signed it. A folder that is full or read-only fails no command.
 func (f *Folder) noteHead(log *layout.Log, head kt.SignedRoot) {
 	earlier, _ := f.seenSizes(log) // the earlier files then stay

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 )
 
@@ -32,7 +33,7 @@ func WriteSpec(path string, spec *Spec) error {
 	if err != nil {
 		return err
 	}
-	return Save(path, text)
+	return durable.Save(path, text)
 }
 
 // ReplaceInSpec replaces whole quoted strings in a cluster file, and keeps the rest of its text.
@@ -48,7 +49,7 @@ func ReplaceInSpec(path string, replacements map[string]string) error {
 	for from, to := range replacements {
 		pairs = append(pairs, `"`+from+`"`, `"`+to+`"`, `'`+from+`'`, `'`+to+`'`)
 	}
-	return Save(path, []byte(strings.NewReplacer(pairs...).Replace(string(text))))
+	return durable.Save(path, []byte(strings.NewReplacer(pairs...).Replace(string(text))))
 }
 
 // readText reads a file that a person saved, which may start with a byte order mark.

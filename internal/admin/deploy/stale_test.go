@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -88,7 +89,7 @@ func TestAnOldBackupDoesNotOverwriteLaterBundles(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, path := range []string{secretsFile, manifestFile} {
-			Save(filepath.Join(dir, path), []byte(backup[path]))
+			durable.Save(filepath.Join(dir, path), []byte(backup[path]))
 		}
 		before := files(dir)
 		wantError(t, initText(dir, Options{}, addSuccessor...), "out of date")
@@ -217,7 +218,7 @@ func TestANodeRefusesOtherKeysForALogThatItKnows(t *testing.T) {
 		}
 	}
 	f := open(t, Bundle(dir, "a-1"))
-	Save(filepath.Join(f.Dir, manifestFile), []byte(files(backup)[manifestFile]))
+	durable.Save(filepath.Join(f.Dir, manifestFile), []byte(files(backup)[manifestFile]))
 	f.stamp = ""
 	_, err := f.Reload()
 	wantError(t, err, `give log "new" other keys`)

@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/kt"
 )
@@ -164,7 +165,7 @@ func (d *deployment) writeAddresses() error {
 }
 
 func saveForWeb(path string, content []byte) error {
-	if err := Save(path, content); err != nil {
+	if err := durable.Save(path, content); err != nil {
 		return err
 	}
 	return errors.Join(os.Chmod(path, 0o644), os.Chmod(filepath.Dir(path), 0o755)) // copies keep the modes, and a web server must read them

@@ -1,15 +1,11 @@
 package deploy
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
@@ -107,7 +103,7 @@ func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.
 			latest = *server.State
 		}
 	}
-	if erased, id := lastErasedAt(f.Trail(f.operator()).readable(ctx), log, latest.Timestamp); erased > known {
+	if erased, id := f.Trail(f.operator()).LastErasedAt(ctx, log, latest.Timestamp); erased > known {
 		known, source = erased, "erasure "+id+" records"
 	}
 	if known <= max(size, latest.Cursor.Epochs) { // an epoch that the cells hold gets the same head again
@@ -115,37 +111,4 @@ func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.
 	}
 	return fmt.Errorf("%s head %d of log %q, and its nodes show only %d, so going on would fork it and lose updates. "+
 		"Start every replica on its latest disk. If those are lost, run `keyferry recover`", source, known, log.Name, max(size, latest.Head.Size))
-}
-
-// readable lists the erasures that the folder and the keepers have. If a file of the folder's is damaged, it lists the keepers'.
-func (t *Trail) readable(ctx context.Context) []TrailEntry {
-	if _, err := t.Browse(ctx); err != nil {
-		_, _ = t.addOthers(ctx, nil, false) // a node's bundle can read none
-	}
-	return t.List(nil)
-}
-
-// Vouch gives the operator's word to a leader, for the head in its state.
-//
-// If the word is false, the log's keepers have forgotten erasures, and will yet seem sure of the record once it serves.
-// So they first get the folder's records, and a note at which any later recovery asks for the other operators'.
-func (t *Trail) Vouch(ctx context.Context, log *layout.Log, state *protocol.SequencerState) error {
-	if !state.Warm && !state.Unused {
-		note := trailRecord{Version: trailVersion, Vouch: &recovery.Vouch{Log: log.ID(), Size: state.Head.Size, Time: state.Timestamp}}
-		// Neither a full or read-only folder nor a damaged entry may keep a log down. The keepers' copy of the note is enough.
-		_ = t.note(note)
-		set, err := t.own()
-		if err != nil {
-			set = new(erasures.Set)
-		}
-		if err := t.folder.sealInto(set, note); err != nil {
-			return err
-		}
-		took := t.peers().Push(ctx, set, t.keepers())
-		if !slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { _, has := took[n.Name]; return has }) {
-			return cmp.Or(ctx.Err(), error(api.Errorf(api.Unavailable, "no replica of log %q has stored the record of your word: start them, and run this again", log.Name)))
-		}
-	}
-	_, err := protocol.Vouch.Call(ctx, t.operator.Net, state.Leader, &state.Head.Size, 2*time.Second)
-	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -65,14 +66,14 @@ func stampOf(file string, log *layout.Log) (voucherStamp, error) {
 }
 
 func (v voucher) issue(log *layout.Log) error {
-	if err := Save(v.file, nil); err != nil {
+	if err := durable.Save(v.file, nil); err != nil {
 		return err
 	}
 	stamp, err := stampOf(v.file, log)
 	if err != nil {
 		return err
 	}
-	return Save(v.stampFile, encode(&stamp))
+	return durable.Save(v.stampFile, encode(&stamp))
 }
 
 // valid reports whether the file is the very one that Init made for the log, and has not expired.
@@ -93,7 +94,7 @@ func (v voucher) spend(log *layout.Log) (bool, error) {
 		return false, err
 	}
 	// The voucher is gone, so it must be sent even if the disk is full. Without this, other folders only stay cautious until it would have expired.
-	_ = Save(v.stampFile, encode(&voucherStamp{Log: log.ID(), Spent: true}))
+	_ = durable.Save(v.stampFile, encode(&voucherStamp{Log: log.ID(), Spent: true}))
 	return true, nil
 }
 

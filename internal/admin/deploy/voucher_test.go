@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 func TestAVoucherIsSpentOnceAndInitGivesNoSecond(t *testing.T) {
@@ -69,7 +71,7 @@ func TestAFolderWithNoStampAssumesThatTheVoucherIsOut(t *testing.T) {
 	must(0, os.CopyFS(colleague, os.DirFS(f.Dir)))
 	must(0, initText(f.Dir, Options{}, `"b:2"`, `"b:2"`+successor))
 	share := func(path string) {
-		must(0, Save(filepath.Join(colleague, must(filepath.Rel(f.Dir, path))), must(os.ReadFile(path))))
+		must(0, durable.Save(filepath.Join(colleague, must(filepath.Rel(f.Dir, path))), must(os.ReadFile(path))))
 	}
 	share(filepath.Join(f.Dir, manifestFile))
 	other := open(t, colleague)

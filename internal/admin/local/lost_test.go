@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -42,7 +43,7 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	r.must(letGo("old"))
 
 	// Its disk turns up, after an erasure by release 0.4.0, which left no word for it.
-	r.must(deploy.Save(filepath.Join(r.Dir, "erasures", "earlier.json"), []byte(`{"version": 1, "complete": true, "logs": [{"log": "new", "tree_size": 1}]}`)))
+	r.must(durable.Save(filepath.Join(r.Dir, "erasures", "earlier.json"), []byte(`{"version": 1, "complete": true, "logs": [{"log": "new", "tree_size": 1}]}`)))
 	old.Cells = cells
 	r.must(letGo())
 	if record, err := o.Read(t.Context(), "new", protocol.ErasuresLabel(r.Layout().Logs[0].ID(), 0)); !bytes.Equal(record, protocol.MissedErasures) {

@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // portBook has the addresses of each of a user's local clusters, by its folder. A port that nobody
@@ -54,7 +55,7 @@ func withPortBook(dir string, spec *deploy.Spec, choose func(others map[string]b
 	if err != nil {
 		return err
 	}
-	return deploy.Save(path, text)
+	return durable.Save(path, text)
 }
 
 // readPortBook leaves out the clusters whose folders have gone.

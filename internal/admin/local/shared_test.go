@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -84,8 +85,8 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 	// The second folder stands for a disk that the operator also keeps a replica's backup on.
 	backup := filepath.Join(oldFolders[1], "backups", "log-tree")
 	archive := filepath.Join(oldFolders[1], "tree-2027.tar")
-	r.must(deploy.Save(backup, nil))
-	r.must(deploy.Save(archive, nil))
+	r.must(durable.Save(backup, nil))
+	r.must(durable.Save(archive, nil))
 
 	oldKey := string(must(must(deploy.ReadKeys(r.Dir, "old")).VRF.MarshalText()))
 	r.underLoad(func() {

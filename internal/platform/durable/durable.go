@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
+	"path/filepath"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -80,4 +82,15 @@ func ReadAll(disk host.Disk, name string) ([]byte, error) {
 	}
 	content := make([]byte, size)
 	return content, ReadAt(file, name, content, 0)
+}
+
+// Save replaces a private file durably, unless it has that content already.
+func Save(path string, content []byte) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return Replace(host.Dir(filepath.Dir(path)), filepath.Base(path), content)
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/tile"
@@ -123,7 +123,7 @@ func TestAnErasureThatWasPartlyGatheredIsNotApplied(t *testing.T) {
 	id := r.eraseUnshared(colleague, "alice", "bob")
 	r.stop("old")
 	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(colleague.Dir, "erasures"))))
-	r.editEntry(r.folder, id, func(e *deploy.TrailEntry) { e.Fingerprints = e.Fingerprints[:1] })
+	r.editEntry(r.folder, id, func(e *erasurelog.Entry) { e.Fingerprints = e.Fingerprints[:1] })
 	r.fill(r.job("new", stale))
 	r.gatherTrail(colleague)
 	r.refuses(r.job("new"), "have not reached the copies")

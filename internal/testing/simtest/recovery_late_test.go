@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -236,25 +238,25 @@ func TestAFurtherRecoveryWaitsForWhatAnEarlierFillLacked(t *testing.T) {
 	}
 }
 
-func (r *rescue) editEntry(folder *deploy.Folder, id string, edit func(*deploy.TrailEntry)) {
-	path, entry := filepath.Join(folder.Dir, "erasures", id+".json"), new(deploy.TrailEntry)
+func (r *rescue) editEntry(folder *deploy.Folder, id string, edit func(*erasurelog.Entry)) {
+	path, entry := filepath.Join(folder.Dir, "erasures", id+".json"), new(erasurelog.Entry)
 	text, err := os.ReadFile(path)
 	r.need(errors.Join(err, json.Unmarshal(text, entry)))
 	edit(entry)
 	text, err = json.Marshal(entry)
-	r.need(errors.Join(err, deploy.Save(path, text)))
+	r.need(errors.Join(err, durable.Save(path, text)))
 }
 
 func TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout(t *testing.T) {
-	for name, lose := range map[string]func(*deploy.TrailEntry){
-		"killed": func(e *deploy.TrailEntry) { e.Logs, e.Finished = nil, time.Time{} },
-		"unanswered": func(e *deploy.TrailEntry) {
+	for name, lose := range map[string]func(*erasurelog.Entry){
+		"killed": func(e *erasurelog.Entry) { e.Logs, e.Finished = nil, time.Time{} },
+		"unanswered": func(e *erasurelog.Entry) {
 			e.Logs = []move.LogErasure{{Log: "old", Failure: "silence"}, {Log: "new", Failure: "silence"}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := startLateTrail(t)
-			l.editEntry(l.from, l.id, func(e *deploy.TrailEntry) { lose(e); e.Complete = false })
+			l.editEntry(l.from, l.id, func(e *erasurelog.Entry) { lose(e); e.Complete = false })
 			l.recoverAndThenBring()
 			l.failToErase("bob", "third-a-1") // which is later, and so no concern of that recovery
 			l.checkUnapplied(l.id)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
@@ -248,7 +248,7 @@ func TestAThiefsErasureIsStillAskedAboutInALaterRecovery(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 1)
 	thief := r.colleague()
 	forged := r.eraseUnshared(thief, "alice")
-	r.editEntry(thief, forged, func(e *deploy.TrailEntry) { e.Logs[1].Time = 1 << 62 })
+	r.editEntry(thief, forged, func(e *erasurelog.Entry) { e.Logs[1].Time = 1 << 62 })
 	r.need(thief.Trail(r.operator).Share(ctx))
 	r.set("alice", "hers")
 	trusted := r.kill("old")

@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
@@ -335,7 +336,7 @@ func (s *saga) eraseAgain(erase func(label string)) {
 	trail, unapplied := s.folder.Trail(s.operator), s.unapplied()
 	s.need(second(trail.Gather(ctx, nil, false)))
 	for _, label := range s.labels {
-		if slices.ContainsFunc(trail.List([]byte(label)), func(e deploy.TrailEntry) bool { return slices.Contains(unapplied, e.ID) }) {
+		if slices.ContainsFunc(trail.List([]byte(label)), func(e erasurelog.Entry) bool { return slices.Contains(unapplied, e.ID) }) {
 			erase(label)
 			s.noteErased(label)
 		}
@@ -359,8 +360,8 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 				s.withdraw(asked[1])
 				continue
 			}
-			complete := func(e deploy.TrailEntry) bool { return e.ID == asked[1] && e.Complete }
-			if !s.theft && slices.ContainsFunc(job.Trail.(*deploy.Trail).List(nil), complete) {
+			complete := func(e erasurelog.Entry) bool { return e.ID == asked[1] && e.Complete }
+			if !s.theft && slices.ContainsFunc(job.Trail.(*erasurelog.Log).List(nil), complete) {
 				s.t.Fatalf("the erasure completed and there has been no theft, and yet %v", err)
 			}
 			job.Erasures = append(job.Erasures, asked[1])

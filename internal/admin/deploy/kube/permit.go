@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -63,7 +64,7 @@ func Permit(ctx context.Context, f *deploy.Folder, name string, now time.Time, a
 		return nil, err
 	}
 	secret := newSecret("first-start."+name, map[string][]byte{"permit.json": content})
-	return &secret, deploy.Save(record, content)
+	return &secret, durable.Save(record, content)
 }
 
 // headHolder returns a sequencer or a witness that holds a head of the log. Those of a new log are not running yet.

@@ -1,4 +1,4 @@
-package deploy
+package erasurelog
 
 import (
 	"bytes"
@@ -13,10 +13,10 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// TrailIndex finds labels in the records of erasures.
-type TrailIndex struct {
+// Index finds labels in the records of erasures.
+type Index struct {
 	keys      []trailKey // those that some entry was made with
-	byID      map[string]*TrailEntry
+	byID      map[string]*Entry
 	parts     map[string]map[int]int // by ID, how many labels each gathered part has, by its first place
 	entries   map[[fingerprintSize]byte][]mention
 	withdrawn map[string]withdrawal // by ID
@@ -44,13 +44,13 @@ type sourced struct {
 
 // mention is an erasure that named a label.
 type mention struct {
-	*TrailEntry
+	*Entry
 	place   int // of the label's fingerprint
 	suspect bool
 }
 
 // indexRecords passes over the first record of an erasure, if it has the second, which holds the outcome, and trusts that.
-func indexRecords(records []sourced) TrailIndex {
+func indexRecords(records []sourced) Index {
 	type part struct {
 		id    string
 		first int
@@ -70,7 +70,7 @@ func indexRecords(records []sourced) TrailIndex {
 			finished[part{r.Entry.ID, r.Part}] = true
 		}
 	}
-	x := TrailIndex{byID: map[string]*TrailEntry{}, parts: map[string]map[int]int{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
+	x := Index{byID: map[string]*Entry{}, parts: map[string]map[int]int{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
 	for _, r := range records {
 		switch {
 		case r.Vouch != nil:
@@ -91,7 +91,7 @@ func indexRecords(records []sourced) TrailIndex {
 	return x
 }
 
-func (x *TrailIndex) add(r sourced) {
+func (x *Index) add(r sourced) {
 	if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, r.Key) }) {
 		x.keys = append(x.keys, r.Key)
 	}
@@ -114,7 +114,7 @@ func (x *TrailIndex) add(r sourced) {
 	}
 }
 
-func (x *TrailIndex) mentions(label []byte) (entries []mention) {
+func (x *Index) mentions(label []byte) (entries []mention) {
 	for _, key := range x.keys {
 		entries = append(entries, x.entries[[fingerprintSize]byte(key.fingerprint(label))]...)
 	}
@@ -122,15 +122,15 @@ func (x *TrailIndex) mentions(label []byte) (entries []mention) {
 }
 
 // naming returns the erasures that named a label, and that this folder has not withdrawn.
-func (x *TrailIndex) naming(label []byte) []mention {
+func (x *Index) naming(label []byte) []mention {
 	return slices.DeleteFunc(x.mentions(label), func(e mention) bool { return x.withdrawn[e.ID] == withdrawnHere })
 }
 
 // IDs returns the ID of every erasure, oldest first.
-func (x *TrailIndex) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
+func (x *Index) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
 
 // WholeIDs implements recovery.Trail.
-func (x *TrailIndex) WholeIDs() []string {
+func (x *Index) WholeIDs() []string {
 	return slices.DeleteFunc(x.IDs(), func(id string) bool {
 		gathered := 0
 		for _, labels := range x.parts[id] {
@@ -141,13 +141,13 @@ func (x *TrailIndex) WholeIDs() []string {
 }
 
 // WithdrawnHere implements recovery.Trail.
-func (x *TrailIndex) WithdrawnHere() []string {
+func (x *Index) WithdrawnHere() []string {
 	return slices.DeleteFunc(x.IDs(), func(id string) bool { return x.withdrawn[id] != withdrawnHere })
 }
 
 // List returns the summary of each erasure that named a label, oldest first. With no label, it returns them all.
-func (x *TrailIndex) List(label []byte) []TrailEntry {
-	list, mentions := []TrailEntry{}, x.mentions(label)
+func (x *Index) List(label []byte) []Entry {
+	list, mentions := []Entry{}, x.mentions(label)
 	for _, id := range x.IDs() {
 		if label == nil || slices.ContainsFunc(mentions, func(e mention) bool { return e.ID == id }) {
 			summary := x.byID[id].Summary()
@@ -159,20 +159,20 @@ func (x *TrailIndex) List(label []byte) []TrailEntry {
 }
 
 // Names reports whether some erasure named a label.
-func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
+func (x *Index) Names(label []byte) bool { return len(x.naming(label)) > 0 }
 
 // HasErased reports whether an erasure of a label has completed.
-func (x *TrailIndex) HasErased(label []byte) bool {
+func (x *Index) HasErased(label []byte) bool {
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.Complete })
 }
 
 // Repeats reports whether a request to erase a label repeats one that is on record, whatever came of that.
-func (x *TrailIndex) Repeats(label []byte, includingLater bool, reference string) bool {
+func (x *Index) Repeats(label []byte, includingLater bool, reference string) bool {
 	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.isRepeatedBy(includingLater, reference) })
 }
 
 // isRepeatedBy takes a later request for one of an erasure's labels. One that includes later values repeats it only by its reference.
-func (e *TrailEntry) isRepeatedBy(includingLater bool, reference string) bool {
+func (e *Entry) isRepeatedBy(includingLater bool, reference string) bool {
 	return !includingLater || e.Reference == reference && (e.IncludingLater || reference != "")
 }
 
@@ -185,7 +185,7 @@ func (e mention) isRedundant(mentions []mention) bool {
 }
 
 // GivesUp implements recovery.Trail.
-func (x *TrailIndex) GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool {
+func (x *Index) GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool {
 	mentions := x.mentions(label)
 	return slices.ContainsFunc(mentions, func(e mention) bool {
 		size, existed := e.Sizes[log]
@@ -201,16 +201,16 @@ func (x *TrailIndex) GivesUp(log string, label []byte, entry kt.Position, added 
 }
 
 // IsComplete implements recovery.Trail.
-func (x *TrailIndex) IsComplete(id string) bool { return x.byID[id] != nil && x.byID[id].Complete }
+func (x *Index) IsComplete(id string) bool { return x.byID[id] != nil && x.byID[id].Complete }
 
 // Bases implements recovery.Trail.
-func (x *TrailIndex) Bases() []recovery.Basis { return x.bases }
+func (x *Index) Bases() []recovery.Basis { return x.bases }
 
 // Vouches implements recovery.Trail.
-func (x *TrailIndex) Vouches() []recovery.Vouch { return x.vouches }
+func (x *Index) Vouches() []recovery.Vouch { return x.vouches }
 
 // Missed implements recovery.Trail.
-func (x *TrailIndex) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []string) {
+func (x *Index) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []string) {
 	for _, mentions := range x.entries {
 		for _, late := range x.late(mentions, fills, repeats) {
 			ids = append(ids, late.ID)
@@ -221,17 +221,17 @@ func (x *TrailIndex) Missed(fills []recovery.Basis, repeats recovery.Repeats) (i
 }
 
 // MissedOf implements recovery.Trail.
-func (x *TrailIndex) MissedOf(label []byte, fills []recovery.Basis) []recovery.LateErasure {
+func (x *Index) MissedOf(label []byte, fills []recovery.Basis) []recovery.LateErasure {
 	return x.late(x.mentions(label), fills, recovery.CompleteRepeat)
 }
 
 // late returns the erasures of one label that have not been repeated, once for each fill that lacked them.
-func (x *TrailIndex) late(mentions []mention, fills []recovery.Basis, repeats recovery.Repeats) (late []recovery.LateErasure) {
+func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recovery.Repeats) (late []recovery.LateErasure) {
 	for i, fill := range fills {
 		for _, e := range mentions {
 			_, had := slices.BinarySearch(fill.Erasures, e.ID)
 			repeated := func(m mention) bool {
-				return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.TrailEntry, fills[i:])
+				return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.Entry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
 				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn, Redundant: e.isRedundant(mentions)})
@@ -243,7 +243,7 @@ func (x *TrailIndex) late(mentions []mention, fills []recovery.Basis, repeats re
 
 // precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.
 // One that was killed names no log, so its time decides.
-func (e *TrailEntry) precedes(fill recovery.Basis) bool {
+func (e *Entry) precedes(fill recovery.Basis) bool {
 	if e.Finished.IsZero() {
 		return fill.Ended == 0 || kt.Timestamp(e.Started.UnixMilli()) < fill.Ended
 	}
@@ -252,7 +252,7 @@ func (e *TrailEntry) precedes(fill recovery.Basis) bool {
 
 // failedAfter reports whether an erasure began once a filled log had taken over, and failed there as in any running log.
 // One that an abandoned log took is earlier, whatever its operator's clock says.
-func (e *TrailEntry) failedAfter(fill recovery.Basis) bool {
+func (e *Entry) failedAfter(fill recovery.Basis) bool {
 	failed := slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == fill.Log && l.Failure != "" })
 	taken := slices.ContainsFunc(fill.Abandoned, func(log string) bool { return e.takenBy(log, 0) })
 	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded
@@ -260,7 +260,7 @@ func (e *TrailEntry) failedAfter(fill recovery.Basis) bool {
 
 // follows reports whether the log that a fill wrote to took all of an erasure after the last copy.
 // Releases up to 0.6.0 did not record where an erasure began, so its time decides, unless it completed.
-func (e *TrailEntry) follows(fill recovery.Basis) bool {
+func (e *Entry) follows(fill recovery.Basis) bool {
 	began := func(l move.LogErasure) bool {
 		return l.Log == fill.Log && (l.From >= fill.FilledBy || l.From == 0 && (e.Complete || kt.Timestamp(e.Started.UnixMilli()) >= fill.Ended))
 	}
@@ -269,7 +269,7 @@ func (e *TrailEntry) follows(fill recovery.Basis) bool {
 
 // repeats reports whether an erasure has destroyed the copies that the first of some fills made without an earlier erasure.
 // One that did not complete counts only if its newest log took it, since the copies may have moved there.
-func (e *TrailEntry) repeats(earlier *TrailEntry, fills []recovery.Basis) bool {
+func (e *Entry) repeats(earlier *Entry, fills []recovery.Basis) bool {
 	if slices.ContainsFunc(fills, e.follows) {
 		return e.Logs[len(e.Logs)-1].Failure == ""
 	}
@@ -277,24 +277,24 @@ func (e *TrailEntry) repeats(earlier *TrailEntry, fills []recovery.Basis) bool {
 }
 
 // Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
-func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
+func (x *Index) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
 }
 
 // Explains implements recovery.Trail.
-func (x *TrailIndex) Explains(log string, label []byte, entry kt.Position, added time.Time) bool {
+func (x *Index) Explains(log string, label []byte, entry kt.Position, added time.Time) bool {
 	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added.UnixMilli())) })
 }
 
 // Withholds implements recovery.Trail. Such an erasure has no time in the log, since that was sealed, and yet ends sooner for the label.
-func (x *TrailIndex) Withholds(log string, label []byte, final kt.Size) bool {
+func (x *Index) Withholds(log string, label []byte, final kt.Size) bool {
 	took := func(l move.LogErasure) bool { return l.Log == log && l.Time == 0 && l.Size == final }
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return !e.suspect && e.endIn(log).Time > 0 && slices.ContainsFunc(e.Logs, took) })
 }
 
 // Attempts returns the IDs of the erasures that cover such a version, and whether one is known to have reached it,
 // because it completed or that log took it. The operator was told to repeat the others, and may have thought better of it.
-func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {
+func (x *Index) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {
 	for _, e := range x.naming(label) {
 		if e.covers(log, entry, kt.Timestamp(added.UnixMilli())) {
 			undisputed := !e.suspect && x.withdrawn[e.ID] == stillWanted
@@ -305,7 +305,7 @@ func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added
 }
 
 // Incomplete implements recovery.Trail.
-func (x *TrailIndex) Incomplete(label []byte) (ids []string) {
+func (x *Index) Incomplete(label []byte) (ids []string) {
 	naming := x.naming(label)
 	for _, e := range naming {
 		settles := func(m mention) bool { return !m.Started.Before(e.Started) && m.Complete && !m.suspect }
@@ -317,7 +317,7 @@ func (x *TrailIndex) Incomplete(label []byte) (ids []string) {
 }
 
 // takenBy reports whether a log took the erasure after it had reached a size.
-func (e *TrailEntry) takenBy(log string, size kt.Size) bool {
+func (e *Entry) takenBy(log string, size kt.Size) bool {
 	return slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size })
 }
 
@@ -337,7 +337,7 @@ func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool 
 
 // failedInSuccessor reports whether an erasure failed in a log to which a mover could copy the value while the command ran.
 // The operator's clock then counts by when the command ended, and not by when it began.
-func (e *TrailEntry) failedInSuccessor(log string) bool {
+func (e *Entry) failedInSuccessor(log string) bool {
 	return slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Failure != "" }) > 0
 }
 

@@ -1,4 +1,4 @@
-package deploy
+package erasurelog
 
 import (
 	"bytes"
@@ -18,13 +18,14 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
 // The audit trail of erasures is a folder with a file for each. A label appears there only as a
 // keyed fingerprint, and the key lies outside the folder, so the folder can go to an auditor.
-// The key comes from config/, so every operator has the same. Replicas and witnesses keep every entry too: see Trail.
+// The key comes from config/, so every operator has the same. Replicas and witnesses keep every entry too: see Log.
 const (
 	trailFolder     = "erasures"
 	trailKeyFiles   = "erasures*.key" // up to release 0.4.0, each folder drew a key of its own
@@ -32,8 +33,8 @@ const (
 	fingerprintSize = 16
 )
 
-// TrailEntry is the record of one erasure.
-type TrailEntry struct {
+// Entry is the record of one erasure.
+type Entry struct {
 	Version   int       `json:"version"`
 	ID        string    `json:"id"`
 	Reference string    `json:"reference,omitempty"` // the operator's own, such as a ticket's number
@@ -57,20 +58,20 @@ type TrailEntry struct {
 	KeyID        []byte   `json:"key_id,omitempty"`
 	Fingerprints [][]byte `json:"fingerprints,omitempty"` // sorted, so their order tells nothing
 	// Sooner has the labels whose erasure ended before the head in Logs. Their owners may have saved again since.
-	Sooner []TrailPart `json:"sooner,omitempty"`
+	Sooner []Part `json:"sooner,omitempty"`
 
 	places []int // of the command's labels among the fingerprints
 }
 
-// TrailPart is where an erasure ends in one log for some of its labels.
-type TrailPart struct {
+// Part is where an erasure ends in one log for some of its labels.
+type Part struct {
 	Log string `json:"log"`
 	protocol.Moment
 	Labels []int `json:"labels"` // places among the fingerprints, in order
 }
 
 // startErasure records that some labels are about to be erased. It fills in an entry that has what the command knows.
-func (f *Folder) startErasure(labels [][]byte, spared move.Spared, e *TrailEntry, now time.Time) (*TrailEntry, error) {
+func (f *Folder) startErasure(labels [][]byte, spared move.Spared, e *Entry, now time.Time) (*Entry, error) {
 	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
@@ -93,7 +94,7 @@ func (f *Folder) startErasure(labels [][]byte, spared move.Spared, e *TrailEntry
 
 // noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
 // even if the command is killed. Each log that takes the erasure then says where it ends, which is before any such value.
-func (e *TrailEntry) noteSpared(labels [][]byte, spared move.Spared) {
+func (e *Entry) noteSpared(labels [][]byte, spared move.Spared) {
 	beforeEverything := protocol.Moment{Time: 1}
 	ends := map[string]map[int]protocol.Moment{}
 	note := func(log string, place int, at protocol.Moment) {
@@ -116,7 +117,7 @@ func (e *TrailEntry) noteSpared(labels [][]byte, spared move.Spared) {
 }
 
 // finishErasure adds the outcome to an erasure's record.
-func (f *Folder) finishErasure(e *TrailEntry, erasure move.Erasure, complete bool, now time.Time) error {
+func (f *Folder) finishErasure(e *Entry, erasure move.Erasure, complete bool, now time.Time) error {
 	e.Finished, e.Complete, e.Logs = now.UTC(), complete, erasure.Logs
 	for _, known := range erasure.Known {
 		if !known {
@@ -129,9 +130,9 @@ func (f *Folder) finishErasure(e *TrailEntry, erasure move.Erasure, complete boo
 	return f.saveTrailEntry(e)
 }
 
-func (e *TrailEntry) notePartsOf(log move.LogErasure, emptied []protocol.Moment) {
+func (e *Entry) notePartsOf(log move.LogErasure, emptied []protocol.Moment) {
 	if len(emptied) > 0 { // so noteSpared's part has served its turn
-		e.Sooner = slices.DeleteFunc(e.Sooner, func(part TrailPart) bool { return part.Log == log.Log })
+		e.Sooner = slices.DeleteFunc(e.Sooner, func(part Part) bool { return part.Log == log.Log })
 	}
 	last := map[int]protocol.Moment{} // a label may have been named twice
 	for i, at := range emptied {
@@ -144,39 +145,39 @@ func (e *TrailEntry) notePartsOf(log move.LogErasure, emptied []protocol.Moment)
 }
 
 // addParts records where the erasure ends in a log for some labels, which are given by their places.
-func (e *TrailEntry) addParts(log string, ends map[int]protocol.Moment) {
+func (e *Entry) addParts(log string, ends map[int]protocol.Moment) {
 	parts := map[protocol.Moment]int{}
 	for _, place := range slices.Sorted(maps.Keys(ends)) {
 		at := ends[place]
 		if _, begun := parts[at]; !begun {
-			parts[at], e.Sooner = len(e.Sooner), append(e.Sooner, TrailPart{Log: log, Moment: at})
+			parts[at], e.Sooner = len(e.Sooner), append(e.Sooner, Part{Log: log, Moment: at})
 		}
 		e.Sooner[parts[at]].Labels = append(e.Sooner[parts[at]].Labels, place)
 	}
 }
 
-func (f *Folder) saveTrailEntry(e *TrailEntry) error {
+func (f *Folder) saveTrailEntry(e *Entry) error {
 	content, err := json.MarshalIndent(e, "", "\t")
 	if err != nil {
 		return err
 	}
-	return Save(filepath.Join(f.Dir, trailFolder, e.ID+".json"), append(content, '\n'))
+	return durable.Save(filepath.Join(f.Dir, trailFolder, e.ID+".json"), append(content, '\n'))
 }
 
 // Summary returns the entry without its fingerprints.
-func (e *TrailEntry) Summary() TrailEntry {
+func (e *Entry) Summary() Entry {
 	summary := *e
 	summary.KeyID, summary.Fingerprints, summary.Sooner, summary.places = nil, nil, nil, nil
 	return summary
 }
 
-// readKeyedTrail is readTrail, with the key that each entry was made with.
-func (f *Folder) readKeyedTrail(visit func(trailKey, *TrailEntry)) error {
+// readKeyedTrail is EachEntry, with the key that each entry was made with.
+func (f *Folder) readKeyedTrail(visit func(trailKey, *Entry)) error {
 	keys, err := f.trailKeys()
 	if err != nil {
 		return err
 	}
-	return f.readTrail(func(e *TrailEntry) error {
+	return f.EachEntry(func(e *Entry) error {
 		key := keys[string(e.KeyID)]
 		if key == nil {
 			return fmt.Errorf("its labels cannot be matched without the erasures.key of the folder that made it: copy that file to %s, "+
@@ -187,8 +188,8 @@ func (f *Folder) readKeyedTrail(visit func(trailKey, *TrailEntry)) error {
 	})
 }
 
-// readTrail shows visit each entry in the folder.
-func (f *Folder) readTrail(visit func(*TrailEntry) error) error {
+// EachEntry shows visit each entry in the folder.
+func (f *Folder) EachEntry(visit func(*Entry) error) error {
 	var files trailFiles
 	if err := files.add(filepath.Join(f.Dir, trailFolder)); err != nil {
 		return err
@@ -236,12 +237,12 @@ func (t *trailFiles) add(dir string) error {
 	return nil
 }
 
-func readTrailEntry(path string) (*TrailEntry, error) {
+func readTrailEntry(path string) (*Entry, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	var e TrailEntry
+	var e Entry
 	if err := json.Unmarshal(content, &e); err != nil {
 		return nil, err
 	}
@@ -252,15 +253,6 @@ func readTrailEntry(path string) (*TrailEntry, error) {
 }
 
 type trailKey []byte
-
-func (f *Folder) trailKey() (trailKey, error) {
-	operator, err := f.OperatorKey()
-	if err != nil {
-		return nil, err
-	}
-	key := Options{Seed: operator.Seed()}.draw("erasures")
-	return key[:], nil
-}
 
 // trailKeys returns every key that an entry may have been made with, by its ID.
 func (f *Folder) trailKeys() (map[string]trailKey, error) {

@@ -1,8 +1,9 @@
-package deploy
+package erasurelog
 
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -19,18 +20,18 @@ import (
 )
 
 // offline returns a folder's trail in a directory that has no keeper.
-func offline(f *Folder) (*Trail, error) {
-	trail := f.Trail(move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
+func offline(f *Folder) (*Log, error) {
+	trail := f.Open(move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
 	_, err := trail.Gather(context.Background(), nil, false)
 	return trail, err
 }
 
 // Up to release 0.4.0 each folder drew its own key, and an entry had no time of a log's.
 func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
-	f, started := open(t, deployed(t)), time.Now()
+	f, started := newFolder(t), time.Now()
 	for _, label := range []string{"alice", "bob"} {
 		key := trailKey("the key of the folder that erased " + label)
-		e := &TrailEntry{
+		e := &Entry{
 			Version: 1, ID: label, Started: started, Logs: []move.LogErasure{{Log: "old", Size: 7}},
 			KeyID: key.id(), Fingerprints: [][]byte{key.fingerprint([]byte(label))},
 		}
@@ -45,7 +46,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	must(f.startErasure([][]byte{[]byte("carol")}, nil, &TrailEntry{}, time.Now()))
+	must(f.startErasure([][]byte{[]byte("carol")}, nil, &Entry{}, time.Now()))
 	trail := must(offline(f))
 	for _, c := range []struct {
 		label   string
@@ -65,7 +66,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 	now, ahead := time.Now(), time.Now().Add(24*time.Hour)
 	for _, c := range []struct{ operator, log time.Time }{{now, ahead}, {ahead, now}} {
-		e := mention{TrailEntry: &TrailEntry{Started: c.operator, Logs: []move.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}}
+		e := mention{Entry: &Entry{Started: c.operator, Logs: []move.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}}
 		if e.covers("new", 0, kt.Timestamp(now.Add(time.Hour).UnixMilli())) || !e.covers("earlier", 9, kt.Timestamp(now.Add(-time.Hour).UnixMilli())) {
 			t.Errorf("%+v covers a later value, or misses an earlier one", c)
 		}
@@ -73,9 +74,9 @@ func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 }
 
 func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
-	f := open(t, deployed(t))
+	f := newFolder(t)
 	for label, to := range map[string]string{"alice": "erasures/erasures", "bob": "elsewhere"} {
-		name := must(f.startErasure([][]byte{[]byte(label)}, nil, &TrailEntry{}, time.Now())).ID + ".json"
+		name := must(f.startErasure([][]byte{[]byte(label)}, nil, &Entry{}, time.Now())).ID + ".json"
 		if err := errors.Join(os.Mkdir(filepath.Join(f.Dir, to), 0o700), os.Rename(filepath.Join(f.Dir, "erasures", name), filepath.Join(f.Dir, to, name))); err != nil {
 			t.Fatal(err)
 		}
@@ -95,7 +96,7 @@ func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 
 // Each label is named three times, so that the mentions of one lie across the cut between two records.
 func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
-	f, now := open(t, deployed(t)), time.Now()
+	f, now := newFolder(t), time.Now()
 	var labels [][]byte
 	erasure := move.Erasure{Logs: []move.LogErasure{{Log: "old", Size: 9, Time: 90}}, Emptied: map[string][]protocol.Moment{}}
 	for i := range 3 * labelsPerRecord {
@@ -103,7 +104,7 @@ func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 		labels = append(labels, fmt.Append(nil, i/3))
 		erasure.Emptied["old"] = append(erasure.Emptied["old"], protocol.Moment{Size: size, Time: kt.Timestamp(10 * size)})
 	}
-	if err := f.finishErasure(must(f.startErasure(labels, nil, &TrailEntry{}, now)), erasure, true, now); err != nil {
+	if err := f.finishErasure(must(f.startErasure(labels, nil, &Entry{}, now)), erasure, true, now); err != nil {
 		t.Fatal(err)
 	}
 	trail := must(offline(f))
@@ -121,8 +122,8 @@ func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 }
 
 func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
-	f := open(t, deployed(t))
-	must(f.startErasure([][]byte{[]byte("alice")}, nil, &TrailEntry{Reference: "TICKET-1234"}, time.Now()))
+	f := newFolder(t)
+	must(f.startErasure([][]byte{[]byte("alice")}, nil, &Entry{Reference: "TICKET-1234"}, time.Now()))
 	c, sealed := must(f.trailCipher()), must(offline(f)).gathered.Records()[0]
 	if bytes.Contains(sealed, []byte("TICKET")) || must(c.open(sealed)).Entry.Reference != "TICKET-1234" {
 		t.Fatalf("the record is %q", sealed)
@@ -137,8 +138,8 @@ func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
 
 // A listing is also what stands before each move.
 func TestATrailIsListedThoughAKeyIsLostAndAStrayFileLiesThere(t *testing.T) {
-	f := open(t, deployed(t))
-	keyless := &TrailEntry{Version: trailVersion, ID: "earlier", Reference: "TICKET-1", KeyID: []byte("lost")}
+	f := newFolder(t)
+	keyless := &Entry{Version: trailVersion, ID: "earlier", Reference: "TICKET-1", KeyID: []byte("lost")}
 	if err := errors.Join(f.saveTrailEntry(keyless), os.WriteFile(filepath.Join(f.Dir, "erasures/README"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
@@ -147,5 +148,23 @@ func TestATrailIsListedThoughAKeyIsLostAndAStrayFileLiesThere(t *testing.T) {
 	must(trail.Browse(t.Context()))
 	if list := trail.List(nil); len(list) != 1 || list[0].Reference != keyless.Reference {
 		t.Errorf("the listing is %+v", list)
+	}
+}
+
+func newFolder(t *testing.T) *Folder {
+	key := []byte(rand.Text())
+	return &Folder{Dir: t.TempDir(), Key: func() ([]byte, error) { return key, nil }}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func wantError(t *testing.T, err error, want string) {
+	if t.Helper(); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want %q", err, want)
 	}
 }

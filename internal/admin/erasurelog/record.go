@@ -1,9 +1,11 @@
-package deploy
+package erasurelog
 
 import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -16,9 +18,9 @@ type trailRecord struct {
 	Version int `json:"version"`
 	// Entry has some of an erasure's labels, and Part is the place of the first among them all.
 	// An erasure is recorded once before it begins, and again with its outcome.
-	Entry *TrailEntry `json:"entry,omitempty"`
-	Part  int         `json:"part,omitempty"`
-	Key   trailKey    `json:"key,omitempty"` // of the entry's fingerprints, since its folder may be lost
+	Entry *Entry   `json:"entry,omitempty"`
+	Part  int      `json:"part,omitempty"`
+	Key   trailKey `json:"key,omitempty"` // of the entry's fingerprints, since its folder may be lost
 
 	Withdrawn string          `json:"withdrawn,omitempty"` // the ID of an erasure that the operator has given up
 	Basis     *recovery.Basis `json:"basis,omitempty"`
@@ -32,7 +34,7 @@ type trailRecord struct {
 const labelsPerRecord = 4096
 
 // records cuts an entry into records.
-func (e *TrailEntry) records(key trailKey) (records []trailRecord) {
+func (e *Entry) records(key trailKey) (records []trailRecord) {
 	for first := 0; first < len(e.Fingerprints) || len(records) == 0; {
 		end := min(first+labelsPerRecord, len(e.Fingerprints))
 		for end < len(e.Fingerprints) && bytes.Equal(e.Fingerprints[end], e.Fingerprints[end-1]) {
@@ -65,7 +67,9 @@ func (f *Folder) trailCipher() (*trailCipher, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := Options{Seed: own}.draw("records")
+	mac := hmac.New(sha256.New, own)
+	mac.Write([]byte("records"))
+	key := [sha256.Size]byte(mac.Sum(nil))
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		return nil, err

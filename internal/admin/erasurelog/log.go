@@ -1,4 +1,4 @@
-package deploy
+package erasurelog
 
 import (
 	"cmp"
@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/retry"
 )
 
@@ -30,13 +31,13 @@ const (
 
 var erasureID = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-\w{8}$`)
 
-// keeperPatience is how long a record waits for a keeper that is restarting.
-const keeperPatience = 5 * time.Second
+// KeeperPatience is how long a record waits for a keeper that is restarting.
+const KeeperPatience = 5 * time.Second
 
-// Trail is the directory's record of erasures: the union of an operator's folder, and of the sets that
+// Log is the directory's record of erasures: the union of an operator's folder, and of the sets that
 // replicas and witnesses keep. Its index is empty until Gather has run.
-type Trail struct {
-	TrailIndex
+type Log struct {
+	Index
 	// Spared has the values that Erase is to keep.
 	Spared move.Spared
 	// IncludingLater goes into Erase's record.
@@ -50,19 +51,19 @@ type Trail struct {
 
 var errUnread = api.Errorf(api.Unavailable, "too few nodes answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
 
-// Trail returns the trail as an operator reaches it from this folder.
-func (f *Folder) Trail(o move.Operator) *Trail {
-	return &Trail{folder: f, operator: o, gathered: new(erasures.Set)}
+// Open returns the record as an operator reaches it from this folder.
+func (f *Folder) Open(o move.Operator) *Log {
+	return &Log{folder: f, operator: o, gathered: new(erasures.Set)}
 }
 
-func (t *Trail) peers() erasures.Peers {
+func (t *Log) peers() erasures.Peers {
 	return erasures.Peers{Host: t.operator.Host, Net: t.operator.Net}
 }
 
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
-func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*TrailEntry, move.Erasure, error) {
-	known := &TrailEntry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Sizes: t.operator.LatestSizes(ctx)}
+func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, move.Erasure, error) {
+	known := &Entry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Sizes: t.operator.LatestSizes(ctx)}
 	entry, err := t.folder.startErasure(labels, t.Spared, known, t.operator.Host.Now())
 	if err != nil {
 		return nil, move.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
@@ -96,31 +97,31 @@ func (t *Trail) Erase(ctx context.Context, labels [][]byte, reference string, ch
 }
 
 // send holds an erasure back if the record could not be read whole, since a log that has come back since would destroy a later value.
-func (t *Trail) send(ctx context.Context, labels [][]byte) (move.Erasure, error) {
+func (t *Log) send(ctx context.Context, labels [][]byte) (move.Erasure, error) {
 	if t.partial {
 		return t.operator.Unsent(errUnread), errUnread
 	}
 	return t.operator.EraseSparing(ctx, labels, t.Spared)
 }
 
-func (t *Trail) setOf(e *TrailEntry) (*erasures.Set, error) {
+func (t *Log) setOf(e *Entry) (*erasures.Set, error) {
 	key, err := t.folder.trailKey()
 	set := new(erasures.Set)
 	return set, cmp.Or(err, t.folder.sealInto(set, e.records(key)...))
 }
 
 // offer gives an entry to the keepers that answer.
-func (t *Trail) offer(ctx context.Context, e *TrailEntry) {
+func (t *Log) offer(ctx context.Context, e *Entry) {
 	if set, err := t.setOf(e); err == nil {
 		t.peers().Send(ctx, set, t.keepers())
 	}
 }
 
-func (t *Trail) keepers() []string { return layout.Names(erasures.Keepers(t.operator.Layout())) }
+func (t *Log) keepers() []string { return layout.Names(erasures.Keepers(t.operator.Layout())) }
 
 // confirm gives a set to the keepers, and fails unless enough of them have it.
-func (t *Trail) confirm(ctx context.Context, set *erasures.Set, give erasures.Give) error {
-	policy := retry.Policy{Pause: keeperPatience / 10, Patience: keeperPatience, If: func(error) bool { return true }}
+func (t *Log) confirm(ctx context.Context, set *erasures.Set, give erasures.Give) error {
+	policy := retry.Policy{Pause: KeeperPatience / 10, Patience: KeeperPatience, If: func(error) bool { return true }}
 	return retry.Run(ctx, t.operator.Host, policy, func(int) error {
 		if missing := erasures.Confirm(ctx, t.operator.Layout(), set, give); len(missing) > 0 {
 			return api.Errorf(api.Unfinished, "these nodes have not stored the record of erasures, which a recovery would need: %s. Each must be up, and run this release", strings.Join(missing, ", "))
@@ -130,7 +131,7 @@ func (t *Trail) confirm(ctx context.Context, set *erasures.Set, give erasures.Gi
 }
 
 // Share gives the keepers all of the folder's records, and fails unless they confirm them.
-func (t *Trail) Share(ctx context.Context) error {
+func (t *Log) Share(ctx context.Context) error {
 	own, err := t.own()
 	if err == nil {
 		err = t.confirm(ctx, own, t.peers().Push)
@@ -138,27 +139,27 @@ func (t *Trail) Share(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return Save(t.path(sharedMark), nil)
+	return durable.Save(t.path(sharedMark), nil)
 }
 
-func (t *Trail) path(names ...string) string {
+func (t *Log) path(names ...string) string {
 	return filepath.Join(t.folder.Dir, trailFolder, filepath.Join(names...))
 }
 
 // own returns the folder's records. It fails at a file that may hide entries, such as a packed trail.
-func (t *Trail) own() (*erasures.Set, error) {
+func (t *Log) own() (*erasures.Set, error) {
 	if files := new(trailFiles); files.add(t.path()) == nil && len(files.others) > 0 { // the reading reports any error
 		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", files.others[0])
 	}
 	var records []trailRecord
-	if err := t.folder.readKeyedTrail(func(key trailKey, e *TrailEntry) { records = append(records, e.records(key)...) }); err != nil {
+	if err := t.folder.readKeyedTrail(func(key trailKey, e *Entry) { records = append(records, e.records(key)...) }); err != nil {
 		return nil, err
 	}
 	return t.withNotes(records)
 }
 
 // withNotes returns the set of some records and of the folder's notes.
-func (t *Trail) withNotes(records []trailRecord) (*erasures.Set, error) {
+func (t *Log) withNotes(records []trailRecord) (*erasures.Set, error) {
 	files, set := new(trailFiles), new(erasures.Set)
 	if err := cmp.Or(files.add(t.path()), t.folder.sealInto(set, records...)); err != nil {
 		return nil, err
@@ -182,7 +183,7 @@ func (f *Folder) sealInto(set *erasures.Set, records ...trailRecord) error {
 }
 
 // Gather implements recovery.Trail.
-func (t *Trail) Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, err error) {
+func (t *Log) Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, err error) {
 	if t.gathered, err = t.own(); err != nil {
 		return false, err
 	}
@@ -190,31 +191,31 @@ func (t *Trail) Gather(ctx context.Context, folders []host.Disk, stolen bool) (w
 }
 
 // Browse is Gather for a listing, which matches no label. So it needs no entry's key, and passes over files that are no entry.
-func (t *Trail) Browse(ctx context.Context) (whole bool, err error) {
+func (t *Log) Browse(ctx context.Context) (whole bool, err error) {
 	keys, err := t.folder.trailKeys()
 	if err != nil {
 		return false, err
 	}
 	var records []trailRecord
-	err = t.folder.readTrail(func(e *TrailEntry) error {
+	err = t.folder.EachEntry(func(e *Entry) error {
 		records = append(records, e.records(keys[string(e.KeyID)])...)
 		return nil
 	})
 	if err != nil {
 		return false, err
 	}
-	browsed := t.folder.Trail(t.operator) // which keeps a record that lacks its key from ever being shared
+	browsed := t.folder.Open(t.operator) // which keeps a record that lacks its key from ever being shared
 	if browsed.gathered, err = t.withNotes(records); err == nil {
 		whole, err = browsed.addOthers(ctx, nil, false)
 	}
-	t.TrailIndex, t.partial = browsed.TrailIndex, browsed.partial
+	t.Index, t.partial = browsed.Index, browsed.partial
 	return whole, err
 }
 
 // ReadBases returns what fills and cancellations have noted, in the folder and at the keepers that answer. It reads no entry
 // of the folder's, so a damaged one does not stop it.
-func (t *Trail) ReadBases(ctx context.Context) (_ []recovery.Basis, err error) {
-	noted := t.folder.Trail(t.operator)
+func (t *Log) ReadBases(ctx context.Context) (_ []recovery.Basis, err error) {
+	noted := t.folder.Open(t.operator)
 	if noted.gathered, err = t.withNotes(nil); err == nil {
 		_, err = noted.addOthers(ctx, nil, false)
 	}
@@ -222,7 +223,7 @@ func (t *Trail) ReadBases(ctx context.Context) (_ []recovery.Basis, err error) {
 }
 
 // addOthers adds the keepers' records to the folder's, which are all that has been gathered so far, and indexes them.
-func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error) {
+func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error) {
 	own := map[string]bool{}
 	for _, sealed := range t.gathered.Records() {
 		own[string(sealed)] = true
@@ -250,23 +251,23 @@ func (t *Trail) addOthers(ctx context.Context, folders []host.Disk, stolen bool)
 			records = append(records, sourced{record, own[string(sealed)], stolen && !own[string(sealed)]})
 		}
 	}
-	t.TrailIndex = indexRecords(records)
+	t.Index = indexRecords(records)
 	return whole, ctx.Err()
 }
 
 // note keeps a record in the folder, and among those that were gathered.
-func (t *Trail) note(record trailRecord) error {
+func (t *Log) note(record trailRecord) error {
 	record.Version = trailVersion
 	one := new(erasures.Set)
 	if err := t.folder.sealInto(one, record); err != nil {
 		return err
 	}
 	sealed := one.Records()[0]
-	return cmp.Or(Save(t.path(notesFolder, fmt.Sprintf("%.12x.note", sha256.Sum256(sealed))), sealed), t.gathered.Add(sealed))
+	return cmp.Or(durable.Save(t.path(notesFolder, fmt.Sprintf("%.12x.note", sha256.Sum256(sealed))), sealed), t.gathered.Add(sealed))
 }
 
 // Note implements recovery.Trail.
-func (t *Trail) Note(ctx context.Context, b recovery.Basis) error {
+func (t *Log) Note(ctx context.Context, b recovery.Basis) error {
 	if err := t.note(trailRecord{Basis: &b, Suspects: slices.Compact(slices.Sorted(slices.Values(t.suspects)))}); err != nil {
 		return err
 	}
@@ -279,7 +280,7 @@ func (t *Trail) Note(ctx context.Context, b recovery.Basis) error {
 // Withdraw gives up erasures, so that no recovery applies them or asks about them. It works while a log is dead.
 // If no keeper hears of it, a recovery from another folder treats the erasures as before.
 // The IDs need not be known here, since an erasure's only record may be in a backup.
-func (t *Trail) Withdraw(ctx context.Context, ids ...string) error {
+func (t *Log) Withdraw(ctx context.Context, ids ...string) error {
 	if i := slices.IndexFunc(ids, func(id string) bool { return !erasureID.MatchString(id) }); i >= 0 {
 		return api.Errorf(api.Invalid, "%q is not the ID of an erasure", ids[i])
 	}
