@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/faulttest"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
@@ -151,7 +151,7 @@ func (f *drillFlags) readModel() error {
 	if err != nil {
 		return err
 	}
-	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(move.DefaultRate*f.Scale)))
+	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(operator.DefaultRate*f.Scale)))
 	f.setting.Model, err = spec.Model(f.Scale)
 	return err
 }
@@ -205,7 +205,7 @@ func (f *drillFlags) memoEntries() int {
 // moveRate makes a small move last long enough to be measured, and spares a small machine.
 func (f *drillFlags) moveRate() uint64 {
 	const leastSeconds, perCore = 40, 500
-	rate := min(move.DefaultRate, 1+uint64(f.People.Accounts)/leastSeconds)
+	rate := min(operator.DefaultRate, 1+uint64(f.People.Accounts)/leastSeconds)
 	if f.spec == "" {
 		rate = min(rate, perCore*uint64(runtime.NumCPU()))
 	}

@@ -39,7 +39,7 @@ A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 				return err
 			}
 			shown := a.progress("")
-			job.Operator, job.Dir, job.Revision, job.Progress = operator(f), f.Dir, f.Revision(), shown.Step
+			job.Operator, job.Dir, job.Revision, job.Progress = operatorOf(f), f.Dir, f.Revision(), shown.Step
 			summary, err := job.To(ctx, place)
 			if shown.Done(); errors.Is(err, backup.ErrOtherHistory) {
 				return misbehaviour{err}

@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/retry"
 )
 
@@ -34,11 +34,11 @@ type dryRun struct {
 const checkPatience = 5 * time.Second
 
 // rehearse returns what a pace would do, and a refusal if labels must not move now. With any other error, the run is nil.
-func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) (*dryRun, error) {
+func rehearse(ctx context.Context, f *deploy.Folder, log string, pace operator.Pace) (*dryRun, error) {
 	if err := f.CheckCurrent(ctx, deploy.MostSequencers); err != nil {
 		return nil, err
 	}
-	p, err := operator(f).Preview(ctx, log, pace)
+	p, err := operatorOf(f).Preview(ctx, log, pace)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace)
 		return nil
 	})
 	if err == nil && !p.Declared {
-		err = operator(f).PreviewClaim(ctx, to, f.Revision(), operator(f).KeepersOfClaims(to)...)
+		err = operatorOf(f).PreviewClaim(ctx, to, f.Revision(), operatorOf(f).KeepersOfClaims(to)...)
 	}
 	if err != nil {
 		return run, err
@@ -76,7 +76,7 @@ func awaitReport(ctx context.Context, f *deploy.Folder, check func(*status.Repor
 	return retry.Run(ctx, host.OS{}, policy, func(int) error { return check(status.Collect(ctx, f.Net(), f.Layout())) })
 }
 
-func (a *app) previewMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) error {
+func (a *app) previewMove(ctx context.Context, f *deploy.Folder, log string, pace operator.Pace) error {
 	run, err := rehearse(ctx, f, log, pace)
 	if run == nil {
 		return err
@@ -86,7 +86,7 @@ func (a *app) previewMove(ctx context.Context, f *deploy.Folder, log string, pac
 	return cmp.Or(a.print(run, "%s", text), err)
 }
 
-func irreversible(from, to *layout.Log, p move.Progress) (facts []string) {
+func irreversible(from, to *layout.Log, p operator.Progress) (facts []string) {
 	if !p.Declared {
 		facts = append(facts, fmt.Sprintf("The %s log names the %s log as its successor, with its keys and fixed settings, and can never name another.", from.Name, to.Name))
 	}

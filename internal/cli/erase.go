@@ -16,7 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/importer"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 type eraseOptions struct {
@@ -92,7 +92,7 @@ type erasedJSON struct {
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
-	trail := f.Trail(operator(f))
+	trail := f.Trail(operatorOf(f))
 	trail.IncludingLater = o.includingLater
 	err := a.during("looking for earlier erasures", func() (err error) {
 		trail.Spared, err = planRepeat(ctx, f, trail, labels, o)
@@ -106,7 +106,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		return err
 	}
 	var entry *erasurelog.Entry
-	var erasure move.Erasure
+	var erasure operator.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked again last, when every server that it knows has just answered.
 		entry, erasure, err = trail.Erase(ctx, labels, o.reference, func(ctx context.Context) error { return f.CheckCurrent(ctx, deploy.MostSequencers) })
@@ -133,7 +133,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	return checkKnownAfter(labels, erasure.Known, unchecked)
 }
 
-func describeErasure(entry *erasurelog.Entry, erasure move.Erasure, subject string, sparing bool) string {
+func describeErasure(entry *erasurelog.Entry, erasure operator.Erasure, subject string, sparing bool) string {
 	var lines []string
 	if entry.Complete && sparing {
 		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more, except a current one that was saved after the first erasure.", subject))
@@ -150,7 +150,7 @@ func describeErasure(entry *erasurelog.Entry, erasure move.Erasure, subject stri
 	return strings.Join(append(lines, "Recorded as erasure "+entry.ID+"."), "\n")
 }
 
-func describeLogErasure(log move.LogErasure) []string {
+func describeLogErasure(log operator.LogErasure) []string {
 	if log.Failure != "" {
 		return []string{fmt.Sprintf("Log %s: NOT ERASED, or only in part.", log.Log)}
 	}
@@ -181,7 +181,7 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 		if len(args) > 0 {
 			label, err = bytesOf(args[0])
 		}
-		trail := f.Trail(operator(f))
+		trail := f.Trail(operatorOf(f))
 		if err == nil && (len(*withdraw) > 0 || *share) {
 			err = a.checkCurrent(ctx, f, deploy.RunningNodes)
 		}
@@ -249,7 +249,7 @@ func pastRecoveries(f *deploy.Folder, gathered *erasurelog.Log) (*recovery.Recov
 	if err != nil {
 		return nil, err
 	}
-	return &recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, Trail: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}, nil
+	return &recovery.Recovery{Operator: operatorOf(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, Trail: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}, nil
 }
 
 // unapplied returns the erasures that a recovery was made without, so that their values may be served again.
@@ -263,7 +263,7 @@ func unapplied(f *deploy.Folder, gathered *erasurelog.Log) ([]string, error) {
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.
 func checkApplied(ctx context.Context, f *deploy.Folder) error {
-	trail := f.Trail(operator(f))
+	trail := f.Trail(operatorOf(f))
 	if _, err := trail.Browse(ctx); err != nil {
 		return err
 	}

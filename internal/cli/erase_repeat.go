@@ -8,14 +8,14 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 const eraseAnew = "To make a new erasure, which destroys all values, say --including-later with a new --reference"
 
 // planRepeat returns what an erasure is to keep of the labels for which it repeats an earlier one.
 // It fails if one of them has a later value, unless the operator has asked to spare those.
-func planRepeat(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, labels [][]byte, o eraseOptions) (move.Spared, error) {
+func planRepeat(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, labels [][]byte, o eraseOptions) (operator.Spared, error) {
 	if _, err := trail.Browse(ctx); err != nil {
 		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\nMend a damaged file, or move it out of erasures/", err)
 	}

@@ -11,7 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/importer"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 func (a *app) importCommand() *cobra.Command {
@@ -60,7 +60,7 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 		return err
 	}
 	m := a.progress("importing")
-	intake := &move.Intake{Operator: operator(f), Left: shipped.Ends(), Waiting: func(obstacle string) { m.Say("waiting, since " + obstacle) }}
+	intake := &operator.Intake{Operator: operatorOf(f), Left: shipped.Ends(), Waiting: func(obstacle string) { m.Say("waiting, since " + obstacle) }}
 	result, err := importer.Load(ctx, in, intake.Import, func(done int) { m.Set(uint64(done), uint64(total)) })
 	if m.Done(); err == nil {
 		err = importer.Reread(in)

@@ -13,12 +13,12 @@ import (
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/kt"
 )
 
-func operator(f *deploy.Folder) move.Operator {
-	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
+func operatorOf(f *deploy.Folder) operator.Operator {
+	return operator.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
 }
 
 func findLog(f *deploy.Folder, name string) (*layout.Log, error) {
@@ -59,7 +59,7 @@ func (a *app) migrateCommand() *cobra.Command {
 		return sub
 	}
 
-	var pace move.Pace
+	var pace operator.Pace
 	var dry bool
 	start := step("start", "Start the move, or change its pace", func(ctx context.Context, f *deploy.Folder, log string) error {
 		if dry {
@@ -70,12 +70,12 @@ func (a *app) migrateCommand() *cobra.Command {
 	addPaceFlags(start, &pace)
 	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk and what cannot be undone")
 	step("pause", "Stop freezing labels, and finish those that are frozen", func(ctx context.Context, f *deploy.Folder, log string) error {
-		return a.afterStep(ctx, f, log, operator(f).Pause(ctx, log))
+		return a.afterStep(ctx, f, log, operatorOf(f).Pause(ctx, log))
 	})
 	var off []string
 	resume := step("resume", "Carry on after a pause, or without servers that are off", func(ctx context.Context, f *deploy.Folder, log string) error {
 		if len(off) > 0 {
-			if err := operator(f).DeclareOff(ctx, log, off); err != nil {
+			if err := operatorOf(f).DeclareOff(ctx, log, off); err != nil {
 				return err
 			}
 		}
@@ -88,7 +88,7 @@ func (a *app) migrateCommand() *cobra.Command {
 		if err := f.CheckCurrent(ctx, deploy.MostSequencers); err != nil {
 			return err
 		}
-		return a.seal(ctx, operator(f), log, now, f.AddPin)
+		return a.seal(ctx, operatorOf(f), log, now, f.AddPin)
 	})
 	// This skips the waits for both logs' lookup servers. It is off because the seal sends every phone to them at once. Use
 	// it if one of them is down for good, or in a drill. See journal/no-key-on-an-unconfirmed-seal.md.
@@ -97,13 +97,13 @@ func (a *app) migrateCommand() *cobra.Command {
 }
 
 // addPaceFlags leaves a field at zero unless its flag is given.
-func addPaceFlags(start *cobra.Command, pace *move.Pace) {
+func addPaceFlags(start *cobra.Command, pace *operator.Pace) {
 	start.Long = `Start the move, or change its pace.
 
 On a move that is under way, a flag that is left out changes nothing, and a pause stays.
 So a trial goes on to the rest of the labels only with --percent 100.`
 	flags := start.Flags()
-	flags.Uint64Var(&pace.Rate, "rate", 0, fmt.Sprintf("the most labels to move in a second (at first %d)", move.DefaultRate))
+	flags.Uint64Var(&pace.Rate, "rate", 0, fmt.Sprintf("the most labels to move in a second (at first %d)", operator.DefaultRate))
 	flags.Float64Var(&pace.Percent, "percent", 0, "stop after this share of the labels, as a trial (at first 100)")
 	start.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("rate") && pace.Rate == 0 || flags.Changed("percent") && !(pace.Percent > 0 && pace.Percent <= 100) {
@@ -114,9 +114,9 @@ So a trial goes on to the rest of the labels only with --percent 100.`
 }
 
 // startMove rehearses a step that would send more labels. Nothing keeps an operator from slowing a move.
-func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) error {
+func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace operator.Pace) error {
 	const rounding = 1e-6 // of a share to a rank
-	p, err := operator(f).Progress(ctx, log)
+	p, err := operatorOf(f).Progress(ctx, log)
 	if err == nil && (!p.Declared || pace.Percent > p.Until+rounding) {
 		_, err = rehearse(ctx, f, log, pace)
 	}
@@ -124,20 +124,20 @@ func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace 
 		return err
 	}
 	if !p.Declared {
-		return operator(f).ClaimAndStart(ctx, log, pace, f.Revision())
+		return operatorOf(f).ClaimAndStart(ctx, log, pace, f.Revision())
 	}
-	return operator(f).Start(ctx, log, pace)
+	return operatorOf(f).Start(ctx, log, pace)
 }
 
 func resumeMove(ctx context.Context, f *deploy.Folder, log string) error {
-	p, err := operator(f).Progress(ctx, log)
+	p, err := operatorOf(f).Progress(ctx, log)
 	if err == nil && p.Paused {
-		_, err = rehearse(ctx, f, log, move.Pace{})
+		_, err = rehearse(ctx, f, log, operator.Pace{})
 	}
 	if err != nil {
 		return err
 	}
-	return operator(f).Resume(ctx, log)
+	return operatorOf(f).Resume(ctx, log)
 }
 
 // obstacle returns what keeps the move out of a log from going on, if anything does.
@@ -151,7 +151,7 @@ func (a *app) afterStep(ctx context.Context, f *deploy.Folder, log string, err e
 	if err != nil {
 		return err
 	}
-	p, err := operator(f).Progress(ctx, log)
+	p, err := operatorOf(f).Progress(ctx, log)
 	if err != nil {
 		return err
 	}
@@ -176,9 +176,9 @@ const stallTime = 3 * time.Second
 func (a *app) awaitMove(ctx context.Context, f *deploy.Folder, log string) error {
 	m := a.progress("moving")
 	defer m.Done()
-	var last move.Progress
+	var last operator.Progress
 	since := time.Now()
-	p, err := operator(f).Await(ctx, log, func(p move.Progress) {
+	p, err := operatorOf(f).Await(ctx, log, func(p operator.Progress) {
 		switch {
 		case p.Moved != last.Moved:
 			since = time.Now()
@@ -206,7 +206,7 @@ func (a *app) awaitMove(ctx context.Context, f *deploy.Folder, log string) error
 	})
 }
 
-func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool, pin func(deploy.Pin) error) error {
+func (a *app) seal(ctx context.Context, o operator.Operator, log string, now bool, pin func(deploy.Pin) error) error {
 	seal := o.Seal
 	if now {
 		seal = o.SealNow
@@ -230,7 +230,7 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool, p
 }
 
 // awaitLoading delays only a seal that would be made: not a refusal, nor the end of one that was interrupted.
-func (a *app) awaitLoading(ctx context.Context, o move.Operator, log string, now bool) error {
+func (a *app) awaitLoading(ctx context.Context, o operator.Operator, log string, now bool) error {
 	if p, err := o.Progress(ctx, log); err != nil || !p.Done || p.Sealed {
 		return err
 	}

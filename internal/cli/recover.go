@@ -119,7 +119,7 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 		r.cluster = &local.Cluster{Folder: f, Detach: true}
 	}
 	logs, shown := r.folder.Layout().Logs, r.progress("")
-	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.Step
+	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operatorOf(r.folder), shown.Step
 	job.Trail = r.folder.Trail(job.Operator)
 	release, err := r.unpackBackup(ctx)
 	defer release()
@@ -176,7 +176,7 @@ func checkReopened(ctx context.Context, f *deploy.Folder, log *layout.Log) error
 	if len(f.Layout().After(log.Name)) == 0 {
 		return nil
 	}
-	bases, err := f.Trail(operator(f)).ReadBases(ctx)
+	bases, err := f.Trail(operatorOf(f)).ReadBases(ctx)
 	return cmp.Or(err, recovery.CheckReopened(f.Layout(), bases, log.Name))
 }
 

@@ -21,7 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -532,11 +532,11 @@ func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 	defer folder.Close()
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	operator := move.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}
+	op := operator.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}
 	job := recovery.Recovery{
-		Operator: operator, Unwitnessed: true, Target: folder.Layout().Log("new"),
+		Operator: op, Unwitnessed: true, Target: folder.Layout().Log("new"),
 		Copies: map[string][]recovery.Copy{"old": {{Disk: host.Dir(d.data("old-a-1"))}, {Disk: host.Dir(d.data("old-a-2"))}}},
-		Trail:  folder.Trail(operator), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
+		Trail:  folder.Trail(op), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
 		Progress: func(step string, done, _ uint64) {
 			if strings.HasPrefix(step, "copying") && done > drillAccounts/2 {
 				interrupt()

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/backup"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // A thief erases an account with the operator's key, and the operator erases another. Backups go on before anyone notices.
@@ -22,7 +22,7 @@ func TestOnlyARecoveryFromATheftBringsBackWhatAThiefErased(t *testing.T) {
 			thief, err := local.Open(d.dir)
 			d.must(err)
 			defer thief.Close()
-			_, err = move.Operator{Host: host.OS{}, Net: thief.Net(), Layout: thief.Layout}.Erase(t.Context(), []byte("account-1"))
+			_, err = operator.Operator{Host: host.OS{}, Net: thief.Net(), Layout: thief.Layout}.Erase(t.Context(), []byte("account-1"))
 			d.must(err)
 			d.run(0, "erase", "account-2")
 			d.run(0, append(later, "--to", place)...)
@@ -52,7 +52,7 @@ func TestARecoveryInAMoveBringsBackWhatAThiefErasedInBothLogs(t *testing.T) {
 	d.must(err)
 	defer thief.Close()
 	for i := range stolen {
-		_, err = move.Operator{Host: host.OS{}, Net: thief.Net(), Layout: thief.Layout}.Erase(t.Context(), fmt.Append(nil, "account-", i))
+		_, err = operator.Operator{Host: host.OS{}, Net: thief.Net(), Layout: thief.Layout}.Erase(t.Context(), fmt.Append(nil, "account-", i))
 		d.must(err)
 	}
 	d.run(0, "erase", fmt.Sprint("account-", stolen))

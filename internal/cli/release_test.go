@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // plan writes the cluster file with an edit, and returns its path.
@@ -65,7 +65,7 @@ func TestAnUnusedLogCanGoWhileTheOneBeforeItCannotSave(t *testing.T) {
 func TestAStartThatDiedAfterItsClaimIsFinishedByRepeatingIt(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.each("new-seq-1", func(c *local.Cluster, _ string) error {
-		return move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForMove(t.Context(), c.Layout().Log("new"), c.Revision())
+		return operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForMove(t.Context(), c.Layout().Log("new"), c.Revision())
 	})
 	other, without := d.colleague(), d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] })
 	other.says(1, "cut short, repeat it", "init", without)
@@ -89,7 +89,7 @@ func TestNoRecoveryEndsInALogThatIsBeingRemoved(t *testing.T) {
 				d.kill("old-")
 				fill()
 				d.each("new-seq-1", func(c *local.Cluster, _ string) error { // as an init does that was paused after its checks
-					return move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForRemoval(t.Context(), c.Layout().Log("new"), c.Revision()+1, false)
+					return operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}.ClaimForRemoval(t.Context(), c.Layout().Log("new"), c.Revision()+1, false)
 				})
 			} else {
 				d.colleague().run(0, "init", d.plan(func(s *deploy.Spec) { s.Logs = s.Logs[:1] }))

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -73,7 +73,7 @@ func TestASealRefusesAFullLookupServer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := &app{out: io.Discard, log: io.Discard}
-			o := move.Operator{Host: sim.New(t, 1).Operator.Host, Net: &c.network, Layout: func() *layout.Cluster { return cluster }}
+			o := operator.Operator{Host: sim.New(t, 1).Operator.Host, Net: &c.network, Layout: func() *layout.Cluster { return cluster }}
 			if err := a.seal(t.Context(), o, "old", c.now, nil); err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("got %v, not %q", err, c.want)
 			}

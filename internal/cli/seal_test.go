@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -18,7 +18,7 @@ func strand(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	defer c.Close()
 	log, successor := c.Layout().Log(args[1]), c.Layout().Successor(args[1]).ID()
-	o := move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}
+	o := operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}
 	ts.Check(o.Announce(context.Background(), log))
 	ts.Check(c.Kill(log.Auditor.Name))
 	_, err = o.Put(context.Background(), log.Name, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, log.ID(), successor[:])})

@@ -47,7 +47,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 		return usagef("%q is not a size", args[1])
 	}
 	if err := cmp.Or(f.CheckNotEnded(ctx, log), checkReopened(ctx, f, log)); err != nil {
-		if state, silence := operator(f).Leader(ctx, log); silence == nil && state.Sealed {
+		if state, silence := operatorOf(f).Leader(ctx, log); silence == nil && state.Sealed {
 			return fmt.Errorf("log %q is sealed, and needs no vouch", log.Name)
 		}
 		return err
@@ -57,7 +57,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 			return err
 		}
 	}
-	state, err := operator(f).Leader(ctx, log)
+	state, err := operatorOf(f).Leader(ctx, log)
 	if err != nil {
 		return err
 	} else if state.Head.Size != kt.Size(size) && (state.Waiting != "" || !state.Warm) {
@@ -66,7 +66,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 	if err := f.CheckNoLaterHead(ctx, log, state.Head.Size); err != nil {
 		return err
 	}
-	if err := f.Trail(operator(f)).Vouch(ctx, log, state); err != nil {
+	if err := f.Trail(operatorOf(f)).Vouch(ctx, log, state); err != nil {
 		return err
 	}
 	return a.print(map[string]any{"log": log.Name, "tree_size": size},

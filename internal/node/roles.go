@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/model/tokenkey"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/mover"
 	"keyferry.example/keyferry/internal/replica"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/role"
@@ -63,7 +63,7 @@ func (n *node) newService(env *role.Env) (*service, error) {
 	case layout.Registrar:
 		return registrarService(folder, env)
 	case layout.Mover:
-		return &service{run: func(ctx context.Context) error { return move.RunMover(ctx, env) }, ready: always}, nil
+		return &service{run: func(ctx context.Context) error { return mover.Run(ctx, env) }, ready: always}, nil
 	case layout.Auditor:
 		return auditorService(folder, env)
 	case layout.Witness:

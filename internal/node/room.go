@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -131,7 +131,7 @@ func (n *node) logRoom() *deploy.LogRoom {
 		return nil
 	}
 	if state := n.service.follower.State(); state.Phase == protocol.Serving && !state.Sealed {
-		return &deploy.LogRoom{Versions: move.Vacancies(log, state.Census), Days: n.latestForecast().log}
+		return &deploy.LogRoom{Versions: operator.Vacancies(log, state.Census), Days: n.latestForecast().log}
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -32,7 +32,7 @@ const (
 
 // Publisher saves rows. It is safe for concurrent use. Call Survey before the first Publish, and then keep Watch running.
 type Publisher struct {
-	Operator move.Operator
+	Operator operator.Operator
 	// Left returns the logs that the folder's latest notice ends.
 	Left func() []chain.End
 
@@ -204,7 +204,7 @@ func (p *Publisher) inTurn(replicas []string) []string {
 }
 
 // askSome asks the first replica, and after a failure that may pass, one that is far from it in the list.
-func askSome[A any](ctx context.Context, o move.Operator, replicas []string, ask func(replica string) (A, error)) (A, error) {
+func askSome[A any](ctx context.Context, o operator.Operator, replicas []string, ask func(replica string) (A, error)) (A, error) {
 	return retry.Do(ctx, o.Host, retry.Policy{Attempts: callAttempts, If: retry.Passing}, func(attempt int) (A, error) {
 		return ask(replicas[attempt*len(replicas)/callAttempts])
 	})

@@ -8,7 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -68,7 +68,7 @@ func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.En
 	}
 	// A later log that is silent must not stop the labels that have not moved. If it has taken over, this one is
 	// sealed or closed at its witnesses, and so saves nothing.
-	if ending, _ := o.Ending(ctx, log, o.Layout().After(log.Name)); ending != move.Unended {
+	if ending, _ := o.Ending(ctx, log, o.Layout().After(log.Name)); ending != operator.Unended {
 		return standing{ended: true}
 	}
 	servers, sealed := o.Survey(ctx, log), false

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -44,7 +44,7 @@ func (p *Publisher) verify(ctx context.Context, log *layout.Log, replicas []stri
 	if err != nil {
 		return 0, err
 	}
-	if err := move.CheckInclusion(log.Config(), inclusion, leaves); err != nil {
+	if err := operator.CheckInclusion(log.Config(), inclusion, leaves); err != nil {
 		return 0, &ProofError{log.Name, err}
 	}
 	return inclusion.Head.Size, nil

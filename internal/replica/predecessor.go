@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
@@ -126,12 +126,12 @@ func (w *writer) takeOver(ctx context.Context, unrecorded prometheus.Gauge) bool
 		return false
 	}
 	log := w.cell.Place().Log
-	_, err = move.Operator{Host: w.env.Host, Net: w.env.Net, Layout: w.env.Layout}.Conclude(ctx, log, *proof, func(ctx context.Context, items ...protocol.Item) error {
+	_, err = operator.Operator{Host: w.env.Host, Net: w.env.Net, Layout: w.env.Layout}.Conclude(ctx, log, *proof, func(ctx context.Context, items ...protocol.Item) error {
 		results, err := w.servePut(ctx, &protocol.Puts{Intent: protocol.Record, Items: items})
 		if err != nil {
 			return err
 		}
-		return move.CheckRecorded(log, results)
+		return operator.CheckRecorded(log, results)
 	})
 	if err != nil && ctx.Err() == nil {
 		w.env.Logger.Warn("could not record the final head of the previous log", "error", err)

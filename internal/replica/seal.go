@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -33,5 +33,5 @@ func (r *Replica) requireAnnounced(ctx context.Context) error {
 			return err
 		}
 	}
-	return api.Errorf(api.Unfinished, "%v", move.ErrUnannounced)
+	return api.Errorf(api.Unfinished, "%v", operator.ErrUnannounced)
 }

@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -24,8 +24,8 @@ type retirement struct {
 	records map[chain.Topic][]byte
 }
 
-func (o Operator) logs() move.Operator {
-	return move.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}
+func (o Operator) logs() operator.Operator {
+	return operator.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}
 }
 
 func (o Operator) open(ctx context.Context, name string) (d *retirement, err error) {

@@ -16,7 +16,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
@@ -60,7 +60,7 @@ func BenchmarkWave(b *testing.B) {
 
 func enrolWave(b *testing.B, folder *deploy.Folder) ([]receipt.Statement, error) {
 	run, log := rand.Text(), folder.Layout().Log("old").ID()
-	record, err := move.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}.Read(b.Context(), "new", chain.TopicFinal.Label(log))
+	record, err := operator.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}.Read(b.Context(), "new", chain.TopicFinal.Label(log))
 	if err != nil {
 		return nil, err
 	}
@@ -73,14 +73,14 @@ func enrolWave(b *testing.B, folder *deploy.Folder) ([]receipt.Statement, error)
 		statements[i] = receipt.Sign(deviceKey(run, i), log, final)
 		return nil
 	})
-	operator := retire.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}
+	op := retire.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}
 	for cohort := 0; cohort < *waveCohorts && err == nil; cohort++ {
 		name := fmt.Sprint(run[:4], "-", cohort)
 		keys := roster(name+" asleep", 1)
 		for i := cohort; i < len(statements); i += *waveCohorts {
 			keys = append(keys, statements[i].Device)
 		}
-		_, err = operator.Enrol(b.Context(), "old", name, retire.Keys(keys))
+		_, err = op.Enrol(b.Context(), "old", name, retire.Keys(keys))
 	}
 	return statements, err
 }

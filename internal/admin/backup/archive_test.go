@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/archive"
@@ -23,8 +23,8 @@ import (
 // moveAndSeal ends the first log.
 func (r *rig) moveAndSeal() {
 	ctx := r.Context()
-	r.must(r.operator.Start(ctx, "old", move.Pace{}))
-	r.must(second(r.operator.Await(ctx, "old", func(move.Progress) {})))
+	r.must(r.operator.Start(ctx, "old", operator.Pace{}))
+	r.must(second(r.operator.Await(ctx, "old", func(operator.Progress) {})))
 	r.must(second(r.operator.Seal(ctx, "old")))
 }
 

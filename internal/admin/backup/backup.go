@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
@@ -23,7 +23,7 @@ type Progress = func(step string, done, total uint64)
 
 // Backup says what to back up, and how.
 type Backup struct {
-	move.Operator
+	operator.Operator
 	// Dir is the operator's folder, and Revision is that of its cluster file.
 	Dir      string
 	Revision uint64

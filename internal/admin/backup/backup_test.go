@@ -23,7 +23,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 type rig struct {
 	*testing.T
 	cluster  *local.Cluster
-	operator move.Operator
+	operator operator.Operator
 	want     map[string]string // by label; empty if it was erased
 }
 
@@ -52,7 +52,7 @@ func startRig(t *testing.T, shape local.Shape) *rig {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Discard() })
-	r := &rig{t, c, move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}, map[string]string{}}
+	r := &rig{t, c, operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}, map[string]string{}}
 	r.add(200)
 	return r
 }
@@ -227,11 +227,11 @@ func followAMove(t *testing.T, place Place) {
 		t.Error("a running log's replica was restored")
 	}
 
-	r.must(r.operator.Start(ctx, "old", move.Pace{Rate: 100}))
+	r.must(r.operator.Start(ctx, "old", operator.Pace{Rate: 100}))
 	for moved := uint64(0); moved < uint64(len(r.want)); {
 		moved = r.backUp(r.job(), place).Logs[1].Labels
 	}
-	r.must(second(r.operator.Await(ctx, "old", func(move.Progress) {})))
+	r.must(second(r.operator.Await(ctx, "old", func(operator.Progress) {})))
 	r.eraseAndBackUp("user2", place)
 	r.must(second(r.operator.Seal(ctx, "old")))
 	if !r.backUp(r.job(), place).Logs[0].Sealed {

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt/archive"
 )
@@ -100,7 +100,7 @@ func (b *Backup) isLeftForGood(ctx context.Context, log *layout.Log) bool {
 	}
 	later := slices.DeleteFunc(b.Layout().After(log.Name), func(l *layout.Log) bool { return len(l.Cells) == 0 })
 	// A silent log might hold its final head, and sleeping phones would then still need its receipt.
-	if ending, err := b.Ending(ctx, log, later); err == nil && ending == move.Abandoned {
+	if ending, err := b.Ending(ctx, log, later); err == nil && ending == operator.Abandoned {
 		return true
 	}
 	retired, _ := retire.Operator{Host: b.Host, Net: b.Net, Layout: b.Layout}.RecordsRetirement(ctx, log)

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/dump"
@@ -150,8 +150,8 @@ func TestAValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 func TestAMovedValueThatVanishesFromABackupNeedsAnErasure(t *testing.T) {
 	t.Parallel()
 	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
-	r.must(r.operator.Start(t.Context(), "old", move.Pace{}))
-	r.must(second(r.operator.Await(t.Context(), "old", func(move.Progress) {})))
+	r.must(r.operator.Start(t.Context(), "old", operator.Pace{}))
+	r.must(second(r.operator.Await(t.Context(), "old", func(operator.Progress) {})))
 	r.backUp(r.job(), place)
 	f := forger{r, place, r.open(place)}
 	f.editLabel("user1", func(p *record.Part) { p.Erased, p.Versions[0].Value = 1, nil })

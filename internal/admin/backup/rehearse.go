@@ -24,7 +24,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -123,10 +123,10 @@ func (r *Reader) planRecovery(throwaway, live *deploy.Folder, copies map[string]
 	if err != nil {
 		return nil, err
 	}
-	logs, operator := throwaway.Layout().Logs, move.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
+	logs, op := throwaway.Layout().Logs, operator.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
 	return &recovery.Recovery{
-		Operator: operator, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
-		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, Trail: throwaway.TrailOf(live, operator), Erasures: []string{recovery.AllErasures}, KeepUntraced: true,
+		Operator: op, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
+		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, Trail: throwaway.TrailOf(live, op), Erasures: []string{recovery.AllErasures}, KeepUntraced: true,
 		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
 		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },
 		State:     host.Dir(filepath.Join(throwaway.Dir, deploy.RecoveryDir)), Archive: filepath.Join(throwaway.Dir, deploy.ArchiveDir), Progress: r.progress,

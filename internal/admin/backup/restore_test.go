@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
@@ -139,7 +139,7 @@ func TestACheckTakesABackupFromBeforeANoticesHead(t *testing.T) {
 	r.add(1)
 	r.backUp(r.job(), later)
 	logs, head := r.cluster.Layout().Logs, r.open(later).manifest.logs[0].head
-	notice := chain.Notice{Number: 1, Ends: []chain.End{{Log: logs[0].ID(), Size: head.Size(), Root: head.Root}}, Successor: move.AsSuccessor(logs[1]), FilledBy: 1 << 20}
+	notice := chain.Notice{Number: 1, Ends: []chain.End{{Log: logs[0].ID(), Size: head.Size(), Root: head.Root}}, Successor: operator.AsSuccessor(logs[1]), FilledBy: 1 << 20}
 	encoded, err := notice.Encode()
 	r.must(errors.Join(err, r.cluster.ChangeRecovery(func(shipped *deploy.Recovery) { shipped.Notice = encoded })))
 	outcome, err := r.open(earlier).Rehearse(t.Context(), r.cluster.Folder)

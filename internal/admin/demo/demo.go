@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/receipt"
@@ -41,7 +41,7 @@ type stage struct {
 	out     io.Writer
 	dir     string
 	cluster *local.Cluster
-	mover   move.Operator
+	mover   operator.Operator
 	retirer retire.Operator
 	traffic *traffic
 
@@ -90,7 +90,7 @@ func (s *stage) build(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.mover = move.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout}
+	s.mover = operator.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout}
 	s.retirer = retire.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout, Key: key}
 	o := s.cluster.ClientOptions()
 	o.Archive = archive.FS(os.DirFS(s.path("archive")))

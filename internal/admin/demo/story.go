@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -114,12 +114,12 @@ func (s *stage) drawer(ctx context.Context) error {
 
 func (s *stage) migrate(ctx context.Context) error {
 	s.say(`Each account is copied to the new log, and then gets a "tombstone" in the old one that points there.`)
-	if err := s.mover.Start(ctx, oldLog, move.Pace{Rate: accounts / 8}); err != nil {
+	if err := s.mover.Start(ctx, oldLog, operator.Pace{Rate: accounts / 8}); err != nil {
 		return err
 	}
 	var quarter uint64
 	var crash error
-	done, err := s.mover.Await(ctx, oldLog, func(p move.Progress) {
+	done, err := s.mover.Await(ctx, oldLog, func(p operator.Progress) {
 		if now := 4 * p.Moved / p.Total; now > quarter && now < 4 {
 			s.say("... %d of %d accounts moved.", p.Moved, p.Total)
 			if quarter == 0 {

@@ -14,7 +14,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -32,7 +32,7 @@ const keyFormat = "key %d of user %d"
 
 func key(account int, serial int64) []byte { return fmt.Appendf(nil, keyFormat, serial, account) }
 
-func populate(ctx context.Context, o move.Operator) error {
+func populate(ctx context.Context, o operator.Operator) error {
 	items := make([]protocol.Item, accounts)
 	for i := range items {
 		items[i] = protocol.Item{Label: label(i), Value: chain.Value{Bytes: key(i, 0)}.Encode()}

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -47,7 +47,7 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 		r.require(len(l.Movers) <= partitions || i < len(before.Logs) && len(l.Movers) <= len(before.Logs[i].Movers), logPlace(i).in("movers"),
 			"log %q has %d movers: it can use at most %d, the number of partitions", l.Name, len(l.Movers), partitions)
 		if i >= len(before.Logs) {
-			err := move.CheckSuccessor(after, after.Logs[i])
+			err := operator.CheckSuccessor(after, after.Logs[i])
 			r.require(err == nil, logPlace(i), "%v", err)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -27,7 +27,7 @@ func TestOnlyADirectoryThatThisReleaseMadeIsKnownToHaveEveryCohort(t *testing.T)
 func TestARecoveryMayHaveLostOnlyTheCohortsOfTheLogsThatItEnds(t *testing.T) {
 	f := open(t, deployed(t, addSuccessor...))
 	logs := f.Layout().Logs
-	notice := chain.Notice{Number: 1, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: move.AsSuccessor(logs[1])}
+	notice := chain.Notice{Number: 1, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: operator.AsSuccessor(logs[1])}
 	must(0, f.ChangeRecovery(func(r *Recovery) { r.RecoveryKeys, r.Notice = keysOf(1), must(notice.Encode()) }))
 	if !f.MayHaveLostCohorts(logs[0]) || f.MayHaveLostCohorts(logs[1]) {
 		t.Error("the wrong log needs a count")

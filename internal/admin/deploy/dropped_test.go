@@ -15,7 +15,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/kt"
@@ -86,7 +86,7 @@ func robbed(t *testing.T, suite string) (dir, stolen string, shipped []byte) {
 		must(0, asking.RotateAuthority(dir, step))
 	}
 	logs := open(t, dir).Layout().Logs
-	notice := chain.Notice{Number: 1, Stolen: true, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: move.AsSuccessor(logs[1])}
+	notice := chain.Notice{Number: 1, Stolen: true, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: operator.AsSuccessor(logs[1])}
 	must(0, notice.Sign(holder))
 	must(0, WriteNotice(filepath.Join(dir, ArchiveDir, archive.NoticeName), &notice))
 	must(0, open(t, dir).ChangeRecovery(func(r *Recovery) { r.Notice = must(notice.Encode()) }))

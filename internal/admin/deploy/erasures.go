@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -46,7 +46,7 @@ func (f *Folder) checkKeepers(ask func(keeper string) (*Usage, error)) error {
 }
 
 // Trail returns the record of erasures, as an operator reaches it from this folder.
-func (f *Folder) Trail(o move.Operator) *erasurelog.Log { return f.erasures().Open(o) }
+func (f *Folder) Trail(o operator.Operator) *erasurelog.Log { return f.erasures().Open(o) }
 
 func (f *Folder) erasures() *erasurelog.Folder {
 	key := func() ([]byte, error) {

@@ -12,7 +12,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
@@ -90,7 +90,7 @@ func (f *Folder) examineSeal(ctx context.Context, log *layout.Log, silent bool) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, examineLimit)
 	defer cancel()
-	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.ExamineSeal(ctx, log)
+	return operator.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.ExamineSeal(ctx, log)
 }
 
 // AddPin puts a pin in the PublicFile. It needs no secrets, and makes no revision, since no node reads pins.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -114,7 +114,7 @@ func TestAColleaguesFolderPublishesNoEarlierNotice(t *testing.T) {
 		dir := deployed(t, addSuccessor...)
 		logs := open(t, dir).Layout().Logs
 		signed := func(number uint64, holders byte) []byte {
-			notice := chain.Notice{Number: number, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: move.AsSuccessor(logs[1])}
+			notice := chain.Notice{Number: number, Ends: []chain.End{{Log: logs[0].ID()}}, Successor: operator.AsSuccessor(logs[1])}
 			for i := range holders {
 				must(0, notice.Sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{i}, ed25519.SeedSize))))
 			}

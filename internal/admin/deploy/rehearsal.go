@@ -3,7 +3,7 @@ package deploy
 import (
 	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // InitRehearsal is Init for a throwaway deployment whose log follows those of a live one. It takes only the
@@ -31,7 +31,7 @@ func InitRehearsal(dir string, spec *Spec, live *Folder) error {
 }
 
 // TrailOf is Trail for a rehearsal's folder, which holds a live deployment's records. It takes only their key from that deployment.
-func (f *Folder) TrailOf(live *Folder, o move.Operator) *erasurelog.Log {
+func (f *Folder) TrailOf(live *Folder, o operator.Operator) *erasurelog.Log {
 	keyed := &Folder{Dir: f.Dir}
 	keyed.config.Store(&config{manifest: f.config.Load().manifest, keys: heldKeys{Operator: live.config.Load().keys.Operator}})
 	return keyed.Trail(o)

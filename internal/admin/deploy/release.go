@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt/chain"
@@ -25,15 +25,15 @@ const releasePatience = 5 * time.Second
 
 // release is the check of one revision.
 type release struct {
-	move.Operator // with the layout before it
-	after         *layout.Cluster
-	lost          []string
+	operator.Operator // with the layout before it
+	after             *layout.Cluster
+	lost              []string
 	// checkArchive fails unless phones can do without a retired log's servers.
 	checkArchive func(context.Context, *layout.Log) error
 }
 
-func (f *Folder) operator() move.Operator {
-	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
+func (f *Folder) operator() operator.Operator {
+	return operator.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
 }
 
 // carryRetirements keeps what earlier revisions have learnt from the logs, unless a log has been given cells again.
@@ -144,13 +144,13 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 		return r.after.Log(l.Name) == nil || len(r.after.Log(l.Name).Cells) == 0
 	})
 	switch ending, err := r.Ending(ctx, log, staying); {
-	case ending == move.Abandoned && len(after.Cells) == 0 && !slices.Contains(r.lost, log.Name):
+	case ending == operator.Abandoned && len(after.Cells) == 0 && !slices.Contains(r.lost, log.Name):
 		return r.checkHoldsNoRecords(ctx, log)
-	case ending == move.Abandoned, ending == move.Ended && (len(after.Cells) > 0 || len(log.Cells) == 0):
+	case ending == operator.Abandoned, ending == operator.Ended && (len(after.Cells) > 0 || len(log.Cells) == 0):
 		return nil
-	case ending == move.Ended && slices.Contains(r.lost, log.Name):
+	case ending == operator.Ended && slices.Contains(r.lost, log.Name):
 		return r.checkLost(ctx, log)
-	case ending == move.Ended:
+	case ending == operator.Ended:
 		err := r.checkRetired(ctx, log)
 		if err == nil {
 			err = r.checkArchive(ctx, log)
@@ -216,7 +216,7 @@ func (r release) checkUnknown(ctx context.Context, log *layout.Log) error {
 	case !api.Is(err, api.NotFound):
 		return api.Errorf(api.Unavailable, "log %q did not say whether it has named a successor: %v", before.Name, err)
 	}
-	if ending, _ := r.Ending(ctx, before, []*layout.Log{log}); ending != move.Unended {
+	if ending, _ := r.Ending(ctx, before, []*layout.Log{log}); ending != operator.Unended {
 		return errNoticed(log)
 	}
 	return nil

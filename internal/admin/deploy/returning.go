@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -25,7 +25,7 @@ func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 		ended := slices.ContainsFunc(shipped.Ends(), func(end chain.End) bool { return end.Log == was.ID() })
 		if !ended && d.options.asksLogs() {
 			ending, _ := d.running.operator().Ending(context.Background(), was, before.After(was.Name))
-			ended = ending != move.Unended
+			ended = ending != operator.Unended
 		}
 		if ended {
 			return fmt.Errorf("a seal or a recovery has left log %q, so it can have no sequencers again, and nothing was changed: this may be an earlier cluster file", was.Name)
@@ -58,7 +58,7 @@ func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error
 	}
 	passedOver := false
 	err := d.running.erasures().EachEntry(func(e *erasurelog.Entry) error { // it did not ask this log, and did ask a later one
-		i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return place(l.Log) >= place(log.Name) })
+		i := slices.IndexFunc(e.Logs, func(l operator.LogErasure) bool { return place(l.Log) >= place(log.Name) })
 		passedOver = passedOver || i >= 0 && e.Logs[i].Log != log.Name
 		return nil
 	})

@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -37,7 +37,7 @@ func (d *deployment) refuseLossOfVotes(before *layout.Cluster) error {
 	return nil
 }
 
-func checkVotes(survey move.Survey, before, after *layout.Log) error {
+func checkVotes(survey operator.Survey, before, after *layout.Log) error {
 	able := func(n *layout.Node) bool {
 		s := survey[n.Name]
 		return s.Ready() && !s.State.Sealed && s.State.Waiting == "" && s.State.Serves != nil && s.State.Serves.Covers(n.Partitions)
@@ -45,7 +45,7 @@ func checkVotes(survey move.Survey, before, after *layout.Log) error {
 	saves := func(log *layout.Log) bool {
 		cells := log.VotingCells()
 		unable := layout.Names(slices.DeleteFunc(layout.ReplicasOf(cells), able))
-		return 2*move.Fewest(log, cells, func(replica string) bool { return !slices.Contains(unable, replica) }) > len(cells)
+		return 2*operator.Fewest(log, cells, func(replica string) bool { return !slices.Contains(unable, replica) }) > len(cells)
 	}
 	awaited := slices.DeleteFunc(layout.ReplicasOf(after.VotingCells()), func(n *layout.Node) bool {
 		return able(n) || !slices.ContainsFunc(before.Replicas(), func(was *layout.Node) bool { return was.Name == n.Name && !able(was) })

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -32,10 +32,10 @@ func TestAChangeOfVotersIsRefusedOnlyIfItWouldStopUpdates(t *testing.T) {
 		{"a1 a2,b1,c1", "a1,b1,c1", "a1 c1", ""},            // a widening is taken back
 		{"a1,b1,c1", "a1 a2,b1,c1", "", ""},
 	} {
-		before, survey := voting(test.before), move.Survey{}
+		before, survey := voting(test.before), operator.Survey{}
 		for _, n := range before.Replicas() {
 			if strings.Contains(test.ready, n.Name) {
-				survey[n.Name] = move.Server{State: &protocol.ReplicaState{Phase: protocol.Serving, Serves: &n.Partitions}}
+				survey[n.Name] = operator.Server{State: &protocol.ReplicaState{Phase: protocol.Serving, Serves: &n.Partitions}}
 			}
 		}
 		if err := checkVotes(survey, before, voting(test.after)); (err == nil) != (test.awaited == "") || err != nil && !strings.Contains(err.Error(), test.awaited) {

@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -29,9 +29,9 @@ func (f *Folder) CheckNotEnded(ctx context.Context, log *layout.Log) error {
 	ending, _ := f.operator().Ending(asking, log, f.Layout().After(log.Name)) // checkNotOvertaken deals with a silent log
 	ends := func(e chain.End) bool { return e.Log == log.ID() }
 	switch {
-	case ending == move.Ended:
-		return fmt.Errorf("log %q cannot go on: %s", log.Name, move.Unsealed)
-	case ending == move.Abandoned, slices.ContainsFunc(shipped.Ends(), ends):
+	case ending == operator.Ended:
+		return fmt.Errorf("log %q cannot go on: %s", log.Name, operator.Unsealed)
+	case ending == operator.Abandoned, slices.ContainsFunc(shipped.Ends(), ends):
 		return fmt.Errorf("a recovery has sent phones to a later log, so %q has ended for good: stop its nodes", log.Name)
 	case slices.ContainsFunc(f.PublishedEnds(ctx), ends):
 		return fmt.Errorf("a recovery has sent phones to a later log, so %q has ended for good: stop its nodes, and get the latest config/. "+

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -42,10 +42,10 @@ type Entry struct {
 	// Finished is zero if the command was killed. Any of the labels may then have been erased.
 	Finished time.Time `json:"finished,omitzero"`
 	// Complete says that no running replica served a value of the labels by then.
-	Complete bool              `json:"complete"`
-	Labels   int               `json:"labels"`
-	Unknown  int               `json:"unknown"` // labels that no log which answered has ever had
-	Logs     []move.LogErasure `json:"logs"`
+	Complete bool                  `json:"complete"`
+	Labels   int                   `json:"labels"`
+	Unknown  int                   `json:"unknown"` // labels that no log which answered has ever had
+	Logs     []operator.LogErasure `json:"logs"`
 	// IncludingLater says that the operator meant it for values that were saved after any earlier erasure too.
 	IncludingLater bool `json:"including_later,omitempty"`
 	// Unsure says that too few nodes answered to show whether it repeats an earlier erasure.
@@ -71,7 +71,7 @@ type Part struct {
 }
 
 // startErasure records that some labels are about to be erased. It fills in an entry that has what the command knows.
-func (f *Folder) startErasure(labels [][]byte, spared move.Spared, e *Entry, now time.Time) (*Entry, error) {
+func (f *Folder) startErasure(labels [][]byte, spared operator.Spared, e *Entry, now time.Time) (*Entry, error) {
 	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (f *Folder) startErasure(labels [][]byte, spared move.Spared, e *Entry, now
 
 // noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
 // even if the command is killed. Each log that takes the erasure then says where it ends, which is before any such value.
-func (e *Entry) noteSpared(labels [][]byte, spared move.Spared) {
+func (e *Entry) noteSpared(labels [][]byte, spared operator.Spared) {
 	beforeEverything := protocol.Moment{Time: 1}
 	ends := map[string]map[int]protocol.Moment{}
 	note := func(log string, place int, at protocol.Moment) {
@@ -117,7 +117,7 @@ func (e *Entry) noteSpared(labels [][]byte, spared move.Spared) {
 }
 
 // finishErasure adds the outcome to an erasure's record.
-func (f *Folder) finishErasure(e *Entry, erasure move.Erasure, complete bool, now time.Time) error {
+func (f *Folder) finishErasure(e *Entry, erasure operator.Erasure, complete bool, now time.Time) error {
 	e.Finished, e.Complete, e.Logs = now.UTC(), complete, erasure.Logs
 	for _, known := range erasure.Known {
 		if !known {
@@ -130,7 +130,7 @@ func (f *Folder) finishErasure(e *Entry, erasure move.Erasure, complete bool, no
 	return f.saveTrailEntry(e)
 }
 
-func (e *Entry) notePartsOf(log move.LogErasure, emptied []protocol.Moment) {
+func (e *Entry) notePartsOf(log operator.LogErasure, emptied []protocol.Moment) {
 	if len(emptied) > 0 { // so noteSpared's part has served its turn
 		e.Sooner = slices.DeleteFunc(e.Sooner, func(part Part) bool { return part.Log == log.Log })
 	}

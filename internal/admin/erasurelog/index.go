@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -247,13 +247,13 @@ func (e *Entry) precedes(fill recovery.Basis) bool {
 	if e.Finished.IsZero() {
 		return fill.Ended == 0 || kt.Timestamp(e.Started.UnixMilli()) < fill.Ended
 	}
-	return !e.follows(fill) && !e.failedAfter(fill) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
+	return !e.follows(fill) && !e.failedAfter(fill) && slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
 }
 
 // failedAfter reports whether an erasure began once a filled log had taken over, and failed there as in any running log.
 // One that an abandoned log took is earlier, whatever its operator's clock says.
 func (e *Entry) failedAfter(fill recovery.Basis) bool {
-	failed := slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == fill.Log && l.Failure != "" })
+	failed := slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == fill.Log && l.Failure != "" })
 	taken := slices.ContainsFunc(fill.Abandoned, func(log string) bool { return e.takenBy(log, 0) })
 	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded
 }
@@ -261,7 +261,7 @@ func (e *Entry) failedAfter(fill recovery.Basis) bool {
 // follows reports whether the log that a fill wrote to took all of an erasure after the last copy.
 // Releases up to 0.6.0 did not record where an erasure began, so its time decides, unless it completed.
 func (e *Entry) follows(fill recovery.Basis) bool {
-	began := func(l move.LogErasure) bool {
+	began := func(l operator.LogErasure) bool {
 		return l.Log == fill.Log && (l.From >= fill.FilledBy || l.From == 0 && (e.Complete || kt.Timestamp(e.Started.UnixMilli()) >= fill.Ended))
 	}
 	return fill.FilledBy > 0 && e.takenBy(fill.Log, fill.FilledBy) && slices.ContainsFunc(e.Logs, began)
@@ -288,7 +288,7 @@ func (x *Index) Explains(log string, label []byte, entry kt.Position, added time
 
 // Withholds implements recovery.Trail. Such an erasure has no time in the log, since that was sealed, and yet ends sooner for the label.
 func (x *Index) Withholds(log string, label []byte, final kt.Size) bool {
-	took := func(l move.LogErasure) bool { return l.Log == log && l.Time == 0 && l.Size == final }
+	took := func(l operator.LogErasure) bool { return l.Log == log && l.Time == 0 && l.Size == final }
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return !e.suspect && e.endIn(log).Time > 0 && slices.ContainsFunc(e.Logs, took) })
 }
 
@@ -318,7 +318,7 @@ func (x *Index) Incomplete(label []byte) (ids []string) {
 
 // takenBy reports whether a log took the erasure after it had reached a size.
 func (e *Entry) takenBy(log string, size kt.Size) bool {
-	return slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size })
+	return slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == log && l.Size > size })
 }
 
 // covers holds for whatever was added before the erasure, and for nothing added after it, since positions
@@ -338,7 +338,7 @@ func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool 
 // failedInSuccessor reports whether an erasure failed in a log to which a mover could copy the value while the command ran.
 // The operator's clock then counts by when the command ended, and not by when it began.
 func (e *Entry) failedInSuccessor(log string) bool {
-	return slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Failure != "" }) > 0
+	return slices.IndexFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == log && l.Failure != "" }) > 0
 }
 
 // endIn returns the head at which a log had erased the label, or zero if it did not take the erasure.

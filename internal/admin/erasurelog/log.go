@@ -18,7 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/retry"
 )
@@ -39,12 +39,12 @@ const KeeperPatience = 5 * time.Second
 type Log struct {
 	Index
 	// Spared has the values that Erase is to keep.
-	Spared move.Spared
+	Spared operator.Spared
 	// IncludingLater goes into Erase's record.
 	IncludingLater bool
 
 	folder   *Folder
-	operator move.Operator
+	operator operator.Operator
 	gathered *erasures.Set
 	partial  bool // the nodes that answered may lack some erasures
 }
@@ -52,7 +52,7 @@ type Log struct {
 var errUnread = api.Errorf(api.Unavailable, "too few nodes answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
 
 // Open returns the record as an operator reaches it from this folder.
-func (f *Folder) Open(o move.Operator) *Log {
+func (f *Folder) Open(o operator.Operator) *Log {
 	return &Log{folder: f, operator: o, gathered: new(erasures.Set)}
 }
 
@@ -62,11 +62,11 @@ func (t *Log) peers() erasures.Peers {
 
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
-func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, move.Erasure, error) {
+func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, operator.Erasure, error) {
 	known := &Entry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Sizes: t.operator.LatestSizes(ctx)}
 	entry, err := t.folder.startErasure(labels, t.Spared, known, t.operator.Host.Now())
 	if err != nil {
-		return nil, move.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
+		return nil, operator.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
 	}
 	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
 	t.offer(ctx, entry)
@@ -97,7 +97,7 @@ func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, chec
 }
 
 // send holds an erasure back if the record could not be read whole, since a log that has come back since would destroy a later value.
-func (t *Log) send(ctx context.Context, labels [][]byte) (move.Erasure, error) {
+func (t *Log) send(ctx context.Context, labels [][]byte) (operator.Erasure, error) {
 	if t.partial {
 		return t.operator.Unsent(errUnread), errUnread
 	}

@@ -14,14 +14,14 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
 // offline returns a folder's trail in a directory that has no keeper.
 func offline(f *Folder) (*Log, error) {
-	trail := f.Open(move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
+	trail := f.Open(operator.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
 	_, err := trail.Gather(context.Background(), nil, false)
 	return trail, err
 }
@@ -32,7 +32,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 	for _, label := range []string{"alice", "bob"} {
 		key := trailKey("the key of the folder that erased " + label)
 		e := &Entry{
-			Version: 1, ID: label, Started: started, Logs: []move.LogErasure{{Log: "old", Size: 7}},
+			Version: 1, ID: label, Started: started, Logs: []operator.LogErasure{{Log: "old", Size: 7}},
 			KeyID: key.id(), Fingerprints: [][]byte{key.fingerprint([]byte(label))},
 		}
 		if err := f.saveTrailEntry(e); err != nil {
@@ -66,7 +66,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 	now, ahead := time.Now(), time.Now().Add(24*time.Hour)
 	for _, c := range []struct{ operator, log time.Time }{{now, ahead}, {ahead, now}} {
-		e := mention{Entry: &Entry{Started: c.operator, Logs: []move.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}}
+		e := mention{Entry: &Entry{Started: c.operator, Logs: []operator.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}}
 		if e.covers("new", 0, kt.Timestamp(now.Add(time.Hour).UnixMilli())) || !e.covers("earlier", 9, kt.Timestamp(now.Add(-time.Hour).UnixMilli())) {
 			t.Errorf("%+v covers a later value, or misses an earlier one", c)
 		}
@@ -98,7 +98,7 @@ func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 	f, now := newFolder(t), time.Now()
 	var labels [][]byte
-	erasure := move.Erasure{Logs: []move.LogErasure{{Log: "old", Size: 9, Time: 90}}, Emptied: map[string][]protocol.Moment{}}
+	erasure := operator.Erasure{Logs: []operator.LogErasure{{Log: "old", Size: 9, Time: 90}}, Emptied: map[string][]protocol.Moment{}}
 	for i := range 3 * labelsPerRecord {
 		size := kt.Size(7 + i/3%3)
 		labels = append(labels, fmt.Append(nil, i/3))

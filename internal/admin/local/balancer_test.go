@@ -21,7 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt/receipt"
@@ -198,9 +198,9 @@ func TestBehindNginxWithURLsThatChange(t *testing.T) {
 
 	b.survivesEachReplicasTrouble()
 
-	mover := move.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout}
-	b.must(mover.Start(ctx, "old", move.Pace{}))
-	must(mover.Await(ctx, "old", func(move.Progress) {}))
+	mover := operator.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout}
+	b.must(mover.Start(ctx, "old", operator.Pace{}))
+	must(mover.Await(ctx, "old", func(operator.Progress) {}))
 	b.relocate() // so the old log's record of its successor is now wrong, for good
 	b.update()
 	b.expect(b.app(shipped, client.NoStorage), 1)

@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/pipeline"
@@ -55,9 +55,9 @@ func TestEveryServerTakesALookupAcrossASealInOneRequest(t *testing.T) {
 		s.Logs[0].Movers, s.Logs = replicas("mover"), append(s.Logs, next.Spec().Logs[1])
 	}))
 	r.settle()
-	mover := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(mover.Start(ctx, "old", move.Pace{}))
-	must(mover.Await(ctx, "old", func(move.Progress) {}))
+	mover := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(mover.Start(ctx, "old", operator.Pace{}))
+	must(mover.Await(ctx, "old", func(operator.Progress) {}))
 	must(r.alice.Monitor(ctx))
 	unaware := r.alice.Export()
 	must(mover.Seal(ctx, "old"))

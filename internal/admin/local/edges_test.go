@@ -18,7 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/relay"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/token"
@@ -70,9 +70,9 @@ func TestPhonesGoThroughEdgesIntoALogThatIsAddedLater(t *testing.T) {
 		s.Logs[0].Movers, s.Logs = replicas("mover"), append(s.Logs, next.Spec().Logs[1])
 	}))
 	r.settle()
-	mover := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(mover.Start(ctx, "old", move.Pace{}))
-	must(mover.Await(ctx, "old", func(move.Progress) {}))
+	mover := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(mover.Start(ctx, "old", operator.Pace{}))
+	must(mover.Await(ctx, "old", func(operator.Progress) {}))
 	must(mover.Seal(ctx, "old"))
 
 	kept := func(kind string) bool {

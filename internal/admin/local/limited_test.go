@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
@@ -77,17 +77,17 @@ func TestALimitedTokenIsShownNoOtherLabel(t *testing.T) {
 }
 
 // moveEveryLabel adds a log, and moves to it.
-func (r *rig) moveEveryLabel() move.Operator {
+func (r *rig) moveEveryLabel() operator.Operator {
 	r.must(r.Change(func(s *deploy.Spec) {
 		s.Logs[0].Movers = replicas("mover")
 		s.Logs = append(s.Logs, local.Shape{Sequencers: 1, Cells: 1, PartitionBits: 2, Period: 100 * time.Millisecond}.Spec().Logs[1])
 	}))
 	r.settle()
-	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(operator.Start(r.Context(), "old", move.Pace{}))
-	_, err := operator.Await(r.Context(), "old", func(move.Progress) {})
+	op := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(op.Start(r.Context(), "old", operator.Pace{}))
+	_, err := op.Await(r.Context(), "old", func(operator.Progress) {})
 	r.must(err)
-	return operator
+	return op
 }
 
 func TestATokenForLatestValuesIsShownNoEarlierOne(t *testing.T) {

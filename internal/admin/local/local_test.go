@@ -16,7 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -179,9 +179,9 @@ func TestCellsAndLogsChangeWithNoRestart(t *testing.T) {
 			s.Logs = append(s.Logs, local.Shape{Sequencers: 1, Cells: 1, PartitionBits: 2, Period: 100 * time.Millisecond}.Spec().Logs[1])
 		}))
 		r.settle()
-		operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-		r.must(operator.Start(t.Context(), "old", move.Pace{}))
-		_, err := operator.Await(t.Context(), "old", func(move.Progress) {})
+		op := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+		r.must(op.Start(t.Context(), "old", operator.Pace{}))
+		_, err := op.Await(t.Context(), "old", func(operator.Progress) {})
 		r.must(err)
 	})
 	if saved := r.update(); saved.Log.Index != 1 || r.PID("old-seq-1") != sequencer {

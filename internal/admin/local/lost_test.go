@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
@@ -19,9 +19,9 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
 	r.must(r.AddLog())
 	r.change(func(l *deploy.LogSpec) { l.Movers = []*deploy.NodeSpec{{Name: "ferry"}} })
-	o := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(o.Start(t.Context(), "old", move.Pace{}))
-	_, err := o.Await(t.Context(), "old", func(move.Progress) {})
+	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(o.Start(t.Context(), "old", operator.Pace{}))
+	_, err := o.Await(t.Context(), "old", func(operator.Progress) {})
 	r.must(err)
 	spec, err := deploy.ReadSpec(filepath.Join(r.Dir, "local.toml"))
 	r.must(err)
@@ -60,13 +60,13 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 // A log whose auditor never signs its final head is sealed, and yet is left by a recovery.
 func TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
-	o := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	for i, log := range []string{"old", "new"} {
 		r.must(r.AddLog())
 		r.must(r.Change(func(s *deploy.Spec) { s.Logs[i].Movers = []*deploy.NodeSpec{{Name: log + "-ferry"}} }))
 		r.settle()
-		r.must(o.Start(t.Context(), log, move.Pace{}))
-		_, err := o.Await(t.Context(), log, func(move.Progress) {})
+		r.must(o.Start(t.Context(), log, operator.Pace{}))
+		_, err := o.Await(t.Context(), log, func(operator.Progress) {})
 		if r.must(err); log == "old" {
 			_, err = o.SealNow(t.Context(), log)
 			r.must(err)

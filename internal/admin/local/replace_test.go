@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -38,9 +38,9 @@ func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	if err := r.Change(func(s *deploy.Spec) { s.Logs[1] = again }); err == nil || !strings.Contains(err.Error(), "a new name") {
 		t.Fatalf("putting it back with the empty log that init made gave %v", err)
 	}
-	o := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(o.Start(t.Context(), wrong.Predecessor, move.Pace{}))
-	_, err := o.Await(t.Context(), wrong.Predecessor, func(move.Progress) {})
+	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(o.Start(t.Context(), wrong.Predecessor, operator.Pace{}))
+	_, err := o.Await(t.Context(), wrong.Predecessor, func(operator.Progress) {})
 	if r.must(err); r.update().Log.ID != r.Layout().Log("right").ID() {
 		t.Error("Alice did not move to the log that replaced the other")
 	}

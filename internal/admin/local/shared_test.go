@@ -17,7 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -62,13 +62,13 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 	oldFolders := []string{r.Data("lookup-1.old"), filepath.Join(mirror, "lookup-1.old")}
 	must(sleeper.Lookup(ctx, []byte("alice")))
 
-	mover := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	mover := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	retirer := retire.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout, Key: must(r.OperatorKey())}
 	device := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	r.underLoad(func() {
 		r.addNewLog()
-		r.must(mover.Start(ctx, "old", move.Pace{}))
-		_, err := mover.Await(ctx, "old", func(move.Progress) {})
+		r.must(mover.Start(ctx, "old", operator.Pace{}))
+		_, err := mover.Await(ctx, "old", func(operator.Progress) {})
 		r.must(err)
 		must(retirer.Enrol(ctx, "old", "phones", retire.Keys([]receipt.DeviceKey{receipt.DeviceKey(device.Public().(ed25519.PublicKey))})))
 		must(mover.Seal(ctx, "old"))

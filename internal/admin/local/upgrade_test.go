@@ -19,7 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -95,8 +95,8 @@ func TestRollingUpgrade(t *testing.T) {
 	defer stop()
 	sequencersFirst, sequencersLast := r.orders()
 
-	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
+	op := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(op.Start(t.Context(), "old", operator.Pace{Rate: 40}))
 	// A log's sequencers cannot go back to release 0.6.1 once all have left it. So one stays, until the way back has been tried.
 	unless := func(role string, order []string) []string {
 		return slices.DeleteFunc(slices.Clone(order), func(name string) bool { return *upgradeFrom != "" && strings.Contains(name, role) })
@@ -105,19 +105,19 @@ func TestRollingUpgrade(t *testing.T) {
 	r.roll(earlier, later, sequencersLast)
 	r.roll(later, earlier, sequencersFirst)
 	r.operate(later)
-	moved := must(operator.Progress(t.Context(), "old")).Moved
-	for began := time.Now(); must(operator.Progress(t.Context(), "old")).Moved < moved+200; time.Sleep(time.Second) {
+	moved := must(op.Progress(t.Context(), "old")).Moved
+	for began := time.Now(); must(op.Progress(t.Context(), "old")).Moved < moved+200; time.Sleep(time.Second) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the move has not gone on after the upgrade")
 		}
 	}
 	r.roll(earlier, later, unless("-seq-", sequencersFirst))
-	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
+	if p := must(op.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
 	}
 	r.roll(later, earlier, sequencersLast) // a server of release 0.6.1 acknowledges no horizon
-	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: move.DefaultRate}))
-	must(operator.Await(t.Context(), "old", func(move.Progress) {}))
+	r.must(op.Start(t.Context(), "old", operator.Pace{Rate: operator.DefaultRate}))
+	must(op.Await(t.Context(), "old", func(operator.Progress) {}))
 	stop()
 
 	// The later build ends the log, and the earlier one must serve what that leaves.

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -37,7 +37,7 @@ func TestNodesLetAViewerWatchAndNoMore(t *testing.T) {
 			}
 		}
 	}
-	if _, err := (move.Operator{Host: host.OS{}, Net: viewer.Net(), Layout: viewer.Layout}).Read(ctx, "old", []byte("alice")); !api.Is(err, api.Invalid) {
+	if _, err := (operator.Operator{Host: host.OS{}, Net: viewer.Net(), Layout: viewer.Layout}).Read(ctx, "old", []byte("alice")); !api.Is(err, api.Invalid) {
 		t.Errorf("reading a user's label: got %v", err)
 	}
 	search := &api.Request{Op: api.OpSearch, Token: viewer.Minter().Lookup(time.Hour, 0)}

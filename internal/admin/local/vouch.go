@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -136,7 +136,7 @@ func (c *Cluster) watchLogs(ctx context.Context, judge verdict) error {
 				return err
 			}
 			if vouch && state.Unwitnessed {
-				_ = c.Trail(move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Vouch(ctx, log, &state) // a leader that missed it asks again
+				_ = c.Trail(operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Vouch(ctx, log, &state) // a leader that missed it asks again
 			}
 		}
 		if err := host.Sleep(ctx, host.OS{}, 10*pollInterval); err != nil {

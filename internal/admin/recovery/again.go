@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -68,7 +68,7 @@ func (r *Recovery) checkSeal(ctx context.Context, notice *chain.Notice) error {
 
 // checkUnrecorded sees to what can change until the target records the notice: its URLs, the trail, and what the old logs hold.
 func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progress) error {
-	p.notice.Successor = move.AsSuccessor(r.Target)
+	p.notice.Successor = operator.AsSuccessor(r.Target)
 	if err := r.checkStopped(ctx, p.abandoned...); err != nil {
 		return fmt.Errorf("%w. Whatever it has saved since log %q was filled is lost if you then go on. To keep that, recover to a log after it", err, r.Target.Name)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
@@ -117,7 +117,7 @@ func (r *Recovery) findClosed(ctx context.Context) (closed []closedLog, _ error)
 	}
 	for _, log := range slices.Backward(r.earlier()) {
 		ending, err := r.Ending(ctx, log, r.Layout().After(log.Name))
-		if ending == move.Unended && !slices.ContainsFunc(notices, func(n *chain.Notice) bool { _, ended := n.End(log.ID()); return ended }) {
+		if ending == operator.Unended && !slices.ContainsFunc(notices, func(n *chain.Notice) bool { _, ended := n.End(log.ID()); return ended }) {
 			closed = append(closed, closedLog{log, err})
 		}
 	}
@@ -236,7 +236,7 @@ func (r *Recovery) endCancelledFills(ctx context.Context) error {
 			if len(later.Cells) == 0 || !reopenedSince(r.Layout(), bases, later, log.Name) || slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }) {
 				continue
 			}
-			if ending, err := r.Ending(ctx, log, []*layout.Log{later}); err != nil || ending != move.Unended {
+			if ending, err := r.Ending(ctx, log, []*layout.Log{later}); err != nil || ending != operator.Unended {
 				continue
 			}
 			if err := r.cancelFill(ctx, log, later, bases); err != nil {

@@ -42,7 +42,7 @@ type Trail interface {
 	Incomplete(label []byte) []string
 	// IsComplete reports whether an erasure's record says that it completed, whoever made the record.
 	IsComplete(id string) bool
-	// Withholds reports whether one had a sealed log destroy all of a label's values, though it does not cover the last. See move.Sparing.
+	// Withholds reports whether one had a sealed log destroy all of a label's values, though it does not cover the last. See operator.Sparing.
 	Withholds(log string, label []byte, final kt.Size) bool
 	// Explains is Covers, but it counts withdrawn erasures too.
 	Explains(log string, label []byte, entry kt.Position, added time.Time) bool

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -47,7 +47,7 @@ func (p *plan) source(log string) *source {
 
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
 func (r *Recovery) plan(ctx context.Context, filling *chain.Notice) (*plan, error) {
-	p := &plan{filling: filling, notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
+	p := &plan{filling: filling, notice: &chain.Notice{Stolen: r.Stolen, Successor: operator.AsSuccessor(r.Target)}}
 	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.traceCopies, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkTrail, r.findSuperseded} {
 		if err := step(ctx, p); err != nil {
 			return p, err
@@ -65,7 +65,7 @@ func (r *Recovery) plan(ctx context.Context, filling *chain.Notice) (*plan, erro
 // checkFits refuses a target that would be full before it had every label of some source.
 func (r *Recovery) checkFits(_ context.Context, p *plan) error {
 	for _, s := range p.sources {
-		if room := move.Vacancies(r.Target, epoch.Census{}); s.labels >= room {
+		if room := operator.Vacancies(r.Target, epoch.Census{}); s.labels >= room {
 			return api.Errorf(api.Invalid, "log %q has room for %d versions, and %q has %d labels: recover to a log with more partition_bits", r.Target.Name, room, s.log.Name, s.labels)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -28,7 +28,7 @@ var ErrNoCopy = errors.New("a copy is missing")
 
 // Recovery is the operator's decision to abandon the logs before one. Each step is safe to repeat.
 type Recovery struct {
-	move.Operator
+	operator.Operator
 	Target *layout.Log
 	Stolen bool
 	// Revision is that of the operator's folder, if there is one. A later revision that removes the target stops the recovery.
@@ -194,7 +194,7 @@ func (r *Recovery) checkTarget(ctx context.Context) error {
 	if r.Target.Predecessor == "" {
 		return api.Errorf(api.Invalid, "no log comes before %q: add the log to recover to at the end of the cluster file", r.Target.Name)
 	}
-	if err := move.CheckBounds(r.Layout().Logs[0], r.Target); err != nil {
+	if err := operator.CheckBounds(r.Layout().Logs[0], r.Target); err != nil {
 		return err
 	}
 	inCharge, err := r.HasTakenOver(ctx, r.Target)

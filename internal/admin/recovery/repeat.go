@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -33,7 +33,7 @@ type LateErasure struct {
 
 // Repeat is the plan for erasing labels that an earlier erasure has named.
 type Repeat struct {
-	Spared move.Spared
+	Spared operator.Spared
 	// Later has the labels whose current value may have been saved after that erasure. Spared keeps those values.
 	Later [][]byte
 	// Unsparable has those of them whose value may also be the erased one. The plan must not be used unless it is empty.
@@ -77,7 +77,7 @@ func (r *Recovery) PlanRepeat(ctx context.Context, labels [][]byte) (*Repeat, er
 		}
 		return nil
 	})
-	repeat := &Repeat{Spared: move.Spared{}}
+	repeat := &Repeat{Spared: operator.Spared{}}
 	for i, label := range labels {
 		if repeat.Spared[string(label)] = each[i].Sparing; each[i].later {
 			repeat.Later = append(repeat.Later, label)
@@ -100,7 +100,7 @@ type repeatPlanner struct {
 
 // labelRepeat is a Repeat for one label.
 type labelRepeat struct {
-	move.Sparing
+	operator.Sparing
 	later, sparable bool
 }
 
@@ -302,9 +302,9 @@ func hasChanged(greatest *kt.Found) bool {
 type recordedFill struct {
 	Basis
 	log   *layout.Log
-	from  kt.Position        // the entry after which the fill wrote its copies
-	ends  map[string]kt.Size // of the logs that it read, by name
-	first []move.Addition    // of some labels
+	from  kt.Position         // the entry after which the fill wrote its copies
+	ends  map[string]kt.Size  // of the logs that it read, by name
+	first []operator.Addition // of some labels
 }
 
 func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (recordedFill, error) {
@@ -330,7 +330,7 @@ func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (reco
 }
 
 // wrote reports whether a first version is the fill's copy, and not a mover's or a sign-up.
-func (f *recordedFill) wrote(first move.Addition) bool {
+func (f *recordedFill) wrote(first operator.Addition) bool {
 	return first.Found && first.Entry > f.from && (f.FilledBy == 0 || first.Entry.Size() <= f.FilledBy)
 }
 

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -34,7 +34,7 @@ func (ranks smallPages) Call(_ context.Context, _, _ string, request []byte, _ t
 
 func TestEachLabelIsListedOnceThoughTheyFillManyPages(t *testing.T) {
 	ranks := smallPages{0, 1, 2, epoch.EndRank/2 - 1, epoch.EndRank / 2, epoch.EndRank/2 + 1, epoch.EndRank - 1}
-	r := &Recovery{Operator: move.Operator{Host: host.OS{}, Net: ranks}, Target: &layout.Log{Cells: []*layout.Cell{{Replicas: []*layout.Node{{Partitions: epoch.Range{End: 1}}}}}}}
+	r := &Recovery{Operator: operator.Operator{Host: host.OS{}, Net: ranks}, Target: &layout.Log{Cells: []*layout.Cell{{Replicas: []*layout.Node{{Partitions: epoch.Range{End: 1}}}}}}}
 	var listed []byte
 	err := r.listLabels(t.Context(), protocol.Scan{Range: epoch.Range{End: 1}, To: epoch.EndRank}, func(label []byte) { listed = append(listed, label...) })
 	if err != nil || !slices.Equal(listed, []byte{0, 1, 2, 3, 4, 5, 6}) {

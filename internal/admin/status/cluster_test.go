@@ -21,7 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt/receipt"
@@ -147,7 +147,7 @@ func testFaults(t *testing.T, c *local.Cluster) {
 		text, _ := json.Marshal(status.Collect(t.Context(), c.Net(), c.Layout()))
 		return string(text)
 	}
-	if err := (move.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Start(t.Context(), "old", move.Pace{Percent: 100}); err != nil {
+	if err := (operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Start(t.Context(), "old", operator.Pace{Percent: 100}); err != nil {
 		t.Fatal(err)
 	}
 	await(report, `"done":true`, `"update_waits":\[[0,]*[1-9]`, `"monitor_waits":`, `"live_heap":\d+,"memory":\d+`)

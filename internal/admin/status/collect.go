@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -42,23 +42,23 @@ type Report struct {
 
 // Log is one log's latest head, and the move out of it.
 type Log struct {
-	Name      string          `json:"name"`
-	Leader    string          `json:"leader"`
-	TreeSize  kt.Size         `json:"tree_size"`
-	Root      string          `json:"root"` // in hex
-	Timestamp kt.Timestamp    `json:"timestamp_ms"`
-	Sealed    bool            `json:"sealed"`
-	Unended   bool            `json:"unended,omitempty"` // it signs no more, but no later log has taken over
-	Halted    string          `json:"halted,omitempty"`  // the reason
-	Waiting   string          `json:"waiting,omitempty"` // what its leader needs before it signs
-	Outage    string          `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
-	Failing   string          `json:"failing,omitempty"` // the calls of phones that the outage fails
-	Full      bool            `json:"full,omitempty"`    // it refuses values, but can be moved
-	Doubled   []string        `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
-	Census    epoch.Census    `json:"census"`
-	Move      *move.Progress  `json:"move,omitempty"`  // nil without a successor, or nodes that can tell
-	Room      *deploy.LogRoom `json:"room,omitempty"`  // nil once it is sealed, or if no replica can tell
-	Audit     *Audit          `json:"audit,omitempty"` // nil unless it is in auditing mode
+	Name      string             `json:"name"`
+	Leader    string             `json:"leader"`
+	TreeSize  kt.Size            `json:"tree_size"`
+	Root      string             `json:"root"` // in hex
+	Timestamp kt.Timestamp       `json:"timestamp_ms"`
+	Sealed    bool               `json:"sealed"`
+	Unended   bool               `json:"unended,omitempty"` // it signs no more, but no later log has taken over
+	Halted    string             `json:"halted,omitempty"`  // the reason
+	Waiting   string             `json:"waiting,omitempty"` // what its leader needs before it signs
+	Outage    string             `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
+	Failing   string             `json:"failing,omitempty"` // the calls of phones that the outage fails
+	Full      bool               `json:"full,omitempty"`    // it refuses values, but can be moved
+	Doubled   []string           `json:"doubled,omitempty"` // the nodes that have lately run as two processes at once
+	Census    epoch.Census       `json:"census"`
+	Move      *operator.Progress `json:"move,omitempty"`  // nil without a successor, or nodes that can tell
+	Room      *deploy.LogRoom    `json:"room,omitempty"`  // nil once it is sealed, or if no replica can tell
+	Audit     *Audit             `json:"audit,omitempty"` // nil unless it is in auditing mode
 	// Unreachable has a line for each URL at which phones cannot use the log. See ProbeURLs.
 	Unreachable []string `json:"unreachable,omitempty"`
 
@@ -124,7 +124,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 	for _, l := range cluster.Logs {
 		r.Logs = append(r.Logs, summarise(l, byName, cluster.Successor(l.Name) != nil))
 	}
-	o, survey := move.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }}, r.survey()
+	o, survey := operator.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }}, r.survey()
 	_ = host.Each(o.Host, len(r.Logs), len(r.Logs), func(i int) error {
 		r.Logs[i].Outage = r.Logs[i].judge(ctx, o, cluster.Logs[i], byName, survey)
 		return nil
@@ -212,7 +212,7 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 }
 
 // filled says why the movers hold a move into a log that has a recovery's copies, or is empty.
-func (r *Report) filled(ctx context.Context, o move.Operator, log *layout.Log) string {
+func (r *Report) filled(ctx context.Context, o operator.Operator, log *layout.Log) string {
 	if r.Log(log.Name).Outage != "" {
 		return ""
 	}
@@ -237,7 +237,7 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data
 	switch n.Role { // a role that is still opening its disk does not answer
 	case layout.Replica, layout.Lookup:
-		server := move.AskServer(ctx, net, from)
+		server := operator.AskServer(ctx, net, from)
 		if server.State != nil && !usage.Ready { // as when it is stopping
 			server.State.Unready = true
 		}
@@ -250,7 +250,7 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 }
 
 // note records what a replica or lookup server said of itself.
-func (n *Node) note(server move.Server) {
+func (n *Node) note(server operator.Server) {
 	n.Replica, n.Memory = server.State, server.Room
 	n.State, n.Waiting = n.state(), n.Waits()
 }
@@ -258,7 +258,7 @@ func (n *Node) note(server move.Server) {
 // ready holds a replica or lookup server to the test by which its log is judged.
 func (n *Node) ready() bool {
 	if n.Role == layout.Replica || n.Role == layout.Lookup {
-		return move.Server{State: n.Replica}.Ready()
+		return operator.Server{State: n.Replica}.Ready()
 	}
 	return n.Usage.Ready
 }
@@ -297,12 +297,12 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 			plan = &protocol.Move{Plan: protocol.Plan{Successor: freshest.Marks.Successor, Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
 		}
 		l.Census, l.successor = freshest.Census, plan.Plan.Successor
-		l.Full = !l.Sealed && l.Census.Live > 0 && move.Vacancies(of, l.Census) == 0
+		l.Full = !l.Sealed && l.Census.Live > 0 && operator.Vacancies(of, l.Census) == 0
 		if !l.Sealed {
-			l.Room = &deploy.LogRoom{Versions: move.Vacancies(of, l.Census)}
+			l.Room = &deploy.LogRoom{Versions: operator.Vacancies(of, l.Census)}
 			l.Room.Days, l.watchedSince = daysLeft(of, nodes)
 		}
-		if p := move.Describe(plan, freshest); moves && (l.Sealed || plan.Size > 0 || p.Done || p.Declared) {
+		if p := operator.Describe(plan, freshest); moves && (l.Sealed || plan.Size > 0 || p.Done || p.Declared) {
 			if p.PlanUnknown = unplanned && !p.Done && !p.Sealed; p.PlanUnknown {
 				p.Left = 0
 			}

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -33,7 +33,7 @@ func TestALogThatARecoveryHasFilledIsAnObstacle(t *testing.T) {
 	log := threeCells()
 	r, cluster := &Report{Logs: []*Log{{}}}, &layout.Cluster{Logs: []*layout.Log{log}}
 	for label, filled := range map[string]bool{string(protocol.TopicFilling.Label(log.ID())): true, "another": false} {
-		o := move.Operator{Host: host.OS{}, Net: oneRecord(label), Layout: func() *layout.Cluster { return cluster }}
+		o := operator.Operator{Host: host.OS{}, Net: oneRecord(label), Layout: func() *layout.Cluster { return cluster }}
 		if got := r.filled(t.Context(), o, log); strings.Contains(got, "a recovery has filled") != filled {
 			t.Errorf("filled: %v, and it gave %q", filled, got)
 		}

@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // What a store takes, as docs/performance.md and internal/store/README.md give it.
@@ -69,7 +69,7 @@ func (f *Forecast) Err() error {
 }
 
 // Forecast estimates the move between two logs, given the progress that it would have under its new plan.
-func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
+func (r *Report) Forecast(from, to *layout.Log, p operator.Progress) Forecast {
 	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Memory: []Memory{}, Silent: []string{}}
 	if f.Labels > 0 {
 		f.Least = time.Duration(float64(f.Labels) / float64(p.Limit) * float64(time.Second))

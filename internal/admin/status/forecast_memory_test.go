@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -29,7 +29,7 @@ func (m machineInAMove) forecast() Forecast {
 	report := &Report{Time: m.usage.Started.Add(time.Minute), Nodes: []*Node{
 		{Name: "old"}, {Name: "new"}, {Name: "lookup.old", Usage: &busy, Memory: &full}, {Name: "lookup.new", Usage: &m.usage, Memory: &empty},
 	}}
-	return report.Forecast(from, to, move.Progress{Total: uint64(m.labels), Until: m.percent, Limit: m.limit})
+	return report.Forecast(from, to, operator.Progress{Total: uint64(m.labels), Until: m.percent, Limit: m.limit})
 }
 
 // The first case is a server of 0.6.1 at full size, which ran short of memory at 84% and then refused a quarter of its lookups.
@@ -56,7 +56,7 @@ func TestAMoveMustFitTheLookupServersMemory(t *testing.T) {
 	} {
 		m := machine{
 			usage:  deploy.Usage{UsableMemory: 33e9, Heap: 3e9, MostHeap: 7e9, HasMirrorData: true, MirrorInMemory: true},
-			labels: 40e6, percent: 100, limit: move.DefaultRate, searches: 12_500,
+			labels: 40e6, percent: 100, limit: operator.DefaultRate, searches: 12_500,
 		}
 		c.change(&m)
 		f := m.forecast()

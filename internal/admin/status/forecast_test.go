@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -31,7 +31,7 @@ func TestForecastCoversARealMove(t *testing.T) {
 		{Name: "new-1", Usage: &deploy.Usage{DiskFree: 1 << 20}}, {Name: "new-2"},
 	}}
 	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new-1", "new-2")
-	f := report.Forecast(from, to, move.Progress{Total: labels, Until: 100, Limit: 10_000})
+	f := report.Forecast(from, to, operator.Progress{Total: labels, Until: 100, Limit: 10_000})
 	if f.Labels != labels || f.Least != 33*time.Second || !slices.Equal(f.Silent, []string{"new-2"}) || f.Disks[0].Spare() < 0 || f.Disks[1].Spare() >= 0 {
 		t.Errorf("got %+v", f)
 	}
@@ -41,7 +41,7 @@ func TestForecastCoversARealMove(t *testing.T) {
 		}
 	}
 	for until, want := range map[float64]time.Duration{5: 0, 50: 12 * time.Second} {
-		p := move.Progress{Total: labels, Moved: labels / 10, Fenced: 10, Until: until, Limit: 10_000}
+		p := operator.Progress{Total: labels, Moved: labels / 10, Fenced: 10, Until: until, Limit: 10_000}
 		if f := report.Forecast(from, to, p); f.Least != want {
 			t.Errorf("from 10%% to %v%%: %+v", until, f)
 		}
@@ -59,7 +59,7 @@ func TestAMoveIsRefusedIfALookupServerCouldNotKeepItsPast(t *testing.T) {
 		server := &Node{Name: "lookup", Usage: &deploy.Usage{DiskFree: 1 << 30}, Memory: &protocol.Room{Budget: 40 << 20, Partitions: 1}}
 		lack(server)
 		report := &Report{Nodes: []*Node{{Name: "old"}, {Name: "new"}, server}}
-		f := report.Forecast(from, to, move.Progress{Total: 100_000, Until: 100, Limit: 10_000})
+		f := report.Forecast(from, to, operator.Progress{Total: 100_000, Until: 100, Limit: 10_000})
 		if err := f.Err(); (err == nil) != (why == "") || err != nil && !strings.Contains(err.Error(), why) {
 			t.Errorf("wanted %q, and got %v", why, err)
 		}
@@ -75,7 +75,7 @@ func TestLateInAMoveTheForecastGoesByTheRecordsThatHaveMoved(t *testing.T) {
 		{Name: "before", Memory: &protocol.Room{Records: labels, RecordBytes: moved*tombstone + (labels-moved)*value, Share: 1, Partitions: 1}},
 		{Name: "after", Memory: &protocol.Room{Records: moved, RecordBytes: moved * value, Share: 1, Partitions: 1}},
 	}}
-	if f := report.Forecast(from, to, move.Progress{Total: labels, Moved: moved, Until: 100, Limit: 1}); f.Disks[1].Growth < (labels-moved)*value {
+	if f := report.Forecast(from, to, operator.Progress{Total: labels, Moved: moved, Until: 100, Limit: 1}); f.Disks[1].Growth < (labels-moved)*value {
 		t.Errorf("the values alone will take %d bytes, and it foresaw %d", (labels-moved)*value, f.Disks[1].Growth)
 	}
 }
@@ -99,7 +99,7 @@ func TestASharedLookupServerNeedsRoomForBothLogs(t *testing.T) {
 	for free, fits := range map[int64]bool{30 << 20: false, 40 << 20: true} {
 		room := &protocol.Room{Budget: free, Partitions: 1}
 		report := &Report{Nodes: []*Node{{Name: "old"}, {Name: "new"}, {Name: "lookup.old", Memory: room}, {Name: "lookup.new", Memory: room}}}
-		if f := report.Forecast(from, to, move.Progress{Total: 100_000, Until: 100, Limit: 1}); (f.Err() == nil) != fits {
+		if f := report.Forecast(from, to, operator.Progress{Total: 100_000, Until: 100, Limit: 1}); (f.Err() == nil) != fits {
 			t.Errorf("with %d bytes free, the move gets %v", free, f.Err())
 		}
 	}
@@ -129,7 +129,7 @@ func TestTheForecastGoesByAServersFolders(t *testing.T) {
 			{Name: "old", Usage: &deploy.Usage{DiskFree: 1, OverflowFree: 2}}, {Name: "new"},
 			{Name: "lookup.old", Usage: &c.old, Memory: room}, {Name: "lookup.new", Usage: &c.new, Memory: room},
 		}}
-		disks := report.Forecast(from, to, move.Progress{Total: 1000, Until: 100}).Disks
+		disks := report.Forecast(from, to, operator.Progress{Total: 1000, Until: 100}).Disks
 		if disks[0].Free != 3 || disks[2].Growth != 1000*c.perLabel {
 			t.Errorf("%s: got %+v", name, disks)
 		}

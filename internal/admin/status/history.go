@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // load is what one log's nodes did between two reports. Rates are per second.
@@ -98,7 +98,7 @@ func movedSince(before *Report, now *Log) (moved uint64, stuck bool) {
 	return 0, false
 }
 
-func underWay(p *move.Progress) bool { return p.Fenced > 0 && !p.Resting }
+func underWay(p *operator.Progress) bool { return p.Fenced > 0 && !p.Resting }
 
 // stuckFor returns how long the move out of a log has been under way, and moved no label.
 func stuckFor(history []sample, log string) time.Duration {

@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -34,7 +34,7 @@ func (r *Report) Err() error {
 			outages = append(outages, fmt.Errorf("log %s: it is full, so no update is being saved: %s", l.Name, wayOn))
 		}
 		if l.Move != nil && l.Move.Declared && !l.Sealed {
-			wayOn = move.Overflow // of the next
+			wayOn = operator.Overflow // of the next
 		}
 	}
 	err := errors.Join(outages...)
@@ -46,7 +46,7 @@ func (r *Report) Err() error {
 
 // judge finds out why a log cannot answer lookups or save updates, by the test that the movers and the seal use.
 // Where the sequencers show that no head will come, that test would only take longer to say less.
-func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes map[string]*Node, survey move.Survey) string {
+func (l *Log) judge(ctx context.Context, o operator.Operator, of *layout.Log, nodes map[string]*Node, survey operator.Survey) string {
 	switch {
 	case len(of.Cells) == 0: // retired
 		return ""
@@ -83,17 +83,17 @@ func lackOfTokenKeys(of *layout.Log, nodes map[string]*Node) string {
 }
 
 // survey has what the servers said.
-func (r *Report) survey() move.Survey {
-	survey := move.Survey{}
+func (r *Report) survey() operator.Survey {
+	survey := operator.Survey{}
 	for _, n := range r.Nodes {
-		survey[n.Name] = move.Server{State: n.Replica, Room: n.Memory}
+		survey[n.Name] = operator.Server{State: n.Replica, Room: n.Memory}
 	}
 	return survey
 }
 
 // checkEndings finds the logs that sign no more, although no later log has taken over from them, and those that a recovery has left.
 // One that cannot say has an outage of its own.
-func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
+func (r *Report) checkEndings(ctx context.Context, o operator.Operator) {
 	cluster, serving := o.Layout(), map[string]bool{}
 	for _, l := range r.Logs {
 		serving[l.Name] = l.Outage == ""
@@ -107,7 +107,7 @@ func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
 		if len(later) == 0 || later[0] != cluster.After(of.Name)[0] {
 			return nil
 		}
-		if ending, err := o.Ending(ctx, of, later); ending != move.Unended || err != nil {
+		if ending, err := o.Ending(ctx, of, later); ending != operator.Unended || err != nil {
 			return err
 		}
 		l.Unended, l.Outage = true, "no later log records its end, but the cluster file has taken its nodes away: put them back"
@@ -121,7 +121,7 @@ func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
 const abandoned = "a recovery has left it, so whatever it saves is lost: keep its nodes stopped, and take them out of the cluster file once the notice is published"
 
 // hasJustBeenSealed looks again, since the seal may have come after the nodes were asked. It also holds if none of them answers.
-func (l *Log) hasJustBeenSealed(ctx context.Context, o move.Operator, of *layout.Log) bool {
+func (l *Log) hasJustBeenSealed(ctx context.Context, o operator.Operator, of *layout.Log) bool {
 	for _, server := range o.Survey(ctx, of) {
 		if server.State != nil && server.State.Sealed {
 			return true
@@ -130,12 +130,12 @@ func (l *Log) hasJustBeenSealed(ctx context.Context, o move.Operator, of *layout
 	return l.TreeSize == 0
 }
 
-func (l *Log) checkAbandoned(ctx context.Context, o move.Operator, of *layout.Log, later []*layout.Log) error {
+func (l *Log) checkAbandoned(ctx context.Context, o operator.Operator, of *layout.Log, later []*layout.Log) error {
 	ending, err := o.Ending(ctx, of, later)
-	if ending == move.Abandoned {
+	if ending == operator.Abandoned {
 		l.Outage = abandoned
-	} else if ending == move.Ended && !l.hasJustBeenSealed(ctx, o, of) {
-		l.Outage, l.Waiting = move.Unsealed, ""
+	} else if ending == operator.Ended && !l.hasJustBeenSealed(ctx, o, of) {
+		l.Outage, l.Waiting = operator.Unsealed, ""
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -106,7 +106,7 @@ func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 					n.Replica.Waiting = "to vote"
 				}
 			}
-			o := move.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: !test.stalled}}
+			o := operator.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: !test.stalled}}
 			if got := test.log.judge(t.Context(), o, of, r.byName(), r.survey()); (got == "") != (test.want == "") || !strings.Contains(got, test.want) {
 				t.Errorf("%+v gave %q", test, got)
 			}
@@ -123,11 +123,11 @@ func TestTheNodesAgreeWithAVerdictThatOutlastsAGapBetweenLeases(t *testing.T) {
 			of, r := threeCells(), new(Report)
 			for _, from := range slices.Concat(of.Sequencers, of.Replicas()) {
 				n := &Node{Name: from.Name, Role: layout.Replica, Usage: &deploy.Usage{Ready: true}}
-				n.note(move.Server{State: &protocol.ReplicaState{Phase: protocol.Serving}})
+				n.note(operator.Server{State: &protocol.ReplicaState{Phase: protocol.Serving}})
 				n.Replica.Head.Size = 9
 				r.Nodes = append(r.Nodes, n)
 			}
-			o := move.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: true, leased: time.Now().Add(gap)}}
+			o := operator.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: true, leased: time.Now().Add(gap)}}
 			outage := new(Log).judge(t.Context(), o, of, r.byName(), r.survey())
 			if state := r.byName()["b1"].State; outage != want.outage || state != want.state {
 				t.Errorf("with no lease for %v, the outage is %q and a replica is %s", gap, outage, state)
@@ -144,7 +144,7 @@ func TestAFullLogIsReported(t *testing.T) {
 	if err := (&Report{Logs: []*Log{summarise(of, nodes, false)}}).Err(); !api.Is(err, api.Unavailable) || !strings.Contains(err.Error(), "full") {
 		t.Errorf("got %v", err)
 	}
-	moving := &Log{Move: &move.Progress{Declared: true}}
+	moving := &Log{Move: &operator.Progress{Declared: true}}
 	if err := (&Report{Logs: []*Log{moving, summarise(of, nodes, false)}}).Err(); !strings.Contains(err.Error(), "finish the move") {
 		t.Errorf("in a move: %v", err)
 	}

@@ -14,7 +14,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -92,8 +92,8 @@ func TestPageSaysWhatStateALogIsIn(t *testing.T) {
 	replica.Partitions.End = 1
 	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "old", Cells: []*layout.Cell{{Replicas: []*layout.Node{replica}}}}, {Name: "new", Predecessor: "old"}}}
 	up := Node{Role: layout.Replica, State: "ready", Usage: &deploy.Usage{DiskFree: 1 << 40}, Replica: &protocol.ReplicaState{Head: kt.SignedRoot{TreeHead: kt.TreeHead{Size: 5}}}}
-	moving := move.Progress{Declared: true, Fenced: 10, Frozen: 40, Rate: 7}
-	blocked, resting := moving, move.Progress{Declared: true, Fenced: 10, Resting: true}
+	moving := operator.Progress{Declared: true, Fenced: 10, Frozen: 40, Rate: 7}
+	blocked, resting := moving, operator.Progress{Declared: true, Fenced: 10, Resting: true}
 	blocked.Obstacle = "no mover runs"
 	for name, c := range map[string]struct {
 		node      Node
@@ -164,7 +164,7 @@ func TestTextStaysText(t *testing.T) {
 func TestLoadIsTheGrowthOfNodesThatKeptRunning(t *testing.T) {
 	start := time.Unix(0, 0)
 	report := func(at time.Duration, moved uint64, usages ...*deploy.Usage) *Report {
-		r := &Report{Time: start.Add(at), Logs: []*Log{{Name: "old", Move: &move.Progress{Moved: moved}}}}
+		r := &Report{Time: start.Add(at), Logs: []*Log{{Name: "old", Move: &operator.Progress{Moved: moved}}}}
 		for i, usage := range usages {
 			r.Nodes = append(r.Nodes, &Node{Name: fmt.Sprint(i), Log: "old", Usage: usage})
 		}

@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -34,7 +34,7 @@ func (r *Report) checkReach(ctx context.Context, net rpc.Network) {
 			return nil
 		})
 		able := func(name string) bool { return nodes[name].Replica != nil && !cut[slices.Index(replicas, name)] }
-		l.cutOff = slices.Contains(cut, true) && move.Fewest(of, of.Cells, able) == 0
+		l.cutOff = slices.Contains(cut, true) && operator.Fewest(of, of.Cells, able) == 0
 		if l.cutOff && before.Move != nil && before.Move.Declared {
 			l.Outage = cutOff
 		}

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // stageOf names the state of a move, in a few words for the page and as the end of a sentence for the commands.
-func stageOf(p *move.Progress) (short, long string) {
+func stageOf(p *operator.Progress) (short, long string) {
 	same := func(text string) (string, string) { return text, ", " + text }
 	switch {
 	case p.Sealed:
@@ -37,7 +37,7 @@ func stageOf(p *move.Progress) (short, long string) {
 }
 
 // DescribeMove says in a sentence how far a move has come.
-func DescribeMove(p move.Progress) string {
+func DescribeMove(p operator.Progress) string {
 	short, long := stageOf(&p)
 	if !p.Declared && !p.Sealed {
 		return short
@@ -45,7 +45,7 @@ func DescribeMove(p move.Progress) string {
 	return fmt.Sprintf("%d of %d labels moved%s%s", p.Moved, p.Total, onlyIf(p.Frozen > 0, fmt.Sprintf(", about %d frozen until they are copied", p.Frozen)), long)
 }
 
-func describeHoldUp(log string, p *move.Progress) string {
+func describeHoldUp(log string, p *operator.Progress) string {
 	if p.Done {
 		return fmt.Sprintf("The seal of the %s log is held up: %s.", log, p.Obstacle)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // This file decides what needs an operator's attention. The command and the page both show its verdicts.
@@ -142,7 +142,7 @@ func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
 		return ""
 	}
 	ready := func(name string) bool { return nodes[name].State == "ready" }
-	replicas, front := move.Fewest(of, of.Cells, ready) > 0, of.Lookups
+	replicas, front := operator.Fewest(of, of.Cells, ready) > 0, of.Lookups
 	if len(front) == 0 && replicas {
 		front = of.Replicas()
 	}

@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -23,7 +23,7 @@ type scene struct {
 }
 
 func soundScene() scene {
-	s := scene{&Report{Time: time.Now()}, threeCells(), &Log{Name: "old", Leader: "s1", TreeSize: 9, Move: new(move.Progress)}}
+	s := scene{&Report{Time: time.Now()}, threeCells(), &Log{Name: "old", Leader: "s1", TreeSize: 9, Move: new(operator.Progress)}}
 	s.of.Name, s.log.Timestamp, s.Logs = "old", kt.Timestamp(s.Time.UnixMilli()), []*Log{s.log, {Name: "new"}}
 	for _, from := range slices.Concat(s.of.Sequencers, s.of.Replicas()) {
 		n := &Node{Name: from.Name, Log: "old", Role: layout.Sequencer, State: "ready"}
@@ -60,7 +60,7 @@ func (s scene) loseLeader(unleased string) {
 }
 
 func (s scene) finishMove() {
-	s.log.Move = &move.Progress{Declared: true, Done: true, Obstacle: s.sealObstacle(s.of, &layout.Log{Name: "new"})}
+	s.log.Move = &operator.Progress{Declared: true, Done: true, Obstacle: s.sealObstacle(s.of, &layout.Log{Name: "new"})}
 }
 
 func TestTheReportAndThePageNameTheSameTroubles(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 )
 
@@ -41,7 +41,7 @@ type logView struct {
 	Retired   bool
 	Counted   bool // a replica has given the census
 	// Move is the log's, with any hold-up that only its history shows.
-	Move  *move.Progress
+	Move  *operator.Progress
 	Stage string
 	// The nodes with the least free disk and the fullest memory, or nil.
 	LeastDisk, MostMemory *Node
@@ -209,7 +209,7 @@ func splitCommand(sentence string) advice {
 }
 
 // movedPercent counts a finished move of no labels as whole.
-func movedPercent(p *move.Progress) float64 {
+func movedPercent(p *operator.Progress) float64 {
 	if p.Done {
 		return 100
 	}

@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/auditor"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -81,7 +81,7 @@ func (c *cluster) awaitAudit(log string) {
 func startAudited(t *testing.T, seed uint64, s shape) (*cluster, []string) {
 	c := start(t, seed, s)
 	labels := c.accounts(6)
-	c.migrate("old", move.Pace{Rate: 10})
+	c.migrate("old", operator.Pace{Rate: 10})
 	return c, labels
 }
 
@@ -131,7 +131,7 @@ func TestNoLabelMovesToALogThatIsNotAudited(t *testing.T) {
 	c.accounts(6)
 	c.Machine(newAuditor).Kill()
 	c.Sleep(2 * audited.auditorLag)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 10}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 10}))
 	c.Sleep(20 * time.Second)
 	if census := c.logState("old").Move.Census; census.Live != census.Labels {
 		t.Fatalf("only %d of %d labels are left", census.Live, census.Labels)
@@ -165,7 +165,7 @@ func TestAnAuditorCatchesUpFromAnOldOrEmptyDisk(t *testing.T) {
 	c.awaitAudit("new")
 	backup := m.Disk.Snapshot()
 	c.accounts(150)
-	c.migrate("old", move.Pace{Rate: 30})
+	c.migrate("old", operator.Pace{Rate: 30})
 	for _, lose := range []func(){func() { m.Disk.Restore(backup) }, m.Disk.Wipe} {
 		m.Kill()
 		lose()
@@ -182,7 +182,7 @@ func TestAnAuditedLogIsSealedAndClosed(t *testing.T) {
 	sleeper := c.newPhone()
 	_, err := c.save(sleeper, labels[0])
 	c.must(err)
-	c.migrate("new", move.Pace{Rate: 10})
+	c.migrate("new", operator.Pace{Rate: 10})
 	c.Sleep(10 * time.Second)
 	c.Machine(newAuditor).Kill()
 	c.Sleep(2 * s.auditorLag)
@@ -210,7 +210,7 @@ func TestAReplicaGetsTheAuditorsHeadFromWhoeverItCopies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := startAudited(t, 5, shape{logs: 3, sequencers: 1, movers: 1, followers: 1, cells: []int{1}, bits: 2, auditorLag: audited.auditorLag})
-			c.migrate("new", move.Pace{Rate: 10})
+			c.migrate("new", operator.Pace{Rate: 10})
 			c.awaitAudit("new")
 			c.Machine(newAuditor).Kill()
 			change(c)
@@ -244,7 +244,7 @@ func TestSleepersCloseOnTheAuditorsWordOrWithout(t *testing.T) {
 			if !present {
 				c.Machine("old-auditor-1").Kill()
 			}
-			c.migrate("old", move.Pace{Rate: 10})
+			c.migrate("old", operator.Pace{Rate: 10})
 			c.Sleep(10 * time.Second)
 			for _, sleeper := range sleepers {
 				report, err := sleeper.Monitor(ctx)
@@ -301,7 +301,7 @@ func TestReplicasKeepTheAuditorsFinalHeadAtOnce(t *testing.T) {
 			s.logs = 3
 			c, labels := startAudited(t, 5, s)
 			c.Sleep(delay)
-			c.migrate("new", move.Pace{Rate: 10})
+			c.migrate("new", operator.Pace{Rate: 10})
 			c.eventually(time.Minute, "the final head is audited", func() bool { return c.auditedSize("new") >= c.oracle.last["new"] })
 			c.Sleep(500 * time.Millisecond)
 			c.Machine(newAuditor).Kill()
@@ -321,8 +321,8 @@ func TestAStaleReplicaDoesNotPassForAFollowingAuditor(t *testing.T) {
 	s := audited
 	s.logs, s.auditorLag = 3, time.Hour
 	c, _ := startAudited(t, 5, s)
-	c.must(c.operator.Start(ctx, "new", move.Pace{Rate: 10}))
-	c.must(second(c.operator.Await(ctx, "new", func(move.Progress) {})))
+	c.must(c.operator.Start(ctx, "new", operator.Pace{Rate: 10}))
+	c.must(second(c.operator.Await(ctx, "new", func(operator.Progress) {})))
 	c.Net.Isolate(c.Machine("new-a-1"))
 	c.Sleep(10 * time.Second)
 	c.Machine(newAuditor).Kill()

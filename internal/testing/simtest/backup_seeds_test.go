@@ -18,7 +18,7 @@ import (
 	"keyferry.example/keyferry/api"
 	backups "keyferry.example/keyferry/internal/admin/backup"
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/testing/apptest"
@@ -81,9 +81,9 @@ func runBackupSeed(t *testing.T, seed uint64) {
 	nemesis, moving := v.unleash(1+v.Rand.IntN(2)), true
 	v.Operator.Host.Go(func() {
 		if v.Sleep(v.Between(0, 15*time.Second)); v.Chance(0.5) {
-			v.migrate("old", move.Pace{Rate: 1})
+			v.migrate("old", operator.Pace{Rate: 1})
 		} else {
-			v.persist(func() error { return v.operator.Start(ctx, "old", move.Pace{Rate: 1, Percent: 50}) })
+			v.persist(func() error { return v.operator.Start(ctx, "old", operator.Pace{Rate: 1, Percent: 50}) })
 		}
 		moving = false
 	})

@@ -9,7 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -147,7 +147,7 @@ func runBorrowSeed(t *testing.T, seed uint64) {
 	reshard()
 	goesOn()
 	var moved bool
-	c.Operator.Host.Go(func() { c.migrate("old", move.Pace{}); moved = true })
+	c.Operator.Host.Go(func() { c.migrate("old", operator.Pace{}); moved = true })
 	for range 4 {
 		c.Sleep(c.Between(0, 2*time.Second))
 		log := c.Layout.Log("old")

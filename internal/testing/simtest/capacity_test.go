@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -39,7 +39,7 @@ func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
 		_, err := c.operator.Import(ctx, []protocol.Item{{Label: []byte("late"), Value: []byte("\x00late")}})
 		return api.Is(err, api.TooLarge)
 	})
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	for i := range 3 {
 		_, err = c.save(phone, fmt.Sprint("writer", i))
 		c.must(err)

@@ -8,7 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -46,7 +46,7 @@ func thawAfterATombstone(t *testing.T, server, sound string) {
 		thaw = m.Freeze()
 	}
 	c.declareOff(server)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	var moved time.Time
 	c.eventually(2*time.Minute, "the silent server's label has moved", func() bool {
 		state := status(c, protocol.ReplicaStatus, "old-a-1")
@@ -90,7 +90,7 @@ func (c *cluster) drift(m *sim.Machine, steps, gain, during time.Duration) {
 func (c *cluster) moveWithoutAReplica(label string, slow time.Duration, trouble func()) {
 	c.Net.Isolate(c.Machine("old-c-1"))
 	c.declareOff("old-c-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	trouble()
 	c.eventually(3*time.Minute, "all have moved", func() bool { return c.progress().Done })
 	phone := c.phoneWithClock(func(now time.Time) string { return api.TimeNonce(now.Add(-slow)) }, "old-c-1")

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -234,7 +234,7 @@ func TestCloneSeeds(t *testing.T) {
 			others := c.unleashSome(diskSparing[:8], w.Rand.IntN(2))
 			c.Operator.Host.Go(func() {
 				c.Sleep(c.Between(0, 30*time.Second))
-				c.persist(func() error { return c.operator.Start(ctx, "old", move.Pace{Rate: 1}) })
+				c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{Rate: 1}) })
 			})
 			for range 2 {
 				c.doubleRegion(pick(c, c.Layout.Logs).Name)

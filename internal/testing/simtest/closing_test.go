@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt"
@@ -41,7 +41,7 @@ func TestLookupServersCloseOwnersWithNoVoter(t *testing.T) {
 		{"in neighbouring entries", "busy", c.sleepThrough("busy", 0, many...), many},
 	}
 	c.Sleep(100 * time.Second)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.mustErase("erased")
 	c.Sleep(5 * time.Second)
 	c.spareVoters(nil)
@@ -66,7 +66,7 @@ func TestAnOwnerWhoMissedOverAThousandVersionsIsClosedByLookupServers(t *testing
 		update := kt.UpdateRequest{Label: []byte("busy"), Greatest: kt.Some(known), Values: slices.Repeat([][]byte{chain.Value{Bytes: []byte("a")}.Encode()}, api.MaxUpdateValues)}
 		c.must(second(c.RoundTrip(ctx, "old-lookup-1", &api.Request{Op: api.OpUpdate, Body: update.Encode()})))
 	}
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.must(second(owner.Refresh(ctx, 0)))
 	c.spareVoters(nil)
 	if report, err := owner.Monitor(ctx); err != nil || !report.Closed(0) || len(report.Changes) != missed {

@@ -16,7 +16,8 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/mover"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/replica"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer"
@@ -52,7 +53,7 @@ type cluster struct {
 	*sim.World
 	ready    map[string]func() bool // of each replica and lookup server
 	t        *testing.T
-	operator move.Operator
+	operator operator.Operator
 	oracle   *oracle
 	memo     *kt.Memo
 	secrets  map[string][32]byte
@@ -88,7 +89,7 @@ func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
 		w.Logs = os.Stdout
 	}
 	c.oracle = newOracle(c)
-	c.operator = move.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout}
+	c.operator = operator.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout}
 	w.Layout = &layout.Cluster{}
 	for i := range s.logs {
 		w.Layout.Logs = append(w.Layout.Logs, c.layOut(i, s))
@@ -215,7 +216,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	case layout.Sequencer:
 		return sequencer.Run(ctx, env, watchedKey{kt.NewSigningKey(c.config(env.Self.Log).Suite, secret), c.oracle, env.Self.Log})
 	case layout.Mover:
-		return move.RunMover(ctx, env)
+		return mover.Run(ctx, env)
 	case layout.Auditor:
 		return c.runAuditor(ctx, env)
 	case layout.Witness:

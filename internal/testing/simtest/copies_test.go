@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -26,7 +26,7 @@ func TestNoTombstoneFollowsACopyWhoseVRFProofIsWrong(t *testing.T) {
 		}
 		return true
 	}
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	if c.Sleep(30 * time.Second); c.progress().Moved > 0 {
 		t.Fatalf("the move is at %+v", c.progress())
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -247,7 +247,7 @@ func (c *cluster) importLarge(labels int) {
 	for i := range items {
 		items[i] = protocol.Item{Label: fmt.Append(nil, "large ", c.Elapsed(), i), Value: make([]byte, 1000)}
 	}
-	c.must(second((&move.Intake{Operator: c.operator}).Import(ctx, items)))
+	c.must(second((&operator.Intake{Operator: c.operator}).Import(ctx, items)))
 }
 
 func bytesIn(m *sim.Machine, prefix string) (total int) {

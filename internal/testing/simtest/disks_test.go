@@ -12,7 +12,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -48,7 +48,7 @@ func runDiskSeed(t *testing.T, seed uint64) {
 	blows := []func(){c.damageEveryCell, c.recutInHaste, c.fillADiskInACopy, c.reorderFullCells, c.loseTheCellsThatAreCurrent}
 	if sealed {
 		load, _ := c.traffic(labels)
-		c.migrate("old", move.Pace{})
+		c.migrate("old", operator.Pace{})
 		load.stop()
 		c.dismissSequencers()
 		blows = blows[:4]

@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -76,7 +76,7 @@ func TestEveryRegionServesAtTheLongestRoundTrips(t *testing.T) {
 			everywhere("after a power cut")
 
 			term := c.logState("old").Term
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1}))
 			c.eventually(3*time.Minute, "the move ends", func() bool { everywhere("in the move"); return c.progress().Done })
 			if c.logState("old").Term != term {
 				t.Error("the leader changed with no fault")
@@ -102,7 +102,7 @@ func TestNoOtherRegionMissesALookupWhenTheLeadersIsLost(t *testing.T) {
 				c.home = pick(c, s.regions)
 			}
 			phones := []*client.Client{c.newPhoneOn(c), c.newPhoneOn(c.startEdge())}
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1}))
 			c.Sleep(c.Between(14*time.Second, 18*time.Second))
 			for _, phone := range phones {
 				c.must(second(c.lookUp(phone, labels[0])))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/serve/lease"
 )
 
@@ -25,7 +25,7 @@ func TestADistantRegionMissesNoLookupInAMove(t *testing.T) {
 			}
 			phones := []*client.Client{c.newPhoneOn(c), c.newPhoneOn(c.startEdge())}
 			c.Sleep(3 * time.Second)
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 2}))
 			load, asked, late := &crowd{cluster: c}, 0, 0
 			for i := range 6 {
 				load.every(100*time.Millisecond, func() {

@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -83,7 +83,7 @@ func TestSparedVoterSeeds(t *testing.T) {
 			c.spareVoters(nil)
 			c.tryEverything("old-lookup-1", labels)
 			load, owners := c.traffic(labels)
-			c.migrate("old", move.Pace{})
+			c.migrate("old", operator.Pace{})
 			load.stop()
 			c.checkClosing(owners)
 			if report, err := sleeper.Monitor(ctx); err != nil || len(report.Changes) != 3 {
@@ -190,7 +190,7 @@ func TestARestoredLookupServerShowsNoErasedValueOfASealedLog(t *testing.T) {
 func TestAGatheredLandmarkIsAReplicas(t *testing.T) {
 	c := start(t, 1, withLookups)
 	c.accounts(300)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.reload("old-lookup-1")
 	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
 	c.must(err)

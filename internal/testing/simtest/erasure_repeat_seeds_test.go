@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -68,7 +68,7 @@ func (c *cluster) recordUnsentErasure(folder *deploy.Folder, label string) bool 
 	o := c.operator
 	o.Host, o.Net = skewedHost{o.Host, time.Hour}, watched{o.Net, func(string, *protocol.Puts) error { return errFillKilled }}
 	entry, _, _ := folder.Trail(o).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
-	return !slices.ContainsFunc(entry.Logs, func(l move.LogErasure) bool { return entry.Sizes[l.Log] == 0 })
+	return !slices.ContainsFunc(entry.Logs, func(l operator.LogErasure) bool { return entry.Sizes[l.Log] == 0 })
 }
 
 // eraseOrRepeat is `keyferry erase`, with --sparing-later for a repeat.

@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -86,7 +86,7 @@ func TestARecoveryDoesNotCallACompleteErasureIncomplete(t *testing.T) {
 	id, err := r.eraseOver(r.operator.Net, r.colleague(), "alice")
 	r.need(err)
 	r.set("alice", "later")
-	r.migrate("old", move.Pace{})
+	r.migrate("old", operator.Pace{})
 	r.stop("old")
 	dead := r.kill("new")
 	job := stolen(wanting(losing(r.job(r.addLog(), dead), "old"), recovery.AllErasures), dead)

@@ -16,7 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -40,7 +40,7 @@ func (c *cluster) confide(n int) (labels []string) {
 	return labels
 }
 
-func (c *cluster) erase(labels ...string) (move.Erasure, error) {
+func (c *cluster) erase(labels ...string) (operator.Erasure, error) {
 	return c.operator.Erase(ctx, asBytes(labels)...)
 }
 
@@ -51,7 +51,7 @@ func asBytes(labels []string) (all [][]byte) {
 	return all
 }
 
-func (c *cluster) mustErase(labels ...string) move.Erasure {
+func (c *cluster) mustErase(labels ...string) operator.Erasure {
 	c.t.Helper()
 	erasure, err := c.erase(labels...)
 	c.must(err)
@@ -108,7 +108,7 @@ func (c *cluster) awaitPurged(limit time.Duration, labels ...string) {
 func sealedWithSecrets(t *testing.T, seed uint64, s shape, n int) (*cluster, []string) {
 	c := start(t, seed, s)
 	labels := c.confide(n)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.finish()
 	return c, labels
 }
@@ -121,7 +121,7 @@ func TestErasureAfterTheSeal(t *testing.T) {
 	_, err := owner.Own(ctx, []byte("private-0"))
 	c.must(err)
 	labels := c.confide(8)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	erased, kept := labels[:5], labels[5]
 	if got, all := c.revealers(erased[0]), 2*len(c.Layout.Log("old").Replicas()); len(got) != all {
 		t.Fatalf("only %v serve the value to begin with", got)
@@ -184,7 +184,7 @@ func TestNoOldDiskOrCopyRevivesAnErasedValue(t *testing.T) {
 			c := start(t, 2, usual)
 			labels := c.confide(6)
 			unsealed := snapshots(everyReplica(c))
-			c.migrate("old", move.Pace{})
+			c.migrate("old", operator.Pace{})
 			c.finish()
 			sealed := snapshots(everyReplica(c))
 			c.mustErase(labels[1:]...)
@@ -229,7 +229,7 @@ func TestErasureNamesTheReplicasThatItCouldNotReach(t *testing.T) {
 			c := start(t, 3, s)
 			labels := c.confide(2)
 			if sealed {
-				c.migrate("old", move.Pace{})
+				c.migrate("old", operator.Pace{})
 			}
 			c.finish()
 			stopped, cutOff := c.Machine("old-c-1"), c.Machine("old-d-1")
@@ -301,7 +301,7 @@ func TestRacingErasuresOutlastASecondMove(t *testing.T) {
 		c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error { return second(c.erase(labels[i])) }))
 	}
 	race(labels[:6])
-	c.migrate("new", move.Pace{})
+	c.migrate("new", operator.Pace{})
 	race(labels[6:12])
 	c.checkWithheld(labels[:12]...)
 	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
@@ -333,7 +333,7 @@ func TestErasureAtAnyMomentOfAMove(t *testing.T) {
 				})
 			}
 			c.After(c.Between(8*time.Second, 12*time.Second), c.Machine("old-mover-1").Restart)
-			c.migrate("old", move.Pace{Rate: 4})
+			c.migrate("old", operator.Pace{Rate: 4})
 			c.eventually(2*time.Minute, "all are erased", func() bool { return done == len(labels) })
 			c.checkWithheld(labels...)
 			c.awaitPurged(30*time.Second, labels...)
@@ -351,7 +351,7 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 	c := start(t, 6, usual)
 	label, mover := c.confide(1)[0], c.Machine("old-mover-1")
 	mover.Kill()
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "the label is frozen", func() bool { return c.progress().Fenced == 100 })
 	copied := protocol.Item{Label: []byte(label), Value: []byte("\x00" + secretOf(label) + " Again.")}
 	c.must(second(c.operator.Put(ctx, "new", protocol.Copy, []protocol.Item{copied}))) // as a mover that then died
@@ -361,7 +361,7 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 	mover.Restart()
 	c.persist(func() error { return second(c.erase(label)) })
 	c.checkWithheld(label)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.awaitPurged(30*time.Second, label)
 }
 
@@ -370,7 +370,7 @@ func TestErasingAFrozenLabelAgainWaitsUntilItCanAddAVersion(t *testing.T) {
 	label, mover := c.confide(1)[0], c.Machine("old-mover-1")
 	c.mustErase(label)
 	mover.Kill()
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "the label is frozen", func() bool { return c.progress().Fenced == 100 })
 	if _, err := c.erase(label); err == nil {
 		t.Error("the erasure succeeded while no log could give the label a version")
@@ -445,7 +445,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	eraseSoon(labels[:3])
 	checkRepeats := c.repeatErasures(colleagueOf(t, folder), all[8:])
 	c.Operator.Host.Go(func() {
-		c.migrate("old", move.Pace{})
+		c.migrate("old", operator.Pace{})
 		eraseSoon(labels[3:])
 	})
 	c.Sleep(time.Minute)
@@ -496,7 +496,7 @@ func (n reaching) Call(ctx context.Context, node, method string, request []byte,
 func TestAnErasureWithoutAHeadIsNotDone(t *testing.T) {
 	c := start(t, 7, usual)
 	label := c.confide(1)[0]
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Vote.Name || m.To.Log != "old" }
 	if erasure, err := c.erase(label); err == nil {
@@ -559,7 +559,7 @@ func TestAReplicaThatWaitsToBeRepairedConfirmsNoErasure(t *testing.T) {
 func TestAnErasureThatLosesToTheFenceNeedsNoSecondCall(t *testing.T) {
 	c := start(t, 10, usual)
 	label := c.confide(1)[0]
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.Sleep(5 * time.Second)
 	if c.progress().Fenced > 0 {
 		t.Fatal("the fence has won already, so this tests nothing")

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -39,7 +39,7 @@ func moveBehindAfter(t *testing.T, name string, fault func(*cluster)) (*cluster,
 		c.Sleep(10 * time.Second) // for an election
 	}
 	c.declareOff(name)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
 	m.Skew += began - c.Elapsed()
 	thaw()
@@ -276,7 +276,7 @@ func TestFrozenSeeds(t *testing.T) {
 				}
 			}
 			others, freezes := c.unleash(1), c.unleashSome([]fault{{"frozen", (*nemesis).freezeServer}}, 2)
-			c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", move.Pace{Rate: 2}) }) })
+			c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{Rate: 2}) }) })
 			c.Sleep(25 * time.Second)
 			others.stop()
 			freezes.stop()

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -61,7 +61,7 @@ func TestAClosingWithLandmarksIsTheSameWhenGathered(t *testing.T) {
 		c.addVersions(label, 1, []byte("\x00key"))
 		c.Sleep(window / 2)
 	}
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.reload("old-lookup-1")
 	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
 	c.must(err)

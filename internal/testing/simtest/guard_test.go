@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -25,7 +25,7 @@ func TestAMoveWaitsWhileTheNewLogCannotAnswer(t *testing.T) {
 			s.lookups = 2
 			c := start(t, 1, s)
 			c.accounts(60)
-			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 			down := c.machines(servers(c.Layout.Log("new")))
 			for _, m := range down {
 				m.Kill()
@@ -47,7 +47,7 @@ func TestALookupServerThatLagsAnswersForLabelsAtTheFence(t *testing.T) {
 	const rate, lag = 20, 4 * time.Second
 	c := start(t, 2, withLookups)
 	labels := c.accounts(200)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: rate}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: rate}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
 	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-lookup-1" }
 	c.Sleep(lag)
@@ -77,7 +77,7 @@ func TestAMoveWaitsBeforeALookupServerIsFull(t *testing.T) {
 	c := start(t, 2, withLookups)
 	c.accounts(2000)
 	c.Machine("new-lookup-1").Disk.Fill(1 << 20)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	// The move goes on a little whenever the server has trimmed its journal.
 	c.eventually(5*time.Minute, "the move has rested for a minute", func() bool {
 		before := c.progress().Moved
@@ -102,6 +102,6 @@ func TestEveryLookupServerTellsTheMoversOfItsEffort(t *testing.T) {
 		}
 		return true
 	}
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 20}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 20}))
 	c.eventually(time.Minute, "each has told of some leaves", func() bool { return len(told) == withLookups.logs*withLookups.lookups })
 }

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -128,7 +128,7 @@ func slowMove(t *testing.T, seed uint64) (c *cluster, labels []string) {
 	return c, labels
 }
 
-func (c *cluster) startSlowly() { c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1})) }
+func (c *cluster) startSlowly() { c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1})) }
 
 // freezeInAMove freezes a server some time after the start of a move, or before it.
 func freezeInAMove(c *cluster, labels []string, server string, after time.Duration) (moved int) {
@@ -145,7 +145,7 @@ func freezeInAMove(c *cluster, labels []string, server string, after time.Durati
 	moved = thawAndAsk(labels)
 	c.eventually(30*time.Second, "the leader names it", func() bool { return slices.Equal(c.heldUpBy(), []string{server}) })
 	c.Net.Heal()
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1000}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1000}))
 	c.eventually(2*time.Minute, "all have moved, with no word from the operator", func() bool { return c.progress().Done })
 	return moved
 }
@@ -189,7 +189,7 @@ func TestAMoveWaitsForARemovedServerUntilItIsDeclaredOff(t *testing.T) {
 	c.changeOld(func(l *layout.Log) { l.Cells = l.Cells[:4] })
 	c.leader("old").Restart()
 	c.Sleep(5 * time.Second)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.awaitStandstill()
 	if thawAndAsk(labels); !slices.Equal(c.heldUpBy(), []string{"old-e-1"}) {
 		t.Fatalf("the move waits for %v", c.heldUpBy())
@@ -225,7 +225,7 @@ func TestAServerThatWasStoppedHoldsNoMoveUpAndIsEnrolledAgainWhenItStarts(t *tes
 				m.Kill()
 				want = []string{m.Name}
 			}
-			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 			if c.awaitStandstill(); !slices.Equal(c.heldUpBy(), want) || c.progress().Done == returns {
 				t.Errorf("the move waits for %v", c.heldUpBy())
 			}
@@ -238,7 +238,7 @@ func TestFormerVotersVouchForNoMovedLabel(t *testing.T) {
 	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
 	labels := c.accounts(100)
 	c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 5}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 5}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 5 })
 	apart := []*sim.Machine{c.Machine("old-b-1"), c.Machine("old-c-1"), c.Machine("old-lookup-1")}
 	for _, m := range apart {
@@ -317,7 +317,7 @@ func TestNothingIsClearedUntilEverySequencerHasAnswered(t *testing.T) {
 	}
 	c.awaitServing()
 	c.accounts(4)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.Sleep(30 * time.Second)
 	if s := status(c, protocol.SequencerStatus, c.leader("old").Name); s.Move.Marks.Fenced > 0 || !slices.Equal(s.Clearing.Unconfirmed, []string{"old-seq-3"}) {
 		t.Errorf("the fence is at %d, and the leader waits for %v", s.Move.Marks.Fenced, s.Clearing.Unconfirmed)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -17,7 +17,7 @@ import (
 )
 
 // killAndRepeat kills a command at each of its writes. The cluster runs on in between, and check must hold throughout.
-func (c *cluster) killAndRepeat(name string, command func(context.Context, move.Operator) error, check func()) {
+func (c *cluster) killAndRepeat(name string, command func(context.Context, operator.Operator) error, check func()) {
 	c.t.Helper()
 	writes := []string{protocol.Put.Name, protocol.Amend.Name, protocol.Sweep.Name}
 	kills, err := c.KillAtEachWrite(writes, func(ctx context.Context, net rpc.Network) error {
@@ -39,27 +39,27 @@ func (c *cluster) killAndRepeat(name string, command func(context.Context, move.
 func TestEachCommandOfAMoveIsKilledAtEachWrite(t *testing.T) {
 	c := start(t, 1, usual)
 	labels := c.accounts(12)
-	progress := func() move.Progress {
+	progress := func() operator.Progress {
 		p, err := c.operator.Progress(ctx, "old")
 		c.must(err)
 		return p
 	}
-	starts := func(pace move.Pace) func(context.Context, move.Operator) error {
-		return func(ctx context.Context, o move.Operator) error { return o.Start(ctx, "old", pace) }
+	starts := func(pace operator.Pace) func(context.Context, operator.Operator) error {
+		return func(ctx context.Context, o operator.Operator) error { return o.Start(ctx, "old", pace) }
 	}
 	withinTrial := func() {
 		if p := progress(); p.Fenced > 50 {
 			c.fail("the fence has passed the trial: %+v", p)
 		}
 	}
-	c.killAndRepeat("a trial", starts(move.Pace{Percent: 50}), withinTrial)
-	c.must(second(c.operator.Await(ctx, "old", func(move.Progress) {})))
+	c.killAndRepeat("a trial", starts(operator.Pace{Percent: 50}), withinTrial)
+	c.must(second(c.operator.Await(ctx, "old", func(operator.Progress) {})))
 
 	late := []protocol.Item{}
 	for i := range 8 { // some for each log
 		late = append(late, protocol.Item{Label: fmt.Append(nil, "late-", i), Value: []byte("\x00key")})
 	}
-	c.killAndRepeat("import", func(ctx context.Context, o move.Operator) error {
+	c.killAndRepeat("import", func(ctx context.Context, o operator.Operator) error {
 		outcomes, err := o.Import(ctx, late)
 		if slices.Contains(outcomes, protocol.Differs) || slices.Contains(outcomes, protocol.Refused) {
 			c.fail("the import gave %v", outcomes)
@@ -67,15 +67,15 @@ func TestEachCommandOfAMoveIsKilledAtEachWrite(t *testing.T) {
 		return err
 	}, withinTrial)
 
-	c.killAndRepeat("pause", func(ctx context.Context, o move.Operator) error { return o.Pause(ctx, "old") }, withinTrial)
-	c.killAndRepeat("a wider share", starts(move.Pace{Percent: 100}), withinTrial)
+	c.killAndRepeat("pause", func(ctx context.Context, o operator.Operator) error { return o.Pause(ctx, "old") }, withinTrial)
+	c.killAndRepeat("a wider share", starts(operator.Pace{Percent: 100}), withinTrial)
 	if p := progress(); !p.Paused || p.Until != 100 {
 		t.Fatalf("the move is %+v", p)
 	}
-	c.killAndRepeat("resume", func(ctx context.Context, o move.Operator) error { return o.Resume(ctx, "old") }, func() {})
-	c.must(second(c.operator.Await(ctx, "old", func(move.Progress) {})))
+	c.killAndRepeat("resume", func(ctx context.Context, o operator.Operator) error { return o.Resume(ctx, "old") }, func() {})
+	c.must(second(c.operator.Await(ctx, "old", func(operator.Progress) {})))
 
-	c.killAndRepeat("seal", func(ctx context.Context, o move.Operator) error { return second(o.Seal(ctx, "old")) }, func() {
+	c.killAndRepeat("seal", func(ctx context.Context, o operator.Operator) error { return second(o.Seal(ctx, "old")) }, func() {
 		if progress().Sealed {
 			c.eventually(time.Minute, "the new log has taken over", func() bool { return c.hasTakenOver("new") })
 		}

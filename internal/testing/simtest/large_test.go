@@ -8,7 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -60,7 +60,7 @@ func TestAMoverThatLosesLargePacketsIsSoonSetAside(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 2, cells: []int{1, 1, 1}, bits: 2})
 			c.importValues(150, 2000)
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 3}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 3}))
 			c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 10 })
 			c.loseLargePackets(lost)
 			if longest := c.watchFreezing(); longest > 12*time.Second {
@@ -74,7 +74,7 @@ func TestTheLastMoverHoldsTheFenceWhileItLosesLargePacketsAndSaysSo(t *testing.T
 	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}})
 	c.importValues(20, 2000)
 	c.loseLargePackets(func(m sim.Message) bool { return m.From.Role == layout.Mover })
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	if c.Sleep(20 * time.Second); c.progress().Fenced > 0 {
 		t.Errorf("labels are frozen that nobody can move: %+v", c.progress())
 	}
@@ -88,7 +88,7 @@ func TestTheLastMoverHoldsTheFenceWhileItLosesLargePacketsAndSaysSo(t *testing.T
 func TestFewLargeValuesAreFrozenAtOnce(t *testing.T) {
 	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, bits: 4})
 	c.importValues(1200, 64<<10)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	if longest := c.watchFreezing(); longest > 7*time.Second {
 		t.Errorf("labels were frozen for %v, which is far more than five seconds' work", longest)
 	}

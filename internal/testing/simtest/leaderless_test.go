@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -240,7 +240,7 @@ func TestLeaderlessSeeds(t *testing.T) {
 			c.awaitServing()
 			old, labels := c.Layout.Logs[0], c.accounts(5)
 			old.IdleLease = 12 * time.Second
-			c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 80, Rate: pick(c, []uint64{0, 0, 1})}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 80, Rate: pick(c, []uint64{0, 0, 1})}))
 			c.Sleep(c.Between(10*time.Second, 25*time.Second))
 			load, recent := &crowd{cluster: c}, func() []string { return labels[len(labels)-4:] }
 			for range 3 {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -115,7 +115,7 @@ func TestAnErasureReachesALookupServerThatWasDown(t *testing.T) {
 			server := c.Machine(holders()[0])
 			if server.PowerCut(); sealed {
 				c.declareOff(server.Name)
-				c.migrate("old", move.Pace{})
+				c.migrate("old", operator.Pace{})
 			}
 			if _, err := c.erase("leaver"); err == nil {
 				t.Error("the erasure succeeded without the server")
@@ -137,7 +137,7 @@ func TestAnImportWaitsBeforeALookupServersDiskIsFull(t *testing.T) {
 	}
 	disk.Fill(1 << 20)
 	var obstacle string
-	intake, done := move.Intake{Operator: c.operator, Waiting: func(why string) { obstacle = why }}, false
+	intake, done := operator.Intake{Operator: c.operator, Waiting: func(why string) { obstacle = why }}, false
 	c.Operator.Host.Go(func() { c.must(second(intake.Import(ctx, items))); done = true })
 	c.Sleep(2 * time.Minute)
 	if room := status(c, protocol.ReadRoom, "old-lookup-1"); done || room.Full || room.Leaves == 0 || !strings.Contains(obstacle, "the disk of old-lookup-1") {

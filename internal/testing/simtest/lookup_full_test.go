@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -17,7 +17,7 @@ func TestALookupServerThatCannotFitAPartitionLetsReplicasTrimTheirJournals(t *te
 	for i := range items {
 		items[i] = protocol.Item{Label: fmt.Append(nil, "large-", i), Value: make([]byte, 4000)}
 	}
-	c.must(second((&move.Intake{Operator: c.operator}).Import(ctx, items)))
+	c.must(second((&operator.Intake{Operator: c.operator}).Import(ctx, items)))
 	server, calls := c.Machine("old-lookup-1"), c.countShardCalls()
 	server.Kill()
 	server.Disk.Wipe()

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -40,7 +40,7 @@ func TestAStaleLookupServerIsNoLaterThanTheFirstTombstone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 5, withLookups)
 			labels := c.accounts(8)
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 2}))
 			leaveBehind(c)
 			load := c.pester(labels, "old-lookup-1", "old-lookup-2")
 			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })

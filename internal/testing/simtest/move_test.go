@@ -12,11 +12,11 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 )
 
-func (c *cluster) progress() move.Progress {
+func (c *cluster) progress() operator.Progress {
 	p, err := c.operator.Progress(ctx, "old")
 	c.must(err)
 	return p
@@ -37,7 +37,7 @@ func (c *cluster) sort(labels []string) (unmoved, moved []string) {
 }
 
 func (c *cluster) moveHalf(labels []string) (unmoved, moved []string) {
-	c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 50}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 50}))
 	c.eventually(time.Minute, "half has moved", func() bool { return c.progress().Resting })
 	if unmoved, moved = c.sort(labels); len(unmoved) == 0 || len(moved) == 0 {
 		c.t.Fatalf("%d labels moved and %d did not", len(moved), len(unmoved))
@@ -73,7 +73,7 @@ func TestRacingDevicesGetOneOrder(t *testing.T) {
 func TestRateLimitHoldsAndPauseFreezesNobody(t *testing.T) {
 	c := start(t, 2, usual)
 	labels := c.accounts(120)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 5}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 5}))
 	c.Sleep(18 * time.Second)
 	c.must(c.operator.Pause(ctx, "old"))
 	c.eventually(10*time.Second, "the sweep has drained", func() bool { return c.progress().Resting })
@@ -108,7 +108,7 @@ func TestAnotherMoverFinishesADeadOnesShare(t *testing.T) {
 	s.movers = 2
 	c := start(t, 3, s)
 	c.accounts(30)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 3}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 3}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
 	c.Machine("old-mover-1").Kill()
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
@@ -119,7 +119,7 @@ func TestCutOffReplicaNeverServesAMovedValue(t *testing.T) {
 	c := start(t, 4, usual)
 	labels := c.accounts(8)
 	stale := c.newPhone("old-c-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.strand("old-c-1")
 	if _, err := c.lookUp(stale, labels[0]); err != nil {
 		t.Errorf("a replica with a lease refused: %v", err)
@@ -159,7 +159,7 @@ func TestSealedLogNeedsNoSequencerAndSignsNothingNew(t *testing.T) {
 	sleeper := c.newPhone()
 	_, err := c.save(sleeper, labels[0])
 	c.must(err)
-	c.migrate("old", move.Pace{Percent: 100})
+	c.migrate("old", operator.Pace{Percent: 100})
 	old := c.Layout.Log("old")
 	for _, m := range c.machines(old.Sequencers) {
 		m.Restart()
@@ -186,15 +186,15 @@ func TestPhoneSleepsThroughTwoMoves(t *testing.T) {
 	sleeper, other := c.newPhone(), c.newPhone()
 	_, err := c.save(sleeper, labels[0])
 	c.must(err)
-	if err := c.operator.Start(ctx, "new", move.Pace{}); !api.Is(err, api.Unfinished) {
+	if err := c.operator.Start(ctx, "new", operator.Pace{}); !api.Is(err, api.Unfinished) {
 		t.Errorf("starting the second move first gave %v", err)
 	}
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	_, err = other.Own(ctx, []byte(labels[0]))
 	c.must(err)
 	last, err := c.save(other, labels[0])
 	c.must(err)
-	c.migrate("new", move.Pace{})
+	c.migrate("new", operator.Pace{})
 	report, err := sleeper.Monitor(ctx)
 	c.must(err)
 	if !report.Closed(0) || !report.Closed(1) || len(report.Changes) != 1 || !bytes.Equal(report.Changes[0].Value, last.Value) {
@@ -217,7 +217,7 @@ func TestErasureReachesEveryDisk(t *testing.T) {
 		c.mustErase(label)
 	}
 	c.eventually(10*time.Minute, "no disk has the value", func() bool { return len(c.disksWith("to be forgotten")) == 0 })
-	c.migrate("old", move.Pace{Percent: 100})
+	c.migrate("old", operator.Pace{Percent: 100})
 	phone := c.newPhone()
 	for _, label := range []string{unmoved[0], moved[0]} {
 		if a, err := phone.Lookup(ctx, []byte(label)); err != nil || !a.Erased {
@@ -243,7 +243,7 @@ func (c *cluster) disksWith(text string) (names []string) {
 // Below the fence, a new account needs an epoch of each log, one after the other.
 func TestASignUpBelowTheFenceWaitsLessThanTwoPeriods(t *testing.T) {
 	c := start(t, 9, usual)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	for round, log := range []string{"old", "new", "old", "new", "new", "old"} {
 		leader := c.leader(log)

@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -32,7 +32,7 @@ func TestAMoverThatReachesNoReplicaHoldsNothingUp(t *testing.T) {
 	c := start(t, 1, s)
 	c.accounts(60)
 	c.cutMover("old-mover-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(40*time.Second, "all have moved", func() bool { return c.progress().Done })
 }
 
@@ -40,7 +40,7 @@ func TestAMoverThatReachesNoReplicaHoldsNothingUp(t *testing.T) {
 func twoMovers(t *testing.T, seed uint64) *cluster {
 	c := start(t, seed, shape{logs: 2, sequencers: 1, movers: 2, lookups: 2, cells: []int{1, 1, 1}, bits: 2})
 	c.accounts(80)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 2}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 10 })
 	return c
 }
@@ -92,7 +92,7 @@ func TestTheLastMoverHoldsTheFenceThoughItReachesNoReplica(t *testing.T) {
 	c := start(t, 1, usual)
 	c.accounts(60)
 	c.cutMover("old-mover-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	if c.Sleep(30 * time.Second); c.progress().Fenced > 0 {
 		t.Errorf("labels are frozen that nobody can move: %+v", c.progress())
 	}
@@ -102,7 +102,7 @@ func TestTheLastMoverHoldsTheFenceThoughItReachesNoReplica(t *testing.T) {
 func TestRequestsThatWaitForTheNextLogHoldNoProcessor(t *testing.T) {
 	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}})
 	labels := c.accounts(2)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.Machine("new-a-1").Pause()
 	c.Machine("old-a-1").Restart()
 	c.eventually(time.Minute, "it serves", func() bool { return c.ready["old-a-1"]() })

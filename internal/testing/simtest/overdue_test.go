@@ -6,7 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -141,7 +141,7 @@ func TestAShorterLeaseLeavesAServerItsTimeToCatchUp(t *testing.T) {
 	label, m := c.accounts(1)[0], c.Machine("old-lookup-1")
 	c.changeOld(func(l *layout.Log) { l.IdleLease = 2 * time.Minute })
 	c.Sleep(3 * time.Second) // so it renews again in about 18 s
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.must(second(c.phoneWithClock(noTime, m.Name).Lookup(ctx, []byte(label))))
 	c.Sleep(12 * time.Second)
 	c.Net.Intercept = func(message sim.Message) bool { return message.Method != protocol.Pull.Name || message.To != m }

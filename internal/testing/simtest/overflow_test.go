@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 func TestAMoveEndsThoughUsersFillItsSuccessor(t *testing.T) {
@@ -16,8 +16,8 @@ func TestAMoveEndsThoughUsersFillItsSuccessor(t *testing.T) {
 	}
 	c.awaitServing()
 	c.accounts(10)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 50}))
-	_, err := c.operator.Await(ctx, "old", func(move.Progress) {})
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 50}))
+	_, err := c.operator.Await(ctx, "old", func(operator.Progress) {})
 	c.must(err)
 	for i := 0; i < 60 && err == nil; i++ {
 		_, err = c.save(c.newPhone(), fmt.Sprint("newcomer-", i))
@@ -25,7 +25,7 @@ func TestAMoveEndsThoughUsersFillItsSuccessor(t *testing.T) {
 	if err == nil {
 		t.Fatal("the sign-ups did not fill the new log")
 	}
-	c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 100}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 100}))
 	c.Sleep(time.Minute)
 	if p, err := c.operator.Progress(ctx, "old"); err != nil || !p.Done {
 		t.Errorf("the move never ends: %d of %d labels have moved (%v)", p.Moved, p.Total, err)

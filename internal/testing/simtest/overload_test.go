@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -64,7 +64,7 @@ func TestEveryReplicaProvesTheSealByItself(t *testing.T) {
 	for _, replica := range replicas {
 		expectSealed(replica.Name, false)
 	}
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Resting })
 	_, err := c.operator.Seal(ctx, "old")
 	c.must(err)

@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/sim"
@@ -62,7 +62,7 @@ func (c *cluster) fillLookups(names ...string) {
 func TestAFullLookupServerAnswersAPhoneThatIsCrossing(t *testing.T) {
 	c := start(t, 1, withLookups)
 	labels := c.accounts(4)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.fillLookups("new-lookup-1")
 	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(labels[0])}.Encode(), Short: true}
 	answer, err := askCrossing.Call(ctx, c.Operator.Net, "new-lookup-1", &protocol.Question{Request: search}, time.Second)

@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -29,14 +29,14 @@ func TestAThawedServerShowsNoErasedValue(t *testing.T) {
 					c := start(t, 1, keyedShape)
 					labels, m := c.confide(2), c.Machine(server)
 					if stage == "sealed" {
-						c.migrate("old", move.Pace{})
+						c.migrate("old", operator.Pace{})
 					}
 					c.eventually(time.Minute, "it shows the value", func() bool { return c.showsFirstValue(server, "", labels[0]) })
 					c.Net.Isolate(m)
 					thaw := c.stopClocks(m)
 					if stage == "sealed meanwhile" {
 						c.declareOff(server)
-						c.migrate("old", move.Pace{})
+						c.migrate("old", operator.Pace{})
 					}
 					c.erase(labels[0])
 					if c.Sleep(10 * time.Second); c.showsFirstValue("old-a-1", "", labels[0]) {

@@ -5,17 +5,17 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 func TestAPauseAndAChangeOfRateAtOneMomentBothHold(t *testing.T) {
 	c := start(t, 1, usual)
 	c.accounts(10)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 1}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 1}))
 	for try := range uint64(60) {
 		c.must(host.Each(c.Operator.Host, 2, 2, func(i int) error {
 			if i == 0 {
-				return c.operator.Start(ctx, "old", move.Pace{Rate: 1 + try})
+				return c.operator.Start(ctx, "old", operator.Pace{Rate: 1 + try})
 			}
 			c.Sleep(time.Duration(try) * 200 * time.Microsecond)
 			return c.operator.Pause(ctx, "old")
@@ -29,12 +29,12 @@ func TestAPauseAndAChangeOfRateAtOneMomentBothHold(t *testing.T) {
 
 func TestAMoveCanBeSlowedWhileTheNewLogIsDown(t *testing.T) {
 	c := start(t, 2, usual)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Percent: 50}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 50}))
 	for _, m := range c.nodesOf("new") {
 		m.Kill()
 	}
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 7, Percent: 40}))
-	if err := c.operator.Start(ctx, "old", move.Pace{Percent: 60}); err == nil || c.progress().Limit != 7 || c.progress().Until > 40 {
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 7, Percent: 40}))
+	if err := c.operator.Start(ctx, "old", operator.Pace{Percent: 60}); err == nil || c.progress().Limit != 7 || c.progress().Until > 40 {
 		t.Errorf("widening the move gave %v, and left %+v", err, c.progress())
 	}
 }
@@ -42,7 +42,7 @@ func TestAMoveCanBeSlowedWhileTheNewLogIsDown(t *testing.T) {
 func TestReseedingEndsNoPause(t *testing.T) {
 	c := start(t, 3, usual)
 	c.accounts(100)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 3}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 3}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
 	c.must(c.operator.Pause(ctx, "old"))
 	c.eventually(time.Minute, "the move rests", func() bool { return c.progress().Resting })

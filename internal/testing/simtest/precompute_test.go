@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -47,7 +47,7 @@ func TestLabelsAreMovedByTheCellsThatPrecomputedThem(t *testing.T) {
 		}
 		return true
 	})
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 5}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 5}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	if writes != 2*len(labels) || len(precomputed) != writes {
 		t.Errorf("%d labels took %d precomputations and %d writes", len(labels), len(precomputed), writes)
@@ -61,7 +61,7 @@ func TestAMoveNeedsNoPrecomputationToSucceed(t *testing.T) {
 	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool {
 		return intent != protocol.Precompute
 	})
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	c.finish()
 }
@@ -70,7 +70,7 @@ func TestAMoveNeedsNoPrecomputationToSucceed(t *testing.T) {
 func TestOnlyAFrozenLabelWaitsForTheLatestHead(t *testing.T) {
 	c := start(t, 3, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
 	labels := c.accounts(60)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 2}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
 	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" }
 	c.Sleep(5 * time.Second)
@@ -103,7 +103,7 @@ func TestPrecomputationsAreSpreadOverThePeriod(t *testing.T) {
 		}
 		return true
 	})
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	if c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done }); len(quarters) < 3 {
 		t.Errorf("precomputations fell only in these quarters of a second: %v", quarters)
 	}
@@ -138,7 +138,7 @@ func TestLateHeadsSendNoWorkToOtherCellsOrMovers(t *testing.T) {
 	s.movers = 2
 	c := start(t, 6, s)
 	c.accounts(60)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 4}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 4}))
 	stalled, routes := false, map[string]string{}
 	c.Net.Intercept = func(m sim.Message) bool {
 		var puts protocol.Puts
@@ -165,6 +165,6 @@ func TestAnotherMoverStandsInForOneThatReachesNoReplica(t *testing.T) {
 	c := start(t, 7, s)
 	c.accounts(20)
 	c.Net.Partition([]*sim.Machine{c.Machine("old-mover-1")}, c.machines(c.Layout.Log("old").Replicas()))
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
 }

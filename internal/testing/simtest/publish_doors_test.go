@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/testing/apptest"
@@ -22,7 +22,7 @@ import (
 func (c *cluster) importRecord(label, value string, revision uint64) protocol.Outcome {
 	c.t.Helper()
 	item := protocol.Item{Label: []byte(label), Value: chain.Value{Bytes: []byte(value)}.Encode(), Published: epoch.Publication{Next: revision + 1, Versions: 1}}
-	outcomes, err := (&move.Intake{Operator: c.operator, Waiting: func(string) {}}).Import(ctx, []protocol.Item{item})
+	outcomes, err := (&operator.Intake{Operator: c.operator, Waiting: func(string) {}}).Import(ctx, []protocol.Item{item})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -162,7 +162,7 @@ func TestAMovedRowGoesOnlyToTheLogThatTheOldOneNamed(t *testing.T) {
 	s.logs = 3
 	c := start(t, 1, s)
 	c.expectRows("alice A 1 = saved old:0")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	o, outdated := c.operator, *c.Layout
 	outdated.Logs = slices.Delete(slices.Clone(outdated.Logs), 1, 2)

@@ -4,14 +4,14 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
 
 // successions are the ways in which the labels of one log come to the next, which must exist.
 var successions = map[string]func(r *rescue, from, to string){
-	"a move":              func(r *rescue, from, _ string) { r.migrate(from, move.Pace{}) },
+	"a move":              func(r *rescue, from, _ string) { r.migrate(from, operator.Pace{}) },
 	"a lossless recovery": func(r *rescue, from, to string) { r.recover(r.job(to, r.kill(from))) },
 	"a lossy recovery": func(r *rescue, from, to string) {
 		earlier := r.backUp(from)
@@ -74,7 +74,7 @@ func TestAThiefsRowEndsNoErasure(t *testing.T) {
 		r.expectRows("alice A 1 = saved old:0")
 		r.erase("alice")
 		r.set("alice", "P")
-		r.migrate("old", move.Pace{})
+		r.migrate("old", operator.Pace{})
 		trusted := r.backUp("new")
 		r.expectRows("alice forged 9 new:0 = saved new:1")
 		if r.addLog(); movedOn {
@@ -101,12 +101,12 @@ func TestARecoveryKeepsALabelErasedWhoseErasureOnlyTheTrailShows(t *testing.T) {
 // Release 0.6.1 gave a copy only its revision, whether a phone's write or an erasure had followed the last row.
 func TestALabelThatRelease061MovedOutOfStepCountsAsErased(t *testing.T) {
 	r := startRescue(t, 1)
-	r.migrate("old", move.Pace{})
+	r.migrate("old", operator.Pace{})
 	copied := protocol.Item{Label: []byte("alice"), Value: chain.Value{Bytes: []byte("P")}.Encode(), Published: epoch.Publication{Next: 2}}
 	r.need(second(r.operator.Put(ctx, "new", protocol.Copy, []protocol.Item{copied})))
 	r.expectRows("alice A 2 = conflict erased new:0")
 	r.addLog()
-	r.migrate("new", move.Pace{})
+	r.migrate("new", operator.Pace{})
 	r.expectRows("alice A 2 = conflict erased third:0")
 	r.expectRows("alice B 2 third:0 = saved third:1")
 }
@@ -119,7 +119,7 @@ func TestOnlyARowWithItsValueFollowsAnImportThatHadNoRevision(t *testing.T) {
 	}
 	r.expectRows("alice older 1 = conflict written old:0", "bob newer 2 = unchanged old:0")
 	r.expectRows("bob older 1 = stale")
-	r.migrate("old", move.Pace{})
+	r.migrate("old", operator.Pace{})
 	r.expectRows("alice older 1 = conflict written new:0", "bob newest 3 = saved new:1", "carol newer 2 = unchanged new:0")
 	r.expectRows("alice newest 3 new:0 = saved new:1")
 }

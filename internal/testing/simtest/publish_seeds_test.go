@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
@@ -74,7 +74,7 @@ func runPublishSeed(t *testing.T, seed uint64) {
 	sealed := false
 	c.Operator.Host.Go(func() {
 		c.Sleep(c.Between(0, 15*time.Second))
-		c.migrate("old", move.Pace{Rate: uint64(1 + w.Rand.IntN(4))})
+		c.migrate("old", operator.Pace{Rate: uint64(1 + w.Rand.IntN(4))})
 		sealed = true
 	})
 	c.Sleep(c.Between(25*time.Second, 45*time.Second))
@@ -93,7 +93,7 @@ func (c *accountService) startPublishers(n int) (machines []*sim.Machine) {
 	for i := range n {
 		m := c.Add(layout.Identity{Name: fmt.Sprint("publisher-", i), Role: layout.Publisher})
 		m.Start(func(ctx context.Context, env *role.Env) error {
-			p := newPublisher(move.Operator{Host: env.Host, Net: env.Net, Layout: env.Layout})
+			p := newPublisher(operator.Operator{Host: env.Host, Net: env.Net, Layout: env.Layout})
 			return host.All(ctx, env.Host, p.Watch, func(ctx context.Context) error {
 				for host.Sleep(ctx, env.Host, c.Between(0, time.Second)) == nil {
 					c.send(p, c.drawRows())

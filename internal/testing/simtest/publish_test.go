@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -19,7 +19,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-func newPublisher(o move.Operator) *publish.Publisher {
+func newPublisher(o operator.Operator) *publish.Publisher {
 	p := &publish.Publisher{Operator: o, Left: func() []chain.End { return nil }}
 	p.Survey(ctx)
 	return p
@@ -69,7 +69,7 @@ func TestARevisionIsKeptWithAnUnchangedValueThroughTwoMoves(t *testing.T) {
 			t.Errorf("in log %s a phone finds version %d, %q, %v", log, a.Version, a.Value, err)
 		}
 		if log != "third" {
-			c.migrate(log, move.Pace{})
+			c.migrate(log, operator.Pace{})
 		}
 	}
 	c.expectRows("alice B 4 = saved third:1", "dave A 1 = saved third:0")
@@ -86,7 +86,7 @@ func TestAnErasureOrAPhonesWriteRefusesRowsUntilOneNamesIt(t *testing.T) {
 	r.mustErase("carol")
 	r.expectRows("carol A 5 old:1 = conflict erased old:3", "dave B 2 = saved old:1")
 
-	r.migrate("old", move.Pace{})
+	r.migrate("old", operator.Pace{})
 	r.Sleep(5 * time.Second) // for the new log to hear of the seal
 	r.stop("old")
 	r.expectRows("alice B 4 new:0 = stale", "bob B 4 new:0 = stale", "alice B 6 old:0 = conflict erased new:0", "bob A 5 = conflict written new:0")
@@ -115,10 +115,10 @@ func TestEachErasureRefusesTheRowsThatWereOnTheirWay(t *testing.T) {
 	}
 	eraseTwice("before", "old")
 	c.mustErase("left")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	eraseTwice("during", "new")
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	eraseTwice("after", "new")
 	c.expectRows("left A 1 = conflict erased new:0")
 
@@ -132,7 +132,7 @@ func TestEachErasureRefusesTheRowsThatWereOnTheirWay(t *testing.T) {
 func TestAnErasureBeforeTheFirstRowRefusesThatRow(t *testing.T) {
 	for name, between := range map[string]func(*rescue) (log string){
 		"at once":      func(*rescue) string { return "old" },
-		"after a move": func(r *rescue) string { r.migrate("old", move.Pace{}); return "new" },
+		"after a move": func(r *rescue) string { r.migrate("old", operator.Pace{}); return "new" },
 		"after a recovery": func(r *rescue) string {
 			r.recover(r.job("new", r.kill("old")))
 			return "new"
@@ -226,7 +226,7 @@ func TestARecoveryThatMayLoseRowsRefusesThemInEveryLaterLog(t *testing.T) {
 			r.addLog()
 			r.moveAll("new")
 			refused("third")
-			r.migrate("new", move.Pace{})
+			r.migrate("new", operator.Pace{})
 			r.recover(r.job(r.addLog(), r.kill("third")))
 			refused("fourth")
 			r.expectRows("alice C 4 fourth:0 = saved fourth:1", "bob B 2 fourth:none = saved fourth:0")
@@ -250,7 +250,7 @@ func TestAFrozenLabelHoldsUpNoOtherRow(t *testing.T) {
 	r.expectRows("alice A 1 = saved old:0")
 	mover := r.Machine("old-mover-1")
 	mover.Kill()
-	r.need(r.operator.Start(ctx, "old", move.Pace{}))
+	r.need(r.operator.Start(ctx, "old", operator.Pace{}))
 	r.eventually(time.Minute, "all is frozen", func() bool { return r.progress().Fenced == 100 })
 	r.expectRows("alice A 2 = retry", "bob A 1 = saved new:0")
 	results, err := newPublisher(r.operator).Compare(ctx, []publish.Row{

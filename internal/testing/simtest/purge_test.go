@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/purge"
@@ -22,7 +22,7 @@ import (
 )
 
 // eraseAndPurge erases as the command does. If that succeeds, it searches the servers' disks at that very instant.
-func (c *cluster) eraseAndPurge(labels ...string) (move.Erasure, error) {
+func (c *cluster) eraseAndPurge(labels ...string) (operator.Erasure, error) {
 	erasure, err := c.erase(labels...)
 	if err = errors.Join(err, c.operator.Purge(ctx, &erasure)); err == nil {
 		c.checkPurged(labels...)
@@ -46,7 +46,7 @@ func TestNoServersDiskHasAValueOnceItsErasureSucceeds(t *testing.T) {
 	c := start(t, 1, s)
 	labels := c.confide(6)
 	c.must(second(c.eraseAndPurge(labels[:2]...)))
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.must(second(c.eraseAndPurge(labels[2:5]...)))
 	for _, m := range c.machines(c.Layout.Nodes()) {
 		m.PowerCut()
@@ -89,7 +89,7 @@ func TestAnErasureWaitsForTheCopiesThatAreUnderWay(t *testing.T) {
 			c := start(t, 4, usual)
 			labels := c.confide(48)
 			if sealed {
-				c.migrate("old", move.Pace{})
+				c.migrate("old", operator.Pace{})
 			}
 			c.must(second(c.eraseAndPurge(labels[32:]...))) // which saves every partition, so that a copy has values
 			a := c.Layout.Log("old").Cells[0].Replicas

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // unready names the servers of the old log that would be taken out of a balancer.
@@ -43,7 +43,7 @@ func TestReadinessFollowsTheLease(t *testing.T) {
 func TestASealedLogIsReadyWithNoLease(t *testing.T) {
 	c := start(t, 1, withLookups)
 	c.accounts(2)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.Sleep(2 * time.Second)
 	c.Net.Isolate(c.Machine("old-b-1"))
 	c.Net.Isolate(c.Machine("old-lookup-2"))

@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -171,7 +171,7 @@ func TestARevisionOfALabelThatMovedOntoACancelledFillsCopyIsKept(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 3)
 	r.expectRows("alice A 1 = saved old:0")
 	r.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Put.Name || m.From.Role != layout.Mover }
-	r.need(r.operator.Start(ctx, "old", move.Pace{Percent: 100}))
+	r.need(r.operator.Start(ctx, "old", operator.Pace{Percent: 100}))
 	r.eventually(time.Minute, "alice is frozen", func() bool { return r.progress().Frozen > 0 })
 	first := r.kill("old")
 	r.Net.Intercept = nil
@@ -203,7 +203,7 @@ func TestANoticeWithNoVerdictStandsOnceItsLogIsSealed(t *testing.T) {
 	old := r.Layout.Log("old")
 	r.dismiss("old")
 	r.addLog()
-	r.migrate("new", move.Pace{})
+	r.migrate("new", operator.Pace{})
 
 	r.Layout = &layout.Cluster{Logs: append([]*layout.Log{old}, r.Layout.Logs[1:]...)}
 	for _, witness := range r.machines(old.Witnesses) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -124,7 +124,7 @@ func TestTheErasureOfAFrozenLabelSaysWhatItWaitsFor(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 1)
 	r.set("alice", secretOf("alice"))
 	r.Machine("old-mover-1").Kill()
-	r.need(r.operator.Start(ctx, "old", move.Pace{}))
+	r.need(r.operator.Start(ctx, "old", operator.Pace{}))
 	r.eventually(time.Minute, "the label is frozen", func() bool { return r.progress().Fenced == 100 })
 	id, err := r.eraseOver(r.operator.Net, r.folder, "alice")
 	r.failsWith(err, "until a mover has moved it")

@@ -16,7 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
@@ -27,7 +27,7 @@ import (
 func (r *rescue) sealWithSecrets() backup {
 	r.set("alice", secretOf("alice"))
 	r.set("bob", secretOf("bob"))
-	r.migrate("old", move.Pace{})
+	r.migrate("old", operator.Pace{})
 	return r.backUp("old")
 }
 
@@ -368,7 +368,7 @@ func TestASealedLogShowsNoPastOnceTheLogWithItsErasuresHasGone(t *testing.T) {
 	sealed := r.sealWithSecrets()
 	r.erase("alice")
 	r.addLog()
-	r.migrate("new", move.Pace{})
+	r.migrate("new", operator.Pace{})
 	r.dismiss("new")
 	r.rewind(sealed)
 	r.Sleep(10 * time.Second)

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -55,14 +55,14 @@ func (r *rescue) killAtEachPut(least int, command func(context.Context, rpc.Netw
 // One log has retired, the next is sealed, and the third is half way through its move.
 func TestAnErasureIsKilledAtEachWrite(t *testing.T) {
 	r := startRescue(t, 1)
-	r.migrate("old", move.Pace{})
+	r.migrate("old", operator.Pace{})
 	r.retire("old")
 	labels := []string{"ann", "cy", "di", "ed", "flo", "gus"}
 	for _, label := range append(labels, "bob") {
 		r.set(label, secretOf(label))
 	}
 	r.addLog()
-	r.migrate("new", move.Pace{})
+	r.migrate("new", operator.Pace{})
 	last := r.addLog()
 	r.moveShare("third", 50)
 	back := r.checkpoint("new", "third", last)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -48,7 +48,7 @@ func TestATrailThatComesAfterTwoRecoveriesIsNoticed(t *testing.T) {
 		},
 		"another folder made the first": func(l *lateTrail, next string) {
 			l.changeFolder()
-			l.migrate("third", move.Pace{})
+			l.migrate("third", operator.Pace{})
 			l.recover(l.job(l.addLog(), l.kill(next)))
 		},
 	} {

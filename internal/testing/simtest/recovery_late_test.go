@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/sim"
 )
@@ -149,7 +149,7 @@ func TestALateTrailIsSettledByErasingItsLabelsAgain(t *testing.T) {
 			l := startLateTrail(t)
 			if l.recoverAndThenBring(); when != "at once" {
 				l.addLog()
-				l.migrate("third", move.Pace{})
+				l.migrate("third", operator.Pace{})
 			}
 			l.erase("alice")
 			l.checkUnapplied()
@@ -165,7 +165,7 @@ func TestTheRepeatOfALateErasureOutlastsAFurtherRecovery(t *testing.T) {
 			l := startLateTrail(t)
 			l.recoverAndThenBring()
 			next := l.addLog()
-			l.migrate("third", move.Pace{})
+			l.migrate("third", operator.Pace{})
 			sealed := l.backUp("third")
 			l.erase("alice")
 			l.Sleep(purgeTime)
@@ -217,7 +217,7 @@ func TestAFurtherRecoveryWaitsForWhatAnEarlierFillLacked(t *testing.T) {
 		}),
 		"the filled log is sealed": afterNotice(func(l *lateTrail) *recovery.Recovery {
 			next := l.addLog()
-			l.migrate("third", move.Pace{})
+			l.migrate("third", operator.Pace{})
 			return l.job(l.addLog(), l.kill(next))
 		}),
 	} {
@@ -251,7 +251,7 @@ func TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout(t *testing.T) {
 	for name, lose := range map[string]func(*erasurelog.Entry){
 		"killed": func(e *erasurelog.Entry) { e.Logs, e.Finished = nil, time.Time{} },
 		"unanswered": func(e *erasurelog.Entry) {
-			e.Logs = []move.LogErasure{{Log: "old", Failure: "silence"}, {Log: "new", Failure: "silence"}}
+			e.Logs = []operator.LogErasure{{Log: "old", Failure: "silence"}, {Log: "new", Failure: "silence"}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -93,10 +93,10 @@ func TestAFailedErasureIsTracedThroughSealedLogs(t *testing.T) {
 			id, _ := r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice", "bob", "cy")
 			r.Sleep(time.Second)
 			r.set("bob", "later")
-			r.migrate("old", move.Pace{})
+			r.migrate("old", operator.Pace{})
 			if r.set("cy", "later"); old == "is two moves back" {
 				dead = r.addLog()
-				r.migrate("new", move.Pace{})
+				r.migrate("new", operator.Pace{})
 			}
 			copies := []backup{r.kill(dead)}
 			if old == "is copied" {

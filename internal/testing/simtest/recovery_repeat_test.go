@@ -11,7 +11,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -28,7 +28,7 @@ func (r *rescue) expectSavedSince(want bool) {
 
 func TestTheRepeatOfALateErasureAsksOnlyAboutAValueThatMayBeLater(t *testing.T) {
 	save := func(l *lateTrail) { l.set("alice", "later") }
-	moveOn := func(l *lateTrail) { l.addLog(); l.migrate("third", move.Pace{}) }
+	moveOn := func(l *lateTrail) { l.addLog(); l.migrate("third", operator.Pace{}) }
 	eraseInPart := func(l *lateTrail) { l.failToErase("alice", "old-a-1") }
 	for name, c := range map[string]struct {
 		steps []func(*lateTrail)
@@ -185,7 +185,7 @@ func TestTheRepeatOfASparingErasureThatOnlyTheNextLogTookLeavesNoValue(t *testin
 func TestAValueThatMayBeACopyIsNotSpared(t *testing.T) {
 	for name, step := range map[string]func(*lateTrail){
 		"a further fill": func(l *lateTrail) { l.fill(l.job(l.addLog(), l.kill("third"))) },
-		"a retirement":   func(l *lateTrail) { l.addLog(); l.migrate("third", move.Pace{}); l.dismiss("old", "third") },
+		"a retirement":   func(l *lateTrail) { l.addLog(); l.migrate("third", operator.Pace{}); l.dismiss("old", "third") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := startLateTrail(t)
@@ -206,7 +206,7 @@ func TestAValueIsSparedOnceTheFilledLogHasGone(t *testing.T) {
 	l := startLateTrail(t)
 	l.recoverAndThenBring()
 	l.addLog()
-	l.migrate("third", move.Pace{})
+	l.migrate("third", operator.Pace{})
 	l.set("alice", "later")
 	l.dismiss("old", "third")
 	l.expectSavedSince(true)
@@ -226,7 +226,7 @@ func TestASealedLogThatHeldASparedValueStaysErasedThroughARecovery(t *testing.T)
 			l.recoverAndThenBring()
 			l.set("alice", "later")
 			l.addLog()
-			l.migrate("third", move.Pace{})
+			l.migrate("third", operator.Pace{})
 			sealed, stale := l.backUp("third"), l.backUp("fourth")
 			l.need(l.eraseSparing(func() {}))
 			l.stop("fourth")

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -49,7 +49,7 @@ func TestPublishingAFlaggedValueAgainEndsItsFlag(t *testing.T) {
 			r.expectRows("alice C 3 = saved old:2")
 			r.recover(trusting(r.job("new", r.kill("old")), trusted))
 			r.addLog()
-			r.migrate("new", move.Pace{})
+			r.migrate("new", operator.Pace{})
 			return "third"
 		},
 	} {
@@ -73,7 +73,7 @@ func TestOnlyARecoverysCopyIsInConflictAsRecovered(t *testing.T) {
 	r.recover(r.job("new", r.kill("old")))
 	r.set("alice", "P")
 	r.addLog()
-	r.migrate("new", move.Pace{})
+	r.migrate("new", operator.Pace{})
 	r.set("bob", "P")
 	r.expectRows("alice A 1 = conflict written third:0", "bob A 1 = conflict written third:0")
 	r.expectRows("cy A 1 = conflict recovered third:0", "dee A 1 = conflict recovered third:0")

@@ -18,7 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -227,7 +227,7 @@ func TestALogThatARecoveryHasFilledCannotBeMovedInto(t *testing.T) {
 	r.fill(r.job("new", r.kill("old")))
 	r.restart("old")
 	for step, err := range map[string]error{
-		"dry run": second(r.operator.Preview(ctx, "old", move.Pace{})), "start": r.operator.Start(ctx, "old", move.Pace{Percent: 100}), "resume": r.operator.Resume(ctx, "old"),
+		"dry run": second(r.operator.Preview(ctx, "old", operator.Pace{})), "start": r.operator.Start(ctx, "old", operator.Pace{Percent: 100}), "resume": r.operator.Resume(ctx, "old"),
 	} {
 		if err == nil || !strings.Contains(err.Error(), "a recovery has filled") {
 			t.Errorf("%s gave %v", step, err)
@@ -306,7 +306,7 @@ func TestASealedLogsTreeReachesTheArchive(t *testing.T) {
 			r := startRescue(t, 1)
 			sleeper := r.device()
 			r.need(second(sleeper.Lookup(ctx, []byte("alice"))))
-			r.migrate("old", move.Pace{})
+			r.migrate("old", operator.Pace{})
 			sealed, dead := r.backUp("old"), r.kill("new")
 			job := r.job(r.addLog(), dead)
 			if from != "its replica" {
@@ -344,7 +344,7 @@ func TestTheMovedAccountsOutliveAnOldLogThatIsLost(t *testing.T) {
 func TestAMoveThatComesBackFreezesNothingForALogThatWasFilled(t *testing.T) {
 	r := startRescue(t, 1)
 	r.accounts(40)
-	r.need(r.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+	r.need(r.operator.Start(ctx, "old", operator.Pace{Rate: 1}))
 	r.eventually(time.Minute, "the move is under way", func() bool { return r.progress().Moved > 0 })
 	r.fill(r.job("new", r.kill("old")))
 	r.restart("old")
@@ -415,7 +415,7 @@ func TestAnImportPassesOverALogThatARecoveryHasLeft(t *testing.T) {
 				r.restart("old")
 			}
 			load := func(label string, left []chain.End) ([]protocol.Outcome, error) {
-				intake := &move.Intake{Operator: r.operator, Left: left, Waiting: func(string) {}}
+				intake := &operator.Intake{Operator: r.operator, Left: left, Waiting: func(string) {}}
 				return intake.Import(ctx, []protocol.Item{{Label: []byte(label), Value: chain.Value{Bytes: []byte("keys")}.Encode(), Published: epoch.Publication{Versions: 1}}})
 			}
 			outcomes, err := load("alice", nil)
@@ -495,16 +495,16 @@ func TestAWarningOfAReplacedKeyOutlastsAMove(t *testing.T) {
 	for name, next := range map[string]func(r *rescue, old backup){
 		"that has not ended": func(*rescue, backup) {},
 		"and a retirement": func(r *rescue, _ backup) {
-			r.migrate("new", move.Pace{})
+			r.migrate("new", operator.Pace{})
 			r.retire("new")
 		},
 		"and another": func(r *rescue, _ backup) {
-			r.migrate("new", move.Pace{})
+			r.migrate("new", operator.Pace{})
 			r.addLog()
-			r.migrate("third", move.Pace{})
+			r.migrate("third", operator.Pace{})
 		},
 		"and a recovery from the new log": func(r *rescue, _ backup) {
-			r.migrate("new", move.Pace{})
+			r.migrate("new", operator.Pace{})
 			r.recover(r.job(r.addLog(), r.kill("third")))
 		},
 		"whose old log dies": func(r *rescue, _ backup) { r.recover(r.job("third", r.kill("new"))) },

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // A thief replaces keys, signs up and erases, in logs of several cells, while a move goes from one share to another. An operator erases meanwhile.
@@ -22,7 +22,7 @@ func TestNothingThatAThiefWroteIsRecoveredUnflagged(t *testing.T) {
 				r.shape.witnesses = 3
 				moveTo := func(share float64) {
 					if share == sealed {
-						r.migrate("old", move.Pace{Percent: 100})
+						r.migrate("old", operator.Pace{Percent: 100})
 					} else if share > 0 {
 						r.moveShare("old", share)
 					}

@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
@@ -388,7 +388,7 @@ func TestNoRecoveryIsCancelledAndNothingImportedWhileItsTargetIsSilent(t *testin
 		t.Errorf("cancelling gave %v", err)
 	}
 	r.restart("old")
-	in := move.Intake{Operator: r.operator, Waiting: func(string) {}}
+	in := operator.Intake{Operator: r.operator, Waiting: func(string) {}}
 	item := protocol.Item{Label: []byte("alice"), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("keys")}.Encode()}
 	if _, err := in.Import(ctx, []protocol.Item{item}); err == nil || !strings.Contains(err.Error(), "may have taken over") {
 		t.Errorf("the import gave %v", err)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -164,7 +164,7 @@ func TestTheLeadersRegionIsCutOffInAMove(t *testing.T) {
 			c.awaitServing()
 			labels := c.accounts(24)
 			load, _ := c.traffic(labels)
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 2}))
 			c.Sleep(c.Between(6*time.Second, 14*time.Second))
 			lost := c.regionOf(c.leader("old"))
 			c.cutOff(lost)

@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -231,7 +231,7 @@ func TestEveryCellOfASealedLogIsRecutAtOnce(t *testing.T) {
 	s := usual
 	s.cells = []int{1, 1, 1}
 	c := withFiles(t, s)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.dismissSequencers()
 	c.changeOld(func(l *layout.Log) {
 		for i, cell := range l.Cells {

@@ -20,7 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
@@ -367,7 +367,7 @@ func (r *rescue) moveAll(log string) { r.moveShare(log, 100) }
 
 func (r *rescue) moveShare(log string, percent float64) {
 	r.t.Helper()
-	r.need(r.operator.Start(ctx, log, move.Pace{Percent: percent}))
+	r.need(r.operator.Start(ctx, log, operator.Pace{Percent: percent}))
 	r.eventually(2*time.Minute, "the move rests", func() bool {
 		p, err := r.operator.Progress(ctx, log)
 		return err == nil && (p.Done || p.Resting && percent < 100)

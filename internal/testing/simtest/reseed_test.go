@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
@@ -140,7 +140,7 @@ func TestReseedingDuringAMove(t *testing.T) {
 			s.witnesses = 1
 			c := start(t, seed, s)
 			load, phones := c.traffic(c.accounts(8))
-			c.persist(func() error { return c.operator.Start(ctx, "old", move.Pace{Rate: 1}) })
+			c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{Rate: 1}) })
 			c.Sleep(c.Between(0, 20*time.Second))
 			if c.Chance(0.5) { // between an epoch and its head
 				voted := false
@@ -151,9 +151,9 @@ func TestReseedingDuringAMove(t *testing.T) {
 			c.loseSequencers(log)
 			c.reseedAll(log)
 			c.persist(func() error {
-				return errors.Join(c.operator.Start(ctx, "old", move.Pace{Rate: 4}), c.operator.Resume(ctx, "old"))
+				return errors.Join(c.operator.Start(ctx, "old", operator.Pace{Rate: 4}), c.operator.Resume(ctx, "old"))
 			})
-			c.migrate("old", move.Pace{Rate: 4, Percent: 100})
+			c.migrate("old", operator.Pace{Rate: 4, Percent: 100})
 			load.stop()
 			c.awaitServing()
 			c.oracle.checkHeads()

@@ -9,7 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -333,7 +333,7 @@ func runReshardSeed(t *testing.T, seed uint64) {
 	var sealed bool
 	for round, movesIn := 0, w.Rand.IntN(3); round < 3; round++ {
 		if round == movesIn {
-			c.Operator.Host.Go(func() { c.migrate("old", move.Pace{}); sealed = true })
+			c.Operator.Host.Go(func() { c.migrate("old", operator.Pace{}); sealed = true })
 		}
 		c.Sleep(c.Between(0, 15*time.Second))
 		c.reshardSomehow()

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -71,7 +71,7 @@ func runRestoreSeed(t *testing.T, seed uint64) {
 	c := newCluster(t, w, s)
 	c.awaitServing()
 	load, _ := c.traffic(c.accounts(5))
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: uint64(1 + w.Rand.IntN(8))}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: uint64(1 + w.Rand.IntN(8))}))
 	c.Sleep(c.Between(0, 6*time.Second))
 
 	log := pick(c, c.Layout.Logs)
@@ -82,7 +82,7 @@ func runRestoreSeed(t *testing.T, seed uint64) {
 	restore, backedUp := backUp(c.machines(victims)), c.oracle.last[log.Name]
 	c.Sleep(c.Between(0, 15*time.Second))
 	if c.Chance(0.3) {
-		c.migrate("old", move.Pace{Rate: 10})
+		c.migrate("old", operator.Pace{Rate: 10})
 	}
 	c.eventually(time.Minute, "a later head is known beyond the restored nodes", func() bool { return c.knownBeyond(log, victims) > backedUp+1 })
 
@@ -126,7 +126,7 @@ func TestOneRestoredCellDoesNotServeAMovedValue(t *testing.T) {
 	label, log := c.accounts(3)[0], c.Layout.Log("old")
 	victims := c.machines(slices.Concat(log.Sequencers, log.Cells[0].Replicas))
 	restore := backUp(victims)
-	c.migrate("old", move.Pace{Rate: 10})
+	c.migrate("old", operator.Pace{Rate: 10})
 	_, err := c.save(c.newPhone(), label)
 	c.must(err)
 	for _, m := range c.nodesOf("old") {

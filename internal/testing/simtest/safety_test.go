@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
@@ -115,7 +115,7 @@ func TestAReplacedMoversLaneIsTakenUp(t *testing.T) {
 	c.Machine("old-mover-1").Kill()
 	log.Movers = nodes("old", layout.Mover, "mover", 3)[1:]
 	c.boot(log.Movers[1])
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1}))
 	c.Sleep(5 * time.Second)
 	state, err := protocol.Sweep.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Swept{}, time.Second)
 	if err != nil || len(state.Attended) != 2 {

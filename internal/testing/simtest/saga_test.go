@@ -21,7 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -419,7 +419,7 @@ func (s *saga) noteMoved() {
 
 func (s *saga) seal() {
 	name, next := logNames[s.charge], s.next()
-	s.migrate(name, move.Pace{Percent: 100})
+	s.migrate(name, operator.Pace{Percent: 100})
 	s.noteMoved()
 	s.logs[name].moment, s.logs[name].sealed, s.logs[next].tookOver = s.now(name), true, true
 	s.charge++

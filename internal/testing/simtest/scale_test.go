@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -123,7 +123,7 @@ func TestNoNodeOfALargeTreeHasManyCallers(t *testing.T) {
 		atMost(c, "the oldest head afterwards", c.oldestHead(rest, 8*time.Second), 1200*time.Millisecond)
 	}), mostCallers)
 	c.declareOff(layout.Names(cut)...)
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	c.Net.Heal()
 	c.finish()

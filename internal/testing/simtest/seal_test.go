@@ -9,7 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/sim"
@@ -27,7 +27,7 @@ func (c *cluster) moveAfter(size kt.Size) {
 		state, err := protocol.Sweep.CallAny(ctx, c.Operator.Net, new(rpc.Rotation), sequencers, &protocol.Swept{PadTo: size}, time.Second)
 		return err == nil && state.Size > size
 	})
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(time.Minute, "all has moved", func() bool { return c.progress().Done })
 }
 
@@ -73,7 +73,7 @@ func TestMoveToALogThatPhonesWouldNotFollowIsRefused(t *testing.T) {
 	config := *c.config("new")
 	config.Window = 31 * 24 * time.Hour
 	c.Layout.Log("new").Configuration = config.Encode()
-	if err := c.operator.Start(ctx, "old", move.Pace{}); !api.Is(err, api.Invalid) || !strings.Contains(err.Error(), "window") {
+	if err := c.operator.Start(ctx, "old", operator.Pace{}); !api.Is(err, api.Invalid) || !strings.Contains(err.Error(), "window") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -15,10 +15,10 @@ import (
 func TestAViewerCanExamineASealAndNoOtherRecord(t *testing.T) {
 	c := start(t, 1, usual)
 	c.accounts(3)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	done := false
 	c.Add(layout.Identity{Name: "viewer", Role: layout.Viewer}).Start(func(ctx context.Context, env *role.Env) error {
-		if _, confirmed, err := (move.Operator{Host: env.Host, Net: env.Net, Layout: env.Layout}).ExamineSeal(ctx, c.Layout.Log("old")); !confirmed {
+		if _, confirmed, err := (operator.Operator{Host: env.Host, Net: env.Net, Layout: env.Layout}).ExamineSeal(ctx, c.Layout.Log("old")); !confirmed {
 			t.Errorf("the viewer finds no confirmed seal: %v", err)
 		}
 		if _, err := protocol.ProveEnding.Call(ctx, env.Net, "old-a-1", new(protocol.TopicFilling), time.Second); !api.Is(err, api.Forbidden) {

@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/serve/erasure"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
@@ -41,7 +41,7 @@ func TestASealedLogWithNoSequencersMendsEmptyOldAndNewReplicas(t *testing.T) {
 	c := start(t, 1, usual)
 	c.accounts(5)
 	backup := c.Machine("old-b-1").Disk.Snapshot()
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.dismissSequencers()
 	for _, name := range []string{"old-b-1", "old-a-1"} {
 		m := c.Machine(name)
@@ -59,7 +59,7 @@ func TestASealedLogWithNoSequencersMendsEmptyOldAndNewReplicas(t *testing.T) {
 func TestTheEmptyReplicaOfASealedLogsOnlyCellWaits(t *testing.T) {
 	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}})
 	c.accounts(2)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.dismissSequencers()
 	m := c.Machine("old-a-1")
 	m.OnExit = func(err error) { c.fail("it exited: %v", err) }

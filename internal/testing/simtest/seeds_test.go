@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -82,7 +82,7 @@ func (c *cluster) moveUnderFaults() (trace uint64) {
 	sealed := false
 	c.Operator.Host.Go(func() {
 		c.Sleep(c.Between(0, 8*time.Second))
-		c.migrate("old", move.Pace{Rate: uint64(1 + w.Rand.IntN(8))})
+		c.migrate("old", operator.Pace{Rate: uint64(1 + w.Rand.IntN(8))})
 		sealed = true
 	})
 	c.Until(c.Between(15*time.Second, 45*time.Second), func() bool { return sealed })
@@ -107,7 +107,7 @@ func (c *cluster) moveUnderFaults() (trace uint64) {
 }
 
 // migrate starts a move and seals the log, as an operator who keeps trying would.
-func (c *cluster) migrate(log string, pace move.Pace) {
+func (c *cluster) migrate(log string, pace operator.Pace) {
 	c.persist(func() error { return c.operator.Start(ctx, log, pace) })
 	c.persist(func() error {
 		final, err := c.operator.Seal(ctx, log)

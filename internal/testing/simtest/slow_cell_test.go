@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -24,7 +24,7 @@ func timeMove(t *testing.T, slow string, followers int) (took time.Duration, mea
 		}
 		c.Sleep(5 * time.Second)
 		began := c.Elapsed()
-		c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 15}))
+		c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 15}))
 		var frozen, looks uint64
 		c.eventually(5*time.Minute, "all have moved", func() bool {
 			p := c.progress()
@@ -68,7 +68,7 @@ func TestHeadsGoOnIfACellFailsWhileAnotherLagsAMove(t *testing.T) {
 		}
 		return 0
 	}
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 15}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 15}))
 	c.Sleep(50 * time.Second)
 	c.Machine("new-a-1").PowerCut()
 	signed := c.oracle.last["new"]

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 )
 
 // The first and the third of three movers share a lane, since there are two partitions.
@@ -15,7 +15,7 @@ func TestAMoveEndsWhicheverOfMoreMoversThanPartitionsIsCutOff(t *testing.T) {
 			c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 3, cells: []int{1, 1, 1}, bits: 1})
 			c.accounts(60)
 			c.cutMover(fmt.Sprint("old-mover-", cut))
-			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 			c.eventually(40*time.Second, "all have moved", func() bool { return c.progress().Done })
 			c.finish()
 		})

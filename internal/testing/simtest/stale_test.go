@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -22,7 +22,7 @@ func TestAStaleReplicaIsNoLaterThanTheFirstTombstone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
 			labels := c.accounts(8)
-			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 2}))
 			leaveBehind(c)
 			load := c.pester(labels, "old-a-1", "old-c-1")
 			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
@@ -40,7 +40,7 @@ func TestAThawedServerGivesNoMovedValue(t *testing.T) {
 			c.Sleep(2 * time.Second)
 			c.strand(name)
 			thaw := c.Machine(name).Freeze()
-			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 			thaw()
 			for _, label := range labels {
@@ -58,7 +58,7 @@ func TestNoClockOfTheLeaderShortensALease(t *testing.T) {
 	labels := c.accounts(8)
 	c.strand("old-c-1")
 	load := c.pester(labels, "old-a-1", "old-c-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	leader := c.leader("old")
 	thaw := leader.Freeze()
 	c.Sleep(400 * time.Millisecond)
@@ -88,7 +88,7 @@ func TestALeaderWhoseUptimeRunsFastShortensNoLease(t *testing.T) {
 	c.Sleep(5 * time.Second)
 	c.strand("old-c-1")
 	load := c.pester(labels, "old-a-1", "old-c-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.Sleep(1200 * time.Millisecond)
 	leader := c.leader("old")
 	load.every(10*time.Millisecond, func() { leader.Gain(30 * time.Millisecond) })

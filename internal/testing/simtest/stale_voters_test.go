@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -16,7 +16,7 @@ func movingAtFive(t *testing.T, cells ...int) (c *cluster, labels []string) {
 	c = start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 2, cells: cells, bits: 2})
 	labels = c.accounts(200)
 	c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 5}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 5}))
 	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 5 })
 	return c, labels
 }
@@ -146,7 +146,7 @@ func TestAProcessDoesNotResignForItsSuccessor(t *testing.T) {
 	c.Sleep(time.Second)
 	original.Kill()
 	thawAndAsk := c.suspend("old-lookup-1")
-	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.awaitStandstill()
 	thawAndAsk(labels)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -45,7 +45,7 @@ func TestStuckSeeds(t *testing.T) {
 			c.awaitServing()
 			load, _ := c.traffic(c.accounts(5))
 			others, stuck := c.unleashSome(diskSparing[:8], 1), c.unleashSome([]fault{{"stuck leader", (*nemesis).passOnlyHeartbeats}}, 1)
-			c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", move.Pace{Rate: 1}) }) })
+			c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{Rate: 1}) }) })
 			c.Sleep(30 * time.Second)
 			others.stop()
 			stuck.stop()

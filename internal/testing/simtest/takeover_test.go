@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -30,7 +30,7 @@ func (c *cluster) sealAndDie(log string) {
 }
 
 func (c *cluster) moveAll(log string) {
-	c.must(c.operator.Start(ctx, log, move.Pace{}))
+	c.must(c.operator.Start(ctx, log, operator.Pace{}))
 	c.eventually(time.Minute, "all has moved", func() bool {
 		p, _ := c.operator.Progress(ctx, log)
 		return p.Done
@@ -73,7 +73,7 @@ func TestASilentCellDoesNotDelayTheRecordOfASeal(t *testing.T) {
 func TestNoLogIsSealedWhileItsSuccessorCannotSave(t *testing.T) {
 	c := start(t, 3, usual)
 	c.moveAfter(8)
-	record, err := move.Introduction(c.Layout.Logs[0], c.Layout.Logs[1]) // as an earlier attempt left it
+	record, err := operator.Introduction(c.Layout.Logs[0], c.Layout.Logs[1]) // as an earlier attempt left it
 	c.must(err)
 	_, err = c.operator.Put(ctx, "new", protocol.Record, []protocol.Item{record})
 	c.must(err)

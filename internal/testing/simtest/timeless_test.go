@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -108,7 +108,7 @@ func TestWithNoLeaderLabelsAtTheFenceAreAnsweredUntilTheyAreCopied(t *testing.T)
 func refusalsWithNoLeader(t *testing.T, logs ...string) (refusals int) {
 	c := start(t, 1, withLookups)
 	labels := c.accounts(100)
-	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 4}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 4}))
 	c.eventually(time.Minute, "a fifth has moved", func() bool { return c.progress().Moved >= 20 })
 	// A label whose tombstone is still on its way to the server has been copied, and is rightly refused.
 	c.eventually(time.Second, "the lookup server has those tombstones", func() bool {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
 )
@@ -15,7 +15,7 @@ import (
 func TestASealedLogsOwnLeaseDoesNotSpeakForTheTokenKeys(t *testing.T) {
 	k := startKeyed(t, sim.New(t, 4), keyedShape)
 	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(k.confide(1)[0])}.Encode()}
-	k.migrate("old", move.Pace{})
+	k.migrate("old", operator.Pace{})
 	k.drop()
 	k.Net.Partition(k.nodesOf("old"), k.nodesOf("new"))
 	for _, m := range k.nodesOf("old") {

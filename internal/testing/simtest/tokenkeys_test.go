@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/tokenkey"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -155,7 +155,7 @@ func TestALeaderWithOldFilesVouchesForNoDroppedKey(t *testing.T) {
 func TestASealedLogWithOldFilesShowsNoValueToADroppedKey(t *testing.T) {
 	k := startKeyed(t, sim.New(t, 4), keyedShape)
 	label := k.confide(1)[0]
-	k.migrate("old", move.Pace{})
+	k.migrate("old", operator.Pace{})
 	k.dismissSequencers()
 	k.drop()
 	old := k.Layout.Log("old")
@@ -181,7 +181,7 @@ func TestASealedServerWithOldFilesShowsNoTombstoneToADroppedKey(t *testing.T) {
 	k := startKeyed(t, sim.New(t, 4), keyedShape)
 	label := []byte(k.confide(1)[0])
 	slept := status(k.cluster, protocol.ReplicaStatus, "old-a-1").Head.Size
-	k.migrate("old", move.Pace{})
+	k.migrate("old", operator.Pace{})
 	k.dismissSequencers()
 	k.drop()
 	old := k.Layout.Log("old")
@@ -237,7 +237,7 @@ func TestASealedLogThatHasHeardTheTokenKeysClosesASleeperWhileTheRunningLogIsDow
 	label := []byte(k.confide(1)[0])
 	k.Sleep(10 * time.Second)
 	slept := status(k.cluster, protocol.ReplicaStatus, "old-a-1").Head.Size
-	k.migrate("old", move.Pace{})
+	k.migrate("old", operator.Pace{})
 	k.dismissSequencers()
 	k.drop()
 	servers := []string{"old-a-1", "old-lookup-1"}
@@ -296,7 +296,7 @@ func TestASealedLogWithNoLeaseStillLetsASleeperProveItsHead(t *testing.T) {
 	label := []byte(c.confide(1)[0])
 	c.Sleep(10 * time.Second)
 	slept := status(c, protocol.ReplicaStatus, "old-a-1").Head.Size
-	c.migrate("old", move.Pace{})
+	c.migrate("old", operator.Pace{})
 	c.dismissSequencers()
 	c.Sleep(10 * time.Second)
 	for _, m := range c.machines(c.Layout.Log("new").Replicas()) {
@@ -350,7 +350,7 @@ func TestTokenKeySeeds(t *testing.T) {
 				})
 			}
 			faults, sealed := k.unleash(2), false
-			k.Operator.Host.Go(func() { k.migrate("old", move.Pace{}); sealed = true })
+			k.Operator.Host.Go(func() { k.migrate("old", operator.Pace{}); sealed = true })
 			k.Sleep(50 * time.Second)
 			faults.stop()
 			k.eventually(3*time.Minute, "the log is sealed", func() bool { return sealed })

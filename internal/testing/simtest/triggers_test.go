@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
 )
@@ -193,10 +193,10 @@ func TestNoOverloadCostsABystanderALookup(t *testing.T) {
 			}
 			switch phase {
 			case "in a move":
-				c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+				c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1}))
 				c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
 			case "after the seal":
-				c.migrate("old", move.Pace{})
+				c.migrate("old", operator.Pace{})
 				o.log = "new"
 			}
 			c.Net.MinDelay, c.Net.MaxDelay = time.Millisecond, 5*time.Millisecond

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/kt"
 )
@@ -61,8 +61,8 @@ func probeWorld(t *testing.T, world string) (told []string) {
 		{"after the move", func() {
 			c.Net.Heal()
 			c.awaitServing()
-			c.must(c.operator.Start(ctx, "old", move.Pace{}))
-			c.must(second(c.operator.Await(ctx, "old", func(move.Progress) {})))
+			c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+			c.must(second(c.operator.Await(ctx, "old", func(operator.Progress) {})))
 		}},
 		{"with no leader", func() {
 			for _, m := range c.machines(old.Sequencers) {

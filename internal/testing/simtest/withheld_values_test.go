@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -29,8 +29,8 @@ func TestAServerThatIsCutOffShowsNoValueByItsVersion(t *testing.T) {
 func TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease(t *testing.T) {
 	k := startKeyed(t, sim.New(t, 1), keyedShape)
 	label := k.confide(1)[0]
-	k.must(k.operator.Start(ctx, "old", move.Pace{}))
-	k.must(second(k.operator.Await(ctx, "old", func(move.Progress) {})))
+	k.must(k.operator.Start(ctx, "old", operator.Pace{}))
+	k.must(second(k.operator.Await(ctx, "old", func(operator.Progress) {})))
 	k.Sleep(5 * time.Second)
 	k.eachSequencer((*sim.Machine).Kill)
 	k.drop("old-c-1", "old-lookup-1")
@@ -47,7 +47,7 @@ func TestAMovingLogWithNoLeaderShowsValuesUnderTheNextLogsLease(t *testing.T) {
 func cutOffInAMove(t *testing.T, cells []int, missesRevision bool) {
 	k := startKeyed(t, sim.New(t, 1), shape{logs: 2, sequencers: 1, movers: 1, cells: cells, bits: 2})
 	label, server := k.confide(1)[0], "old-a-1"
-	k.must(k.operator.Start(ctx, "old", move.Pace{}))
+	k.must(k.operator.Start(ctx, "old", operator.Pace{}))
 	k.Sleep(10 * time.Second)
 	k.Net.Intercept = func(m sim.Message) bool {
 		return m.From.Log != m.To.Log || m.From.Name != server && m.To.Name != server
@@ -70,7 +70,7 @@ func TestAReplacedOnlyVoterWithTheLatestFilesShowsNoErasedValue(t *testing.T) {
 		k := startKeyed(t, sim.New(t, 1), shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, bits: 2})
 		labels, lost := k.confide(2), k.Machine("old-a-1")
 		k.unattended = true
-		k.must(k.operator.Start(ctx, "old", move.Pace{Percent: percent}))
+		k.must(k.operator.Start(ctx, "old", operator.Pace{Percent: percent}))
 		k.Sleep(10 * time.Second)
 		asker := []*sim.Machine{k.Machine("operator")}
 		k.Net.Isolate(lost)
@@ -122,7 +122,7 @@ func TestAThawedServerHonoursNoDroppedKeyWhenBothItsClocksAreBehind(t *testing.T
 	for _, sound := range []string{"its wall clock", "neither clock"} {
 		k := startKeyed(t, sim.New(t, 1), keyedShape)
 		label, m := k.confide(1)[0], k.Machine("old-lookup-1")
-		k.migrate("old", move.Pace{})
+		k.migrate("old", operator.Pace{})
 		k.Sleep(time.Minute)
 		k.eventually(time.Minute, "it shows the value", func() bool { return k.showsFirstValue(m.Name, "leaked", label) })
 		k.Net.Isolate(m)

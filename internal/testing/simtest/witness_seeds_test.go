@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -34,9 +34,9 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 	c.awaitServing()
 	load, _ := c.traffic(c.accounts(5))
 	c.distanceWitnesses(pick(c, []time.Duration{0, 30 * time.Millisecond, 350 * time.Millisecond}))
-	sealed, operator := false, &crowd{cluster: c}
-	operator.every(time.Second, func() {
-		if !sealed && c.operator.Start(ctx, "old", move.Pace{Rate: 2}) == nil {
+	sealed, op := false, &crowd{cluster: c}
+	op.every(time.Second, func() {
+		if !sealed && c.operator.Start(ctx, "old", operator.Pace{Rate: 2}) == nil {
 			_, err := c.operator.Seal(ctx, "old")
 			sealed = err == nil
 		}
@@ -84,7 +84,7 @@ func runWitnessSeed(t *testing.T, seed uint64) {
 		c.relistIfAsked(ever)
 		c.eventually(3*time.Minute, "the old log is sealed", func() bool { return !c.oracle.checkNoHalt() || sealed })
 	}
-	operator.stop()
+	op.stop()
 	load.stop()
 }
 

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -26,11 +26,11 @@ func (s *Session) Move(ctx context.Context) error {
 
 // StartMove starts the move, or carries on one that has begun, if this shard leads.
 func (s *Session) StartMove(ctx context.Context) error {
-	return s.MoveAt(ctx, move.Pace{Rate: cmp.Or(s.Pace.Rate, move.DefaultRate), Percent: 100})
+	return s.MoveAt(ctx, operator.Pace{Rate: cmp.Or(s.Pace.Rate, operator.DefaultRate), Percent: 100})
 }
 
 // MoveAt is StartMove at another pace.
-func (s *Session) MoveAt(ctx context.Context, pace move.Pace) error {
+func (s *Session) MoveAt(ctx context.Context, pace operator.Pace) error {
 	s.moveBegan = cmp.Or(s.moveBegan, time.Now())
 	return s.operate(ctx, "starting the move", func(log string) error {
 		if err := s.Site.Operator.Start(ctx, log, pace); err != nil {

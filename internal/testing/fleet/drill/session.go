@@ -15,7 +15,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
@@ -36,7 +36,7 @@ type Setting struct {
 	HurryTo float64
 	Access  site.Access
 	Shard   load.Shard
-	Pace    move.Pace
+	Pace    operator.Pace
 	// Start, if set, is asked when the load begins, once all is ready. Time zero is WarmUp later.
 	Start  func(context.Context) (time.Time, error)
 	WarmUp time.Duration

@@ -9,7 +9,7 @@ import (
 	"runtime"
 	"time"
 
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
@@ -143,10 +143,10 @@ func (w *wave) leaveOldLog(ctx context.Context) error {
 
 // hurryMove takes a model through the first part of the move, with no load and no limits.
 func (w *wave) hurryMove(ctx context.Context) error {
-	if err := w.MoveAt(ctx, move.Pace{Rate: move.DefaultRate, Percent: w.HurryTo}); err != nil {
+	if err := w.MoveAt(ctx, operator.Pace{Rate: operator.DefaultRate, Percent: w.HurryTo}); err != nil {
 		return err
 	}
-	_, err := w.Site.Operator.Await(ctx, w.Site.Logs()[0], func(move.Progress) {})
+	_, err := w.Site.Operator.Await(ctx, w.Site.Logs()[0], func(operator.Progress) {})
 	w.moveBegan = time.Time{} // the report times only the rest
 	return err
 }

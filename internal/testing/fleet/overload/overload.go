@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
@@ -93,7 +93,7 @@ func (t *trial) enter(ctx context.Context, phase string) error {
 // startMove hurries through the first part of the move. In that part the new log's load
 // doubles within a strike, so no share would stay at 70% of its capacity.
 func (t *trial) startMove(ctx context.Context) error {
-	if err := t.MoveAt(ctx, move.Pace{Rate: hurriedRate(), Percent: 100*hurriedPart + 1}); err != nil {
+	if err := t.MoveAt(ctx, operator.Pace{Rate: hurriedRate(), Percent: 100*hurriedPart + 1}); err != nil {
 		return err
 	}
 	err := t.Watch.Until(ctx, t.StallLimit, func(now *protocol.ReplicaState) bool {

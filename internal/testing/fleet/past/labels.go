@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/write"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/store/record"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
@@ -104,7 +104,7 @@ func (b *build) proveIntroduction(pieces []piece) error {
 	if b.Introduced == 0 || len(logs) == 1 {
 		return nil
 	}
-	item, err := move.Introduction(logs[0], logs[1])
+	item, err := operator.Introduction(logs[0], logs[1])
 	if err == nil {
 		b.prove([]labelItem{{Label: item.Label, Versions: []record.Version{{Position: EntryAt(b.Timeline, b.Introduced), Value: item.Value}}}}, pieces)
 	}

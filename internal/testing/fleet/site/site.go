@@ -17,7 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/kt"
@@ -44,7 +44,7 @@ type Access struct {
 // Site is one cluster. Its nodes can be stopped and started only if they run on this machine.
 type Site struct {
 	*local.Cluster
-	Operator move.Operator
+	Operator operator.Operator
 	Moves    *phone.Moves
 	Edge     *Edge
 	Regions  *Regions // nil unless they are apart
@@ -110,7 +110,7 @@ const proofWait = time.Millisecond
 func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s := &Site{
 		Cluster:  cluster,
-		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
+		Operator: operator.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
 		options:  cluster.ClientOptions(),
 		access:   access,
 		servers:  map[string]string{},

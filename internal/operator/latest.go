@@ -1,0 +1,37 @@
+package operator
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// Greatest returns the greatest version of each label in one log, which may be sealed.
+func (o Operator) Greatest(ctx context.Context, log *layout.Log, labels ...[]byte) ([]*kt.Found, error) {
+	verifier, err := kt.NewVerifier(log.Config(), nil)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	found := make([]*kt.Found, len(labels))
+	_ = host.Each(o.Host, len(labels), questionsAtOnce, func(i int) error { // the first failure is the cause
+		search := kt.SearchRequest{Label: labels[i]}
+		question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode()}}
+		answer, err := insist(ctx, o, func() (*protocol.Answer, error) {
+			return ToAny(ctx, o.Net, protocol.Ask, InTurn(log.Cells, Draw()), &question, ReadLimit)
+		})
+		if err == nil {
+			found[i], err = verifier.Search(kt.Basis{AnyAge: true}, search, answer.Body, answer.Absent)
+		}
+		if err != nil {
+			stop(err)
+		}
+		return nil
+	})
+	return found, context.Cause(ctx)
+}
