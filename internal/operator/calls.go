@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// ReadLimit bounds a call that waits for no epoch, and writeLimit one that waits for a few.
+	// ReadLimit bounds a call that waits for no epoch, and WriteLimit one that waits for a few.
 	ReadLimit  = 2 * time.Second
 	WriteLimit = 15 * time.Second
 	// PollLimit bounds a call that is soon made again.
@@ -40,6 +40,7 @@ func findLog(cluster *layout.Cluster, name string) (*layout.Log, error) {
 	return nil, api.Errorf(api.Invalid, "the cluster has no log named %q", name)
 }
 
+// FindPair returns the named log and its successor, or refuses if the cluster lacks either.
 func FindPair(cluster *layout.Cluster, name string) (Pair, error) {
 	from, err := findLog(cluster, name)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// SurveyorsAtOnce is how many servers are asked at a time.
 	SurveyorsAtOnce = 256
 	// mostLag is how far a lookup server may be behind the voters and still count as answering.
 	mostLag = 10 * time.Second
@@ -74,8 +75,10 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 	return s.LookupRoom(from, to)
 }
 
+// InLog puts a log's name before the description of a trouble.
 func InLog(log *layout.Log, trouble string) string { return "log " + log.Name + ": " + trouble }
 
+// Surveyed returns the nodes of a log that a Survey asks: its voters and lookup servers.
 func Surveyed(log *layout.Log) []*layout.Node {
 	return slices.Concat(layout.ReplicasOf(log.VotingCells()), log.Lookups)
 }
