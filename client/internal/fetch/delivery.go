@@ -33,7 +33,7 @@ const (
 	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
 	BatchPatience = 5 * time.Second
 	// leastStall is the least time that a reply which has begun may stand still before it is hedged.
-	// A reply that keeps arriving for longer than this is taken to fill the link.
+	// It is also the least time over which the paces of two replies are compared.
 	leastStall = 250 * time.Millisecond
 	// settling is how long an attempt that opens a connection goes unhedged. A busy server keeps a handshake
 	// waiting for up to 300 ms. A hedge within that time would be one more handshake, and those alone could keep
@@ -513,31 +513,20 @@ func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 		d.tried, d.flying = append(d.tried, url), append(d.flying, url)
 		own := *request
 		own.Reconnect = d.mayBeForgotten(url) || slices.Contains(d.spurned, url) || d.peers.Failed(url)
-		// Cancelling the loser of a hedge would cost its connection, just when the log is busy. See attempt for the exception.
+		// Cancelling the loser of a hedge would cost its connection, just when the log is busy. See dropCopies for the exception.
 		d.options.Runtime.Go(func() { d.attempt(context.WithoutCancel(ctx), url, &own, box) })
 	}
 	return d.now() + d.hedge
 }
 
 // attempt may outlive the delivery, so it reads only the fields that never change.
-//
-// Copies of a long reply would share a slow link, and each take several times as long. So once the bulk reply
-// that has got furthest is seen to arrive slowly, the other attempts are dropped.
 func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, box *mailbox) {
+	start, a := d.now(), &attempt{url: url}
 	if d.effort.bulk() {
-		var drop context.CancelFunc
-		ctx, drop = context.WithCancel(ctx)
-		defer drop()
-		box.enlist(url, drop)
+		ctx, a.drop = context.WithCancel(ctx)
+		defer a.drop()
 	}
-	start, steps := d.now(), 0
-	var began time.Duration // the uptime at which a long reply began to arrive
-	own.Progress = func() {
-		steps, began = steps+1, cmp.Or(began, d.now())
-		if box.advance(progress{steps, d.now()}) && d.now()-began >= leastStall {
-			box.dropAllBut(url)
-		}
-	}
+	own.Progress = func() { box.advance(a, d.now()) }
 	own.Connecting = func() { box.settleBy.Store(int64(start + settling)) }
 	reply, err := d.roundTrip(ctx, url, own)
 	if err == nil {
@@ -545,7 +534,7 @@ func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, bo
 	}
 	// Only the first reply measures the network: a later one measures a replica's trouble.
 	if box.put(arrival{url, reply, err, err != nil && ctx.Err() != nil}) {
-		d.log.Health.trips[d.effort].Measure(cmp.Or(began, d.now()) - start)
+		d.log.Health.trips[d.effort].Measure(cmp.Or(a.began, d.now()) - start)
 	}
 }
 

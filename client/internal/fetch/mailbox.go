@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,8 @@ type mailbox struct {
 	more     chan struct{}
 	replied  bool
 	furthest progress
-	// drops has the function that ends each attempt which may be dropped, by its address.
-	drops map[string]context.CancelFunc
+	// rivals are the attempts whose replies have begun to arrive, until they end or are dropped.
+	rivals []*attempt
 	// kept is the address for whose sake others were dropped. If its attempt fails, later replies are
 	// credited with the steps that it had made, since the dropped ones would have gone on. That happens once.
 	kept   string
@@ -40,6 +41,7 @@ func (m *mailbox) put(a arrival) (first bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.arrivals = append(m.arrivals, a)
+	m.rivals = slices.DeleteFunc(m.rivals, func(r *attempt) bool { return r.url == a.url })
 	if a.err != nil && a.url == m.kept && m.credit == 0 {
 		m.credit = m.furthest.steps
 	}
@@ -55,38 +57,42 @@ type progress struct {
 	at    time.Duration
 }
 
-// advance counts only the reply that has got furthest, and reports whether this is that one. Otherwise a link that
-// always breaks half way would keep a request going for ever.
-func (m *mailbox) advance(p progress) (leads bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	p.steps += m.credit
-	if leads = p.steps > m.furthest.steps; leads {
-		m.furthest = p
-	}
-	return leads
+// attempt is one request to one address. The mailbox guards its counts.
+type attempt struct {
+	url  string
+	drop context.CancelFunc // nil if it may not be dropped
+
+	steps  int
+	began  time.Duration // the uptime of its first step
+	behind int           // the steps that the furthest reply had made by then
 }
 
-// enlist notes how to drop the attempt at an address.
-func (m *mailbox) enlist(url string, drop context.CancelFunc) {
+// advance notes a step of an attempt's reply. Only the reply that has got furthest counts as progress. Otherwise
+// a link that always breaks half way would keep a request going for ever.
+func (m *mailbox) advance(a *attempt, now time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.drops == nil {
-		m.drops = map[string]context.CancelFunc{}
+	if a.steps++; a.steps == 1 {
+		a.began, a.behind, m.rivals = now, m.furthest.steps, append(m.rivals, a)
 	}
-	m.drops[url] = drop
+	if steps := a.steps + m.credit; steps > m.furthest.steps {
+		m.furthest = progress{steps, now}
+		m.dropCopies(a)
+	}
 }
 
-// dropAllBut ends the attempts at every other address.
-func (m *mailbox) dropAllBut(url string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for other, drop := range m.drops {
-		if other != url {
-			drop()
-			m.kept = url
+// dropCopies ends the attempts that share a slow link with the leading one, since each makes it take as long again. Those are
+// the ones that have been arriving for leastStall, at no more than twice its pace. A reply that has yet to begin takes nothing
+// from the link, and a much faster one shows that the leading reply is held up by its server.
+func (m *mailbox) dropCopies(lead *attempt) {
+	m.rivals = slices.DeleteFunc(m.rivals, func(r *attempt) bool {
+		if r == lead || r.drop == nil || m.furthest.at-r.began < leastStall || r.steps > 2*(m.furthest.steps-r.behind) {
+			return false
 		}
-	}
+		r.drop()
+		m.kept = lead.url
+		return true
+	})
 }
 
 func (m *mailbox) progress() progress {

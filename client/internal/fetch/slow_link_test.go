@@ -40,13 +40,19 @@ func (l *slowLink) RoundTrip(ctx context.Context, _ string, request *api.Request
 	return new(api.Reply), nil
 }
 
-// send makes one batch's request, and returns how many addresses are then held to have failed.
-func (l *slowLink) send(t *testing.T) (failed int) {
-	n := New(Options{Transport: l, Runtime: clock.System(), ReadPatience: 750 * time.Millisecond})
+// ask makes one batch's request of a log with three addresses.
+func ask(t *testing.T, transport api.Transport) (*Network, *Log) {
+	n := New(Options{Transport: transport, Runtime: clock.System(), ReadPatience: 750 * time.Millisecond})
 	log := &Log{URLs: []string{"a", "b", "c"}, Health: new(Health), Refused: func(_ time.Duration, last error) error { return last }}
 	if _, err := n.Begin(t.Context(), log, Batch, nil, 0).Send(t.Context(), &api.Request{Op: api.OpBatch}); err != nil {
 		t.Error(err)
 	}
+	return n, log
+}
+
+// send makes one batch's request, and returns how many addresses are then held to have failed.
+func (l *slowLink) send(t *testing.T) (failed int) {
+	n, log := ask(t, l)
 	time.Sleep(time.Hour) // for the attempts that outlive it
 	return len(slices.DeleteFunc(log.URLs, func(url string) bool { return !n.peers.Failed(url) }))
 }
@@ -68,4 +74,42 @@ func TestADroppedAddressIsAskedAgainIfTheOtherReplyFails(t *testing.T) {
 			t.Errorf("the link carried %d steps, and %d addresses were blamed", link.carried.Load(), failed)
 		}
 	})
+}
+
+// unevenServers are reached over a fast link. The first one that is asked trickles its reply, and the others think and then send theirs briskly.
+type unevenServers struct {
+	asked                 atomic.Bool
+	trickle, think, brisk time.Duration
+}
+
+func (s *unevenServers) RoundTrip(ctx context.Context, _ string, request *api.Request) (*api.Reply, error) {
+	step := s.trickle
+	if s.asked.Swap(true) {
+		step = s.brisk
+		time.Sleep(s.think)
+	}
+	for range 200 {
+		if time.Sleep(step); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		request.Progress()
+	}
+	return new(api.Reply), nil
+}
+
+func TestAHedgeGetsPastAServerThatTrickles(t *testing.T) {
+	for _, trickle := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, brisk := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
+			for think := 100 * time.Millisecond; think < 4*time.Second; think += 233 * time.Millisecond {
+				synctest.Test(t, func(t *testing.T) {
+					began := time.Now()
+					ask(t, &unevenServers{trickle: trickle, think: think, brisk: brisk})
+					if took := time.Since(began); took > time.Second+think+200*brisk {
+						t.Errorf("beside a step every %v, a reply that takes %v and then %v a step took %v", trickle, think, brisk, took)
+					}
+					time.Sleep(time.Hour) // for the attempts that outlive it
+				})
+			}
+		}
+	}
 }
