@@ -10,7 +10,7 @@ By then it had asked three servers. Their replies shared the link, so the first 
 | Records of 4.5 KiB over HTTP | **Chosen.** One holds the headers and one step of progress. They add 0.3% of bytes, and still leave in one system call. Pipelines keep full records. |
 | Hedge later | Not built. A batch behind a dead server would wait longer on every link. |
 | Cancel every loser of a hedge | Not built. It costs a handshake just when the log is busy. |
-| Cancel the losers once the leading reply has been arriving for 250 ms | **Chosen,** for batches and monitoring. A reply on a quick link has ended by then. |
+| Cancel the losers once the leading reply has been arriving for 250 ms | **Chosen,** for batches and monitoring. A reply on a quick link has ended by then. [The review](review-of-the-transports.md) narrowed this to losers that are themselves arriving. |
 
 Short records alone leave the hedge that starts while the request is still being sent. On a simulated link that already shows each step, a reply of 40 steps then took 80. It now takes at most 46.
 
