@@ -41,6 +41,10 @@ func TestAMissingCopyIsNoticedThoughItsOwnerIsRefusedAfterTwoMoves(t *testing.T)
 	playSeed(t, 7181033, false)
 }
 
+func TestAValueThatComesAfterTheSealOfAnUnreadRecoveredLogIsNoCopy(t *testing.T) {
+	playSeed(t, 76002073, false)
+}
+
 func playSeed(t *testing.T, seed uint64, honest bool) {
 	run(t, func(t *testing.T, start *directory) {
 		for _, trace := range drawTraces(seed, honest) {

@@ -119,13 +119,22 @@ func reportSkippedCopies(s *state.State, l *state.Log) {
 		if t == nil || t.Copy != state.CopySkipped || l.RecordedBy == 0 || t.NextCopyAt <= l.RecordedBy {
 			continue
 		}
-		inherited := t.Copied.Kind == update.Value && s.Recovery.Notice == nil // a recovery may have lost that
-		if _, seen := a.Writes.Unread(l.Index); seen || t.Versions() > 0 || inherited {
-			s.Notify(state.Notice{Log: s.Logs[l.Index+1].Name, Label: a.Label, Lie: state.LieCopy})
-			a = a.Clone()
-			a.Track(l.Index).NextCopyAt = 0
-			s.SetAccount(a)
+		late, inherited := state.Notice{Log: s.Logs[l.Index+1].Name, Label: a.Label}, t.Copied.Kind == update.Value
+		switch _, seen := a.Writes.Unread(l.Index); {
+		case seen || t.Versions() > 0 || inherited && s.Recovery.Notice == nil:
+			late.Lie = state.LieCopy
+			s.Notify(late)
+		case inherited: // it may have passed for a copy, but the recovery may have lost the value, and somebody saved it again
+			told := func(n state.Notice) bool { return n.Log.ID == late.Log.ID && n.Version == 0 && string(n.Label) == label }
+			if late.Caveat = state.CaveatReverted; !slices.ContainsFunc(s.Notices, told) {
+				s.Notify(late)
+			}
+		default:
+			continue
 		}
+		a = a.Clone()
+		a.Track(l.Index).NextCopyAt = 0
+		s.SetAccount(a)
 	}
 }
 
