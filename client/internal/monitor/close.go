@@ -125,7 +125,9 @@ func reportSkippedCopies(s *state.State, l *state.Log) {
 			late.Lie = state.LieCopy
 			s.Notify(late)
 		case inherited: // it may have passed for a copy, but the recovery may have lost the value, and somebody saved it again
-			told := func(n state.Notice) bool { return n.Log.ID == late.Log.ID && n.Version == 0 && string(n.Label) == label }
+			told := func(n state.Notice) bool {
+				return n.Log.ID == late.Log.ID && n.Version == 0 && string(n.Label) == label
+			}
 			if late.Caveat = state.CaveatReverted; !slices.ContainsFunc(s.Notices, told) {
 				s.Notify(late)
 			}
