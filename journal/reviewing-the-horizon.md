@@ -56,3 +56,8 @@ We read relayed enrolment, `AfterUpdate`, snapshots, the unlisted call, what edg
 never false. It does hide a missing resignation, which only `is_off.txtar` covers on real processes. The deleted test of the order of two readings has no subject left, since each value is now dated after its commit by construction.
 
 We did not try a second move on real processes, a real virtual machine's freeze, or several machines.
+
+## The faults drill, and the roll
+
+The first whole run of the faults drill stopped at `restore-erased`, where an erasure never finished. The fault was the drill's. It kept a shared server's former disk inside that server's data folder, and the server rightly confirms
+no erasure while such a folder holds values. The drill now keeps those disks outside. The roll from 0.6.1 passed in a move, before these changes and after them.

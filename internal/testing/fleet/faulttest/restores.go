@@ -23,7 +23,7 @@ func (o *faultTest) oldKeepers() []string {
 // rewind kills the nodes, and gives them their disks from before the move.
 func (t *trial) rewind(nodes ...string) {
 	t.each(nodes, func(node string) error {
-		return os.CopyFS(t.data(node)+backupSuffix, os.DirFS(t.data(node)+unmovedSuffix))
+		return os.CopyFS(t.otherDisk(node, backupSuffix), os.DirFS(t.otherDisk(node, unmovedSuffix)))
 	})
 	t.swap(backupSuffix, nodes...)
 }

@@ -104,7 +104,13 @@ func without(nodes []*layout.Node, unwanted ...string) []string {
 
 func (t *trial) data(node string) string { return t.Site.Data(node) }
 
-// The suffixes of folders beside a node's data.
+// otherDisk returns a folder for another disk of a node. It is outside the data of the node's process, since a
+// shared server confirms no erasure while its data has a folder of values that it does not use.
+func (t *trial) otherDisk(node, suffix string) string {
+	return t.data(t.Site.Node(node).Process()) + "." + node + suffix
+}
+
+// The suffixes of a node's other disks.
 const (
 	backupSuffix  = ".backup"
 	asideSuffix   = ".aside"
@@ -120,7 +126,7 @@ func (t *trial) backUp(nodes ...string) {
 func (t *trial) snapshot(suffix string, nodes ...string) {
 	t.each(nodes, t.Site.Pause)
 	t.sleep(pollPeriod) // a signal takes a moment to stop every thread
-	t.each(nodes, func(node string) error { return os.CopyFS(t.data(node)+suffix, os.DirFS(t.data(node))) })
+	t.each(nodes, func(node string) error { return os.CopyFS(t.otherDisk(node, suffix), os.DirFS(t.data(node))) })
 	t.each(nodes, t.Site.Resume)
 	t.strike(func() error { return t.awaitRecovery(t.ctx) })
 }
@@ -129,9 +135,8 @@ func (t *trial) snapshot(suffix string, nodes ...string) {
 func (t *trial) swap(suffix string, nodes ...string) {
 	t.kill(nodes...)
 	t.each(nodes, func(node string) error {
-		data := t.data(node)
-		return errors.Join(os.Rename(data, data+".out"), os.Rename(data+suffix, data),
-			os.RemoveAll(data+asideSuffix), os.Rename(data+".out", data+asideSuffix))
+		data, out, aside := t.data(node), t.otherDisk(node, ".out"), t.otherDisk(node, asideSuffix)
+		return errors.Join(os.Rename(data, out), os.Rename(t.otherDisk(node, suffix), data), os.RemoveAll(aside), os.Rename(out, aside))
 	})
 }
 
@@ -183,7 +188,7 @@ func (t *trial) expectDamage(node string) {
 }
 
 func (t *trial) dropBackups(nodes ...string) {
-	t.each(nodes, func(node string) error { return os.RemoveAll(t.data(node) + backupSuffix) })
+	t.each(nodes, func(node string) error { return os.RemoveAll(t.otherDisk(node, backupSuffix)) })
 }
 
 // insist repeats a step that is safe to repeat until it succeeds.
