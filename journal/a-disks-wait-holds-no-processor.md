@@ -105,6 +105,7 @@ In an earlier run the threads waited 3.6 s each second to be scheduled. So our n
 A worker for each core that parks a search and goes on, with no change of thread, would avoid both.
 
 **Reading around faults** is gone (90f3747a). A tree that took its files to fit let a fault read up to 8 MB. Known misses no longer fault that way, so it warmed nothing, and in a shortage it could only evict more.
+At 75% of the cache, with the tree told that it had room, the code without it answered 17,467 a second. With it, one run ended without a result, with only 41 of its 468 MB of cache mapped. An earlier one was void, since its pages were charged to another group.
 
 **The first version could end the process.** Reads that hold no processor keep coming, each with a thread, and only logs on disks of their own had a bound. A reviewer, a model, reached Go's limit in four seconds of a stalled disk. 08e83eac bounds them.
 The same reviewer found that the first sample of uses could wait for the disk under a shard's lock.
@@ -112,5 +113,5 @@ The same reviewer found that the first sample of uses could wait for the disk un
 ## What is left
 
 - A page that is evicted between its touch and its use still faults on a processor, so that known issue stays.
-- The hung and the failing disk of the original case both pass on real processes, with no failure in 171 and 157 lookups. That was before the sample of uses.
+- The hung and the failing disk of the original case both pass on real processes, with no failure in 171 and 157 lookups. That was before the sample of uses, and the hung disk passed again after it, in 202. The case needed `init --trial`.
 - The shortage has not been run on a whole lookup server with sockets and monitoring. Bulk work keeps its turn while it waits for the disk, and its reads do not queue.
