@@ -2,7 +2,7 @@
 
 ## The problem
 
-At full size, each of 16 shared lookup servers of 0.6.1 had 19 GB of mirror on tmpfs and 7 GB of heap by the time that 84% had moved. Its machine had 33 GB.
+[At full size](0-6-1-at-full-size.md), each of 16 shared lookup servers of 0.6.1 had 19 GB of mirror on tmpfs and 7 GB of heap by the time that 84% had moved. Its machine had 33 GB.
 The servers then read 836 MB/s between them, and refused a quarter of all lookups until the seal. We had no profile from inside that trouble.
 
 All figures below come from a development machine with a load average of 60 to 340, and each run was made once unless we say otherwise. Trust the bytes and the counts of reads, and the waits only roughly.
@@ -115,7 +115,11 @@ It missed no lookup and no update in 340 s, and 24 other operations, of which th
 
 Its data folder had up to 20.5 GB, of a first volume with 25.65. That is what sets the number at 14, and it needs no second volume.
 
-**The processors are calculated, since the model cannot tell.** With all their fixed costs, its servers used 6 to 7.7 of their 8 cores in the move. At full size a request cost about 250 µs with the tunnels, and following both logs 1.4 cores on each server.
+We then ran `256.toml` itself with all of the changes, from 80% moved to the end of the story. It had no violation, and missed none of 1.5 million lookups and no update. It refused 38 syncs for that reason. All 31,250 sleepers closed, in about 240 s.
+Lookups had a p99 of 30 ms, and of 147 in the worst ten seconds. The old log's servers read 300 to 600 pages a second in the move, and 5,000 to 10,000 in the wave. For the first two minutes heads were 1.7 to 3.1 s old, which we put down to other work on the same disk, without proof.
+No model run had a fault in it, or the first 80% of the move under load.
+
+**The processors are calculated, since the model cannot tell.** With all their fixed costs, its servers used 6 to 8.7 cores in the move, where they will have 8. At full size a request cost about 250 µs with the tunnels, and following both logs 1.4 cores on each server.
 So the old log's servers should use 63 of 112 cores at the start. The new log's should use at most 55 of 72 at the end, which is why we added a ninth. This layout has 56 cores more than `200.toml`, because [each log's processors idle while the other has the load](shared-lookup-servers.md).
 
 ## Foreseeing it
