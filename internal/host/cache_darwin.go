@@ -26,7 +26,8 @@ func (Dir) InMemory() bool { return false }
 
 // Every page counts as cached on this system.
 func survey(_, _ uintptr) {}
-func markUsed([]byte)     {}
+func populate([]byte)     {}
+func awaitPages([]byte)   {}
 func follow([]byte)       {}
 func unfollow([]byte)     {}
 

@@ -1,5 +1,3 @@
-//go:build amd64 || arm64
-
 package host
 
 import (
@@ -16,10 +14,10 @@ import (
 
 // hungPage returns a page whose first read waits, as on a hung disk, until the test ends.
 func hungPage(t *testing.T) []byte {
-	const userModeOnly, api, ioctlAPI, ioctlRegister, missing = 1, 0xaa, 0xc018aa3f, 0xc020aa00, 1 // of userfaultfd(2)
-	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|userModeOnly, 0, 0)
+	const api, ioctlAPI, ioctlRegister, missing = 0xaa, 0xc018aa3f, 0xc020aa00, 1 // of userfaultfd(2)
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
 	if errno != 0 {
-		t.Skipf("this system has no userfaultfd: %v", errno)
+		t.Skipf("this system has no userfaultfd for this user: %v", errno)
 	}
 	t.Cleanup(func() { unix.Close(int(fd)) })
 	page, err := unix.Mmap(-1, 0, pageSize, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -43,6 +41,8 @@ func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
 	if Cached(known) || !Cached(unforeseen) {
 		t.Fatal("the pages are not in the states that this test needs")
 	}
+	defer guarding.Store(guarding.Swap(true))
+	guarded.setAll(unforeseen, true)
 	tasks := runtime.GOMAXPROCS(0)
 	for range tasks {
 		go Resident(known)
@@ -80,9 +80,9 @@ func TestAPageThatCannotBeReadIsAPanicAndNoCrash(t *testing.T) {
 	}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	for name, read := range map[string]func(){
-		"Resident":     func() { Resident(view) },
+		"Resident":     func() { t.Log(Resident(view)[pageSize]) },
 		"Touch":        func() { Touch([]*byte{&view[0], &view[pageSize]}) },
-		"a known miss": func() { survey(pagesOf(view)); Resident(view) },
+		"a known miss": func() { survey(pagesOf(view)); t.Log(Resident(view)[pageSize]) },
 		"a plain read": func() { t.Log(view[pageSize]) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -94,6 +94,24 @@ func TestAPageThatCannotBeReadIsAPanicAndNoCrash(t *testing.T) {
 			debug.SetPanicOnFault(true)
 			read()
 		})
+	}
+}
+
+func TestOnlyOpenViewsOnAGuardedDiskAreGuarded(t *testing.T) {
+	defer guardedDevices.Clear()
+	defer guarding.Store(guarding.Load())
+	guards := func(view []byte) bool { _, end := pagesOf(view); return isGuarded(end - 1) }
+	Dir("/proc").Guard()
+	if _, view := mapFile(t, 2); guards(view) {
+		t.Error("a view on another disk is guarded")
+	}
+	Dir(t.TempDir()).Guard()
+	file, view := mapFile(t, 2)
+	if !guards(view) {
+		t.Error("a view on a guarded disk is not")
+	}
+	if file.Close(); guards(view) {
+		t.Error("a closed view's addresses stay guarded")
 	}
 }
 
@@ -110,7 +128,7 @@ func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
 	if err := unix.Fadvise(int(file.(*osFile).Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 		t.Fatal(err)
 	}
-	Resident(first)
+	t.Log(Resident(first)[0]) // a fault that nothing foresaw
 	for deadline := time.Now().Add(time.Minute); Cached(last); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("an evicted page still counts as cached")

@@ -132,13 +132,13 @@ func (f *osFile) Size() (int64, error) {
 }
 
 func (f *osFile) Map(length int) ([]byte, error) {
-	catchBusErrors()
 	view, err := unix.Mmap(int(f.Fd()), 0, length, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
 	_ = unix.Madvise(view, unix.MADV_RANDOM) // only advice
 	follow(view)
+	f.guard(view)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.views = append(f.views, view)
@@ -151,6 +151,7 @@ func (f *osFile) Close() error {
 	err := f.File.Close()
 	for _, view := range f.views {
 		unfollow(view)
+		guarded.setAll(view, false)
 		err = errors.Join(err, unix.Munmap(view))
 	}
 	f.views = nil

@@ -11,31 +11,38 @@ var (
 	pageShift = uint(bits.TrailingZeros(uint(pageSize)))
 )
 
-// absent has a bit for each page of the address space, which is set if that was last seen not to be in memory.
-// Addresses that are a terabyte apart share a bit, and the system backs only the part that mapped files use.
-//
-// The bits only save time. One that is wrongly set costs a system call, which corrects it.
-// One that is wrongly clear costs a wait that overlaps no other, until watchEvictions corrects it.
-var absent [1 << 22]atomic.Uint64
+// pageSet has a bit for each page of the address space. Addresses that are a terabyte apart share a bit,
+// and the system backs only the part that mapped files use.
+type pageSet [1 << 22]atomic.Uint64
 
-func absentBit(page uintptr) (word *atomic.Uint64, bit uint64) {
-	return &absent[page/64%uintptr(len(absent))], 1 << (page % 64)
+func (s *pageSet) bit(page uintptr) (word *atomic.Uint64, bit uint64) {
+	return &s[page/64%uintptr(len(s))], 1 << (page % 64)
 }
 
-func isAbsent(page uintptr) bool {
-	word, bit := absentBit(page)
+func (s *pageSet) has(page uintptr) bool {
+	word, bit := s.bit(page)
 	return word.Load()&bit != 0
 }
 
-func setAbsent(page uintptr, is bool) {
-	switch word, bit := absentBit(page); {
-	case isAbsent(page) == is: // a write would take the line from other processors' caches
+func (s *pageSet) set(page uintptr, is bool) {
+	switch word, bit := s.bit(page); {
+	case s.has(page) == is: // a write would take the line from other processors' caches
 	case is:
 		word.Or(bit)
 	default:
 		word.And(^bit)
 	}
 }
+
+func (s *pageSet) setAll(b []byte, is bool) {
+	for page, end := pagesOf(b); page < end; page++ {
+		s.set(page, is)
+	}
+}
+
+// absent has the pages that were last seen not to be in memory. One that is wrongly in it costs a system call,
+// which corrects that. One that is wrongly left out costs a fault, until watchEvictions corrects that.
+var absent pageSet
 
 // pagesOf returns the numbers of the first page that some bytes lie in, and of the one after the last.
 func pagesOf(b []byte) (first, end uintptr) {
@@ -47,10 +54,10 @@ func pagesOf(b []byte) (first, end uintptr) {
 
 // absentPages narrows some pages to those from the first that is absent to the last.
 func absentPages(first, end uintptr) (_, _ uintptr) {
-	for first < end && !isAbsent(first) {
+	for first < end && !absent.has(first) {
 		first++
 	}
-	for first < end && !isAbsent(end-1) {
+	for first < end && !absent.has(end-1) {
 		end--
 	}
 	return first, end
@@ -59,7 +66,7 @@ func absentPages(first, end uintptr) (_, _ uintptr) {
 // Cached reports whether part of a mapped file is expected to be in memory. It makes no system call if that was so when last seen.
 func Cached(mapped []byte) bool {
 	first, end := pagesOf(mapped)
-	if word, _ := absentBit(first); first%64+end-first <= 64 && word.Load()>>(first%64)&(1<<(end-first)-1) == 0 {
+	if word, _ := absent.bit(first); first%64+end-first <= 64 && word.Load()>>(first%64)&(1<<(end-first)-1) == 0 {
 		return true // the usual case, with one load
 	}
 	if first, end = absentPages(first, end); first < end {
@@ -75,9 +82,3 @@ var evicting atomic.Bool
 // Linux counts no read through a view as use, so it would evict the busiest pages as soon as any others.
 // While it evicts, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.
 const piecesPerSample, bytesPerSample = 16, 64
-
-func markPresent(mapped []byte) {
-	for page, end := pagesOf(mapped); page < end; page++ {
-		setAbsent(page, false)
-	}
-}

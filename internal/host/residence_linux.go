@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -18,7 +19,7 @@ func survey(first, end uintptr) {
 		count := min(end-first, surveyPages)
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, first<<pageShift, count<<pageShift, uintptr(unsafe.Pointer(&present)))
 		for i := range count {
-			setAbsent(first+i, errno == 0 && present[i]&1 == 0) // it fails if the file has been closed
+			absent.set(first+i, errno == 0 && present[i]&1 == 0) // it fails if the file has been closed
 		}
 	}
 }
@@ -37,7 +38,7 @@ func follow(view []byte) {
 func unfollow(view []byte) {
 	first, _ := pagesOf(view)
 	views.Delete(first)
-	markPresent(view)
+	absent.setAll(view, false)
 }
 
 // watchEvictions works for surveyStep at a time, and then rests.
@@ -61,11 +62,35 @@ func watchEvictions() {
 	}
 }
 
-// markUsed has the system count some pages as used. They must just have been read, or it would wait for the disk.
-func markUsed(mapped []byte) {
+// populate returns once some pages are in memory, and has the system count them as used. It needs Linux 5.14.
+// An error is left for the read that follows to meet.
+func populate(mapped []byte) {
 	first, end := pagesOf(mapped)
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_POPULATE_READ) // only advice
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_POPULATE_READ)
 }
+
+// awaitPages is populate for pages that are known to be missing. It hands the caller's processor to another task at once,
+// whereas the runtime may take 10 ms to notice an ordinary system call's wait.
+func awaitPages(mapped []byte) {
+	first, end := pagesOf(mapped)
+	blockInPopulate(first<<pageShift, (end-first)<<pageShift)
+}
+
+//go:nosplit
+//go:norace
+func blockInPopulate(start, length uintptr) {
+	entersyscallblock()
+	_, _, _ = syscall.RawSyscall6(unix.SYS_MADVISE, start, length, unix.MADV_POPULATE_READ, 0, 0, 0)
+	exitsyscall()
+}
+
+// The runtime has promised to keep these two for use by linkname: see go.dev/issue/67401.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
 
 func surveyViews() {
 	rested := time.Now()
@@ -83,7 +108,7 @@ func surveyViews() {
 }
 
 func anyPresent(first, end uintptr) bool {
-	for first < end && isAbsent(first) {
+	for first < end && absent.has(first) {
 		first++
 	}
 	return first < end

@@ -58,13 +58,14 @@ func (d *ownDisk) watch(ctx context.Context) {
 // ownDisks are those of one log.
 type ownDisks []*ownDisk
 
-// findOwnDisks returns the disks that are mounted at an instance's folders, given its server's data and mirror_data.
+// findOwnDisks guards and returns the disks that are mounted at an instance's folders, given its server's data and mirror_data.
+// It must come before the instance's store is opened.
 func findOwnDisks(self *layout.Node, data, mirrorData string) (all ownDisks) {
-	if folder := deploy.InstanceData(data, self.Log); onOwnDisk(folder, data) {
-		all = append(all, &ownDisk{Disk: host.Dir(folder), waiting: host.Blocked})
-	}
-	if folder := MirrorFolder(mirrorData, self); onOwnDisk(folder, mirrorData) {
-		all = append(all, &ownDisk{Disk: host.Dir(folder), waiting: host.Blocked})
+	for _, folders := range [][2]string{{deploy.InstanceData(data, self.Log), data}, {MirrorFolder(mirrorData, self), mirrorData}} {
+		if own := host.Dir(folders[0]); onOwnDisk(folders[0], folders[1]) {
+			own.Guard()
+			all = append(all, &ownDisk{Disk: own, waiting: host.Blocked})
+		}
 	}
 	return all
 }
