@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 )
 
@@ -165,6 +166,10 @@ func TestARestingConnectionStillTellsSilenceFromSlowness(t *testing.T) {
 	time.Sleep(2 * heartbeat) // for the server's ends to rest too
 	deaf.Store(true)
 	slow := r.startHold(patient)
+	// An answer takes the place of the next heartbeat, but not of those after it.
+	if _, err := patient.Call(t.Context(), "server", hold.Name, []byte{5}, patience); !api.Is(err, api.Invalid) {
+		t.Errorf("a request that was cut short gave %v", err)
+	}
 	time.Sleep(2 * heartbeat)
 	if err := <-r.startHold(cut); !errors.Is(err, errSilent) {
 		t.Errorf("the call on a silent connection gave %v", err)
