@@ -48,14 +48,14 @@ We expected sharing to be the large gain. So a build listed its open connections
 
 | When | Open | With two for each peer, one of them for bulk (calculated) |
 | --- | ---: | ---: |
-| 15 s after its start | 268 | about 250 |
-| In a move, after the kill | 84 | about 80 |
+| 15 s after its start | 268 | about 235 |
+| In a move, after the kill | 66 | 63 to 66 |
 
-Nearly all were for calls that are made once, as a node starts. Between the roles whose pairs grow with the square, one method stays in use: `ask`, or `pull`.
+Nearly all of the first row were for calls that are made once, as a node starts. Between the roles whose pairs grow with the square, one method stays in use: `ask`, or `pull`.
 And a shared lookup server has an identity for each log, so its logs could not share anyway. Sharing would need a new framing, spoken beside the old for a release,
 and a class for each of over a hundred methods. We did not build it.
 
-So two for each peer is not a bound. A replica has five connections to its leader, a sequencer six to another, and a mover three to each lookup server for each log.
+So two for each peer is not a bound. A replica has five connections to its leader, a sequencer five to another, and a mover three to each lookup server for each log.
 Those grow only linearly. And a lookup server has about four sockets for each peer in the half minute after it starts, as before.
 
 ## Choices
