@@ -128,7 +128,7 @@ func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
 	if err := unix.Fadvise(int(file.(*osFile).Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 		t.Fatal(err)
 	}
-	t.Log(Resident(first)[0]) // a fault that nothing foresaw
+	populate(first) // a fault that nothing foresaw. Linux does not count a plain read's if the runtime's signal to yield interrupts it
 	for deadline := time.Now().Add(time.Minute); Cached(last); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("an evicted page still counts as cached")
