@@ -17,7 +17,7 @@ The move took 19.8 minutes, and the wave 423 s. A bare exchange between the mach
 
 | What gave way | What we did |
 | --- | --- |
-| With a log on a second volume, a system call before each read took 54% of the lookup servers' time. | [Waits for pages](waiting-for-a-page.md) |
+| With a log on a second volume, a system call before each read took 54% of the lookup servers' time. | [Waits for pages](a-disks-wait-holds-no-processor.md) |
 | Late in the move every lookup server ran out of page cache at once. | [The model](a-model-that-runs-short-of-memory.md), and [a lookup server's memory](a-lookup-servers-memory.md) |
 | Two of 32 equal edges were spared. | [A name for each edge](edges-names.md) |
 | The one shard that was being watched hid the collapse. | [A run that explains itself](a-run-that-explains-itself.md) |

@@ -10,7 +10,7 @@ stand](#decisions-that-stand), [decisions that were replaced](#decisions-that-we
 
 ## Start here
 
-[Where the work stands](where-the-work-stands.md) says what is done and what is open. These entries then give the core of
+[The round of growth](the-round-of-growth.md) says what is done and what is open. These entries then give the core of
 today's design:
 
 1. [The main job](main-job.md): the one workload by which designs are ranked.
@@ -76,6 +76,8 @@ Where a later entry changed part of a decision, the row says so.
 | [When a leader hands over](when-a-leader-hands-over.md) | Which slowness should change the leader, and how often? |
 | [Spreading the feed](spreading-the-feed.md) | How does a leader keep its lead through a full-size move? |
 | [Scaling out](scaling-out.md) | What grew with the number of cells? |
+| [Only the old seats, or the operator, seat new witnesses](only-old-seats-seat-new-witnesses.md) | Who may seat witnesses that have lost their heads? |
+| [A majority for each timestamp](a-majority-for-each-timestamp.md) | Whose clocks may date a head? |
 
 ### Leases and freshness
 
@@ -87,6 +89,8 @@ Where a later entry changed part of a decision, the row says so.
 | [An absence waits for no epoch](an-absence-waits-for-no-epoch.md) | Which head may answer that a label is absent? |
 | [Leases carry token keys](leases-carry-token-keys.md) | How does a dropped key reach a server with old files? |
 | [No token before a lease](no-token-before-a-lease.md) | How does a sealed server with old files refuse a dropped key? |
+| [A horizon for the fence](a-horizon-for-the-fence.md) | How does P3 hold with no right clock? It replaces the timed waits of the entries above. |
+| [A past value needs a round](past-values-need-a-round.md) | How does a thawed server show no erased value? |
 
 ### Storage
 
@@ -99,6 +103,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Votes on a moving partition](votes-on-a-moving-partition.md) | How does a cell keep its vote while it is resharded? |
 | [No repair for being slow](no-repair-for-being-slow.md) | How far behind may a replica fall, and still catch up? |
 | [A second folder that a replica cannot lose sight of](a-second-folder-that-cannot-be-lost.md) | How does a replica never overlook the values on its second volume? |
+| [A disk's wait holds no processor](a-disks-wait-holds-no-processor.md) | How does a server that is short of cache go on answering? |
 
 ### Lookup servers and edges
 
@@ -114,6 +119,8 @@ Where a later entry changed part of a decision, the row says so.
 | [The edge](edge.md) | Whose token does an edge use, and what may it keep? |
 | [Both logs at once](both-logs-at-once.md) | How does a moved or an absent label take one round trip? |
 | [Crossing a seal](crossing-a-seal.md) | How does a lookup then take one request to each log, and why is that sound? |
+| [A lookup server's memory](a-lookup-servers-memory.md) | What must fit at the end of a move, and which layout has room? |
+| [Why two of 32 edges were spared, and a name for each edge](edges-names.md) | How are edges that share a token kept equal? |
 
 ### Networks and regions
 
@@ -128,6 +135,8 @@ Where a later entry changed part of a decision, the row says so.
 | [Choosing a peer](choosing-a-peer.md) | How does a slow replica lose its share, and win it back? |
 | [Regions](regions.md) | How does work stay in its region, and what still crosses? |
 | [Distant regions, and lost ones](distance.md) | How do regions work 250 ms apart, and how is a lost one replaced? |
+| [Idle connections, and redials that back off](idle-connections.md) | What does each peer cost an idle node? |
+| [A phone's own hedges on a slow link](hedges-on-a-slow-link.md) | When should a phone drop a second copy of a reply? |
 
 ### Overload
 
@@ -191,6 +200,12 @@ Where a later entry changed part of a decision, the row says so.
 | [Backups of a running cluster](backups.md) | How is a running cluster backed up and checked, without keeping erased values? |
 | [Erasure after the seal](erasure-after-the-seal.md) | Where does a log that takes no entry keep its erasures? **Since then:** [Erasures outlast the folder](erasures-outlast-the-folder.md) replaced its audit trail. |
 | [Erasures outlast the folder](erasures-outlast-the-folder.md) | How does a recovery learn of erasures that are later than its backup? |
+| [An abandoned log must be quiet before the new one takes over](an-abandoned-log-must-be-quiet.md) | When may the new log take updates after a recovery? |
+| [A backup's head is the operator's choice](a-backups-head-is-the-operators-choice.md) | Who gives up the updates after a backup? |
+| [Only a new root makes garbage](backups-at-a-quota.md) | What may a backup delete? |
+| [A backup retains erased values for a week](retaining-erased-values.md) | How are a thief's erasures undone? |
+| [Backups go over TLS, and a check leaves no values](backups-leave-no-stray-values.md) | Where could a backup leak values? |
+| [Repeating an erasure](repeating-an-erasure.md) | Which values does a repeat destroy? |
 
 ### The client and its updates
 
@@ -209,6 +224,9 @@ Where a later entry changed part of a decision, the row says so.
 | [One bundle](one-bundle.md) | How does `public.json` outlive the app's release? |
 | [One client, wrapped twice](sdks.md) | How do apps in other languages link it, in under 2 MB? |
 | [A sync that yields](a-sync-that-yields.md) | How does a long sync in JavaScript leave time for lookups? |
+| [Every write names its base](every-write-names-its-base.md) | Why did `Update` go? |
+| [A revived key is an error, and every seal is pinned](a-revived-key-is-an-error.md) | What does a lookup return after a lossy recovery? |
+| [A version without its value is withheld, not erased](withheld-versions.md) | When may a phone believe that a value was erased? |
 
 ### Publishing and tokens
 
@@ -219,6 +237,8 @@ Where a later entry changed part of a decision, the row says so.
 | [One token, one rate](one-token-one-rate.md) | What makes two tokens the same? |
 | [Limited tokens](limited-tokens.md) | How are lookups limited without limiting monitoring? |
 | [Tokens for latest values](tokens-for-latest-values.md) | How is a token kept from reading a label's earlier values? |
+| [A copy says why it is out of step](a-copy-says-why-it-is-out-of-step.md) | How does an erasure outlast a move? |
+| [Safe defaults for tokens](safe-defaults-for-tokens.md) | What did a token allow unasked? |
 
 ### Operating
 
@@ -232,6 +252,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Rolling upgrades](rolling-upgrades.md) | What must this release tolerate, so that the next needs no outage? |
 | [Kubernetes](kubernetes.md) | How does a new log get its first data exactly once, on a system that puts everything back? |
 | [What we ship](what-we-ship.md) | Why are the example balancer, the alerts and `make test` as they are? |
+| [A terminal changes nothing](a-terminal-changes-nothing.md) | Why does no command ask a question? |
 
 ### Test tools
 
@@ -252,6 +273,9 @@ Where a later entry changed part of a decision, the row says so.
 | [Overload in the simulation](overload-in-the-simulation.md) | What can simulated time show of the same triggers? |
 | [The scale model](scale-model.md) | What can one machine show of a full-size cluster? |
 | [A run that is hard to lose](a-run-that-is-hard-to-lose.md) | How does one script take many machines through a drill? |
+| [CI runs from two queues](ci-schedule.md) | How do the same tests take half the time? |
+| [A model that runs short of memory](a-model-that-runs-short-of-memory.md) | How does one machine show what the full size ran out of? |
+| [A run that explains itself](a-run-that-explains-itself.md) | What must a run across machines report? |
 
 ## Decisions that were replaced
 
@@ -282,6 +306,7 @@ These are runs, and what they showed about the design of their day. The more rec
 
 | Entry | The question |
 | --- | --- |
+| [Release 0.6.1 at full size](0-6-1-at-full-size.md) | What gave way on 200 cores? |
 | [A quarter of the story](a-quarter-of-the-story.md) | Does the story end by itself, through faults? |
 | [Voters that are short of cache](voters-short-of-cache.md) | Why did small voters read so much? |
 | [An eighth of the grown log](an-eighth-of-the-grown-log.md) | Can a small voter serve, vote and be replaced with its share of two billion versions? |
@@ -330,6 +355,15 @@ All the reviewers and testers were models.
 | [A second reading of the eased tests](a-second-reading-of-the-eased-tests.md) | Which tests were wrongly eased before 0.6.0, and which are back? |
 | [Second readings](second-readings-of-pages-descents-and-lanes.md) | Which forgery does the draft's monitoring miss, and what do the reviews rest on? |
 | [More second readings](second-readings-of-climbs-and-second-folders.md) | Is the forgery that the draft misses now caught, and is a replica's second folder safe? |
+| [Reviewing the horizon](reviewing-the-horizon.md) | Does the fence hold when voters are replaced? |
+| [A review of the fixes to witnesses, recovery and backups](review-of-witnesses-and-backups.md) | Do the fixes to seats, closures and backups hold? |
+| [Review of repeats, withheld versions and the marks of publishing](review-of-repeats-and-withheld-versions.md) | Can a repeat still destroy a later key? |
+| [A review of explicit bases, revived keys, past values and tokens](a-review-of-revived-keys-and-tokens.md) | Can a revived key still pass? |
+| [A second review of the safety fixes](a-second-review-of-the-safety-fixes.md) | Do those reviews' repairs hold? |
+| [A third review of the safety fixes](a-third-review-of-the-safety-fixes.md) | Do the second review's repairs hold? |
+| [A review of the waits for pages, and of the forecast of memory](review-of-pages-and-memory.md) | What does a stalled disk do to the new waits? |
+| [A review of idle connections, edges' names and slow links](review-of-the-transports.md) | Do back-offs, names and dropped hedges lose a call? |
+| [The two seeds that 0.6.1 failed](the-two-seeds-of-0-6-1.md) | Was the system at fault, or the tests? |
 
 ## Bugs
 

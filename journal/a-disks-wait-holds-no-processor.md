@@ -6,6 +6,8 @@ At full size, 0.6.1's lookup servers ran short of page cache late in the move. T
 We inferred that page faults held Go's processors, that the collector waited for them, and that the gate took this for a lack of processors.
 Separately, `host.AvoidFaults` kept [a hung disk](bugs/one-logs-hung-disk-froze-the-server.md) from freezing a server by three system calls for each piece, which took 54% of the servers' time.
 
+**The touch that this entry chose has since been replaced,** because it needed assembly. [The last section](#without-assembly) says how. The other figures are of the code before that.
+
 ## How we measured
 
 `BenchmarkShortage` is one server's stores and its gate on four whole cores, during a move, with no network and no monitoring. It offers searches at a fixed rate, and times each from when it was due.

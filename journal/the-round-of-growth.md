@@ -1,0 +1,78 @@
+# The round of growth
+
+This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **One is done.** A part that CI refuses counts too.
+
+| Part | Plan | State |
+| --- | --- | --- |
+| 1 | Every known loss and wrong answer, a shorter CI, the early tidying, the scale model, and the first steps of the clean run | Done, but for what is listed below |
+| 2 | The clean run at full size, early. The request path, and trails on replicas. Begin the wave, and keys. | |
+| 3 | The grown log, and the story on fewer cores. Finish keys and daily use. | |
+| 4 | A thousand machines, the manual and the last checks | |
+
+## Start the next part here
+
+**Nothing of this round has run on more than one machine.** The next step is the full-size run, which asks what no model can: do the lookup servers' processors have a quarter to spare, and do the fence's rounds hold at 200,000 lookups a second?
+
+    deploy/fleet/run.sh --faults story deploy/fleet/256.toml $I data results wave --calm 60s --seed FRESH
+
+- Run `make model` on an idle machine first. Every run of it so far was at a load of 60 to 340, and none had faults or the final code. [One run with shared lookup servers collapsed](a-lookup-servers-memory.md), for no cause that we found.
+- `256.toml` gives each log its own lookup servers, and needs no second volume. It has not been through `run.sh`. Shared servers still lack about 0.6 GB each, so `200.toml` is no way to a clean run.
+- Watch `progress.log` on the first generator, and fetch that machine by itself. `drill.txt` has [the verdict](a-run-that-explains-itself.md). A clean run checks every label, which the last run did not, so allow for that time.
+- [The fence now waits for a dead server](a-horizon-for-the-fence.md) after two minutes, and [at once if a voter restarts while another server is dead](reviewing-the-horizon.md).
+
+## What the first part changed
+
+| Area | Entries |
+| --- | --- |
+| P3 without clocks, and heads dated ahead | [The horizon](a-horizon-for-the-fence.md), [timestamps](a-majority-for-each-timestamp.md) |
+| Witnesses, abandoned logs and scripts | [Seats](only-old-seats-seat-new-witnesses.md), [quiet](an-abandoned-log-must-be-quiet.md), [terminals](a-terminal-changes-nothing.md) |
+| Backups | [Heads](a-backups-head-is-the-operators-choice.md), [quotas](backups-at-a-quota.md), [retention](retaining-erased-values.md), [stray values](backups-leave-no-stray-values.md) |
+| Erasure and publishing | [Repeats](repeating-an-erasure.md), [withheld versions](withheld-versions.md), [copies](a-copy-says-why-it-is-out-of-step.md) |
+| The client and tokens | [Bases](every-write-names-its-base.md), [revived keys](a-revived-key-is-an-error.md), [past values](past-values-need-a-round.md), [tokens](safe-defaults-for-tokens.md) |
+| Towards the clean run | [The model](a-model-that-runs-short-of-memory.md), [waits for the disk](a-disks-wait-holds-no-processor.md), [memory](a-lookup-servers-memory.md), [edges](edges-names.md), [reports](a-run-that-explains-itself.md) |
+| The request path's first steps | [Connections](idle-connections.md), [slow links](hedges-on-a-slow-link.md) |
+| CI | [Two queues](ci-schedule.md) |
+
+Every safety fix had a reviewer, a model that had not written it. As in the last round, **they found wrong answers in the new fixes themselves:** a replaced voter that vouched for the fence, a fork by `up`,
+a repeat that destroyed a later key, and a revived key that came back after one `monitor`. A second reviewer found five more faults beside the first repairs, and a third found none.
+
+### What the safety fixes cost
+
+`drill wave --scale 0.004 --seed 81733 --check-share 0.2` ran alternately on an idle AMD EPYC of 32 cores, each commit with its own generator. No run had a miss or a violation.
+The later commit has the fixes and the edges' names, but not the last repairs, or the changes to pages and connections.
+
+| | a4ed8516 | 9863ac64 |
+| --- | --- | --- |
+| Servers' time, s | 330, 268, 263 | 305, 290, 274 |
+| Lookups' p99, ms | 11.3, 9.5, 9.2 | 10.1, 9.6, 9.2 |
+| Lookups answered with no call to another server | 94%, 95%, 94% | 69%, 68%, 73% |
+| Servers' time for a sleeper, ms | 5.3, 3.2, 3.2 | 3.5, 3.4, 3.3 |
+| The move, s | 48.2, 48.0, 47.2 | 46.8, 46.6, 46.3 |
+
+The host was short of processors in the first pair. The other two put the cost at 4 to 8%. This move is shorter than the horizon, so every unmoved label needs a round, where at full size an eighth would.
+Across regions the price is larger: a lookup's p99 in a move is now one round trip, 75 ms in the simulation against 8.
+
+### The tidying
+
+| Step | State |
+| --- | --- |
+| The release's name | 0.7.0-dev, which a test ties to the changelog. Another checks the table of formats. |
+| Support for servers before 0.6.1 | Five calls and most fallbacks are gone. Left: IDs that stand for 0.5.0 in `incarnation`, which stored rosters also hold; `WithdrawVote` and `identify`, whose "unknown call" still passes; optional tails in `protocol`, and their comments. The first two touch voting, so they need a review. Only tests call `Steer`. |
+| `move` | Split into `mover` and `operator` |
+| `admin/deploy` | The record of erasures is now `admin/erasurelog`. The guards and the nodes' configuration remain, since they share the private state of one `init`. |
+| The four checks of the operator's folder | One, with an argument for who must answer |
+
+We had expected the fixes to shrink the code, since most were designed as deletions. With the fleet's new reports, the source outside tests grew by about 4,000 lines.
+
+## Left open
+
+| What | Entry |
+| --- | --- |
+| Many outside cases now fail in their set-up. They call `Update`, or need `--trial`, `--head`, `--is-off` or `issuer`. `cases/` has a script for the first, and a patch for 22 cases of backups. The suite has not been run as a whole. | [Bases](every-write-names-its-base.md) |
+| The overload drill has not been run as a whole. Its new strike, with one token for all edges, still fails some runs. | [Edges](edges-names.md) |
+| With a fast disk and busy cores, a server that is short of cache is no better than before. | [Waits for the disk](a-disks-wait-holds-no-processor.md) |
+| A repeated erasure of 100,000 labels takes five to eight times as long as the first, and one ended as interrupted. | [The review](review-of-repeats-and-withheld-versions.md) |
+| The generator is no cheaper. | [Reports](a-run-that-explains-itself.md) |
+| Methods do not share connections, and a start still makes 30,000 dials at 101 nodes. | [Connections](idle-connections.md) |
+
+Fresh seeds were taken from 71,000,000 to 77,999,999, so start the next at 78,000,000.
