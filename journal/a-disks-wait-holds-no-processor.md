@@ -117,3 +117,25 @@ The same reviewer found that the first sample of uses could wait for the disk un
 - A page that is evicted between its touch and its use still faults on a processor, so that known issue stays.
 - The hung and the failing disk of the original case both pass on real processes, with no failure in 171 and 157 lookups. That was before the sample of uses, and the hung disk passed again after it, in 202. The case needed `init --trial`.
 - The shortage has not been run on a whole lookup server with sockets and monitoring. Bulk work keeps its turn while it waits for the disk, and its reads do not queue.
+
+## Without assembly
+
+The system must be written in Go, and the touch needed a handler of `SIGBUS` in assembly for each processor. It came in 456a201b, and went in 5da59601. We considered these in its place:
+
+| Option | Outcome |
+| --- | --- |
+| The same touch in Go, with no handler | Not built. A failed read, or a file that was cut short, would end the process for every log. |
+| Only the bitmap | One stale bit on a hung disk freezes every log. |
+| **The bitmap, and a system call before each read only while some log has its own disk** | Chosen. A known miss waits in `madvise`, and still hands its processor over at once. Files on tmpfs never pay. |
+
+We first guarded only the log's own disk, expecting the server's to cost nearly what 0.6.1 paid. A reviewer, a model, then hung the server's disk: 28 of 29 lookups in the other log failed, where 0.6.1 failed none.
+And the guess was wrong, since offsets are now in the heap and a batch makes one call for each page. So both disks are guarded. These are µs in `BenchmarkFullSize/old`, with 256 shards and no history, as means of three on a loaded machine:
+
+| | Edge | Phone | Leaf applied |
+| --- | ---: | ---: | ---: |
+| With the assembly | 47.4 | 70.7 | 11.8 |
+| Without it | 50.1 | 70.3 | 11.0 |
+| Without it, and every file guarded | 62.2 | 99.3 | 12.8 |
+
+**Two goals are therefore missed.** On a server that gives a log its own disk, a cached page costs a system call, which makes a search 24 to 41% dearer where 0.6.1 made it six times as dear.
+Elsewhere a page that was evicted since the last survey holds its processor while it is read. The runtime seldom took a processor from so short a wait anyway, but we have not repeated the tables of running short on this code.

@@ -54,7 +54,7 @@ An unforeseen fault holds its processor again, unless its disk is guarded. So th
 The bound on threads still matters for foreseen misses, which a replica does not queue. A log's own disk that hangs or fails still stops no other log: none of 178 lookups failed in either case.
 
 **One thing is worse than in 0.6.1.** We left the old log on the server's disk, gave the new log its own, and hung the server's. The process froze, and 28 of 29 lookups in the new log failed, where 0.6.1 failed none of 169.
-That release made a system call for every view once any log had its own disk. Doing so again would bring back the cost that this work set out to remove, so the manual and the changelog state the limit.
+That release made a system call for every view once any log had its own disk. Doing so again would bring back the cost that this work set out to remove, we thought. [It cost far less, and has been mended](a-disks-wait-holds-no-processor.md#without-assembly).
 
 **Linux does not count a slow fault of a plain read.** `TestEvictionsByTheSystemAreNoticed` failed in 18 of 400 runs on a busy disk. We first guessed that `MADV_POPULATE_READ` goes uncounted, but it is counted.
 With `GODEBUG=asyncpreemptoff=1` none of 296 runs failed. We infer that the runtime's signal interrupts a fault of over 10 ms, whose second try is then minor. The test now faults in a system call.

@@ -70,7 +70,7 @@ We had expected the fixes to shrink the code, since most were designed as deleti
 | --- | --- |
 | Many outside cases now fail in their set-up. They call `Update`, or need `--trial`, `--head`, `--is-off` or `issuer`. `cases/` has a script for the first, and a patch for 22 cases of backups. The suite has not been run as a whole. | [Bases](every-write-names-its-base.md) |
 | The overload drill has not been run as a whole. Its new strike, with one token for all edges, still fails some runs. | [Edges](edges-names.md) |
-| With a fast disk and busy cores, a server that is short of cache is no better than before. | [Waits for the disk](a-disks-wait-holds-no-processor.md) |
+| With a fast disk and busy cores, a server that is short of cache is no better than before. A log on its own disk still costs a system call for each cached page. The shortage has not been measured on the final code. | [Waits for the disk](a-disks-wait-holds-no-processor.md) |
 | A repeated erasure of 100,000 labels takes five to eight times as long as the first, and one ended as interrupted. | [The review](review-of-repeats-and-withheld-versions.md) |
 | The generator is no cheaper. | [Reports](a-run-that-explains-itself.md) |
 | Methods do not share connections, and a start still makes 30,000 dials at 101 nodes. | [Connections](idle-connections.md) |

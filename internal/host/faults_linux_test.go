@@ -98,14 +98,17 @@ func TestAPageThatCannotBeReadIsAPanicAndNoCrash(t *testing.T) {
 }
 
 func TestOnlyOpenViewsOnAGuardedDiskAreGuarded(t *testing.T) {
-	defer guardedDevices.Clear()
+	t.Cleanup(func() { clear(devices.guarded) }) // after the files have closed
 	defer guarding.Store(guarding.Load())
 	guards := func(view []byte) bool { _, end := pagesOf(view); return isGuarded(end - 1) }
 	Dir("/proc").Guard()
-	if _, view := mapFile(t, 2); guards(view) {
+	_, earlier := mapFile(t, 2)
+	if guards(earlier) {
 		t.Error("a view on another disk is guarded")
 	}
-	Dir(t.TempDir()).Guard()
+	if Dir(t.TempDir()).Guard(); !guards(earlier) {
+		t.Error("a view that was open before its disk was guarded is not")
+	}
 	file, view := mapFile(t, 2)
 	if !guards(view) {
 		t.Error("a view on a guarded disk is not")

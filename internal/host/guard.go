@@ -7,29 +7,63 @@ import (
 )
 
 var (
-	guardedDevices sync.Map    // of the folders that Guard was given
-	guarding       atomic.Bool // once there is such a device
-	guarded        pageSet     // the pages of views of files on those devices
+	guarding atomic.Bool // once Guard has been called
+	guarded  pageSet     // the pages of the open views on guarded devices
 )
 
+// devices has the open views on each device, since a disk may come to be guarded while its files are in use.
+var devices = struct {
+	sync.Mutex
+	views   map[uintptr]deviceView // by address
+	guarded map[uint64]bool
+}{views: map[uintptr]deviceView{}, guarded: map[uint64]bool{}}
+
+type deviceView struct {
+	device uint64
+	view   []byte
+}
+
+func deviceOf(info *syscall.Stat_t) uint64 { return uint64(info.Dev) } //nolint:unconvert // it is narrower on some systems
+
 // Guard keeps the process running if the folder's disk hangs. The system may have evicted a page that counts as cached,
-// and one fault on a hung disk stops every task. So in that disk's files that are mapped from now on, every read of a
-// page makes a system call first. That costs about half a microsecond, so use it only for a disk without which the
-// process has other work to do. See journal/a-disks-wait-holds-no-processor.md.
+// and one fault on a hung disk stops every task. So every read of that disk's mapped files then makes a system call first.
+// That makes a search up to two fifths dearer, so use it only for a disk without which the process has other work to do.
+// See journal/a-disks-wait-holds-no-processor.md.
 func (d Dir) Guard() {
 	var info syscall.Stat_t
-	if syscall.Stat(string(d), &info) == nil { // otherwise no file can be mapped there
-		guardedDevices.Store(info.Dev, true)
-		guarding.Store(true)
+	if syscall.Stat(string(d), &info) != nil { // no file can be mapped there
+		return
+	}
+	devices.Lock()
+	defer devices.Unlock()
+	devices.guarded[deviceOf(&info)] = true
+	for _, v := range devices.views {
+		if v.device == deviceOf(&info) {
+			guarded.setAll(v.view, true)
+		}
+	}
+	guarding.Store(true)
+}
+
+// noteView records a new view of the file, until forgetView.
+func (f *osFile) noteView(view []byte) {
+	var info syscall.Stat_t
+	_ = syscall.Fstat(int(f.Fd()), &info) // the file has just been mapped
+	devices.Lock()
+	defer devices.Unlock()
+	devices.views[addressOf(view)] = deviceView{deviceOf(&info), view}
+	if devices.guarded[deviceOf(&info)] {
+		guarded.setAll(view, true)
 	}
 }
 
-func (f *osFile) guard(view []byte) {
-	var info syscall.Stat_t
-	if guarding.Load() && syscall.Fstat(int(f.Fd()), &info) == nil {
-		_, listed := guardedDevices.Load(info.Dev)
-		guarded.setAll(view, listed)
+func forgetView(view []byte) {
+	devices.Lock()
+	defer devices.Unlock()
+	if devices.guarded[devices.views[addressOf(view)].device] {
+		guarded.setAll(view, false)
 	}
+	delete(devices.views, addressOf(view))
 }
 
 func isGuarded(page uintptr) bool { return guarding.Load() && guarded.has(page) }

@@ -138,7 +138,7 @@ func (f *osFile) Map(length int) ([]byte, error) {
 	}
 	_ = unix.Madvise(view, unix.MADV_RANDOM) // only advice
 	follow(view)
-	f.guard(view)
+	f.noteView(view)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.views = append(f.views, view)
@@ -151,7 +151,7 @@ func (f *osFile) Close() error {
 	err := f.File.Close()
 	for _, view := range f.views {
 		unfollow(view)
-		guarded.setAll(view, false)
+		forgetView(view)
 		err = errors.Join(err, unix.Munmap(view))
 	}
 	f.views = nil

@@ -59,11 +59,13 @@ func (d *ownDisk) watch(ctx context.Context) {
 type ownDisks []*ownDisk
 
 // findOwnDisks guards and returns the disks that are mounted at an instance's folders, given its server's data and mirror_data.
-// It must come before the instance's store is opened.
 func findOwnDisks(self *layout.Node, data, mirrorData string) (all ownDisks) {
 	for _, folders := range [][2]string{{deploy.InstanceData(data, self.Log), data}, {MirrorFolder(mirrorData, self), mirrorData}} {
 		if own := host.Dir(folders[0]); onOwnDisk(folders[0], folders[1]) {
 			own.Guard()
+			if shared := host.Dir(folders[1]); !shared.InMemory() { // this log must outlast that disk too
+				shared.Guard()
+			}
 			all = append(all, &ownDisk{Disk: own, waiting: host.Blocked})
 		}
 	}
