@@ -60,6 +60,16 @@ That release made a system call for every view once any log had its own disk. Do
 With `GODEBUG=asyncpreemptoff=1` none of 296 runs failed. We infer that the runtime's signal interrupts a fault of over 10 ms, whose second try is then minor. The test now faults in a system call.
 The product has the same gap: `watchEvictions` sleeps on while every unforeseen fault is that slow. One quicker fault wakes it. The count of blocks read would not have that gap, but each probe of a disk would raise it.
 
+## After "Guard the server's disk too, once a log has its own"
+
+Another reviewer, a model, ran both hangs again on real processes, once each. With the server's disk hung, none of 202 lookups in the new log failed, and with the old log's own disk hung none of 201.
+Nine and ten threads were waiting for pages, so the hangs were felt. These finds are from reading, and none is mended:
+
+- No test fails if `findOwnDisks` stops guarding the server's disk. Nor does one if `unwatched` is left out of `guard` or `assemble`, since its test calls it directly.
+- A log's own folder is guarded even on tmpfs, as in the first of those runs. So its files pay for the system calls, although they cannot wait.
+- `dropCopies`, in the client, compares paces over as little as 250 ms and one step of the leading reply. A hedge with a step every 200 ms can thus be dropped beside one with a step every 2 s. Its address may be asked again.
+- It also counts the leading reply's steps from the furthest that any had got. After a reply has broken off at 100 steps, two new copies share the link until about step 200, where one used to go at step 101.
+
 ## Not tried
 
 We did not run on arm64, a kernel before 5.14, a container with a limit on tasks, or the forecast on real processes that are short of memory.
