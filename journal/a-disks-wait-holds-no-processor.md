@@ -126,7 +126,7 @@ The system must be written in Go, and the touch needed a handler of `SIGBUS` in 
 | --- | --- |
 | The same touch in Go, with no handler | Not built. A failed read, or a file that was cut short, would end the process for every log. |
 | Only the bitmap | One stale bit on a hung disk freezes every log. |
-| **The bitmap, and a system call before each read only while some log has its own disk** | Chosen. A known miss waits in `madvise`, and still hands its processor over at once. Files on tmpfs never pay. |
+| **The bitmap, and a system call before each read only while some log has its own disk** | Chosen. A known miss waits in `madvise`, and still hands its processor over at once. A `mirror_data` on tmpfs that all logs share does not pay. |
 
 We first guarded only the log's own disk, expecting the server's to cost nearly what 0.6.1 paid. A reviewer, a model, then hung the server's disk: 28 of 29 lookups in the other log failed, where 0.6.1 failed none.
 And the guess was wrong, since offsets are now in the heap and a batch makes one call for each page. So both disks are guarded. These are µs in `BenchmarkFullSize/old`, with 256 shards and no history, as means of three on a loaded machine:

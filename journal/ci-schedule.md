@@ -85,3 +85,8 @@ What is lost: four places in `simtest` run `store.Check` on `host.OS`, with one 
 
 With these tests the computing comes to 24,000 to 29,000 core-seconds, or 13 to 15 minutes. The real-time step should take 8 or 9. Both are
 from the loaded machine, so we expect 20 to 24 minutes in all.
+
+## The first whole run
+
+It took 1,413 s on 32 cores with an empty build cache, against 43 minutes before. That misses the goal of 22 minutes by a minute and a half. Other work ran beside its first ten minutes.
+The builds took 116 s, the computing jobs 824 and the real-time jobs 473. `make check` took 208 s on four cores, where the goal is 180.

@@ -50,7 +50,18 @@ The later commit has the fixes and the edges' names, but not the last repairs, o
 | The move, s | 48.2, 48.0, 47.2 | 46.8, 46.6, 46.3 |
 
 The host was short of processors in the first pair. The other two put the cost at 4 to 8%. This move is shorter than the horizon, so every unmoved label needs a round, where at full size an eighth would.
-Across regions the price is larger: a lookup's p99 in a move is now one round trip, 75 ms in the simulation against 8.
+The part's final product code then ran the same way, with `--seed 92417 --check-share 0.1`, again with no miss or violation:
+
+| | a4ed8516 | 4a49307e |
+| --- | --- | --- |
+| Servers' time, s | 315, 259, 261 | 276, 283, 275 |
+| Lookups' p99, ms | 10.8, 9.0, 9.5 | 8.8, 9.1, 9.1 |
+| Servers' time for a sleeper, ms | 4.3, 3.0, 2.8 | 3.9, 4.0, 3.8 |
+| The wave, s | 5.1, 3.6, 3.3 | 4.2, 4.2, 3.8 |
+
+So the whole costs 6% at the median. **A sleeper now costs 30% more at the median,** where it cost 6% more at 9863ac64. We have not found why. The changes between the two are to pages, the collector's room, connections and the last repairs, so time those apart before working on the wave.
+
+Across regions the fence's price is larger: a lookup's p99 in a move is now one round trip, 75 ms in the simulation against 8.
 
 ### The tidying
 
@@ -72,6 +83,7 @@ We had expected the fixes to shrink the code, since most were designed as deleti
 | The overload drill has not been run as a whole. Its new strike, with one token for all edges, still fails some runs. | [Edges](edges-names.md) |
 | With a fast disk and busy cores, a server that is short of cache is no better than before. A log on its own disk still costs a system call for each cached page. The shortage has not been measured on the final code. | [Waits for the disk](a-disks-wait-holds-no-processor.md) |
 | A repeated erasure of 100,000 labels takes five to eight times as long as the first, and one ended as interrupted. | [The review](review-of-repeats-and-withheld-versions.md) |
+| No test would fail if the node stopped guarding its own disk, or bounding its threads. A phone can drop a hedge that is faster than the reply that it keeps. | [The review](review-of-pages-and-memory.md) |
 | The generator is no cheaper. | [Reports](a-run-that-explains-itself.md) |
 | Methods do not share connections, and a start still makes 30,000 dials at 101 nodes. | [Connections](idle-connections.md) |
 
