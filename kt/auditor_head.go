@@ -39,7 +39,7 @@ func (c *Configuration) VerifyAuditorHead(head AuditorHead) error {
 	if err != nil {
 		return err
 	}
-	if len(head.Signature) != signatureSize || !valid(c.auditorHeadTBS(head.Timestamp, head.Size, head.Root), head.Signature) {
+	if !valid(c.auditorHeadTBS(head.Timestamp, head.Size, head.Root), head.Signature) {
 		return badProof("wrong auditor's signature")
 	}
 	return nil
@@ -51,7 +51,7 @@ func (c *Configuration) auditorHeadTBS(at Timestamp, size Size, root Hash) []byt
 
 func (c *Configuration) auditorChecker(key []byte) (signatureChecker, error) {
 	return parseKey(c.Suite, "auditor's", func(p *primitives) (signatureChecker, error) {
-		return p.parseChecker(key)
+		return p.parseSized(key)
 	})
 }
 

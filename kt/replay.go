@@ -27,7 +27,7 @@ func (c *Configuration) VerifyReplay(auditor []byte, head SignedRoot) error {
 	if err != nil {
 		return err
 	}
-	if len(head.Signature) != signatureSize || !valid(c.replayTBS(head.Size, head.Root), head.Signature) {
+	if !valid(c.replayTBS(head.Size, head.Root), head.Signature) {
 		return badProof("wrong auditor's signature")
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 	"math/big"
 )
 
-const signatureSize = 64
+const curveSignatureSize = 64
 
 // SigningKey signs tree heads. It is safe for concurrent use.
 type SigningKey struct {
@@ -22,7 +22,7 @@ type SigningKey struct {
 }
 
 // signers is apart from suites so that an app, which only verifies, links no ECDSA signing.
-var signers = [...]func(seed [32]byte) *SigningKey{P256: newP256Signer, Ed25519: newEd25519Signer}
+var signers = map[Suite]func(seed [32]byte) *SigningKey{P256: newP256Signer, Ed25519: newEd25519Signer, Ed25519MLDSA44: newHybridSigner}
 
 // NewSigningKey derives a key of a valid suite from any seed.
 func NewSigningKey(suite Suite, seed [32]byte) *SigningKey { return signers[suite](seed) }
@@ -58,7 +58,7 @@ func (c *Configuration) verify(message, signature []byte, otherwise string) erro
 	if err != nil {
 		return err
 	}
-	if len(signature) != signatureSize || !valid(message, signature) {
+	if !valid(message, signature) {
 		return badProof(otherwise)
 	}
 	return nil
@@ -68,13 +68,21 @@ func (c *Configuration) treeHeadTBS(size Size, root Hash) []byte {
 	return append(binary.BigEndian.AppendUint64(c.Encode(), uint64(size)), root[:]...)
 }
 
-// signatureChecker is a public key. It is given only signatures of signatureSize bytes.
+// signatureChecker is a public key. It is given only signatures of its suite's length, unless it comes from parseSized.
 type signatureChecker func(message, signature []byte) bool
 
 func (c *Configuration) signatureChecker() (signatureChecker, error) {
 	return parseKey(c.Suite, "signature", func(p *primitives) (signatureChecker, error) {
-		return p.parseChecker(c.SignatureKey)
+		return p.parseSized(c.SignatureKey)
 	})
+}
+
+// parseSized returns a checker that refuses a signature of the wrong length.
+func (p *primitives) parseSized(public []byte) (signatureChecker, error) {
+	valid, err := p.parseChecker(public)
+	return func(message, signature []byte) bool {
+		return len(signature) == p.signatureSize && valid(message, signature)
+	}, err
 }
 
 func newEd25519Signer(seed [32]byte) *SigningKey {
@@ -110,9 +118,9 @@ func signP256(key *ecdsa.PrivateKey, message []byte) []byte {
 	if err != nil {
 		panic("kt: signing with a valid key: " + err.Error())
 	}
-	signature := make([]byte, signatureSize)
-	parsed.R.FillBytes(signature[:signatureSize/2])
-	parsed.S.FillBytes(signature[signatureSize/2:])
+	signature := make([]byte, curveSignatureSize)
+	parsed.R.FillBytes(signature[:curveSignatureSize/2])
+	parsed.S.FillBytes(signature[curveSignatureSize/2:])
 	return signature
 }
 
@@ -123,7 +131,7 @@ func parseP256Checker(public []byte) (signatureChecker, error) {
 	}
 	return func(message, signature []byte) bool {
 		digest := sha256.Sum256(message)
-		r, s := signature[:signatureSize/2], signature[signatureSize/2:]
+		r, s := signature[:curveSignatureSize/2], signature[curveSignatureSize/2:]
 		return ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(r), new(big.Int).SetBytes(s))
 	}, nil
 }

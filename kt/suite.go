@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/kt/vrf"
 )
 
-// Suite is a cipher suite: a signature scheme and a VRF on one curve.
+// Suite is a cipher suite: a signature scheme and a VRF.
 type Suite uint16
 
 // The cipher suites of section 17.1.
@@ -16,34 +16,49 @@ const (
 	Ed25519 Suite = 2
 )
 
+// Ed25519MLDSA44 signs with both Ed25519 and ML-DSA-44, and has the VRF of Ed25519.
+// Its number is for private use, and docs/extensions.md specifies it.
+const Ed25519MLDSA44 Suite = 0xF001
+
+// MaxSignatureSize is the length of the longest signature of any suite.
+const MaxSignatureSize = hybridSignatureSize
+
+// SuiteNames lists the suites, for messages to users.
+const SuiteNames = "p256, ed25519 or ed25519-mldsa44"
+
 // primitives is everything that differs between suites, but for private keys. Phones link all that it names.
 type primitives struct {
-	name         string
-	proofSize    int
-	parseVRF     func(public []byte) (vrf.PublicKey, error)
-	parseChecker func(public []byte) (signatureChecker, error)
+	name          string
+	proofSize     int
+	signatureSize int
+	parseVRF      func(public []byte) (vrf.PublicKey, error)
+	parseChecker  func(public []byte) (signatureChecker, error)
 }
 
-var suites = [...]*primitives{
-	P256:    {"p256", vrf.P256ProofSize, vrf.ParseP256, parseP256Checker},
-	Ed25519: {"ed25519", vrf.Ed25519ProofSize, vrf.ParseEd25519, parseEd25519Checker},
+var suites = map[Suite]*primitives{
+	P256:           {"p256", vrf.P256ProofSize, curveSignatureSize, vrf.ParseP256, parseP256Checker},
+	Ed25519:        {"ed25519", vrf.Ed25519ProofSize, curveSignatureSize, vrf.ParseEd25519, parseEd25519Checker},
+	Ed25519MLDSA44: {"ed25519-mldsa44", vrf.Ed25519ProofSize, hybridSignatureSize, vrf.ParseEd25519, parseHybridChecker},
 }
 
-// parseSuite returns the suite with the given name, "p256" or "ed25519".
+// parseSuite returns the suite with the given name.
 func parseSuite(name string) (Suite, error) {
 	for s, p := range suites {
-		if p != nil && p.name == name {
-			return Suite(s), nil
+		if p.name == name {
+			return s, nil
 		}
 	}
-	return 0, fmt.Errorf("kt: unknown suite %q: use p256 or ed25519", name)
+	return 0, fmt.Errorf("kt: unknown suite %q: use %s", name, SuiteNames)
 }
 
 // Valid reports whether s is a known suite. Keys and sizes exist only for those.
-func (s Suite) Valid() bool { return int(s) < len(suites) && suites[s] != nil }
+func (s Suite) Valid() bool { return suites[s] != nil }
 
 // ProofSize returns the length of the suite's VRF proofs.
 func (s Suite) ProofSize() int { return suites[s].proofSize }
+
+// SignatureSize returns the length of the suite's signatures.
+func (s Suite) SignatureSize() int { return suites[s].signatureSize }
 
 func (s Suite) String() string {
 	if !s.Valid() {

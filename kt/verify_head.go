@@ -19,7 +19,7 @@ func (v *Verifier) Head(b Basis, response []byte) (*View, error) {
 // extends the earlier head. It ignores b.View, and returns ErrInvalidRequest if the log did not
 // sign that head. With a *ForkError, the head and the response are evidence that anyone can check.
 func (v *Verifier) Consistency(b Basis, earlier SignedRoot, response []byte) (*View, error) {
-	if earlier.Size == 0 || len(earlier.Signature) != signatureSize || v.verifyHead(earlier) != nil {
+	if earlier.Size == 0 || len(earlier.Signature) != v.config.Suite.SignatureSize() || v.verifyHead(earlier) != nil {
 		return nil, badRequest("the earlier head is not signed by this log")
 	}
 	b.View = nil

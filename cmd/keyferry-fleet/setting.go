@@ -42,6 +42,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.BoolVar(&s.Shape.Audited, "audited", false, "own cluster: put the new log in third-party auditing mode, and run its auditor")
 	flags.StringVar(&s.Shape.Program, "program", "", "own cluster: run the nodes with this keyferry `program`, such as another release's")
 	suiteFlag(flags, &s.Shape.Suite)
+	flags.TextVar(&s.Shape.NewSuite, "new-suite", kt.Ed25519, "own cluster: the new log's cipher `suite`: "+kt.SuiteNames)
 	memoryFlag(flags, &s.Shape.Memory)
 	return s
 }
@@ -51,7 +52,7 @@ func compactFlag(flags *pflag.FlagSet, compact *bool) {
 }
 
 func suiteFlag(flags *pflag.FlagSet, suite *kt.Suite) {
-	flags.TextVar(suite, "suite", kt.P256, "own cluster: the old log's cipher `suite`, p256 or ed25519")
+	flags.TextVar(suite, "suite", kt.P256, "own cluster: the old log's cipher `suite`: "+kt.SuiteNames)
 }
 
 func memoryFlag(flags *pflag.FlagSet, memory *int64) {

@@ -103,6 +103,6 @@ func (a *app) keygenCommand() *cobra.Command {
 			return a.print(map[string]string{"auditor_key": key}, "auditor_key = %q", key)
 		},
 	}
-	cmd.Flags().TextVar(&suite, "suite", kt.Ed25519, "the log's `suite`: ed25519 or p256")
+	cmd.Flags().TextVar(&suite, "suite", kt.Ed25519, "the log's `suite`: "+kt.SuiteNames)
 	return a.describedDirFlag(cmd, "the auditor's `folder`, which is made if need be")
 }

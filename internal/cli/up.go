@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/kt"
 )
 
 func (a *app) upCommand() *cobra.Command {
@@ -38,6 +39,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "each of which answers lookups and monitoring for both logs")
 	flags.IntVar(&shape.Edges, "edges", 0, "to which public.json then sends phones")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
+	flags.TextVar(&shape.NewSuite, "new-suite", kt.Ed25519, "the new log's cipher `suite`: "+kt.SuiteNames)
 	flags.BoolVar(&shape.Audited, "audited", false, "put the new log in third-party auditing mode, and run its auditor")
 	flags.DurationVar(&shape.MaxAuditorLag, "max-auditor-lag", 0, "how far that auditor may fall behind before the log refuses phones (default 24h)")
 	flags.BoolVar(&shape.ClosingAuditor, "closing-auditor", false, "have an auditor replay the old log, so that phones close it on its word")

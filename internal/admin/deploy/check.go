@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/kt"
 )
 
 // operatorName is the name in the operator's certificate.
@@ -91,7 +92,7 @@ func (r *review) check() {
 
 func (r *review) log(at place, l *LogSpec) {
 	r.name(at, "log name", l.Name)
-	r.require(l.Suite.Valid(), at.in("suite"), `suite must be "p256" or "ed25519"`)
+	r.require(l.Suite.Valid(), at.in("suite"), "suite must be "+kt.SuiteNames)
 	r.require(l.PartitionBits <= epoch.MaxBits, at.in("partition_bits"), "partition_bits must be at most %d", epoch.MaxBits)
 	r.require(l.Period >= minPeriod, at.in("period"), "period must be at least %v", minPeriod)
 	r.require(l.MaxBehind/2 >= l.Period, at.in("max_behind"), "max_behind must be at least two periods, or phones would reject current heads")

@@ -35,7 +35,8 @@ type Shape struct {
 	// It is off for the same reason, and its figures are at deploy.LogSpec. See journal/closing-on-an-auditors-word.md.
 	ClosingAuditor bool
 
-	Suite          kt.Suite // of the first log: P-256. Later ones use Ed25519.
+	Suite          kt.Suite // of the first log: P-256
+	NewSuite       kt.Suite // of the later ones: Ed25519
 	PartitionBits  epoch.Bits
 	Period, Window time.Duration
 	IdleLease      time.Duration // 3 s, so that a move starts promptly
@@ -101,7 +102,7 @@ func (s Shape) Spec() *deploy.Spec {
 }
 
 func (s Shape) log(index int) *deploy.LogSpec {
-	name, suite := fmt.Sprint("log", index+1), kt.Ed25519
+	name, suite := fmt.Sprint("log", index+1), cmp.Or(s.NewSuite, kt.Ed25519)
 	switch index {
 	case 0:
 		name, suite = "old", cmp.Or(s.Suite, kt.P256)

@@ -40,7 +40,7 @@ func (r *record) Code(c *wire.Codec) {
 func codeHead(h *kt.TreeHead, c *wire.Codec) {
 	wire.Uint(c, &h.Size)
 	c.Bytes(&h.Signature)
-	c.Require(h.Size < 1<<62 && len(h.Signature) < 1<<8)
+	c.Require(h.Size < 1<<62 && len(h.Signature) <= kt.MaxSignatureSize)
 }
 
 // sealLabel is the kt.LabelReader of a label with one version.

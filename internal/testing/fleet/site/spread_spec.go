@@ -27,12 +27,13 @@ import (
 
 // Spec is the file.
 type Spec struct {
-	Seed    uint64    `toml:"seed"`
-	Scale   float64   `toml:"scale"`
-	Suite   kt.Suite  `toml:"suite"` // of the old log
-	Heads   kt.Size   `toml:"heads"`
-	PastEnd time.Time `toml:"past_end"`
-	Grown   bool      `toml:"grown"` // see population.Population
+	Seed     uint64    `toml:"seed"`
+	Scale    float64   `toml:"scale"`
+	Suite    kt.Suite  `toml:"suite"` // of the old log
+	NewSuite kt.Suite  `toml:"new_suite"`
+	Heads    kt.Size   `toml:"heads"`
+	PastEnd  time.Time `toml:"past_end"`
+	Grown    bool      `toml:"grown"` // see population.Population
 
 	// Host is a machine's name, with {} in place of its index.
 	Host          string          `toml:"host"`
@@ -232,7 +233,7 @@ func (s *Spec) shape(l *LogSpec) local.Shape {
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
 		Lookups: l.Lookups.Count, Unshared: true, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
 		ClosingAuditor: s.Old.Auditor.Count > 0, Audited: s.New.Auditor.Count > 0,
-		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease),
+		Suite: s.Suite, NewSuite: s.NewSuite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease),
 	}
 }
 
