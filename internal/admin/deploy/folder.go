@@ -59,10 +59,10 @@ func newFolder(dir string, c *config) (*Folder, error) {
 	return f, nil
 }
 
-// newClient keeps the connections for leases and votes, or a new leader would begin by shaking hands with every server.
+// newClient gives the calls that every head or lease waits for a connection of their own. That stays open, or a new leader would begin by shaking hands with every server.
 func (f *Folder) newClient(credentials func() *pki.Credentials) *rpc.Client {
 	c := rpc.NewClient(credentials, f.addressOf)
-	c.Lasting = []string{protocol.Lease.Name, protocol.Vote.Name}
+	c.Urgent = []string{protocol.Lease.Name, protocol.Vote.Name, protocol.Reserve.Name, protocol.RaftControl}
 	return c
 }
 

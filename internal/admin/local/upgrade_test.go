@@ -47,8 +47,7 @@ var nextRelease = map[string][]string{
 		`mux.routes.Store(m.Name, route{`, `defer func() { r, _ := mux.routes.Load(m.Name); mux.routes.Store(m.Name+"-next", r) }()
 			mux.routes.Store(m.Name, route{`,
 	},
-	"client.go": {`[]string{protocolName}`, `[]string{"keyferry-rpc/next", protocolName}`},
-	"server.go": {`[]string{protocolName}`, `[]string{"keyferry-rpc/next", protocolName}`},
+	"stream.go": {`[]string{protocolName, unsharedProtocol}`, `[]string{"keyferry-rpc/next", protocolName}`},
 }
 
 // build compiles keyferry with some replacements in the files of package rpc.

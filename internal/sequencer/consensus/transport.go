@@ -15,14 +15,15 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/incarnation"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 var sequencers = []layout.Role{layout.Sequencer}
 
-// Each method has a connection of its own, so heartbeats and votes never queue behind entries.
+// The first has the urgent connection, so heartbeats and votes never queue behind entries.
 var (
-	control   = rpc.Method[envelope, receipt]{Name: "raft-control", Callers: sequencers}
+	control   = rpc.Method[envelope, receipt]{Name: protocol.RaftControl, Callers: sequencers}
 	replicate = rpc.Method[envelope, receipt]{Name: "raft-replicate", Callers: sequencers}
 )
 

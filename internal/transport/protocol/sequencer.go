@@ -52,6 +52,9 @@ var (
 	Lease = rpc.Method[rpc.None, Promise]{Name: "lease", Callers: followers}
 )
 
+// RaftControl names the call that carries Raft's heartbeats and votes.
+const RaftControl = "raft-control"
+
 // SequencerStatus is answered by any sequencer, from its own state.
 var SequencerStatus = rpc.Method[rpc.None, SequencerState]{
 	Name: "sequencer-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Mover, layout.Publisher},

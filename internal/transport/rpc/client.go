@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -31,8 +32,8 @@ const (
 	busyCalls = 64
 )
 
-// Client is the Network of real sockets. It keeps one connection for each node and method that is in use,
-// so a bulk transfer never delays a heartbeat.
+// Client is the Network of real sockets. Its calls to one node share a connection, on which their methods take turns.
+// The Urgent methods share a second.
 type Client struct {
 	// Dial opens a socket. It may be replaced before the first call.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -40,7 +41,7 @@ type Client struct {
 	// Gather is the longest that a call may wait for others to share its packet.
 	// It may be set before the first call.
 	Gather time.Duration
-	// Connections is the most for one node and method, if that is more than one. A call takes the first
+	// Connections is the most for one node and lane, if that is more than one. A call takes the first
 	// that has room, so a further one is used only while those before it are busy or stalled.
 	// It may be set likewise.
 	Connections int
@@ -51,8 +52,9 @@ type Client struct {
 	LongestPause time.Duration
 	// Idle, if it is set likewise, closes a connection that has had neither a call nor a Connect for that long, or up to twice as long.
 	Idle time.Duration
-	// Lasting, if it is set likewise, names the methods whose connections stay open however idle they are.
-	Lasting []string
+	// Urgent, if it is set likewise, names methods with short messages that must wait for no others, not even for their lost packets.
+	// Their connection stays open however idle it is.
+	Urgent []string
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
 	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.
@@ -61,18 +63,40 @@ type Client struct {
 	// A node's next call would find the name known, but a command may make only one.
 	AwaitNames bool
 
-	reach   Reach
-	named   sync.Map // has each node whose name has been awaited
-	links   sync.Map // of *link, by destination
-	outages sync.Map // of *outage, by node
-	sweeper sync.Once
-	ctx     context.Context
-	cancel  context.CancelFunc
+	reach    Reach
+	shares   bool     // its methods share connections, except to the nodes in unshared
+	unshared sync.Map // has each node whose last handshake agreed on unsharedProtocol
+	named    sync.Map // has each node whose name has been awaited
+	links    sync.Map // of *link, by destination
+	outages  sync.Map // of *outage, by node
+	sweeper  sync.Once
+	ctx      context.Context
+	cancel   context.CancelFunc
 }
 
+// destination names one connection. Its lane is commonLane, urgentLane, or the name of the only method that it carries.
 type destination struct {
-	node, method string
-	connection   int
+	node, lane string
+	connection int
+}
+
+// No method has either name.
+const commonLane, urgentLane = "", "(urgent)"
+
+func (to destination) isShared() bool { return to.lane == commonLane || to.lane == urgentLane }
+
+// errUnshared ends a shared link to a node that speaks only unsharedProtocol. No call was sent on it.
+var errUnshared = errors.New("the node needs a connection for each method")
+
+func (c *Client) lane(node, method string) string {
+	if !c.shares {
+		return method
+	} else if _, unshared := c.unshared.Load(node); unshared {
+		return method
+	} else if slices.Contains(c.Urgent, method) {
+		return urgentLane
+	}
+	return commonLane
 }
 
 // onTrial is the number of a connection that may replace the others.
@@ -87,10 +111,10 @@ type Reach func(node string) (address string, config *tls.Config)
 func NewClient(credentials func() *pki.Credentials, address func(node string) string) *Client {
 	c := Reaching(func(node string) (string, *tls.Config) {
 		config := credentials().Dialling(node)
-		config.NextProtos = []string{protocolName}
+		config.NextProtos = protocols
 		return address(node), config
 	})
-	c.LongestPause, c.Idle = nodePause, nodeIdle
+	c.LongestPause, c.Idle, c.shares = nodePause, nodeIdle, true
 	return c
 }
 
@@ -102,7 +126,7 @@ func Reaching(reach Reach) *Client {
 
 // Connect starts to open the connection for a node and a method, unless it is open. It does not wait.
 func (c *Client) Connect(node, method string) {
-	_, _, _ = c.link(destination{node, method, 0}).state() // a failure is the next call's to report
+	_, _, _ = c.link(destination{node, c.lane(node, method), 0}).state() // a failure is the next call's to report
 }
 
 // Forget has later calls to a node dial afresh, as they must once its address has changed.
@@ -122,6 +146,7 @@ func (c *Client) Close() { c.cancel() }
 type waiter struct {
 	answer chan frame
 	timer  *time.Timer
+	method string
 	Manner
 }
 
@@ -129,16 +154,23 @@ var waiters = sync.Pool{New: func() any { return &waiter{answer: make(chan frame
 
 // Call implements Network.
 func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	return c.CallAs(ctx, node, method, request, Manner{Limit: limit, Afresh: IsAfresh(ctx)})
+	m, _ := ctx.Value(mannerKey{}).(Manner)
+	m.Limit = limit
+	return c.CallAs(ctx, node, method, request, m)
 }
 
-type afreshKey struct{}
+type mannerKey struct{}
 
 // Afresh returns a context in which a Network makes each call as Manner.Afresh says.
-func Afresh(ctx context.Context) context.Context { return context.WithValue(ctx, afreshKey{}, true) }
+func Afresh(ctx context.Context) context.Context {
+	return context.WithValue(ctx, mannerKey{}, Manner{Afresh: true, apart: true})
+}
 
 // IsAfresh reports whether a context comes from Afresh.
-func IsAfresh(ctx context.Context) bool { return ctx.Value(afreshKey{}) != nil }
+func IsAfresh(ctx context.Context) bool {
+	m, _ := ctx.Value(mannerKey{}).(Manner)
+	return m.Afresh
+}
 
 // Manner is how a call is made.
 type Manner struct {
@@ -151,6 +183,8 @@ type Manner struct {
 	Afresh bool
 	// Progress, if set, is called as a long answer arrives, and the limit then starts again. It must not block.
 	Progress func()
+
+	apart bool // it takes a connection that no other method uses
 }
 
 // CallAs is Call in some manner.
@@ -165,10 +199,17 @@ func (c *Client) CallAs(ctx context.Context, node, method string, request []byte
 	defer waiters.Put(w)
 	defer w.timer.Stop()
 	w.timer.Stop()
-	if w.Manner = m; m.Limit != host.Forever {
+	if w.Manner, w.method = m, method; m.Limit != host.Forever {
 		w.timer.Reset(m.Limit)
 	}
-	answer, err := c.send(ctx, w, c.leastBusy(node, method), request)
+	lane := method
+	if !m.apart {
+		lane = c.lane(node, method)
+	}
+	answer, err := c.send(ctx, w, c.leastBusy(node, lane), request)
+	if errors.Is(err, errUnshared) {
+		answer, err = c.send(ctx, w, c.leastBusy(node, method), request)
+	}
 	if !Answered(err) {
 		err = &UnansweredError{node, method, err}
 	}
@@ -191,7 +232,7 @@ func (c *Client) send(ctx context.Context, w *waiter, l *link, request []byte) (
 	if !w.Afresh || time.Since(l.made) <= renewalGap {
 		return l.call(ctx, w, request)
 	}
-	trial := c.spare(l.to.node, l.to.method)
+	trial := c.spare(l.to.node, l.to.lane)
 	if _, err := trial.connect(ctx, w); errors.Is(err, host.ErrTimeout) {
 		return nil, err
 	} else if err != nil {
@@ -216,10 +257,10 @@ func (e *UnansweredError) Unwrap() error { return e.Err }
 
 // leastBusy returns the first link that has room, or else the one with the fewest calls. A further link gets none
 // until it is connected, since a busy server is just the one that is slow to shake hands, or refuses to.
-func (c *Client) leastBusy(node, method string) *link {
-	best := c.link(destination{node, method, 0})
+func (c *Client) leastBusy(node, lane string) *link {
+	best := c.link(destination{node, lane, 0})
 	for i := 1; i < c.Connections && best.quick.Load() >= busyCalls; i++ {
-		l := c.link(destination{node, method, i})
+		l := c.link(destination{node, lane, i})
 		if s, _, _ := l.state(); s == nil {
 			break
 		}
@@ -241,8 +282,8 @@ func (c *Client) link(to destination) *link {
 	return l.(*link)
 }
 
-func (c *Client) spare(node, method string) *link {
-	l := c.link(destination{node, method, onTrial})
+func (c *Client) spare(node, lane string) *link {
+	l := c.link(destination{node, lane, onTrial})
 	if time.Since(l.made) > renewalGap && c.links.CompareAndDelete(l.to, l) {
 		go l.retire()
 	}
@@ -254,11 +295,11 @@ func (c *Client) promote(l *link) {
 		return
 	}
 	for i := range max(c.Connections, 1) {
-		if old, held := c.links.LoadAndDelete(destination{l.to.node, l.to.method, i}); held {
+		if old, held := c.links.LoadAndDelete(destination{l.to.node, l.to.lane, i}); held {
 			go old.(*link).retire()
 		}
 	}
-	if raced, held := c.links.Swap(destination{l.to.node, l.to.method, 0}, l); held {
+	if raced, held := c.links.Swap(destination{l.to.node, l.to.lane, 0}, l); held {
 		go raced.(*link).retire()
 	}
 }
@@ -274,16 +315,30 @@ func (c *Client) dial(to destination) (*session, error) {
 	if err != nil {
 		return nil, describe(err)
 	}
+	if c.shares {
+		limitUnsent(raw)
+	}
 	conn := tlsconn.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Abort()
 		return nil, describe(err)
 	}
+	protocol := conn.ConnectionState().NegotiatedProtocol
+	shared := c.shares && protocol != unsharedProtocol
+	if shared {
+		c.unshared.Delete(to.node)
+	} else if to.isShared() {
+		c.unshared.Store(to.node, true)
+		conn.Abort()
+		return nil, errUnshared
+	}
 	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}}
 	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
-	hello := to.method
-	if c.Hello != nil {
-		hello = c.Hello(conn.ConnectionState().NegotiatedProtocol)
+	hello := to.lane
+	if s.shared = shared; shared {
+		hello = ""
+	} else if c.Hello != nil {
+		hello = c.Hello(protocol)
 	}
 	s.send(frame{kind: kindHello, payload: []byte(hello)}, 0)
 	return s, nil

@@ -33,6 +33,7 @@ type packet struct{ open atomic.Int64 }
 type Call struct {
 	on     *conversation
 	number uint32
+	method string      // on a shared connection, that whose turn a long answer takes
 	packet *packet     // nil for a slow call
 	inline *inlineStep // nil unless the reader began the work
 }
@@ -83,7 +84,7 @@ func (call Call) Start(work Work) { call.on.dispatcher.assign(job{call, work}) }
 
 func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 	switch {
-	case inFlight > maxInFlight:
+	case inFlight > maxInFlight && !c.shared: // whose clerk counts each method's
 		return nil, errCrowded
 	case c.dispatcher.draining.Load():
 		return nil, errStopping
@@ -108,7 +109,7 @@ func (call Call) Refuse(err error) {
 
 func (call Call) end(f frame) {
 	c := call.on
-	f.call = call.number
+	f.call, f.method = call.number, call.method
 	c.answered.Store(true) // before the write, whose stir brings the tick that clears it
 	switch others := c.inFlight.Add(-1); {
 	case call.inline.keepsReader():

@@ -14,7 +14,7 @@ import (
 
 const (
 	maxMethodName = 255
-	maxInFlight   = 1 << 15 // calls on one connection
+	maxInFlight   = 1 << 15 // calls of one method on one connection
 	// maxIdleWorkers bounds the goroutines that a dispatcher keeps for the sake of their grown stacks.
 	maxIdleWorkers = 256
 	scantShare     = 64 // see Limits
@@ -66,7 +66,7 @@ type Limits struct {
 	Idle    time.Duration // with nothing heard
 }
 
-var unlimited = Limits{Request: MaxFrame, Unsent: math.MaxInt64, AllUnsent: math.MaxInt64, Idle: math.MaxInt64}
+var unlimited = Limits{Request: MaxFrame + 1 + maxMethodName, Unsent: math.MaxInt64, AllUnsent: math.MaxInt64, Idle: math.MaxInt64}
 
 func (d *Dispatcher) limits() *Limits {
 	if d.Limits == nil {
@@ -90,6 +90,11 @@ func (d *Dispatcher) Drain(ctx context.Context) {
 // Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
 // names the method, for which open returns the clerk. An answer's context ends with the connection.
 func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
+	return d.converse(ctx, conn, false, open)
+}
+
+// converse is Converse. If mayShare is set, a first frame that names no method begins a shared connection.
+func (d *Dispatcher) converse(ctx context.Context, conn *tlsconn.Conn, mayShare bool, open func(method string) (Clerk, error)) error {
 	r := d.newReader(ctx, conn)
 	defer r.end()
 	impatient := time.AfterFunc(dialLimit, r.end)
@@ -98,6 +103,7 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 	if err != nil || hello.kind != kindHello {
 		return errors.Join(errFrame, err)
 	}
+	r.shared = mayShare && len(hello.payload) == 0
 	r.clerk, err = open(string(hello.payload))
 	if err != nil {
 		return err

@@ -22,10 +22,15 @@ func (c *Client) closeIdle() {
 
 func (c *Client) sweep() {
 	for to, l := range c.links.Range {
-		if !slices.Contains(c.Lasting, to.(destination).method) {
+		if !c.isUrgent(to.(destination)) {
 			l.(*link).closeIfIdle()
 		}
 	}
+}
+
+// isUrgent reports whether an Urgent method's next call would take a connection.
+func (c *Client) isUrgent(to destination) bool {
+	return slices.ContainsFunc(c.Urgent, func(method string) bool { return c.lane(to.node, method) == to.lane })
 }
 
 // closeIfIdle closes a connection that nothing has used since the last sweep. It fails no call: one that has

@@ -85,10 +85,13 @@ func TestAConnectionInUseIsKept(t *testing.T) {
 	close(r.release)
 	sweeps("calls came", func() { hold.Call(t.Context(), c, "server", new(blob), patience) })
 	sweeps("it was held ready", func() { c.Connect("server", hold.Name) })
-	c.Lasting = []string{hold.Name}
-	sweeps("its method was a lasting one", func() {})
-	c.Lasting = []string{echo.Name}
+	c.Urgent = []string{echo.Name}
 	eventually(t, "the idle connection is closed", func() bool { c.sweep(); return count.open.Load() == 0 })
+	count.dialled.Store(0)
+	if err := r.echo(c, "hello"); err != nil {
+		t.Fatal(err)
+	}
+	sweeps("its method was an urgent one", func() {})
 }
 
 func TestClosingIdleConnectionsFailsNoCall(t *testing.T) {
@@ -157,7 +160,7 @@ func TestARestingConnectionStillTellsSilenceFromSlowness(t *testing.T) {
 	}
 	for _, c := range []*Client{patient, cut} {
 		c.Idle = 0
-		l := c.link(destination{"server", hold.Name, 0})
+		l := c.link(destination{"server", commonLane, 0})
 		eventually(t, "the connection's timer stops", func() bool {
 			s, _, _ := l.state()
 			return s != nil && s.pulse.state.Load() == resting

@@ -16,10 +16,10 @@ func (c *Client) replaceInTime(l *link, s *session) {
 		}
 		before := answers
 		answers = s.answers.Load()
-		if first, _ := c.links.Load(destination{l.to.node, l.to.method, 0}); first != l || answers == before {
+		if first, _ := c.links.Load(destination{l.to.node, l.to.lane, 0}); first != l || answers == before {
 			continue
 		}
-		next := c.spare(l.to.node, l.to.method)
+		next := c.spare(l.to.node, l.to.lane)
 		_, dialled, _ := next.state()
 		<-dialled
 		if connected, _, _ := next.state(); connected != nil {

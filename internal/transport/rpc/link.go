@@ -79,6 +79,13 @@ func (l *link) keep(dialled func()) {
 	outage := l.client.outage(l.to.node)
 	for {
 		s, err := l.client.dial(l.to)
+		if errors.Is(err, errUnshared) { // the link stays down for the calls that have it, and later ones get another
+			l.client.Heard(l.to.node)
+			l.client.links.CompareAndDelete(l.to, l)
+			l.set(nil, err)
+			dialled()
+			return
+		}
 		outage.note(time.Now(), err)
 		l.set(s, err)
 		dialled()

@@ -45,6 +45,9 @@ func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, 
 	if err != nil {
 		return nil, err
 	}
+	if m.Unlisted { // a server closes the connection of an unlisted node that makes any other call
+		ctx = context.WithValue(ctx, mannerKey{}, Manner{apart: true})
+	}
 	answer, err := net.Call(ctx, node, m.Name, request, limit)
 	if err != nil {
 		return nil, err

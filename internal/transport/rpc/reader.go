@@ -61,8 +61,10 @@ func (r *reader) next() error {
 			r.busySince = arrived
 		}
 	}
-	f, err := readFrame(r.in, r.dispatcher.limits().Request)
-	if err != nil || f.kind != kindRequest {
+	f, err := r.receive(r.dispatcher.limits().Request, unwatched)
+	if f.kind == kindPart {
+		return nil
+	} else if err != nil || f.kind != kindRequest {
 		return errors.Join(errFrame, err)
 	}
 	if err := r.awaitRoom(r.room()); err != nil {

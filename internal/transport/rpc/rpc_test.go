@@ -174,7 +174,7 @@ func TestACallerDoesNotBlameTheServerForItsOwnQueue(t *testing.T) {
 	if err := r.echo(c, "connect"); err != nil {
 		t.Fatal(err)
 	}
-	s, _, _ := c.link(destination{"server", echo.Name, 0}).state()
+	s, _, _ := c.link(destination{"server", commonLane, 0}).state()
 	s.mu.Lock()
 	time.AfterFunc((silentHeartbeats+4)*heartbeat, s.mu.Unlock)
 	if err := r.echo(c, "held up"); err != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -55,16 +56,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 // Drain refuses new calls, and waits until the answers to the others have been written or ctx ends.
 func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
 
-// converse takes the connection out of unproven once its caller has shown a certificate and named a method.
+// converse takes the connection out of unproven once its caller has shown a certificate and sent its first frame.
 func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Set) error {
 	defer unproven.Remove(raw)
+	limitUnsent(raw)
 	conn := tlsconn.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		_, credentials := s.callee(pki.Dialled(hello.ServerName))
 		config := credentials.Accepting()
-		config.NextProtos = []string{protocolName}
+		config.NextProtos = protocols
 		return config, nil
 	}})
-	return s.dispatcher.Converse(ctx, conn, func(method string) (Clerk, error) {
+	return s.dispatcher.converse(ctx, conn, true, func(method string) (Clerk, error) {
 		unproven.Remove(raw)
 		state := conn.ConnectionState()
 		caller, err := pki.Identify(state.PeerCertificates[0])
@@ -87,22 +89,47 @@ func (s *Server) callee(name string) (*Mux, *pki.Credentials) {
 
 var errStranger = errors.New("not in the layout")
 
-// clerk answers one method for another node, or an operator.
-func (s *Server) clerk(caller layout.Identity, callee, method string) Clerk {
-	c := &desk{caller: caller, method: method}
-	return func(request []byte) (Work, error) {
+// clerk answers another node, or an operator, on a connection for one method. With no method, each request names its own.
+func (s *Server) clerk(caller layout.Identity, callee, only string) Clerk {
+	desks, onlyMethod := map[string]*desk{}, []byte(only)
+	return func(request []byte) (_ Work, err error) {
+		method := onlyMethod
+		if only == "" {
+			if method, request, err = cutMethod(request); err != nil {
+				return nil, err
+			}
+		}
 		mux, _ := s.callee(callee) // an instance may restart while the connection lasts
-		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil && !mux.admitsUnlisted(method) || n != nil && n.Identity != caller) {
+		d := desks[string(method)]
+		if d == nil {
+			if len(desks) == maxDesks {
+				return nil, errFrame
+			}
+			d = &desk{caller: caller, method: string(method)}
+			desks[d.method] = d
+		}
+		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil && !mux.admitsUnlisted(d.method) || n != nil && n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
-		return nodeCall{c, mux, request}, mux.screen(method, request)
+		if d.inFlight.Load() >= maxInFlight {
+			return nil, errCrowded
+		}
+		if err := mux.screen(d.method, request); err != nil {
+			return nil, err
+		}
+		d.inFlight.Add(1)
+		return nodeCall{d, mux, request}, nil
 	}
 }
 
-// desk is what the calls on one connection share.
+// maxDesks is several times as many methods as any release has.
+const maxDesks = 1024
+
+// desk is what the calls of one method on one connection share.
 type desk struct {
-	caller layout.Identity
-	method string
+	caller   layout.Identity
+	method   string
+	inFlight atomic.Int64
 	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
 	answers sync.Pool
 }
@@ -118,6 +145,8 @@ func (nodeCall) Ready(Call) bool { return true }
 func (nodeCall) Slow() bool { return false }
 
 func (c nodeCall) Do(ctx context.Context, call Call) {
+	defer c.inFlight.Add(-1)
+	call.method = c.method
 	buffer, ok := c.answers.Get().(*[]byte)
 	if !ok {
 		buffer = new([]byte)

@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 )
 
-// maxBacklog bounds what a client queues for a peer that reads slowly.
+// maxBacklog bounds what a client queues of one method for a peer that reads slowly.
 const maxBacklog = 64 << 20
 
 var errSilent = errors.New("the node has gone silent")
@@ -68,11 +68,11 @@ func (s *session) run() error {
 
 func (s *session) deliver() error {
 	for {
-		f, err := watchFrame(s.in, s.client.MaxAnswer, s.advance)
+		f, err := s.receive(s.client.MaxAnswer, s.advance)
 		switch {
 		case err != nil:
 			return err
-		case f.kind == kindHeartbeat:
+		case f.kind == kindHeartbeat || f.kind == kindPart:
 			continue
 		case f.kind != kindAnswer && f.kind != kindRefusal:
 			return errFrame
@@ -122,7 +122,7 @@ func (s *session) isOwed() bool {
 }
 
 func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {
-	if s.unsent.Load() > maxBacklog {
+	if s.backlog(w.method) > maxBacklog {
 		return nil, api.Errorf(api.Overloaded, "too much is queued for the node")
 	}
 	call, open := s.enter(w)
@@ -134,7 +134,11 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 		pace, ride = s.slow, s.quick.next()
 	}
 	leaves, hold := pace.book()
-	s.send(frame{kind: kindRequest, call: call, payload: request}, max(hold, ride))
+	f := frame{kind: kindRequest, call: call, payload: request}
+	if s.shared {
+		f.method = w.method
+	}
+	s.send(f, max(hold, ride))
 	f, err := s.await(ctx, w)
 	pace.ended(leaves, hold)
 	if err == nil {

@@ -8,14 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
 )
 
 const (
 	// protocolName carries the version of the calls between nodes, and is agreed in the TLS handshake.
 	// Each release must speak that of the one before, within the rules in internal/transport/protocol/README.md.
-	// The framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
-	protocolName = "keyferry-rpc/3"
+	protocolName = "keyferry-rpc/4"
+	// unsharedProtocol is that of release 0.6.1. Its calls are the same, but each method needs a connection of its own.
+	// Its framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
+	unsharedProtocol = "keyferry-rpc/3"
 	// A server that owes an answer sends something in every heartbeat. A client that is owed one and
 	// hears nothing for silentHeartbeats gives the server up. Both count ticks rather than read a
 	// clock, so a process that was itself paused does not blame its peer.
@@ -25,6 +28,9 @@ const (
 	// KeptBuffer is the longest buffer that is used again.
 	KeptBuffer = 1 << 20
 )
+
+// protocols are those that a node offers, the preferred first.
+var protocols = []string{protocolName, unsharedProtocol}
 
 // queues keeps an idle connection from holding one.
 var queues = sync.Pool{New: func() any { return new([]byte) }}
@@ -47,6 +53,9 @@ type stream struct {
 	heard    atomic.Bool  // set by every read; its watcher clears it
 	lastRead atomic.Int64 // the time since firstHeartbeat
 	pulse    pulse
+	// shared says that the stream carries the calls of many methods. It is set before the first call is sent or read.
+	shared   bool
+	arriving []arrival // the reader's
 
 	unsent     atomic.Int64  // bytes that are queued or being written
 	total      *tally        // of this stream and others
@@ -59,6 +68,7 @@ type stream struct {
 	mu    sync.Mutex
 	queue *[]byte   // nil while it is empty
 	ahead []*[]byte // to be written before it: long answers, and what was queued before each
+	flows []*flow   // of a shared stream, in the order of their turns
 	ended bool      // the writer has gone
 	// requests counts those that have been queued, and asked those that the writer has taken.
 	requests int64
@@ -126,6 +136,10 @@ func (s *stream) awaitRoom(unsent int64) error {
 func (s *stream) enqueue(f frame, hold time.Duration) {
 	size := headerSize + f.length()
 	s.count(size)
+	var long parcel
+	if size > turnSize && s.shared { // outside the lock, which other methods need
+		long = pack(f)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended {
@@ -135,7 +149,14 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 	if f.kind == kindRequest {
 		s.requests++
 	}
-	if s.queue == nil {
+	switch {
+	case long.inParts:
+		s.postpone(f.method, long)
+		return
+	case s.shared && (s.queue != nil && len(*s.queue)+size > turnSize || s.flowOf(f.method) != nil):
+		s.postpone(f.method, pack(f))
+		return
+	case s.queue == nil:
 		s.queue = queues.Get().(*[]byte)
 	}
 	if hold > 0 {
@@ -171,8 +192,10 @@ func (s *stream) write() {
 			runtime.Gosched() // lets the other runnable callers join the batch
 		}
 		s.writing.Lock()
-		s.flushAll(last)
-		s.writing.Unlock()
+		backlogged := s.flushAll(last)
+		if s.writing.Unlock(); backlogged {
+			host.OS{}.Yield() // as between the bursts of any long write
+		}
 	}
 }
 
@@ -201,14 +224,19 @@ func (s *stream) schedule(hold time.Duration) {
 	}
 }
 
-func (s *stream) flushAll(last bool) {
-	ahead, queue := s.take(last)
+// flushAll writes what is queued, and one turn. It reports whether any backlog is left, for which it has roused the writer.
+func (s *stream) flushAll(last bool) (backlogged bool) {
+	ahead, queue, backlogged := s.take(last)
 	for _, batch := range ahead {
 		s.flush(batch)
 	}
 	if queue != nil {
 		s.flush(queue)
 	}
+	if backlogged {
+		nudge(s.urgent)
+	}
+	return backlogged
 }
 
 func (s *stream) flush(batch *[]byte) {
@@ -223,7 +251,7 @@ func (s *stream) flush(batch *[]byte) {
 	nudge(s.wrote)
 }
 
-func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
+func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte, backlogged bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.due.Stop()
@@ -231,7 +259,15 @@ func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
 	s.pulse.stir()
 	ahead, queue = s.ahead, s.queue
 	s.ahead, s.queue, s.leaves, s.ended = nil, nil, 0, s.ended || last
-	return ahead, queue
+	if last {
+		s.dropFlows()
+	} else if len(s.flows) > 0 {
+		if queue == nil {
+			queue = queues.Get().(*[]byte)
+		}
+		*queue = s.takeTurn(*queue)
+	}
+	return ahead, queue, len(s.flows) > 0
 }
 
 // everyHeartbeat calls tick at each heartbeat, until the stream closes. Once tick has returned false,
