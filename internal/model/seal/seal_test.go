@@ -15,7 +15,11 @@ import (
 )
 
 func sealedLog(size int) (*kttest.Log, *kt.Source, kt.LabelReader) {
-	log := kttest.New(kt.Ed25519, 1, 10*time.Second)
+	return sealedLogOf(kt.Ed25519, size)
+}
+
+func sealedLogOf(suite kt.Suite, size int) (*kttest.Log, *kt.Source, kt.LabelReader) {
+	log := kttest.New(suite, 1, 10*time.Second)
 	for i := range size - 1 {
 		if i < 8 {
 			log.Put(fmt.Append(nil, i), []byte("value"))
@@ -109,4 +113,19 @@ func BenchmarkProve(b *testing.B) {
 		kept.Prove(q.Last+rand.N(log.Size()-q.Last), true)
 	}
 	b.ReportMetric(float64(len(encoded)), "source-bytes")
+}
+
+func TestASourceHoldsAHybridHead(t *testing.T) {
+	log, source, label := sealedLogOf(kt.Ed25519MLDSA44, 9)
+	encoded, err := seal.Append(nil, source, kt.SearchRequest{Last: 3}, label)
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, err := seal.Parse(log.Config, encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if last, found := differs(kept, source, label); found {
+		t.Errorf("other bytes for a phone at size %d", last)
+	}
 }
