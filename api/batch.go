@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"keyferry.example/keyferry/kt"
 )
 
 // batchOps lists what a batch may hold. An operation's number on the wire is its index plus one.
@@ -84,15 +86,43 @@ func AppendBatchResult(out []byte, result BatchResult) []byte {
 }
 
 // AppendBatchResults appends the whole answer to a batch. It grows out only once, since it may take megabytes.
-func AppendBatchResults(out []byte, results []BatchResult) []byte {
-	out = slices.Grow(out, resultsLen(results))
+// It leaves out each long signature that an earlier result has, or that is among those which the receiver holds.
+func AppendBatchResults(out []byte, results []BatchResult, held ...[]byte) []byte {
+	out, sent := slices.Grow(out, resultsLen(results)), sentSignatures(slices.Clip(held))
 	for _, result := range results {
-		out = AppendBatchResult(out, result)
+		var room [mostCuts]cut
+		cuts := findCuts(room[:0], result.Body, result.Short, sent.index)
+		if result.Err != nil || len(cuts) == 0 {
+			out = AppendBatchResult(out, result)
+		} else {
+			out = append(out, result.flags()|flagCut, 0, 0, 0, 0)
+			start := len(out)
+			out = appendCut(out, result.Body, cuts)
+			binary.BigEndian.PutUint32(out[start-4:], uint32(len(out)-start))
+		}
+		sent.note(&result)
 	}
 	return out
 }
 
-// resultsLen returns the length of an answer, but for the text of its refusals.
+// sentSignatures has the first long signatures of a batch's answer, each once, in order.
+type sentSignatures [][]byte
+
+func (s *sentSignatures) index(signature []byte) int { return indexOfSignature(*s, signature) }
+
+func (s *sentSignatures) note(result *BatchResult) {
+	if result.Err != nil {
+		return
+	}
+	var room [mostCuts]int
+	for _, offset := range kt.LongSignatures(room[:0], result.Body, result.Short) {
+		if signature := result.Body[offset:][:kt.MaxSignatureSize]; len(*s) < heldSignatures && s.index(signature) < 0 {
+			*s = append(*s, signature)
+		}
+	}
+}
+
+// resultsLen bounds the length of an answer, but for the text of its refusals.
 func resultsLen(results []BatchResult) (size int) {
 	for i := range results {
 		size += 1 + 4 + len(results[i].Body)
@@ -110,27 +140,33 @@ func (r *Reply) setFlags(flags byte) bool {
 	return r.flags() == flags
 }
 
-// ParseBatchResults decodes the answer to a batch. The replies share memory with it.
+// ParseBatchResults is the inverse of AppendBatchResults. The replies may share memory with the answer.
 // The caller must check that there is one result for each request.
-func ParseBatchResults(body []byte) ([]BatchResult, error) {
+func ParseBatchResults(body []byte, held ...[]byte) ([]BatchResult, error) {
 	var results []BatchResult
+	sent := sentSignatures(slices.Clip(held))
 	for in := cryptobyte.String(body); !in.Empty(); {
 		var result BatchResult
-		if len(results) == MaxBatch || !result.read(&in) {
+		if len(results) == MaxBatch || !result.read(&in, sent) {
 			return nil, errMalformedResults
 		}
+		sent.note(&result)
 		results = append(results, result)
 	}
 	return results, nil
 }
 
-func (r *BatchResult) read(in *cryptobyte.String) bool {
+func (r *BatchResult) read(in *cryptobyte.String, sent sentSignatures) bool {
 	var flags uint8
 	if !in.ReadUint8(&flags) {
 		return false
 	}
 	if flags != flagRefused {
-		return r.setFlags(flags) && readBody(in, &r.Body)
+		ok := r.setFlags(flags&^flagCut) && readBody(in, &r.Body)
+		if ok && flags&flagCut != 0 {
+			r.Body, ok = restoreCut(r.Body, sent)
+		}
+		return ok
 	}
 	var (
 		code, message []byte

@@ -20,12 +20,13 @@ const (
 
 const (
 	flagThenSearch = 2      // of a request
-	flagPath       = 4      // says that a request has a Path
+	flagPath       = 4      // says that a request has a Path, or Signatures
 	flagCompact    = 8      // asks for the compact encoding, or says that a reply is in it
 	flagCrossing   = 16     // counts only with flagShort, since edge servers of 0.2.0 set it for another purpose
 	flagOperation  = 64     // says that a request names its operation, and so need not be a search
 	flagAttached   = 128    // says that a reply is as AppendAttached writes it
 	flagOutcome    = 128    // asks for an update's outcome
+	flagCut        = 64     // says that a reply, or a result in a batch, lacks signatures that its receiver holds
 	outcomeBits    = 4 | 16 // of a reply
 )
 
@@ -49,6 +50,8 @@ type PipedRequest struct {
 	// Short asks for the short form, without the hashes in Tops.
 	Short bool
 	Tops  kt.HeldTops
+	// Signatures may be left out of the reply. A server before 0.7.0 refuses any as malformed.
+	Signatures SignatureNames
 }
 
 // Slow reports whether the request may take much longer than a round trip.
@@ -59,7 +62,7 @@ func (q *PipedRequest) Append(out []byte) []byte {
 	flags := flagIf(q.Closing, flagClosing) | flagIf(q.ThenSearch, flagThenSearch)
 	named := q.Op != OpSearch || q.Nonce != "" || flags != 0
 	flags |= flagIf(q.Compact, flagCompact) | flagIf(q.Short, flagShort) | flagIf(q.Short && q.Crossing, flagCrossing) | flagIf(named, flagOperation)
-	flags |= flagIf(len(q.Path) > 0, flagPath) | flagIf(q.WantsOutcome, flagOutcome)
+	flags |= flagIf(len(q.Path)+len(q.Signatures) > 0, flagPath) | flagIf(q.WantsOutcome, flagOutcome)
 	out = appendBody(binary.BigEndian.AppendUint64(append(out, flags), q.MinSize), q.Token)
 	if q.Short {
 		out = appendBody(out, q.Tops)
@@ -67,7 +70,10 @@ func (q *PipedRequest) Append(out []byte) []byte {
 	if named {
 		out = appendBody(appendBody(out, []byte(q.Op)), []byte(q.Nonce))
 	}
-	if len(q.Path) > 0 {
+	if len(q.Signatures) > 0 { // no flag is left, so an empty path announces them
+		out = appendBody(appendBody(out, nil), q.Signatures)
+	}
+	if flags&flagPath != 0 {
 		out = appendBody(out, q.Path)
 	}
 	return append(out, q.Body...)
@@ -91,7 +97,9 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 		q.WantsOutcome = flags&flagOutcome != 0
 	}
 	if flags&flagPath != 0 {
-		ok = ok && readBody(&rest, &q.Path) && len(q.Path) > 0
+		if ok = ok && readBody(&rest, &q.Path); ok && len(q.Path) == 0 {
+			ok = readBody(&rest, (*[]byte)(&q.Signatures)) && len(q.Signatures) > 0 && readBody(&rest, &q.Path)
+		}
 	}
 	if q.Body = rest; !ok || flags&^known != 0 {
 		return q, ErrMalformedPiped
@@ -114,10 +122,11 @@ func PipedReply(spare *[]byte, reply Reply, compact bool) (flags byte, body []by
 	return flags, reply.Body
 }
 
-// ParsePipedReply reads the flags and the body of PipedReply. The reply may be Short, and share memory with in.
-func ParsePipedReply(in []byte) (reply *Reply, err error) {
+// ParsePipedReply reads the flags and the body of PipedReply, given the signatures that the request listed.
+// The reply may be Short, and share memory with in.
+func ParsePipedReply(in []byte, held HeldSignatures) (reply *Reply, err error) {
 	reply = new(Reply)
-	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAttached|outcomeBits)) {
+	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAttached|flagCut|outcomeBits)) {
 		return nil, ErrMalformedPiped
 	}
 	reply.Body, reply.Outcome = in[1:], pipedOutcomes[in[0]&outcomeBits]
@@ -127,6 +136,9 @@ func ParsePipedReply(in []byte) (reply *Reply, err error) {
 	case flagAttached:
 		err = reply.readAttached(reply.Body)
 	case flagCompact | flagAttached:
+		err = ErrMalformedPiped
+	}
+	if err == nil && in[0]&flagCut != 0 && !held.restore(reply) {
 		err = ErrMalformedPiped
 	}
 	return reply, err

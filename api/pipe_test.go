@@ -17,6 +17,7 @@ func FuzzPipedMessages(f *testing.F) {
 	f.Add((&PipedRequest{Op: OpUpdate, Body: []byte("update"), Nonce: "nonce", ThenSearch: true, Closing: true}).Append(nil))
 	f.Add(pipedReply(Reply{Body: []byte("proof"), Absent: true, Sealed: true}, false))
 	f.Add((&PipedRequest{Path: []byte("/old"), Op: OpHead, Body: []byte("head")}).Append(nil))
+	f.Add((&PipedRequest{Path: []byte("/new"), Op: OpSearch, Signatures: []byte("a name!!")}).Append(nil))
 	f.Add(pipedReply(Reply{Body: []byte("proof")}, true))
 	f.Add([]byte{flagAttached, 0, 0, 0, 0, 'p'})
 	f.Fuzz(func(t *testing.T, in []byte) {
@@ -27,7 +28,7 @@ func FuzzPipedMessages(f *testing.F) {
 				t.Errorf("%x was read as the request %+v", in, q)
 			}
 		}
-		if r, err := ParsePipedReply(in); err == nil && in[0]&flagCompact == 0 {
+		if r, err := ParsePipedReply(in, HeldSignatures{}); err == nil && in[0]&(flagCompact|flagCut) == 0 {
 			want := in
 			if in[0]&flagAttached != 0 && len(r.Attached) == 0 { // an empty attachment is none
 				want = append([]byte{in[0] &^ flagAttached}, in[5:]...)

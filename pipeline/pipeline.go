@@ -61,14 +61,15 @@ type Options struct {
 
 // Transport is an api.Transport. It is safe for concurrent use.
 type Transport struct {
-	options   Options
-	name      string // outlasts its connections
-	pipes     atomic.Pointer[rpc.Client]
-	http      *api.HTTPTransport
-	tops      *tops
-	landmarks landmarks
-	ctx       context.Context // of the fetches of tops
-	cancel    context.CancelFunc
+	options    Options
+	name       string // outlasts its connections
+	pipes      atomic.Pointer[rpc.Client]
+	http       *api.HTTPTransport
+	tops       *tops
+	landmarks  landmarks
+	signatures api.Signatures
+	ctx        context.Context // of the fetches of tops
+	cancel     context.CancelFunc
 }
 
 // New returns a transport that has no connections yet.
@@ -144,8 +145,14 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 		held = t.landmarks.offer()
 		q.Tops = held.list
 	}
+	var signatures api.HeldSignatures
+	sparing := !t.options.Plain && q.Op != api.OpBatch // a batch's answer has each signature once
+	if sparing {
+		signatures = t.signatures.Held()
+		q.Signatures = signatures.Names
+	}
 	const framing = 64
-	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)+len(path)))
+	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)+len(q.Signatures)+len(path)))
 	// A request that is too long would cost the others their connection, and a top or a seal's source would hold them up.
 	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || q.Op == api.OpSealSource || !slices.Contains(api.ServerOps, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -169,7 +176,10 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if request.Received != nil {
 		request.Received(len(answer))
 	}
-	reply, err := api.ParsePipedReply(answer)
+	reply, err := api.ParsePipedReply(answer, signatures)
+	if err == nil && sparing {
+		t.signatures.Learn(reply)
+	}
 	if err == nil && reply.Short {
 		err = t.expand(replica, request, reply, held)
 	}

@@ -31,6 +31,16 @@ func (v *View) Held() epoch.Range { return v.Store.Range() }
 // Size returns the size of the view's head.
 func (v *View) Size() kt.Size { return v.Head.Size() }
 
+// Signature returns that of the view's head or of the one before, given its size. For any other size it returns nil.
+func (v *View) Signature(size kt.Size) []byte {
+	for ; v != nil; v = v.previous {
+		if v.Size() == size {
+			return v.Head.Signature
+		}
+	}
+	return nil
+}
+
 // SealedAt reports whether the head of a size that v has reached is the log's last.
 func (v *View) SealedAt(size kt.Size) bool { return v.Head.Final && size == v.Size() }
 

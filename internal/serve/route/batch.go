@@ -86,9 +86,12 @@ func (x *request) answerBatch(ctx context.Context, open []int, out []byte) (repl
 		x.screen(ctx, &x.items[i])
 		results[i] = x.items[i].result()
 	}
-	if reply.Short {
+	switch {
+	case reply.Short:
 		reply.Body = api.AppendShortBatch(out, tops, results)
-	} else {
+	case x.question.Here:
+		reply.Body = api.AppendBatchResults(out, results, x.question.At.Signature)
+	default:
 		reply.Body = api.AppendBatchResults(out, results)
 	}
 	return reply, nil

@@ -109,7 +109,7 @@ func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Durati
 	question := x.question
 	question.Here = true
 	return func(ctx context.Context, s *rpc.Share, limit time.Duration) error {
-		answer, err := protocol.Ask.Call(ctx, x.env.Net, s.Node, &question, limit)
+		answer, err := x.ask(ctx, s.Node, question, limit)
 		if err == nil && !answered.Swap(true) {
 			it.reply, it.err = api.Reply(*answer), nil
 			it.reply.Body = append(x.out, answer.Body...)
@@ -128,11 +128,11 @@ func (x *request) delegate(ctx context.Context, s *rpc.Share, limit time.Duratio
 	question.Here, question.Request = true, api.Request{
 		Op: api.OpBatch, Body: api.EncodeBatch(requests), Nonce: whole.Nonce, MinSize: whole.MinSize, Short: whole.Short, Tops: whole.Tops,
 	}
-	answer, err := protocol.Ask.Call(ctx, x.env.Net, s.Node, &question, limit)
+	answer, err := x.ask(ctx, s.Node, question, limit)
 	if err != nil {
 		return err
 	}
-	results, err := api.ParseBatchResults(answer.Body)
+	results, err := api.ParseBatchResults(answer.Body, question.At.Signature)
 	if err != nil || len(results) != len(s.Pieces) {
 		return api.Errorf(api.Unavailable, "%s did not give %d answers", s.Node, len(s.Pieces))
 	}

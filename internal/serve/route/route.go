@@ -99,6 +99,9 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	if err := ticket.Hold(admission.RequestCost + len(question.Request.Body)); err != nil {
 		return nil, err
 	}
+	if err := r.restoreSignature(ctx, question); err != nil {
+		return nil, err
+	}
 	reply, err := r.answer(ticket.Context(ctx), question, nil, nil)
 	return (*protocol.Answer)(&reply), err
 }

@@ -104,6 +104,7 @@ type Gateway struct {
 	meters      *Meters // of the requests whose mount has none
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
+	signatures  api.Signatures // that replies on pipelines have lately had
 	http2       *http.Server
 	lender      net.Listener       // of http2
 	strangers   *admission.Account // of the pipelines that have shown no token

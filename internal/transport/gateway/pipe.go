@@ -228,7 +228,8 @@ type piped struct {
 	began       time.Time
 	pass        *token.Pass
 	token       []byte
-	guestOf     *payers // set if its token is to be verified before the backend sees it
+	held        api.SignatureNames // by its caller
+	guestOf     *payers            // set if its token is to be verified before the backend sees it
 	class       admission.Class
 	call        rpc.Call
 	place       admission.Place // at the gate
@@ -258,11 +259,11 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce, WantsOutcome: q.WantsOutcome,
 		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short, Crossing: q.Crossing,
 	}
-	switch q.Op {
+	switch p.held = q.Signatures; q.Op {
 	case api.OpSearch:
 		p.request.Tops = q.Tops
 	case api.OpBatch:
-		p.request.Landmarks = q.Tops
+		p.request.Landmarks, p.held = q.Tops, nil
 		if api.BatchMonitors(q.Body) {
 			p.class = admission.Monitor
 		}
@@ -363,8 +364,9 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	if !p.request.WantsOutcome { // a pipeline of 0.5.0 would not read it
 		reply.Outcome = ""
 	}
+	reply, cut := p.signatures.Cut(&buffers.cut, reply, p.held)
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
-	p.flags[0] = flags
+	p.flags[0] = flags | cut
 	p.metersOf(p.mount).byOp[p.op].count(p.class, len(p.flags)+len(body), took)
 	call.Answer(p.flags[:], body)
 }

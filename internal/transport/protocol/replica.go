@@ -54,11 +54,12 @@ func (h *PastHead) Code(c *wire.Codec) {
 type Question struct {
 	Request api.Request
 	// At, unless its size is zero, is the head to answer at. It may be any past one.
+	// A long signature may be left out, and is then asked for with ErrNeedsSignature unless the holder has it.
 	At kt.TreeHead
 	// Current refuses a search at At for a label that has since been tombstoned. With an update it
 	// stands for Request.ThenSearch: the caller will search for the current version itself.
 	Current bool
-	// Here forbids passing the request on.
+	// Here forbids passing the request on. With a batch it needs At, whose signature the answer leaves out if that is long.
 	Here bool
 	// Fence spares the holder a question that the caller has asked since the request arrived.
 	Fence Fence
@@ -84,6 +85,9 @@ func (q *Question) Code(c *wire.Codec) {
 		q.TokenKey.Code(c)
 	}
 }
+
+// ErrNeedsSignature refuses a Question that lacks the signature of a head which is not among the holder's latest.
+var ErrNeedsSignature = api.Errorf(api.NotFound, "this server needs that head's signature")
 
 // Answer is a reply on its way between nodes.
 type Answer api.Reply
