@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -57,6 +58,19 @@ func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path)
 // each of the others by which it has changed.
 func (s *Store) Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error {
 	return s.readEntries(p, entries, func(c *content) error { return c.tree.Roots(entries, visit) })
+}
+
+// Subtrees sets nodes to the level of a partition that has so many, at an entry.
+func (s *Store) Subtrees(p epoch.Partition, entry kt.Position, nodes []epoch.Root) error {
+	return s.readEntries(p, []kt.Position{entry}, func(c *content) error { return c.tree.Subtrees(entry, nodes) })
+}
+
+// Added returns, in order, the keys of the leaves that an entry added to a partition.
+func (s *Store) Added(p epoch.Partition, entry kt.Position) (keys []kt.SearchKey, err error) {
+	err = s.readEntries(p, []kt.Position{entry}, func(c *content) error {
+		return c.tree.EachAdded(entry, entry.Size(), func(l *stamped.Leaf) { keys = append(keys, l.Key) })
+	})
+	return keys, err
 }
 
 func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader func(*content) error) error {

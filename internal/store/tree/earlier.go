@@ -73,14 +73,17 @@ func (r *Reader) Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) er
 	if err := r.tree.view.Load().admit([]kt.Position{entry}); err != nil {
 		return err
 	}
-	return r.readEarlier(p, func(root *branch) { r.earlierLevel(root, stamp(entry), nodes) })
+	return r.readEarlier(p, func(root *branch) {
+		values := make([]stamped.Change, len(nodes))
+		r.earlierLevel(root, stamp(entry), values)
+		copyHashes(nodes, values)
+	})
 }
 
-func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []kt.Hash) {
+func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []stamped.Change) {
 	switch s, half := b.shard, len(nodes)/2; {
 	case half == 0:
-		value, _ := b.earlierValue(entry)
-		nodes[0] = value.Hash
+		nodes[0], _ = b.earlierValue(entry)
 	case s == nil:
 		r.earlierLevel(b.children[0], entry, nodes[:half])
 		r.earlierLevel(b.children[1], entry, nodes[half:])
@@ -94,18 +97,16 @@ func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []kt.Hash) {
 	default:
 		for i := range nodes {
 			r.leaves = s.appendUnder(r.leaves[:0], len(nodes)+i, entry, &r.page)
-			nodes[i] = r.leaves.Root(s.depth() + depthOf(len(nodes))).Hash
+			nodes[i] = stamped.Change{Hash: r.leaves.Root(s.depth() + depthOf(len(nodes))).Hash, Many: len(r.leaves) > 1}
 		}
 	}
 }
 
-func (r *Reader) tileLevel(s *shard, tile int, entry stamp, nodes []kt.Hash) {
+func (r *Reader) tileLevel(s *shard, tile int, entry stamp, nodes []stamped.Change) {
 	slots, hashed := r.past.slots[:s.slots(tile)], &r.past.lower
 	s.readTile(slots, tile, entry)
 	hashed.set(slots, &r.plan)
-	for i := range nodes {
-		nodes[i] = hashed.nodes[len(nodes)+i].Hash
-	}
+	copy(nodes, hashed.nodes[len(nodes):])
 }
 
 func (v *view) admit(entries []kt.Position) error {

@@ -170,6 +170,11 @@ func (s *Single) Roots(entries []kt.Position, visit func(i int, root epoch.Root)
 	return s.withReader(func(r *Reader) error { return r.Roots(s.partition.index, entries, visit) })
 }
 
+// Subtrees is Reader.Subtrees.
+func (s *Single) Subtrees(entry kt.Position, nodes []epoch.Root) error {
+	return s.withReader(func(r *Reader) error { return r.Subtrees(s.partition.index, entry, nodes) })
+}
+
 // EachLeaf shows visit, in order of key from one key on, the leaves that the partition had at a size, until visit
 // returns false. The key must be one of the partition's. Each leaf holds only during its visit.
 func (s *Single) EachLeaf(from *kt.SearchKey, size kt.Size, visit func(*stamped.Leaf) bool) error {

@@ -236,6 +236,30 @@ func TestEarlierLevelsFollowFromTheLeaves(t *testing.T) {
 	})
 }
 
+func TestSubtreesFollowFromTheLeaves(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 100)
+		w.history = 15
+		w.build(70, 70)
+		must(t, w.advance(100))
+		for depth := range 11 {
+			for _, entry := range []kt.Position{kt.Position(w.IntN(100)), 63, 95, 99} { // the frontier's are kept
+				nodes := make([]epoch.Root, 1<<depth)
+				must(t, w.reader.Subtrees(0, entry, nodes))
+				for i, got := range nodes {
+					var leaves stamped.Leaves
+					for _, l := range w.under(len(nodes)<<w.config.Bits+i, entry.Size()) {
+						leaves = append(leaves, &l)
+					}
+					if got != leaves.Root(int(w.config.Bits)+depth) {
+						t.Fatalf("node %d of %d is wrong at entry %d", i, len(nodes), entry)
+					}
+				}
+			}
+		}
+	})
+}
+
 func TestALabelThatABackfillHasPassedCanBeWithheld(t *testing.T) {
 	w := newWorld(t, 5, 100)
 	w.config.shape = usualShape
