@@ -59,6 +59,7 @@ type Replica struct {
 	router   *route.Router
 	holdings *holdings
 	writer   *writer
+	cache    cell.Following
 }
 
 // New returns a replica and registers its calls. They are refused until Run has caught up.
@@ -85,11 +86,15 @@ func New(env *role.Env, options Options) (*Replica, error) {
 // assemble makes the parts that share the budget and the cores.
 func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Options) (err error) {
 	tops, proofs := o.Budget/topShare, o.Budget/proofShare
+	r.cache = cell.Following{Window: config.Window, Await: r.awaitTip, Wanted: r.wantsTop}
+	if gathersForPhones(locator.Place()) {
+		r.cache.Budget = o.Budget / cacheShare
+	}
 	r.cell = cell.New(r.env, locator, r.ownPartitions, nil, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
-		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs, Workers: (o.Workers + 1) / 2, Window: config.Window},
+		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs - r.cache.Budget, Workers: (o.Workers + 1) / 2, Window: config.Window},
 	})
 	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
@@ -141,7 +146,7 @@ func (r *Replica) Router() *route.Router { return r.router }
 func (r *Replica) Run(ctx context.Context) error {
 	keepErasures, err := r.erasureKeeper()
 	if err == nil {
-		err = host.All(ctx, r.env.Host, r.follower.Run, r.cell.Watch, r.writer.watchPredecessor, keepErasures)
+		err = host.All(ctx, r.env.Host, r.follower.Run, r.cell.Watch, r.followTop, r.writer.watchPredecessor, keepErasures)
 	}
 	if ctx.Err() != nil {
 		return nil

@@ -1,4 +1,36 @@
 package replica
 
+import (
+	"context"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/kt"
+)
+
 // TopDepth implements read.Holdings. It is small, since each two nodes of a top cost a path from disk or from a peer.
 func (h *holdings) TopDepth() int { return 9 }
+
+// cacheShare is the part of the budget that goes to the top of the whole tree and the trails, if the replica starts with a use for them.
+const cacheShare = 2
+
+// gathersForPhones reports whether a replica answers the phones' lookups, and lacks most of the paths that they need.
+func gathersForPhones(place *cell.Place) bool {
+	return len(place.Log.Lookups) == 0 && len(place.Own().Replicas) > 1
+}
+
+// wantsTop implements cell.Following.Wanted. The store's budget is fixed at a start, so the replica gains a top only then.
+func (r *Replica) wantsTop(place *cell.Place) bool {
+	return r.cache.Budget > 0 && gathersForPhones(place)
+}
+
+func (r *Replica) followTop(ctx context.Context) error { return r.cell.FollowTop(ctx, r.cache) }
+
+// awaitTip implements cell.Following.Await.
+func (r *Replica) awaitTip(ctx context.Context, size kt.Size) (cell.Tip, error) {
+	v, err := r.follower.Await(ctx, size, host.Forever)
+	if err != nil {
+		return cell.Tip{}, err
+	}
+	return cell.Tip{Head: v.Head, Log: v.Store.Log(), Err: v.Store.Err}, nil
+}

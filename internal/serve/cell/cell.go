@@ -37,6 +37,9 @@ type Cell struct {
 	batchers sync.Map                // a route to its *batcher
 
 	topRounds [lanes]*topRounds
+
+	views   views // empty unless FollowTop runs
+	changes changesCache
 }
 
 // New returns a server's Cell, and starts answering its peers. It caches about budget bytes of tops.
@@ -54,6 +57,9 @@ func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget i
 			call.Handle(env.Mux, serve)
 		}
 	}
+	c.changes.made = map[changesName]*encodedChanges{}
+	changesCall.Handle(env.Mux, c.serveChanges)
+	subtreesCall.Handle(env.Mux, c.serveSubtrees)
 	return c
 }
 

@@ -15,10 +15,12 @@ type Change struct {
 	Hashes []kt.Hash
 }
 
-// Step is how the top came to a new View. Nothing in it ever changes, so it may be kept.
+// Step is how the top came to a new View. Nothing in it ever changes, so all but Log may be kept.
 type Step struct {
 	// View is nil if the server has given up its top.
 	View *View
+	// Log has the view's entries.
+	Log kt.LogReader
 	// Continues reports that the step before was to one entry fewer, at the same depth. Without that,
 	// Changes is empty, and whatever was kept fresh by earlier steps is out of date.
 	Continues bool

@@ -45,8 +45,11 @@ func (v *View) Entries() []kt.Position { return v.entries }
 func (v *View) Has(entry kt.Position) bool { return slices.Contains(v.entries, entry) }
 
 // Root returns the root of the last entry's prefix tree.
-func (v *View) Root() kt.Hash {
-	hash, _ := value(v.layers, 1)
+func (v *View) Root() kt.Hash { return v.Node(1) }
+
+// Node returns the value of a node at the last entry. The root is node 1, and the children of n are 2n and 2n+1.
+func (v *View) Node(n int) kt.Hash {
+	hash, _ := value(v.layers, node(n))
 	return *hash
 }
 

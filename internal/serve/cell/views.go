@@ -1,0 +1,90 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/serve/top"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// keptViews is at how many of the latest heads a search can use the top.
+	keptViews = 3
+	// topPatience is how long a reader waits for the top to reach an entry, since gathering costs many times as much.
+	topPatience = 150 * time.Millisecond
+)
+
+// views is the top at the latest heads, as readers see it.
+type views struct {
+	latest  atomic.Pointer[[]*top.View] // the newest first
+	changed host.Signal
+	stalled atomic.Bool // the last attempt at a step failed, so the next view is not worth waiting for
+}
+
+func (v *views) all() []*top.View {
+	if all := v.latest.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// with returns a view that has the entries of some queries, or nil.
+func (v *views) with(queries []kt.PathQuery) *top.View {
+	for _, view := range v.all() {
+		if !slices.ContainsFunc(queries, func(q kt.PathQuery) bool { return !view.Has(q.Entry) }) {
+			return view
+		}
+	}
+	return nil
+}
+
+// isDue reports whether an entry is one that the top will have in a moment.
+func (v *views) isDue(entry kt.Position) bool {
+	all := v.all()
+	return len(all) > 0 && entry.Size() == all[0].Size()+1 && !v.stalled.Load()
+}
+
+// topFor returns a view of the top that has the entries of some queries, or nil if they must be gathered.
+// It waits briefly for an entry that is on its way.
+func (r *Reader) topFor(queries []kt.PathQuery) (*top.View, error) {
+	views := &r.cell.views
+	if view := views.with(queries); view != nil || len(queries) == 0 || len(views.all()) == 0 {
+		return view, nil
+	}
+	last := slices.MaxFunc(queries, func(a, b kt.PathQuery) int { return cmp.Compare(a.Entry, b.Entry) }).Entry
+	if !r.lane.ReadsPast() && views.isDue(last) {
+		err := r.aside(func() error {
+			_ = views.changed.Until(r.ctx, r.cell.env.Host, topPatience, func() bool { return !views.isDue(last) }) // or else it gathers
+			return r.ctx.Err()
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return views.with(queries), nil
+}
+
+// measureTop adds the metrics of the top, and returns the counter of its builds.
+func (c *Cell) measureTop(registry prometheus.Registerer) prometheus.Counter {
+	gauge := func(name, help string, read func(*top.View) int64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if all := c.views.all(); len(all) > 0 {
+				return float64(read(all[0]))
+			}
+			return 0
+		})
+	}
+	gauge(TopSize, "Size of the log that the top of the prefix tree has reached, or 0 if there is no top.", func(v *top.View) int64 { return int64(v.Size()) })
+	gauge("keyferry_top_bytes", "Memory that the top of the prefix tree holds.", (*top.View).Bytes)
+	return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: TopBuilds, Help: "Times that the top of the prefix tree was built afresh."})
+}
+
+// TopSize and TopBuilds are the names of two of the top's metrics.
+const TopSize, TopBuilds = "keyferry_top_size", "keyferry_top_builds_total"
