@@ -47,6 +47,9 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 		return false, nil
 	}
 	l.passOn(next)
+	if l.options.Incoming != nil {
+		l.options.Incoming(next)
+	}
 	// A server that is a little behind gets a head with the next epoch, and must not hide it while it applies that.
 	if len(feed.Epochs) == 0 && cursor.Heads > l.State().Cursor.Heads {
 		if err := l.commit(); err != nil {

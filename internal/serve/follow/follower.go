@@ -34,6 +34,8 @@ const pause = 100 * time.Millisecond
 type Options struct {
 	Configuration *kt.Configuration
 	Storage       Storage
+	// Incoming is shown each epoch before the store applies it. It may be nil.
+	Incoming func(*epoch.Epoch)
 	// Confirmed is shown each head that the store agrees with, before any reader sees it.
 	// It may be nil.
 	Confirmed func(*epoch.Head)
