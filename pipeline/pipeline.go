@@ -5,6 +5,7 @@
 // carries its own token, and is admitted, charged and answered by itself, in any order.
 //
 // Each Transport gives servers a random name for itself, by which they are fair to the edges that share one token.
+// A busy server grants each name a window, and the Transport holds or refuses the searches that exceed it.
 package pipeline
 
 import (
@@ -18,6 +19,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -65,6 +67,7 @@ type Transport struct {
 	name       string // outlasts its connections
 	pipes      atomic.Pointer[rpc.Client]
 	http       *api.HTTPTransport
+	windows    sync.Map // of *window, by server
 	tops       *tops
 	landmarks  landmarks
 	signatures api.Signatures
@@ -161,7 +164,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}
-	answer, err := t.pipes.Load().CallAs(ctx, server, method, encoded, manner)
+	answer, err := t.call(ctx, server, request.Token, encoded, manner, q.Op == api.OpSearch && !manner.Slow)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -187,6 +190,24 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 		return nil, api.Errorf(api.Unavailable, "%s: %v", replica, err)
 	}
 	return reply, nil
+}
+
+// call sends a request, within the server's window if it is a search, and returns the answer without its grant.
+func (t *Transport) call(ctx context.Context, server, token string, request []byte, m rpc.Manner, search bool) ([]byte, error) {
+	var p place
+	if search {
+		var err error
+		if p, err = t.windowOf(server).enter(ctx, token, min(longestHold, m.Limit/2)); err != nil {
+			return nil, err
+		}
+		m.Limit -= p.held
+	}
+	answer, err := t.pipes.Load().CallAs(ctx, server, method, request, m)
+	grant, answer := api.CutGrant(answer)
+	if search {
+		p.leave(err == nil, grant)
+	}
+	return answer, err
 }
 
 // splitURL cuts a log's URL before its path. Logs whose URLs differ only in the path share their connections.

@@ -90,6 +90,11 @@ func (r ring) from(n uint32) []string {
 	return r[n%size:][:size]
 }
 
+// firstWithRoom returns the place, in the rotation from n, of the first server that is not full. If all are, that is zero.
+func (r ring) firstWithRoom(n uint32, full func(url string) bool) uint32 {
+	return uint32(max(slices.IndexFunc(r.from(n), func(url string) bool { return !full(url) }), 0))
+}
+
 func newTable(s *Shares) *table {
 	t := &table{bits: s.PartitionBits, regions: map[string]string{}}
 	for _, server := range s.Servers {
@@ -121,6 +126,7 @@ func (l *log) anyServer(held kt.Size) uint32 {
 //
 // Every edge prefers the same holder for a run of neighbouring labels, whose records share pages on disk. So each page is
 // cached by one server, and one server checks an owner's token. Only for a popular label do edges prefer different holders.
+// A lookup prefers another holder to one whose window is full.
 func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
@@ -133,6 +139,9 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 		run = spread
 	}
 	holders := t.holders[t.bits.OfLabel(*hash)]
+	if class.Timed && l.Full != nil {
+		run += holders.firstWithRoom(run, l.Full)
+	}
 	return append(room[:0], rpc.Tier{Nodes: holders.from(run), Class: class}, rpc.Tier{Nodes: t.all.from(spread), Class: class})
 }
 

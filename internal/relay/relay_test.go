@@ -368,3 +368,23 @@ func TestAnAuditorsSignatureIsKeptOnlyForALease(t *testing.T) {
 		w.Sleep(relay.Lease)
 	}
 }
+
+func TestALookupPrefersTheHolderWhoseWindowHasRoom(t *testing.T) {
+	w := start(t)
+	holders := w.holders("alice")
+	asked := func(full ...string) string {
+		w.full = full
+		calls, _, err := w.ask(searchFor("alice"), &token.Pass{Token: "owner's", Signer: "kept", Owner: true, Label: []byte("alice")})
+		if err != nil || len(calls) != 1 {
+			t.Fatalf("%d calls, and %v", len(calls), err)
+		}
+		return calls[0].url
+	}
+	usual := asked()
+	if other := asked(usual); other == usual || !slices.Contains(holders, other) {
+		t.Errorf("with %s full, the lookup went to %s; its holders are %v", usual, other, holders)
+	}
+	if got := asked(holders...); got != usual {
+		t.Errorf("with every holder full, the lookup went to %s, and not to %s", got, usual)
+	}
+}

@@ -45,6 +45,7 @@ type world struct {
 	delays   map[string]time.Duration // by URL, in place of a millisecond
 	refuse   func(url string, request *api.Request) error
 	damaging []string // the URLs of the servers that give damaged closings
+	full     []string // the URLs of the servers whose windows are full
 	calls    []sent   // all but those for routes
 
 	refuseItems map[string]*api.Error // by URL, the one result of every batch
@@ -62,6 +63,7 @@ func start(t *testing.T) *world {
 	w.Relay = relay.New(relay.Options{
 		Host: w.Operator.Host, Send: w.send, Seeds: func() []string { return []string{"https://gone", "https://old-0"} }, Logger: slog.New(slog.DiscardHandler),
 		Token: func(context.Context) (string, error) { return "edge's", nil }, Adopt: func(*relay.Cluster) error { return nil },
+		Full: func(url string) bool { return slices.Contains(w.full, url) },
 	})
 	if _, err := w.search("alice", phone); !errors.Is(err, relay.ErrNoRoutes) || w.Ready() {
 		t.Fatalf("before it ran, the relay was ready or gave %v", err)

@@ -106,9 +106,10 @@ type Gateway struct {
 	pipes       *rpc.Dispatcher
 	signatures  api.Signatures // that replies on pipelines have lately had
 	http2       *http.Server
-	lender      net.Listener       // of http2
-	strangers   *admission.Account // of the pipelines that have shown no token
-	early       *admission.Account // of the connections that come while the backend is loading
+	lender      net.Listener                 // of http2
+	strangers   *admission.Account           // of the pipelines that have shown no token
+	window      func(*admission.Account) int // the scheduler's
+	early       *admission.Account           // of the connections that come while the backend is loading
 	slowBudgets slowBudgets
 	ctx         context.Context // of the backend's calls
 	drained     context.Context // ends when the pipes have nothing left to answer

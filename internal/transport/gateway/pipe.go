@@ -38,6 +38,7 @@ func (g *Gateway) acceptPipes() {
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
 	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0)
+	g.window = g.scheduler.Window
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, g.converse)
 	g.server.NextProto(api.NamedPipelineProtocol, g.converse)
@@ -57,7 +58,7 @@ func (g *Gateway) converse(conn net.Conn) error {
 		if err != nil {
 			return nil, err
 		}
-		return g.openPipe(pipe, pipe.ConnectionState().ServerName, name, cancel), nil
+		return g.openPipe(pipe, pipe.ConnectionState().ServerName, name, g.newGranter(pipe), cancel), nil
 	})
 }
 
@@ -91,7 +92,7 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func()) rpc.Clerk {
+func (g *Gateway) openPipe(pipe *connection, serverName, caller string, grants *granter, end func()) rpc.Clerk {
 	search := g.routes[string(api.OpSearch)] // nil at the registrar, which edges ask for routes
 	var dismissal atomic.Pointer[api.Error]
 	dismiss := func(refusal *api.Error) {
@@ -113,7 +114,7 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func
 			return nil, g.meters.countRefusal(r.op, refusal)
 		}
 		x := newExchange(r, &r.unbuffered, nil)
-		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
+		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, grants: grants, began: time.Now()}
 		if err == nil {
 			x.piped.mount, err = g.findPiped(Address{Host: host, Path: q.Path, Piped: true})
 		}
@@ -225,6 +226,7 @@ type piped struct {
 	*exchange
 	mount       *Mount
 	dismiss     func(*api.Error) // refuses the rest alike, and ends the pipeline
+	grants      *granter
 	began       time.Time
 	pass        *token.Pass
 	token       []byte
@@ -234,7 +236,7 @@ type piped struct {
 	call        rpc.Call
 	place       admission.Place // at the gate
 	slow, terse bool            // terse accepts the compact encoding
-	flags       [1]byte         // of its reply
+	lead        [4]byte         // of its reply: any grant, and the flags
 }
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
@@ -366,9 +368,9 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	}
 	reply, cut := p.signatures.Cut(&buffers.cut, reply, p.held)
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
-	p.flags[0] = flags | cut
-	p.metersOf(p.mount).byOp[p.op].count(p.class, len(p.flags)+len(body), took)
-	call.Answer(p.flags[:], body)
+	lead := append(p.grants.appendGrant(p.lead[:0], p, p.began.Add(took)), flags|cut)
+	p.metersOf(p.mount).byOp[p.op].count(p.class, len(lead)+len(body), took)
+	call.Answer(lead, body)
 }
 
 func (p *piped) ask(ctx context.Context, out []byte) (api.Reply, error) {
