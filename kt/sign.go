@@ -21,11 +21,12 @@ type SigningKey struct {
 	sign   func(message []byte) []byte
 }
 
-// signers is apart from suites so that an app, which only verifies, links no ECDSA signing.
-var signers = map[Suite]func(seed [32]byte) *SigningKey{P256: newP256Signer, Ed25519: newEd25519Signer, Ed25519MLDSA44: newHybridSigner}
-
 // NewSigningKey derives a key of a valid suite from any seed.
-func NewSigningKey(suite Suite, seed [32]byte) *SigningKey { return signers[suite](seed) }
+func NewSigningKey(suite Suite, seed [32]byte) *SigningKey {
+	// This is apart from suites so that an app, which only verifies, links no signing.
+	signers := map[Suite]func([32]byte) *SigningKey{P256: newP256Signer, Ed25519: newEd25519Signer, Ed25519MLDSA44: newHybridSigner}
+	return signers[suite](seed)
+}
 
 // Public returns the key as a Configuration holds it.
 func (k *SigningKey) Public() []byte { return bytes.Clone(k.public) }
