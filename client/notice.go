@@ -117,7 +117,11 @@ func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
 		defer close(done)
 		limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 		defer cancel()
-		encoded, err := b.options.Archive(limited, archive.NoticeName)
+		name := archive.NoticeName
+		if b.options.RecoveryKeys.Hybrid() {
+			name = archive.HybridNoticeName
+		}
+		encoded, err := b.options.Archive(limited, name)
 		if notice, err := chain.ParseNotice(encoded); err == nil && b.options.RecoveryKeys.Verify(notice) == nil {
 			b.post(notice)
 		}

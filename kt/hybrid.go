@@ -14,9 +14,11 @@ import (
 // signature of the message itself, or of use beside another key's other half.
 const (
 	hybridLabel         = "keyferry ed25519-mldsa44\n"
-	hybridKeySize       = ed25519.PublicKeySize + mldsa.MLDSA44PublicKeySize
 	hybridSignatureSize = ed25519.SignatureSize + mldsa.MLDSA44SignatureSize
 )
+
+// HybridKeySize is the length of a public key of the suite Ed25519MLDSA44.
+const HybridKeySize = ed25519.PublicKeySize + mldsa.MLDSA44PublicKeySize
 
 var hybridContext = &mldsa.Options{Context: hybridLabel}
 
@@ -76,7 +78,7 @@ func newHybridSigner(seed [32]byte) *SigningKey {
 // parseHybridChecker leaves the ML-DSA key to be expanded for each signature. All bytes of the right length are
 // a key, and a phone parses a configuration more often than it meets a new head.
 func parseHybridChecker(public []byte) (signatureChecker, error) {
-	if len(public) != hybridKeySize {
+	if len(public) != HybridKeySize {
 		return nil, errors.New("wrong length")
 	}
 	return func(message, signature []byte) bool {

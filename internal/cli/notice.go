@@ -29,14 +29,15 @@ away from the cluster. "keygen", "show" and "sign" need no network and no folder
 }
 
 func (a *app) recoveryKeygenCommand() *cobra.Command {
-	return &cobra.Command{
+	var hybrid bool
+	cmd := &cobra.Command{
 		Use: "keygen FILE", Short: "Make a recovery key, and print its public half", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			public, err := deploy.NewRecoveryKey(args[0])
+			public, err := deploy.NewRecoveryKey(args[0], hybrid)
 			if errors.Is(err, fs.ErrExist) { // a run that was killed may not have printed it
 				if held, errRead := deploy.ReadRecoveryKey(args[0]); errRead == nil {
 					return fmt.Errorf("%w, and no new key was made. The one in it has the public half %s",
-						err, base64.StdEncoding.EncodeToString(held.Public().(ed25519.PublicKey)))
+						err, base64.StdEncoding.EncodeToString(held.Public()))
 				}
 			}
 			if err != nil {
@@ -45,6 +46,10 @@ func (a *app) recoveryKeygenCommand() *cobra.Command {
 			return a.print(map[string]any{"public_key": public}, "%s", base64.StdEncoding.EncodeToString(public))
 		},
 	}
+	// A hybrid key withstands a quantum computer. It is off because a client before 0.7.0 refuses a public.json that has one.
+	// Use it once every app is built with a later client. See journal/hybrid-suite.md.
+	cmd.Flags().BoolVar(&hybrid, "hybrid", false, "make a key that signs with both Ed25519 and ML-DSA-44, for apps of release 0.7.0 or later")
+	return cmd
 }
 
 func (a *app) trustCommand() *cobra.Command {
@@ -102,7 +107,7 @@ func (a *app) signNoticeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := notice.Sign(key); err != nil {
+		if err := key.Sign(notice); err != nil {
 			return err
 		}
 		if err := deploy.WriteNotice(args[0], notice); err != nil {

@@ -370,7 +370,7 @@ func (r *recovering) signed(unsigned *chain.Notice, keys chain.RecoveryKeys) (*c
 	case !notice.Says(unsigned):
 		return nil, fmt.Errorf("%s is not the notice for this recovery: remove it, and have the new one signed", path)
 	}
-	var atHand []ed25519.PrivateKey
+	var atHand []*deploy.RecoveryKey
 	if r.cluster != nil {
 		atHand, err = r.cluster.RecoveryKeys()
 		if err != nil {
@@ -381,7 +381,7 @@ func (r *recovering) signed(unsigned *chain.Notice, keys chain.RecoveryKeys) (*c
 		if !slices.ContainsFunc(keys.Keys, func(trusted ed25519.PublicKey) bool { return trusted.Equal(key.Public()) }) {
 			continue
 		}
-		if err := notice.Sign(key); err != nil {
+		if err := key.Sign(notice); err != nil {
 			return nil, err
 		}
 	}
@@ -414,7 +414,7 @@ func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcom
 	if err := r.folder.ChangeRecovery(func(shipped *deploy.Recovery) { shipped.Notice = encoded }); err != nil {
 		return err
 	}
-	next := fmt.Sprintf("Publish %s, with its file \"notice\" last, and ship %s in the next release of the app.", job.Archive, deploy.PublicFile)
+	next := fmt.Sprintf("Publish %s, with the files whose names begin with \"notice\" last, and ship %s in the next release of the app.", job.Archive, deploy.PublicFile)
 	if len(shipped.Keys) == 0 {
 		next += " The app has no recovery keys, so only that release will move phones."
 	}

@@ -5,6 +5,7 @@ package layout
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -118,6 +119,14 @@ func (l *Log) Config() *kt.Configuration {
 		panic(err)
 	}
 	return config
+}
+
+// Suite returns the log's cipher suite, with which its configuration begins.
+func (l *Log) Suite() kt.Suite {
+	if len(l.Configuration) < 2 {
+		return 0
+	}
+	return kt.Suite(binary.BigEndian.Uint16(l.Configuration))
 }
 
 // OpenVRF returns the log's configuration, and its VRF key if the seed is that key's.

@@ -194,6 +194,24 @@ func (a *Archive) tile(ctx context.Context, p tile.Place) (hashes []kt.Hash, err
 // NoticeName is the file that holds a directory's latest recovery notice, if it has ever had one.
 const NoticeName = "notice"
 
+// HybridNoticeName holds that notice with the signatures of hybrid keys too, if it has any. Apps before 0.7.0 could not read those.
+const HybridNoticeName = "notice-hybrid"
+
+// NoticeNames lists both.
+var NoticeNames = []string{NoticeName, HybridNoticeName}
+
+// NoticeFiles returns the files that publish a notice.
+func NoticeFiles(notice *chain.Notice) ([]File, error) {
+	classical := notice.Classical()
+	content, err := classical.Encode()
+	files := []File{{NoticeName, content}}
+	if err == nil && len(classical.Signatures) < len(notice.Signatures) {
+		content, err = notice.Encode()
+		files = append(files, File{HybridNoticeName, content})
+	}
+	return files, err
+}
+
 // A log that was abandoned has no seal, so its archive has no index. A notice says where it ends.
 
 // Ended returns the archive of a log whose last head the caller trusts. It knows no successor.

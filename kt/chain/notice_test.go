@@ -74,3 +74,39 @@ func TestNoByteOfANoticeCanChange(t *testing.T) {
 		}
 	}
 }
+
+func hybridKey(n byte) *kt.SigningKey { return kt.NewSigningKey(kt.Ed25519MLDSA44, [32]byte{n}) }
+
+func TestOneNoticeServesAppsWithEitherKindOfKey(t *testing.T) {
+	notice, hybrid := signedBy(t, 1), RecoveryKeys{Threshold: 2, Keys: []ed25519.PublicKey{hybridKey(1).Public(), hybridKey(2).Public()}}
+	before, _ := notice.Encode()
+	for n := range byte(2) {
+		if hybrid.Verify(notice) == nil {
+			t.Errorf("%d of 2 hybrid signatures were enough", n)
+		}
+		if err := notice.SignHybrid(hybridKey(n + 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	encoded, _ := notice.Encode()
+	parsed, err := ParseNotice(encoded)
+	if err != nil || !reflect.DeepEqual(parsed, notice) || hybrid.Verify(parsed) != nil || trusting(1, 1).Verify(parsed) != nil {
+		t.Fatalf("the notice does not come back whole: %v", err)
+	}
+	if classical, _ := notice.Classical().Encode(); !bytes.Equal(classical, before) {
+		t.Error("without its hybrid signatures, the notice is not the one of version 1")
+	}
+	for _, half := range []int{0, ed25519.SignatureSize} {
+		parsed.Signatures[1].Value[half]++
+		if hybrid.Verify(parsed) == nil {
+			t.Errorf("a signature with a wrong byte at %d counts", half)
+		}
+		parsed.Signatures[1].Value[half]--
+	}
+	if _, err := ParseNotice(encoded[:len(encoded)-1]); err == nil {
+		t.Error("a notice that is cut short parses")
+	}
+	if hybrid.Keys = append(hybrid.Keys, trusting(1, 1).Keys...); hybrid.Check() == nil {
+		t.Error("an app may mix the kinds of key")
+	}
+}

@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"net/http"
 	"net/url"
@@ -53,15 +52,18 @@ func (f *Folder) PublishedEnds(ctx context.Context) []chain.End {
 	if place == "" {
 		return nil
 	}
-	file, _ := f.published(place)(ctx, archive.NoticeName) // no bytes are no notice
-	notice, err := chain.ParseNotice(file)
-	signed := func(s chain.Signature) bool {
-		return chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{s.Key}}.Verify(notice) == nil
+	for _, name := range archive.NoticeNames {
+		file, _ := f.published(place)(ctx, name)
+		notice, err := chain.ParseNotice(file)
+		if err != nil { // no bytes are no notice, and the second file never comes without the first
+			return nil
+		}
+		content, _ := notice.Content() // what parses can be encoded
+		if slices.ContainsFunc(notice.Signatures, func(s chain.Signature) bool { return s.Approves(content) }) {
+			return notice.Ends
+		}
 	}
-	if err != nil || !slices.ContainsFunc(notice.Signatures, signed) {
-		return nil
-	}
-	return notice.Ends
+	return nil
 }
 
 // ProbeArchive fails if the cluster file has an archive URL, and a log's index does not verify there.

@@ -61,19 +61,33 @@ func (m *manifest) dropOutdatedAddresses(dir string) error {
 
 // renewNotice replaces a notice by the latest, or by itself with more signatures. It adds none, since a notice must follow its logs' archives.
 func renewNotice(dir string, r *Recovery) error {
-	path := filepath.Join(dir, ArchiveDir, archive.NoticeName)
-	file, err := os.ReadFile(path)
-	if r == nil || errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(dir, ArchiveDir, archive.NoticeName)); r == nil || errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	latest, errLatest := chain.ParseNotice(r.Notice)
-	held, errHeld := chain.ParseNotice(file)
-	if errLatest == nil && (errHeld != nil || cmp.Or(cmp.Compare(held.Number, latest.Number), len(held.Signatures)-len(latest.Signatures)) < 0) {
-		return saveForWeb(path, r.Notice)
+	var files []archive.File
+	if latest, err := chain.ParseNotice(r.Notice); err == nil {
+		files, _ = archive.NoticeFiles(latest) // what parses can be encoded
+	}
+	for _, file := range files {
+		path := filepath.Join(dir, ArchiveDir, file.Name)
+		content, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if supersedes(file.Content, content) {
+			if err := saveForWeb(path, file.Content); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// supersedes reports whether an encoded notice is later than another, or has more signatures, or alone is a notice.
+func supersedes(encoded, other []byte) bool {
+	latest, errLatest := chain.ParseNotice(encoded)
+	held, errHeld := chain.ParseNotice(other)
+	return errLatest == nil && (errHeld != nil || cmp.Or(cmp.Compare(held.Number, latest.Number), len(held.Signatures)-len(latest.Signatures)) < 0)
 }
 
 // latestPublic returns the folder's PublicFile, with whatever later revisions have changed.

@@ -3,10 +3,7 @@ package deploy
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -169,34 +166,6 @@ func publish(dir string, public *Public, r *Recovery) error {
 		}
 	}
 	return durable.Save(filepath.Join(dir, PublicFile), encode(public))
-}
-
-type recoveryKey struct {
-	Seed Secret `json:"seed"`
-}
-
-func (*recoveryKey) format() string { return "keyferry recovery key 1" }
-
-// NewRecoveryKey writes a new key to a file that does not exist yet, and returns its public half.
-func NewRecoveryKey(path string) (ed25519.PublicKey, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
-	}
-	var key recoveryKey
-	rand.Read(key.Seed[:])
-	return ed25519.NewKeyFromSeed(key.Seed[:]).Public().(ed25519.PublicKey), durable.Save(path, encode(&key))
-}
-
-// ReadRecoveryKey reads what NewRecoveryKey wrote.
-func ReadRecoveryKey(path string) (ed25519.PrivateKey, error) {
-	var key recoveryKey
-	if err := load(path, &key); err != nil {
-		return nil, err
-	}
-	if key.Seed == (Secret{}) {
-		return nil, fmt.Errorf("%s holds no key", path)
-	}
-	return ed25519.NewKeyFromSeed(key.Seed[:]), nil
 }
 
 // ReadNotice reads a notice that is gathering signatures.

@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -30,10 +30,12 @@ func (c *Cluster) ensureRecoveryKeys() error {
 	if err != nil || len(current.Keys) > 0 {
 		return err
 	}
+	logs := c.Layout().Logs
+	hybrid := logs[len(logs)-1].Suite() == kt.Ed25519MLDSA44
 	for i := range recoveryKeys {
 		_, err := deploy.ReadRecoveryKey(c.recoveryKeyFile(i))
 		if errors.Is(err, fs.ErrNotExist) {
-			_, err = deploy.NewRecoveryKey(c.recoveryKeyFile(i))
+			_, err = deploy.NewRecoveryKey(c.recoveryKeyFile(i), hybrid)
 		}
 		if err != nil {
 			return err
@@ -45,13 +47,13 @@ func (c *Cluster) ensureRecoveryKeys() error {
 	}
 	trusted := chain.RecoveryKeys{Threshold: recoveryThreshold}
 	for _, key := range keys {
-		trusted.Keys = append(trusted.Keys, key.Public().(ed25519.PublicKey))
+		trusted.Keys = append(trusted.Keys, key.Public())
 	}
 	return c.ChangeRecovery(func(r *deploy.Recovery) { r.RecoveryKeys = trusted })
 }
 
 // RecoveryKeys returns those of the keys that Up made which are still in the folder.
-func (c *Cluster) RecoveryKeys() (keys []ed25519.PrivateKey, _ error) {
+func (c *Cluster) RecoveryKeys() (keys []*deploy.RecoveryKey, _ error) {
 	for i := range recoveryKeys {
 		key, err := deploy.ReadRecoveryKey(c.recoveryKeyFile(i))
 		if err == nil {

@@ -119,15 +119,20 @@ func (r *Recovery) recall(_ context.Context, p *plan) error {
 
 // published returns the notices that the folder ships and that its archive holds. It fails if one has left the target.
 func (r *Recovery) published() (notices []*chain.Notice, _ error) {
-	path := filepath.Join(r.Archive, archive.NoticeName)
-	archived, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, kept := range []struct {
+	type source struct {
 		where   string
 		encoded []byte
-	}{{"the folder's latest notice", r.Shipped}, {path, archived}} {
+	}
+	sources := []source{{"the folder's latest notice", r.Shipped}}
+	for _, name := range archive.NoticeNames {
+		path := filepath.Join(r.Archive, name)
+		archived, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		sources = append(sources, source{path, archived})
+	}
+	for _, kept := range sources {
 		if len(kept.encoded) == 0 {
 			continue
 		}

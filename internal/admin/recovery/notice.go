@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -20,7 +19,7 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := notice.Encode()
+	encoded, err := notice.Classical().Encode() // for the log's record, which every phone reads
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +68,11 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if encoded, err = recorded.Encode(); err != nil {
 		return nil, err
 	}
-	return encoded, r.publisher().Publish(r.Archive, archive.File{Name: archive.NoticeName, Content: encoded})
+	files, err := archive.NoticeFiles(recorded)
+	if err != nil {
+		return nil, err
+	}
+	return encoded, r.publisher().Publish(r.Archive, files...)
 }
 
 // checkSinceFill refuses to record a notice if an erasure has been tried, or has turned up, since the fill read the trail.
@@ -89,7 +92,7 @@ func gatherSignatures(notice *chain.Notice, others []*chain.Notice) error {
 	var valid []chain.Signature
 	for _, n := range append([]*chain.Notice{notice}, others...) {
 		for _, s := range n.Signatures {
-			if !slices.ContainsFunc(valid, func(had chain.Signature) bool { return had.Key.Equal(s.Key) }) && ed25519.Verify(s.Key, content, s.Value) {
+			if !slices.ContainsFunc(valid, func(had chain.Signature) bool { return had.Key.Equal(s.Key) }) && s.Approves(content) {
 				valid = append(valid, s)
 			}
 		}
