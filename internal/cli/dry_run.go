@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/kt"
 )
 
 // dryRun is what `migrate start` would do.
@@ -86,9 +87,20 @@ func (a *app) previewMove(ctx context.Context, f *deploy.Folder, log string, pac
 	return cmp.Or(a.print(run, "%s", text), err)
 }
 
+// strandedApps says which apps can read one log but not another, or returns "" if all can.
+func strandedApps(from, to *layout.Log) string {
+	if to == nil || to.Suite() != kt.Ed25519MLDSA44 || from.Suite() == to.Suite() {
+		return ""
+	}
+	return fmt.Sprintf("An app built with a client before 0.7.0 lacks the suite %v, and can neither look up nor update a label in the %s log.", to.Suite(), to.Name)
+}
+
 func irreversible(from, to *layout.Log, p operator.Progress) (facts []string) {
 	if !p.Declared {
 		facts = append(facts, fmt.Sprintf("The %s log names the %s log as its successor, with its keys and fixed settings, and can never name another.", from.Name, to.Name))
+		if risk := strandedApps(from, to); risk != "" {
+			facts = append(facts, risk)
+		}
 	}
 	return append(facts,
 		fmt.Sprintf("A label that has moved never moves back. Its lookups and updates are refused whenever the %s log is down.", to.Name),
