@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -82,7 +83,7 @@ func Run(ctx context.Context, out io.Writer) (summary Summary, err error) {
 
 // build starts the cluster and hands out the phones.
 func (s *stage) build(ctx context.Context) (err error) {
-	s.cluster, err = local.Up(ctx, s.dir, local.Shape{Audited: true, Lookups: 2})
+	s.cluster, err = local.Up(ctx, s.dir, local.Shape{NewSuite: kt.Ed25519MLDSA44, Audited: true, Lookups: 2})
 	if err != nil {
 		return err
 	}

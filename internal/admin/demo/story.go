@@ -47,6 +47,8 @@ func (s *stage) open(ctx context.Context) error {
 		return err
 	}
 	s.say("Two logs are running on this machine, as %d processes: the old one, and an empty new one with other keys and other cryptography.", len(s.cluster.Layout().Nodes()))
+	s.say("The old log signs with P-256, which a quantum computer could forge. The new one signs with both Ed25519 and the post-quantum ML-DSA-44: its suite is %v.",
+		s.cluster.Layout().Successor(oldLog).Suite())
 	s.say("The new one also has an auditor: an outsider who sees no name and no key, but checks that the log only grows, and signs its heads too.")
 	if err := populate(ctx, s.mover); err != nil {
 		return err
