@@ -50,6 +50,7 @@ func Prefetch(mapped []byte) {
 	most := uintptr(128<<10) >> pageShift // Linux ignores what is beyond a disk's readahead, and this is the usual one
 	for page, limit := pagesOf(mapped); page < limit; page += most {
 		if first, end := absentPages(page, min(page+most, limit)); first < end {
+			noteMiss()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_WILLNEED) // only advice
 		}
 	}

@@ -24,14 +24,21 @@ func Resident(mapped []byte) []byte {
 		return mapped
 	}
 	if first, _ := pagesOf(mapped); !Cached(mapped) {
+		pageWaits.Add(1)
 		Prefetch(mapped) // in one read, where faults would make one for each page
 		awaitPages(mapped)
+		pageWaits.Add(-1)
 		absent.setAll(mapped, false)
 	} else if isGuarded(first) || evicting.Load() && rand.N(piecesPerSample) == 0 {
 		populate(mapped)
 	}
 	return mapped
 }
+
+var pageWaits atomic.Int64
+
+// PageWaits returns how many tasks wait in Resident for pages that are known to be missing. Unlike Blocked, it costs one load.
+func PageWaits() int64 { return pageWaits.Load() }
 
 // Touch reads some bytes, so that the processor's cache has them. Those in mapped files are expected to be Cached.
 func Touch(bytes []*byte) {

@@ -49,7 +49,7 @@ func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
 		go Resident(unforeseen)
 		go Touch([]*byte{&unforeseen[0]})
 	}
-	for Blocked() < before+int64(3*tasks) {
+	for Blocked() < before+int64(3*tasks) || PageWaits() < int64(tasks) {
 		time.Sleep(time.Millisecond)
 	}
 	runtime.GC()
@@ -139,6 +139,34 @@ func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
 	}
 	if Resident(last); !Cached(last) {
 		t.Error("a page that has been read does not count as cached")
+	}
+}
+
+func TestOnlyManyReadsOfTheDiskCountAsMissing(t *testing.T) {
+	_, view := mapFile(t, 1)
+	for range missingRounds { // other tests have had misses
+		ageMisses()
+	}
+	for range 2 * manyMisses {
+		Prefetch(view)
+	}
+	absent.setAll(view, true)
+	if Prefetch(view); Missing() {
+		t.Error("cached pages and one miss count as many misses")
+	}
+	for range 2 * manyMisses { // a round may end meanwhile
+		Prefetch(view)
+	}
+	if !Missing() {
+		t.Error("many misses do not count")
+	}
+}
+
+func TestASurveyTellsWhetherAPageWasEvicted(t *testing.T) {
+	page := hungPage(t)
+	absent.setAll(page, false)
+	if first, again := survey(pagesOf(page)), survey(pagesOf(page)); !first || again {
+		t.Errorf("an absent page was taken for an eviction: at first %v, and again %v", first, again)
 	}
 }
 

@@ -76,8 +76,33 @@ func Cached(mapped []byte) bool {
 	return first == end
 }
 
-// evicting is set while the process waits in faults.
+// evicting is set while the surveys find pages that the system has evicted. A fault alone does not show that, since the
+// first use of some part of the program is one too.
 var evicting atomic.Bool
+
+// misses counts the reads of the disk in this round of watchEvictions. Once a round has had manyMisses, missing counts
+// down from missingRounds, which last five seconds or more.
+var misses, missing atomic.Int32
+
+const manyMisses, missingRounds = 16, 50
+
+func noteMiss() {
+	if misses.Add(1) >= manyMisses {
+		missing.Store(missingRounds)
+	}
+}
+
+// ageMisses ends a round.
+func ageMisses() {
+	misses.Store(0)
+	if rounds := missing.Load(); rounds > 0 {
+		missing.CompareAndSwap(rounds, rounds-1)
+	}
+}
+
+// Missing reports whether the process has lately needed many mapped pages that were not cached. Until it has, working out
+// what to Prefetch costs more than it saves.
+func Missing() bool { return missing.Load() > 0 }
 
 // Linux counts no read through a view as use, so it would evict the busiest pages as soon as any others.
 // While it evicts, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.

@@ -13,15 +13,19 @@ import (
 const surveyPages = 512
 
 // survey asks the system which of some pages are in memory, and records that. It waits for no disk.
-func survey(first, end uintptr) {
+// It reports whether any that counted as cached is not.
+func survey(first, end uintptr) (lost bool) {
 	for ; first < end; first += surveyPages {
 		var present [surveyPages]byte
 		count := min(end-first, surveyPages)
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, first<<pageShift, count<<pageShift, uintptr(unsafe.Pointer(&present)))
 		for i := range count {
-			absent.set(first+i, errno == 0 && present[i]&1 == 0) // it fails if the file has been closed
+			gone := errno == 0 && present[i]&1 == 0 // it fails if the file has been closed
+			lost = lost || gone && !absent.has(first+i)
+			absent.set(first+i, gone)
 		}
 	}
+	return lost
 }
 
 // views has the end of each open view, by its start. Both are numbers of pages.
@@ -54,11 +58,11 @@ func watchEvictions() {
 		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)                                  // only a bad argument fails
 		if faults := int64(used.Majflt); faults != seen || Blocked() > manyBlocked { //nolint:unconvert // it is narrower on some processors
 			seen = faults
-			evicting.Store(true)
-			surveyViews()
+			evicting.Store(surveyViews())
 		} else {
 			evicting.Store(false)
 		}
+		ageMisses()
 	}
 }
 
@@ -92,12 +96,14 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-func surveyViews() {
+// surveyViews reports whether it found evicted pages. It may take many seconds, so it sets evicting at the first.
+func surveyViews() (lost bool) {
 	rested := time.Now()
 	for start, limit := range views.Range {
 		for page, limit := start.(uintptr), limit.(uintptr); page < limit; page += surveyPages {
-			if first, end := page, min(page+surveyPages, limit); anyPresent(first, end) {
-				survey(first, end)
+			if first, end := page, min(page+surveyPages, limit); anyPresent(first, end) && survey(first, end) {
+				lost = true
+				evicting.Store(true)
 			}
 			if time.Since(rested) > surveyStep {
 				time.Sleep(surveyRest)
@@ -105,6 +111,7 @@ func surveyViews() {
 			}
 		}
 	}
+	return lost
 }
 
 func anyPresent(first, end uintptr) bool {

@@ -107,7 +107,11 @@ func replay(slots []stamped.Change, block []byte, entry stamp) (until stamp) {
 
 // fullBlock returns a tile's i-th block, unverified and unfetched.
 func (s *shard) fullBlock(tile, i int) (block []byte, offset int) {
-	listed := host.Resident(checked.Cut(s.unfetched(s.indexPiece(tile), 1), i*indexSize, (i+1)*indexSize))
+	return s.listedBlock(host.Resident(checked.Cut(s.unfetched(s.indexPiece(tile), 1), i*indexSize, (i+1)*indexSize)))
+}
+
+// listedBlock is fullBlock, given the block's row of the index.
+func (s *shard) listedBlock(listed []byte) (block []byte, offset int) {
 	offset = int(le.Uint32(listed[4:]))
 	return checked.Cut(s.coldMapped, offset, offset+int(le.Uint32(listed[8:]))), offset
 }
@@ -121,10 +125,10 @@ func (s *shard) locate(tile int, entry stamp) (block []byte, tag checked.Tag) {
 // unfetchedBlock is locate for a caller that does not read the block. An index is too long to verify for each read.
 func (s *shard) unfetchedBlock(tile int, entry stamp) (block []byte, tag checked.Tag) {
 	piece := s.indexPiece(tile)
-	index := s.unfetched(piece, 1)
+	index := s.pieces(piece, 1)
 	count := len(index) / indexSize
-	if i := sort.Search(count, func(i int) bool { return entry < le.Uint32(host.Resident(index[i*indexSize:][:4])) }); i < count {
-		block, _ = s.fullBlock(tile, i)
+	if i := sort.Search(count, func(i int) bool { return entry < le.Uint32(index[i*indexSize:]) }); i < count {
+		block, _ = s.listedBlock(index[i*indexSize:])
 		return block, pieceTag(s.coldSeed, tile)
 	}
 	return s.unfetched(piece+1, 1), pieceTag(s.seed, piece+1)
