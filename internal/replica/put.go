@@ -264,7 +264,7 @@ func (p put) compare(s *standing) *write.Draft {
 	switch {
 	case s.Count() == 1 && s.Tombstoned(): // it never had a value in this log
 		return p.end(s, protocol.Refused)
-	case !bytes.Equal(value, p.value):
+	case !bytes.Equal(value, p.value) && !p.repeatsRecord(s.label, value):
 		return p.end(s, protocol.Differs)
 	case p.intent == protocol.Copy, p.intent == protocol.Doubt:
 		step, _ := s.StoredStep(0)
@@ -373,4 +373,12 @@ func (s *standing) lastOpening() kt.Opening {
 func (s *standing) opens(v kt.Version) bool {
 	_, _, ok := s.Value(v)
 	return ok
+}
+
+// repeatsRecord reports whether the put is of a record that says the same as a stored one.
+func (p put) repeatsRecord(label, stored []byte) bool {
+	topic, _ := chain.ParseLabel(label)
+	held, errHeld := chain.ParseValue(stored)
+	sent, errSent := chain.ParseValue(p.value)
+	return p.intent == protocol.Record && errHeld == nil && errSent == nil && held.Kind == sent.Kind && topic.Same(held.Bytes, sent.Bytes)
 }

@@ -73,8 +73,8 @@ func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*proto
 		}
 		return nil, fmt.Errorf("every replica must say where the log ends: %w", err)
 	}
-	first := wire.Append(nil, tips[0])
-	i := slices.IndexFunc(tips, func(tip *protocol.Tip) bool { return !bytes.Equal(wire.Append(nil, tip), first) })
+	first := withoutSignature(*tips[0])
+	i := slices.IndexFunc(tips, func(tip *protocol.Tip) bool { return !bytes.Equal(withoutSignature(*tip), first) })
 	if i < 0 {
 		return tips[0], nil
 	}
@@ -89,6 +89,12 @@ func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*proto
 	}
 	return nil, fmt.Errorf("%s ends at %s, but %s at %s: let the cells catch up with each other, and try again",
 		replicas[0].Name, describe(tips[0]), replicas[i].Name, describe(tips[i]))
+}
+
+// withoutSignature encodes a tip for comparison. One head may have two signatures, if the log has been reseeded before.
+func withoutSignature(tip protocol.Tip) []byte {
+	tip.Head.Signature = nil
+	return wire.Append(nil, &tip)
 }
 
 // stillborn returns an epoch that can be neither completed nor signed, because the sequencers died

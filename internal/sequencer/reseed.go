@@ -17,7 +17,7 @@ import (
 // A head is signed only once a majority of the cells have its epoch on disk. So if every replica
 // ends at the same epoch, no later one has a head. That epoch itself may have a head which no
 // replica received. New sequencers therefore start with it awaiting its head: the cells vote on it
-// as they did before, and the same bytes are signed again.
+// as they did before, and the same size and root are signed again.
 
 // termsPerRecord spaces the terms that reseeded logs start at. A term rises by at most about a
 // thousand when a node restarts, so a new log outranks any folder left from an earlier one.

@@ -108,3 +108,14 @@ func ParseFinal(record []byte) (kt.SignedRoot, error) {
 	head.Signature = in
 	return head, nil
 }
+
+// Same reports whether two records of the topic say the same. A log may have signed its final head twice,
+// so records of that are compared by size and root.
+func (t Topic) Same(a, b []byte) bool {
+	if t != TopicFinal {
+		return bytes.Equal(a, b)
+	}
+	one, errOne := ParseFinal(a)
+	other, errOther := ParseFinal(b)
+	return errOne == nil && errOther == nil && one.Size == other.Size && one.Root == other.Root
+}

@@ -262,7 +262,7 @@ func (p *Proofs) checkRecords(recorder *kt.Verifier, r *Receipt) (*Recorded, err
 		switch {
 		case err != nil:
 			return nil, invalid("%v", err)
-		case !bytes.Equal(record, want.record):
+		case !want.topic.Same(record, want.record):
 			return nil, invalid("the log's %s record differs from this receipt", want.topic)
 		case i > 0 && found.View.Head().Root != recorded.Head.Root:
 			return nil, invalid("the records are proved at different heads")
