@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} signs nothing, since it waits for its witnesses, or cannot rule out a later head after a cold start."
 
+      - alert: KeyferrySignerTrouble
+        expr: keyferry_sequencer_signer_trouble == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The signer of {{ $labels.instance }} is slow, absent or wrong, so that sequencer cannot lead well."
+
       - alert: KeyferryHeadTooOld
         expr: keyferry:stale_log
         for: 30s

@@ -353,6 +353,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryCertificateExpires", instance="a"}', value: 1}
 
+  - name: a signer that fails, and is then mended
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_sequencer_signer_trouble{instance="s"}', values: 1x9 0x9}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferrySignerTrouble", instance="s"}', value: 1}
+      - eval_time: 11m
+        expr: *firing
+        exp_samples: []
+
   - name: a cold start that waits, and then halts
     interval: 1m
     input_series:

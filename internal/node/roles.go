@@ -89,7 +89,7 @@ func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		ready: func() bool {
 			s, err := protocol.SequencerStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
 			// Until it is warm, restarting the next sequencer could turn a rolling restart into a cold start.
-			return err == nil && (s.Warm || s.Sealed) && !s.Recovering && s.Leader != "" && s.Halted == "" && s.Waiting == ""
+			return err == nil && (s.Warm || s.Sealed) && !s.Recovering && s.Leader != "" && s.Halted == "" && s.Waiting == "" && !s.Signer.Troubled()
 		},
 	}, nil
 }

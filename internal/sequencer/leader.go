@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -141,33 +142,28 @@ func (l *leader) withPadding(now *view, end *state.End) state.Command {
 	return &state.EndAndPad{End: *end, Padding: min(epochs, target-end.Position.Size(), protocol.MaxPadding)}
 }
 
-func (l *leader) commitRoots(ctx context.Context, now *view) error {
-	roots := &state.Roots{Chain: now.Pending.Chain()}
-	var log *layout.Log
-	agreed := func() bool {
-		log = l.env.Log()
-		roots.States = l.tally.agreed(roots.Chain, log)
-		return roots.States != nil
-	}
-	// The limit lets a halt, or a change in which cells vote, be noticed.
-	if err := l.tally.cast.Until(ctx, l.env.Host, time.Second, agreed); err != nil {
-		return err
-	}
-	if err := l.checkForetold(ctx, now, roots.States); err != nil {
-		return err
-	}
-	if !recorded(&now.Clearing, log, l.tally.voters()) {
-		if err := l.recordVoters(ctx, log); err != nil {
+// commitRoots gives the pending epoch its head.
+func (l *leader) commitRoots(ctx context.Context, now *view) (err error) {
+	roots := &state.Roots{Chain: now.Pending.Chain(), States: now.decided}
+	if roots.States == nil {
+		if roots.States, err = l.awaitVotes(ctx, now); err != nil {
 			return err
 		}
 	}
-	voted := l.env.Host.Uptime()
-	head, _ := now.NextHead(roots.States)
-	if err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}); err != nil {
+	var waited time.Duration
+	reserve := func(ctx context.Context) error {
+		began := l.env.Host.Uptime()
+		head, _ := now.NextHead(roots.States)
+		err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()})
+		waited = l.env.Host.Uptime() - began
 		return err
 	}
-	waited := l.env.Host.Uptime() - voted
-	if _, err := l.propose(ctx, roots); err != nil {
+	if l.signer != nil {
+		err = l.decideAndSign(ctx, now, roots, reserve)
+	} else if err = reserve(ctx); err == nil {
+		_, err = l.propose(ctx, roots)
+	}
+	if err != nil {
 		return err
 	}
 	if err := l.checkForetold(ctx, now, roots.States); err != nil { // one may have been shown meanwhile
@@ -180,4 +176,25 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 	l.metrics.headWait.Observe(took.Seconds())
 	l.intake.headed(took > l.env.Log().Period)
 	return nil
+}
+
+// awaitVotes returns the states that most voting cells give the pending epoch, once those voters are on record.
+func (l *leader) awaitVotes(ctx context.Context, now *view) (states []epoch.State, err error) {
+	var log *layout.Log
+	agreed := func() bool {
+		log = l.env.Log()
+		states = l.tally.agreed(now.Pending.Chain(), log)
+		return states != nil
+	}
+	// The limit lets a halt, or a change in which cells vote, be noticed.
+	if err := l.tally.cast.Until(ctx, l.env.Host, time.Second, agreed); err != nil {
+		return nil, err
+	}
+	if err := l.checkForetold(ctx, now, states); err != nil {
+		return nil, err
+	}
+	if !recorded(&now.Clearing, log, l.tally.voters()) {
+		err = l.recordVoters(ctx, log)
+	}
+	return states, err
 }

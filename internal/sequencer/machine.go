@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -14,12 +15,12 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// machine applies committed commands to the state, and signs and publishes what comes of them.
-// It is the only user of the signing key.
+// machine applies committed commands to the state, and publishes what comes of them.
+// It is the only user of a Key, and the only source of the heads that anybody sees.
 type machine struct {
 	env      *role.Env
 	config   *kt.Configuration
-	signer   Signer
+	key      Key          // nil if the log has a Signer
 	state    *state.State // used only by the task that applies
 	encoder  encoder      // likewise
 	feed     feed
@@ -33,7 +34,8 @@ type machine struct {
 type view struct {
 	state.Snapshot
 	halted    string
-	openBytes int // of Raft entries since the last epoch ended
+	decided   []epoch.State // see state.State.Decided
+	openBytes int           // of Raft entries since the last epoch ended
 	// warm says that a leader has ended an epoch since this node started. That leader had been
 	// cleared by the witnesses, or by a majority that was warm already.
 	warm bool
@@ -47,8 +49,8 @@ func (v *view) refusal() error {
 	return api.Errorf(api.Halted, "%s", v.halted)
 }
 
-func newMachine(env *role.Env, config *kt.Configuration, signer Signer) *machine {
-	m := &machine{env: env, config: config, signer: signer}
+func newMachine(env *role.Env, config *kt.Configuration, key Key) *machine {
+	m := &machine{env: env, config: config, key: key}
 	m.feed.keptBytes = epochBytes(env) / 8 * 9
 	m.latest.Store(&view{})
 	return m
@@ -90,7 +92,7 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		return state.Outcome{}, err
 	}
 	outcome, before := m.state.Apply(command), m.view()
-	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm}
+	after := &view{m.state.Snapshot, m.state.Halted, m.state.Decided, before.openBytes + len(encoded), before.warm}
 	// The view goes out before the feed, so that no replica knows more than a lease would tell it.
 	switch {
 	case outcome.Epoch != nil:
@@ -104,7 +106,12 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		m.noteMove()
 	case outcome.Head != nil:
 		head := outcome.Head
-		head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature
+		if head.Signature == nil {
+			if m.key == nil {
+				return outcome, errors.New("the log's leader signs with a key in a file, which this sequencer lacks")
+			}
+			head.Signature = m.key.Sign(m.config, head.Size(), head.Root).Signature
+		}
 		m.latest.Store(after)
 		m.feed.addHead(head)
 	default:

@@ -16,6 +16,7 @@ type metrics struct {
 	shed        prometheus.Counter
 	headWait    prometheus.Histogram
 	reserveWait prometheus.Histogram
+	signWait    prometheus.Histogram
 }
 
 func (m *metrics) count(verdicts *protocol.Verdicts) {
@@ -42,6 +43,9 @@ func (s *sequencer) observe() {
 	s.metrics.reserveWait = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: metricPrefix + "reserve_wait_seconds", Help: "Time for which a head waited for the witnesses.",
 	})
+	s.metrics.signWait = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "sign_wait_seconds", Help: "Time for which a head waited for the signer, if the log has one.",
+	})
 	for _, g := range s.gauges() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + g.name, Help: g.help}, g.read)
 	}
@@ -59,6 +63,7 @@ func (s *sequencer) gauges() []gauge {
 		{"leading", "1 while this sequencer leads.", flag(func() bool { return s.leading.Load() != nil })},
 		{"recovering", "1 until it has recovered from its peers.", flag(func() bool { return s.node.Status().Recovering })},
 		{"waiting", "1 while it leads, and has yet to rule out a later head, or waits in vain for the witnesses.", flag(func() bool { return s.status().Waiting != "" })},
+		{"signer_trouble", "1 while its signer is slow, absent or wrong.", flag(func() bool { return s.signerState(view()).Troubled() })},
 		{"reserving", "1 once the log asks its witnesses before it signs.", flag(func() bool { return view().Panel.Reserving })},
 		{"halted", "1 once the log has halted.", flag(func() bool { return view().halted != "" })},
 		{"sealed", "1 once the log has its final head.", flag(func() bool { return view().Sealed() })},

@@ -22,7 +22,7 @@ const fruitlessLooks, progressPause = 10, time.Second
 
 const fitnessLimit = 4 * askLimit
 
-// fitnessCall asks a sequencer whether most witnesses answer it, and most voting cells of its own layout.
+// fitnessCall asks a sequencer whether most witnesses answer it, and most voting cells of its own layout, and its signer if it has one.
 var fitnessCall = rpc.Method[discounted, reach]{Name: "sequencer-fitness", Callers: []layout.Role{layout.Sequencer}}
 
 // discounted names the replicas whose answers show nothing, since any leader may refuse their ballots.
@@ -36,7 +36,8 @@ func (s *sequencer) serveFitness(ctx context.Context, d *discounted) (*reach, er
 	if d.For != "" && d.For != s.env.Self.Name {
 		return fitnessCall.Call(ctx, s.env.Net, d.For, &discounted{Doubled: d.Doubled}, fitnessLimit)
 	}
-	return &reach{s.reachesCells(ctx, d.Doubled) && s.reachesWitnesses(ctx)}, nil
+	signer := s.signer.state()
+	return &reach{(signer == nil || signer.Works) && s.reachesCells(ctx, d.Doubled) && s.reachesWitnesses(ctx)}, nil
 }
 
 func (s *sequencer) reachesCells(ctx context.Context, doubled []string) bool {

@@ -1,7 +1,7 @@
 // Package sequencer orders a log's writes into epochs and signs its heads.
 //
 // Nothing is signed that is not already committed, and a head is a pure function of what is
-// committed, so a deposed or paused leader can only sign the same bytes again. Package state holds
+// committed, so a deposed or paused leader can only sign the same size and root again. Package state holds
 // that function, package consensus replicates its commands, and this package proposes them.
 package sequencer
 
@@ -26,8 +26,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Signer holds a log's signing key. The same arguments must always give the same signature.
-type Signer interface {
+// Key is a log's signing key, in this process's memory. The same arguments must always give the same signature.
+type Key interface {
 	Public() []byte
 	Sign(config *kt.Configuration, size kt.Size, root kt.Hash) kt.SignedRoot
 }
@@ -36,6 +36,7 @@ type sequencer struct {
 	env      *role.Env
 	config   *kt.Configuration
 	machine  *machine
+	signer   *watchedSigner // nil if the machine has the key
 	node     *consensus.Node[state.Outcome]
 	auditor  *audit.Auditor
 	metrics  metrics
@@ -49,33 +50,37 @@ type sequencer struct {
 
 // Run is one sequencer of the node's log, until ctx ends or the disk fails.
 // If the folder is empty or damaged, it takes the log from the other sequencers.
-func Run(ctx context.Context, env *role.Env, signer Signer) error {
-	s, err := open(env, signer)
-	if err != nil {
+func Run(ctx context.Context, env *role.Env, key Key) error {
+	config := env.Log().Config()
+	if !bytes.Equal(key.Public(), config.SignatureKey) {
+		return fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
+	}
+	s := &sequencer{env: env, config: config, machine: newMachine(env, config, key)}
+	return s.run(ctx)
+}
+
+// RunWithSigner is Run for a log whose key is held elsewhere. A sequencer whose signer is absent or wrong still follows and votes.
+func RunWithSigner(ctx context.Context, env *role.Env, signer Signer) error {
+	config := env.Log().Config()
+	s := &sequencer{env: env, config: config, machine: newMachine(env, config, nil), signer: newWatchedSigner(env.Host, signer)}
+	return s.run(ctx, s.keepProbing, s.watchSigner)
+}
+
+func (s *sequencer) run(ctx context.Context, more ...func(context.Context) error) (err error) {
+	if s.auditor, err = audit.New(s.env, s.config); err != nil {
+		return err
+	}
+	if s.node, err = consensus.Open(s.env, s.machine); err != nil {
 		return err
 	}
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach, s.watchProgress, s.watchClosure); ctx.Err() == nil {
+	tasks := []func(context.Context) error{replicate, s.keepTrimming, s.watchTokenKeys, s.watchReach, s.watchProgress, s.watchClosure}
+	if err := host.All(ctx, s.env.Host, append(tasks, more...)...); ctx.Err() == nil {
 		return err
 	}
 	return nil
-}
-
-func open(env *role.Env, signer Signer) (*sequencer, error) {
-	config := env.Log().Config()
-	if !bytes.Equal(signer.Public(), config.SignatureKey) {
-		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
-	}
-	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
-	var err error
-	s.auditor, err = audit.New(env, config)
-	if err != nil {
-		return nil, err
-	}
-	s.node, err = consensus.Open(env, s.machine)
-	return s, err
 }
 
 func (s *sequencer) handle() {
@@ -146,7 +151,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 	raft, now := s.node.Status(), s.machine.view()
 	status := &protocol.SequencerState{
 		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering, Doubled: s.node.Roster().Doubled(),
-		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(),
+		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(), Signer: s.signerState(now),
 	}
 	status.Clearing = &protocol.Clearing{
 		Horizon: now.Clearing.Horizon, Cleared: now.Clearing.Cleared,

@@ -279,6 +279,8 @@ func (n *Node) state() string {
 		return "halted"
 	case s != nil && s.Waiting != "":
 		return "waiting"
+	case s != nil && s.Signer.Troubled():
+		return "signer-trouble"
 	case s != nil && s.Recovering:
 		return "recovering"
 	case s != nil && s.Leader == "":

@@ -56,6 +56,8 @@ func (l *Log) judge(ctx context.Context, o operator.Operator, of *layout.Log, no
 		return "it has named a successor that this folder lacks, and accounts may have moved there. Copy the latest config/, or put that log back in the cluster file, and delete none of its data"
 	case l.Waiting != "":
 		return "it is waiting: " + l.Waiting
+	case l.Leader != "" && lacksSigner(of.Sequencers, nodes):
+		return cmp.Or(survey.Outage(of), "none of its sequencers has a signer that works")
 	case !l.Sealed && len(of.Sequencers) > 0 && countRunning(of.Sequencers, nodes) <= len(of.Sequencers)/2:
 		return cmp.Or(survey.Outage(of), "too few of its sequencers are running to save updates")
 	}
@@ -72,6 +74,14 @@ func (l *Log) judge(ctx context.Context, o operator.Operator, of *layout.Log, no
 		}
 	}
 	return cmp.Or(outage, lackOfTokenKeys(of, nodes))
+}
+
+// lacksSigner reports whether the signer has failed at every sequencer that answers.
+func lacksSigner(sequencers []*layout.Node, nodes map[string]*Node) bool {
+	return !slices.ContainsFunc(sequencers, func(n *layout.Node) bool {
+		s := nodes[n.Name].Sequencer
+		return s != nil && (!s.Signer.Troubled() || s.Signer.Works)
+	})
 }
 
 const noTokenKeys = "no server that phones call has fresh token keys: check the cluster file's keys URL, and that the servers can reach it"

@@ -114,7 +114,14 @@ func subject(names []string) string {
 }
 
 // detail, ailment and refusedConfig each read on from "it is", or are empty.
-func (n *Node) detail() string { return cmp.Or(n.Waits(), n.Memory.Trouble()) }
+func (n *Node) detail() string { return cmp.Or(n.Waits(), n.Memory.Trouble(), n.signerTrouble()) }
+
+func (n *Node) signerTrouble() string {
+	if n.Sequencer == nil || !n.Sequencer.Signer.Troubled() {
+		return ""
+	}
+	return "having trouble with its signer: " + n.Sequencer.Signer.Trouble
+}
 
 func (n *Node) ailment() string {
 	if n.State != "ready" {

@@ -78,6 +78,16 @@ func TestTheReportAndThePageNameTheSameTroubles(t *testing.T) {
 			func(s scene) { s.loseLeader("") },
 			"On the old log, updates fail: why. Lookups will fail too when the servers' leases end.", "",
 		},
+		"a signer is wrong": {
+			func(s scene) {
+				s.each("s", func(n *Node) {
+					if n.Name == "s2" {
+						n.Usage.Ready, n.Sequencer = false, &protocol.SequencerState{Signer: &protocol.SignerState{Trouble: "why"}}
+					}
+				})
+			},
+			"s2 is having trouble with its signer: why.", "",
+		},
 		"some leases have ended": {func(s scene) { s.loseLeader("a") }, "On the old log, updates and some lookups fail: why.", ""},
 		"no lease in a move": {
 			func(s scene) { s.loseLeader("abc"); s.log.Census.Labels = 1 },

@@ -47,6 +47,8 @@ type Entry struct {
 
 // Node is one member of a log's Raft group.
 type Node[Result any] struct {
+	expecting atomic.Int32 // see ExpectProposal
+
 	env     *role.Env
 	machine Machine[Result]
 	id      uint64

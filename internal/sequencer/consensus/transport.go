@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ const (
 	longestCall = 30 * time.Second
 	// Raft sends a peer so much before it waits for an acknowledgement.
 	inflightBytes, inflightMessages = 8 << 20, 1024
+	// expectedWithin is how long the news of a commit waits for an expected proposal.
+	expectedWithin = 20 * time.Millisecond
 	// clockMemory is how long a peer's reading of its clock is used.
 	clockMemory = 2 * time.Second
 )
@@ -122,10 +125,20 @@ func hasRoom(queued []*pb.Message, m *pb.Message) bool {
 	return bytes < 2*inflightBytes && len(queued) < 2*inflightMessages
 }
 
+// ExpectProposal says that one is about to follow a commit, until done is called. Meanwhile the bare news of a commit
+// waits a moment to go with it. It would otherwise take each follower's one call, and delay the proposal by a round trip.
+func (n *Node[Result]) ExpectProposal() (done func()) {
+	n.expecting.Add(1)
+	return sync.OnceFunc(func() { n.expecting.Add(-1) })
+}
+
 func (n *Node[Result]) keepReplicating(ctx context.Context, p *peer) error {
 	// A call that was given up would stay in the connection's queue, ahead of its own repeat.
 	ctx = rpc.WhileHeard(ctx, longestCall)
 	return p.entries.serve(ctx, n.env.Host, func(messages []*pb.Message) error {
+		if n.expecting.Load() > 0 && !slices.ContainsFunc(messages, func(m *pb.Message) bool { return len(m.GetEntries()) > 0 }) {
+			messages = append(messages, p.entries.await(ctx, n.env.Host, expectedWithin)...)
+		}
 		err := n.deliver(ctx, replicate, p, messages)
 		snapshot := slices.ContainsFunc(messages, func(m *pb.Message) bool { return m.GetType() == pb.MsgSnap })
 		n.drive(func() {

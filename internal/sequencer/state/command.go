@@ -21,7 +21,7 @@ type Outcome struct {
 	Refusal  error
 	Verdicts *protocol.Verdicts
 	Epoch    *epoch.Epoch
-	// Head lacks its signature. The caller must add it before the state is read or changed again.
+	// Head lacks its signature if it comes of Roots. The caller must then add it before the state is read or changed again.
 	Head *epoch.Head
 }
 
@@ -44,6 +44,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[*StartReserving](), reflect.TypeFor[*Appoint](), reflect.TypeFor[*EndAndPad](),
 	reflect.TypeFor[*StartClearing](), reflect.TypeFor[*Enrol](), reflect.TypeFor[*Release](),
 	reflect.TypeFor[*ChangeVoters](), reflect.TypeFor[*Clear](),
+	reflect.TypeFor[*Decide](), reflect.TypeFor[*Signed](),
 }
 
 // AppendCommand appends a command's encoding.

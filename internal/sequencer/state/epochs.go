@@ -107,11 +107,54 @@ func (m *Roots) Code(c *wire.Codec) {
 }
 
 func (m *Roots) apply(s *State) Outcome {
+	if outcome := (*Decide)(m).apply(s); outcome.Refusal != nil {
+		return outcome
+	}
+	return s.conclude(nil)
+}
+
+// Decide fixes the pending epoch's head as Roots would, but leaves the epoch pending until Signed.
+type Decide Roots
+
+// Code implements wire.Message.
+func (m *Decide) Code(c *wire.Codec) { (*Roots)(m).Code(c) }
+
+func (m *Decide) apply(s *State) Outcome {
 	if s.Pending == nil || m.Chain != s.Pending.Chain() || len(m.States) != s.Bits.All().Len() {
 		return refuse(api.Invalid, "those roots are not of the epoch that awaits its head")
 	}
-	head, frontier := s.NextHead(m.States)
-	s.Head, s.Frontier, s.Pending, s.roots = head, frontier, nil, shift(s.roots, head.Root, rememberedRoots)
+	if s.Decided != nil && !slices.Equal(s.Decided, m.States) {
+		return refuse(api.Invalid, "the epoch has other roots already")
+	}
+	s.Decided = m.States
+	return Outcome{}
+}
+
+// Signed gives the pending epoch the head that was decided. The leader has verified the signature.
+type Signed struct {
+	Chain     kt.Hash
+	Signature []byte
+}
+
+// Code implements wire.Message.
+func (m *Signed) Code(c *wire.Codec) {
+	c.Fixed(m.Chain[:])
+	c.Bytes(&m.Signature)
+	c.Require(len(m.Signature) > 0)
+}
+
+func (m *Signed) apply(s *State) Outcome {
+	if s.Decided == nil || m.Chain != s.Pending.Chain() {
+		return refuse(api.Invalid, "that signature is not of the epoch that awaits it")
+	}
+	return s.conclude(slices.Clone(m.Signature))
+}
+
+// conclude makes the decided head the latest.
+func (s *State) conclude(signature []byte) Outcome {
+	head, frontier := s.NextHead(s.Decided)
+	head.Signature = signature
+	s.Head, s.Frontier, s.Pending, s.Decided, s.roots = head, frontier, nil, nil, shift(s.roots, head.Root, rememberedRoots)
 	if head.Size() >= s.Panel.Until {
 		s.Panel.Outgoing = nil
 	}

@@ -57,6 +57,9 @@ type State struct {
 	Snapshot
 	// Halted is why the log has stopped for good, or empty.
 	Halted string
+	// Decided is the states that the pending epoch's head must have, or nil. A stored snapshot
+	// is taken as an epoch ends, and so never needs them.
+	Decided []epoch.State
 
 	open      openEpoch
 	lastWrite map[epoch.LabelHash]kt.Position // for the labels in written and in the open epoch

@@ -43,6 +43,7 @@ type shape struct {
 	window, maxBehind                                       time.Duration
 	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
 	closingAuditor                                          bool          // the first log has one
+	signers                                                 bool          // each sequencer has one, in place of the key
 	regions                                                 []string      // each role's nodes are dealt to these in turn
 }
 
@@ -57,6 +58,7 @@ type cluster struct {
 	oracle   *oracle
 	memo     *kt.Memo
 	secrets  map[string][32]byte
+	signers  *signers // nil if the sequencers hold the keys
 	bases    map[phoneLabel]client.Answer
 
 	vouchesFrom func() *deploy.Folder // nil if the operator has no folder
@@ -87,6 +89,9 @@ func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
 	c := &cluster{World: w, t: t, memo: memo, ready: map[string]func() bool{}, secrets: map[string][32]byte{}, audited: map[headID]kt.Hash{}}
 	if *showLogs {
 		w.Logs = os.Stdout
+	}
+	if s.signers || *withSigners {
+		c.useSigners()
 	}
 	c.oracle = newOracle(c)
 	c.operator = operator.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout}
@@ -214,7 +219,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	env.Logger = slog.New(panicWatch{env.Logger.Handler(), c})
 	switch env.Self.Role {
 	case layout.Sequencer:
-		return sequencer.Run(ctx, env, watchedKey{kt.NewSigningKey(c.config(env.Self.Log).Suite, secret), c.oracle, env.Self.Log})
+		return c.runSequencer(ctx, env, watchedKey{kt.NewSigningKey(c.config(env.Self.Log).Suite, secret), c.oracle, env.Self.Log})
 	case layout.Mover:
 		return mover.Run(ctx, env)
 	case layout.Auditor:

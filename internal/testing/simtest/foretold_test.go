@@ -13,8 +13,7 @@ import (
 
 // reseedBehindALookupServer loses the sequencers when a lookup server has a head that no replica has, and returns
 // its size. The reseeded ones get no votes until the test clears c.Net.Intercept.
-func reseedBehindALookupServer(t *testing.T) (*cluster, kt.Size) {
-	s := lone
+func reseedBehindALookupServer(t *testing.T, s shape) (*cluster, kt.Size) {
 	s.lookups = 1
 	c := start(t, 1, s)
 	c.accounts(3)
@@ -35,7 +34,7 @@ func reseedBehindALookupServer(t *testing.T) (*cluster, kt.Size) {
 }
 
 func TestAReseededLogSignsAgainTheHeadThatOnlyALookupServerHas(t *testing.T) {
-	c, size := reseedBehindALookupServer(t)
+	c, size := reseedBehindALookupServer(t, lone)
 	c.Sleep(10 * time.Second)
 	if promise, err := protocol.Lease.Call(ctx, c.Operator.Net, c.leader("old").Name, &rpc.None{}, time.Second); err == nil {
 		t.Errorf("with head %d signed, the leader says that %d is the latest", size, promise.Size)
@@ -47,7 +46,7 @@ func TestAReseededLogSignsAgainTheHeadThatOnlyALookupServerHas(t *testing.T) {
 }
 
 func TestAReseededLogHaltsBeforeItContradictsAHeadThatItWasShown(t *testing.T) {
-	c, size := reseedBehindALookupServer(t)
+	c, size := reseedBehindALookupServer(t, lone)
 	c.Machine("old-lookup-1").Kill()
 	c.Sleep(5 * time.Second)
 	other := kt.NewSigningKey(kt.P256, c.secrets["old"]).Sign(c.config("old"), size, kt.Hash{1})

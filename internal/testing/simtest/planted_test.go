@@ -36,7 +36,12 @@ var symptoms = map[string]*regexp.Regexp{
 	"borrowed-vote-is-not-stored": unbackedVote,
 	"borrowed-vote-is-not-told":   unbackedVote,
 	"lender-drops-what-it-lent":   unbackedVote,
+
+	"uncommitted-signature": badSignature,
+	"unverified-signature":  badSignature,
 }
+
+var badSignature = regexp.MustCompile(`shows a signature that is .*`)
 
 var oldValue = regexp.MustCompile(`gave the old value of .*`)
 
@@ -45,7 +50,7 @@ var unbackedVote = regexp.MustCompile(`has voted on epoch \d+, and says|the lend
 var lateRow = regexp.MustCompile(`a late row became current.*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing) {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -61,6 +66,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "^TestPublishSeeds$"
 			case oldValue:
 				run = "^Test(ThawedSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
+			case badSignature:
+				run = "^TestSignerSeeds$"
 			case unbackedVote:
 				run = "^Test(ABorrower|ALender)"
 			}

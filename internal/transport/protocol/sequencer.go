@@ -262,4 +262,6 @@ type SequencerState struct {
 	Doubled []string `json:"doubled,omitempty"`
 	// MoversTrouble is one mover's Swept.Trouble, while all that are alive have some.
 	MoversTrouble string `json:"movers_trouble,omitempty"`
+	// Signer is nil if the log's key is in a file, or the log signs no more.
+	Signer *SignerState `json:"signer,omitempty"`
 }
