@@ -1,0 +1,37 @@
+package route
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+)
+
+// runs is into how many stretches of neighbouring labels a partition is cut. A stretch's records share pages on disk.
+const runs = 64
+
+// AppendPreferred appends a label's holders in the order in which to ask them. Every edge and replica that lists them as the
+// layout does prefers the same one, so the holders' caches have different labels. The labels of a holder that fails
+// are divided among all the others. A caller that gives a shift prefers a later holder, which spreads a popular label.
+func AppendPreferred(to, holders []string, bits epoch.Bits, hash *epoch.LabelHash, shift uint32) []string {
+	n := uint32(len(holders))
+	if n < 2 {
+		return append(to, holders...)
+	}
+	run := uint32(bits.OfLabel(*hash))*runs + uint32(bits.Rank(*hash)/(epoch.EndRank/runs))
+	first, second := (run+shift)%n, binary.BigEndian.Uint32(hash[8:])%(n-1)
+	to = append(to, holders[first])
+	for i := range n - 1 {
+		to = append(to, holders[(first+1+(second+i)%(n-1))%n])
+	}
+	return to
+}
+
+// RecentLabels has a mark of the labels of the last few hundred lookups. Its zero value is ready for concurrent use.
+type RecentLabels [256]atomic.Uint32
+
+// Repeats notes a lookup, and reports whether its label was among them.
+func (r *RecentLabels) Repeats(hash *epoch.LabelHash) bool {
+	mark := binary.BigEndian.Uint32(hash[len(hash)-4:])
+	return r[mark%uint32(len(r))].Swap(mark) == mark
+}
