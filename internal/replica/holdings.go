@@ -2,13 +2,16 @@ package replica
 
 import (
 	"context"
+	"slices"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/serve/erasure"
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/read"
+	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -18,6 +21,7 @@ type holdings struct {
 	*node
 	reserved reservedLabels
 	erasures *erasure.Reader
+	recent   route.RecentLabels
 }
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
@@ -44,8 +48,26 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 
 // holders implements route.Options.Holders.
 func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
-	return nil, h.cell.HolderNames(h.bits.OfLabel(q.Hash))
+	place, partition := h.cell.Place(), h.bits.OfLabel(q.Hash)
+	ownFirst := h.cell.HolderNames(partition)
+	if q.Lane != cell.Urgent || q.Writes() || !gathersForPhones(place) || len(place.Cells) > mostSharingCells || h.recent.Repeats(&q.Hash) {
+		return nil, ownFirst
+	}
+	// A lookup goes where an edge would send it, whose cache has its trails.
+	names, distant := make([]string, len(place.Log.Cells)), []string(nil)
+	for i, c := range place.Log.Cells {
+		if names[i] = c.Holder(partition).Name; c == place.Own() {
+			names[i] = ownFirst[0]
+		} else if !place.AtHome(c) {
+			distant = append(distant, names[i])
+		}
+	}
+	preferred := route.AppendPreferred(ownFirst[:0], names, h.bits, &q.Hash, 0)
+	return nil, layout.HomeFirst(preferred, func(name string) bool { return !slices.Contains(distant, name) })
 }
+
+// mostSharingCells bounds a replica's connections. In a log with more cells, it passes every lookup on within its own.
+const mostSharingCells = 8
 
 type session struct {
 	*holdings
