@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/cell"
@@ -22,6 +23,7 @@ type holdings struct {
 	reserved reservedLabels
 	erasures *erasure.Reader
 	recent   route.RecentLabels
+	deepTops *kt.TopCache
 }
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
@@ -84,6 +86,8 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	}
 	readers = read.Readers{Log: v.Store.Log(), Prefix: &s.prefix}
 	switch {
+	case q.Op == api.OpTop && !q.Closing:
+		err = s.openLevels(&readers, &q.Top, size)
 	case q.NeedsHolder():
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
 		readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)

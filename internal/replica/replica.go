@@ -75,7 +75,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	}
 	n := &node{env: env, bits: log.PartitionBits, preparer: write.Preparer{VRF: key, Placement: options.Placement}}
 	options.Workers = max(options.Workers, 1)
-	r := &Replica{node: n, holdings: &holdings{node: n, erasures: erasure.NewReader(env, locator)}}
+	r := &Replica{node: n, holdings: &holdings{node: n, erasures: erasure.NewReader(env, locator), deepTops: kt.NewTopCache(kt.WholeTopDepth)}}
 	if err := r.assemble(locator, config, options); err != nil {
 		return nil, err
 	}

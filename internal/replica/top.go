@@ -5,11 +5,23 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/kt"
 )
 
 // TopDepth implements read.Holdings. It is small, since each two nodes of a top cost a path from disk or from a peer.
 func (h *holdings) TopDepth() int { return 9 }
+
+// openLevels has a kt.Top read from the top of the whole tree, if that gives a deeper one than paths do.
+func (s *session) openLevels(readers *read.Readers, q *kt.TopRequest, size kt.Size) error {
+	levels, depth, err := s.prefix.Levels(size)
+	if depth >= s.TopDepth() {
+		if readers.Prefix, readers.Tops = levels, s.deepTops; q.Branch == 0 {
+			q.Depth = min(q.Depth, uint8(depth))
+		}
+	}
+	return err
+}
 
 // cacheShare is the part of the budget that goes to the top of the whole tree and the trails, if the replica starts with a use for them.
 const cacheShare = 2

@@ -71,6 +71,25 @@ func (r *Reader) topFor(queries []kt.PathQuery) (*top.View, error) {
 	return views.with(queries), nil
 }
 
+// Levels returns a reader that is also a kt.LevelReader for the entries that searches read at a size, and
+// down to which depth. That is zero if the server has no top at that size.
+func (r *Reader) Levels(size kt.Size) (_ kt.PrefixReader, depth int, err error) {
+	if _, err := r.topFor([]kt.PathQuery{{Entry: size.Last()}}); err != nil {
+		return nil, 0, err
+	}
+	for _, view := range r.cell.views.all() {
+		if view.Size() == size {
+			return levelReader{r, view}, view.FullDepth(), nil
+		}
+	}
+	return r, 0, nil
+}
+
+type levelReader struct {
+	kt.PrefixReader
+	kt.LevelReader
+}
+
 // measureTop adds the metrics of the top, and returns the counter of its builds.
 func (c *Cell) measureTop(registry prometheus.Registerer) prometheus.Counter {
 	gauge := func(name, help string, read func(*top.View) int64) {

@@ -25,6 +25,8 @@ type proving struct {
 	tops    *kt.TopCache
 	short   bool // an owner's closing is in the short form
 	past    pastValues
+
+	usualTops *kt.TopCache
 }
 
 // Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
@@ -79,6 +81,7 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 		return api.Reply{}, err
 	}
 	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
+	p.tops = cmp.Or(readers.Tops, p.usualTops)
 	if err := r.withhold(q, v, p, own); err != nil {
 		return api.Reply{}, refusal(cmp.Or(v.Store.Err(), p.session.Judge(err)))
 	}

@@ -39,6 +39,8 @@ type Readers struct {
 	Log    kt.LogReader
 	Prefix kt.PrefixReader
 	Label  kt.LabelReader
+	// Tops, if it is set, takes the place of the cache that TopDepth limits.
+	Tops *kt.TopCache
 }
 
 // Session is the memory in which a proof's data is read, kept from one proof to the next.
@@ -70,7 +72,7 @@ func New(logger *slog.Logger, config *kt.Configuration, follower *follow.Followe
 		proofs: kt.NewProofCache(cacheBytes),
 	}
 	tops := kt.NewTopCache(holdings.TopDepth())
-	r.provings.New = func() any { return &proving{session: holdings.NewSession(), tops: tops} }
+	r.provings.New = func() any { return &proving{session: holdings.NewSession(), usualTops: tops} }
 	return r
 }
 

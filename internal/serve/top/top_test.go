@@ -174,6 +174,10 @@ func (w *world) check(v *top.View) {
 			w.t.Fatalf("at size %d, the path in entry %d is %v, not %v", v.Size(), q.Entry, got, want)
 		}
 	}
+	readsAll := func(depth int) bool { return v.ReadLevel(v.Entries()[0], 1, make([]kt.Hash, 1<<depth)) }
+	if full := v.FullDepth(); full > 0 && !readsAll(full) || readsAll(full+1) {
+		w.t.Fatalf("level %d is not the lowest full one", full)
+	}
 	depth, entry := w.IntN(w.Depth+2), v.Entries()[w.IntN(len(v.Entries()))]
 	got, want := make([]kt.Hash, 1<<depth), make([]kt.Hash, 1<<depth)
 	for i := range want {

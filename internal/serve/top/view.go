@@ -6,6 +6,7 @@ package top
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"keyferry.example/keyferry/kt"
@@ -192,6 +193,19 @@ func (v *View) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
 		}
 	}
 	return true
+}
+
+// FullDepth returns the depth of the lowest level that has no empty node at any of Entries.
+func (v *View) FullDepth() (depth int) {
+	for n := node(2); n < 2<<v.depth && v.layers[0].has(n); n++ {
+		if n%32 == 0 && v.layers[0].words[n/32].has == math.MaxUint32 {
+			n += 31
+		}
+		if n&(n+1) == 0 {
+			depth++
+		}
+	}
+	return depth
 }
 
 // Bytes returns the memory that the view holds.
