@@ -86,7 +86,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 // assemble makes the parts that share the budget and the cores.
 func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Options) (err error) {
 	tops, proofs := o.Budget/topShare, o.Budget/proofShare
-	r.cache = cell.Following{Window: config.Window, Await: r.awaitTip, Wanted: r.wantsTop}
+	r.cache = cell.Following{Window: config.Window, Await: r.awaitTip, Wanted: gathersForPhones}
 	if gathersForPhones(locator.Place()) {
 		r.cache.Budget = o.Budget / cacheShare
 	}

@@ -31,12 +31,13 @@ func gathersForPhones(place *cell.Place) bool {
 	return len(place.Log.Lookups) == 0 && len(place.Own().Replicas) > 1
 }
 
-// wantsTop implements cell.Following.Wanted. The store's budget is fixed at a start, so the replica gains a top only then.
-func (r *Replica) wantsTop(place *cell.Place) bool {
-	return r.cache.Budget > 0 && gathersForPhones(place)
+// followTop does nothing in a replica that started with no use for a top, since its store has that memory.
+func (r *Replica) followTop(ctx context.Context) error {
+	if r.cache.Budget == 0 {
+		return nil
+	}
+	return r.cell.FollowTop(ctx, r.cache)
 }
-
-func (r *Replica) followTop(ctx context.Context) error { return r.cell.FollowTop(ctx, r.cache) }
 
 // awaitTip implements cell.Following.Await.
 func (r *Replica) awaitTip(ctx context.Context, size kt.Size) (cell.Tip, error) {
