@@ -14,6 +14,7 @@ const hybridSuite = "--new-suite=ed25519-mldsa44"
 func TestAMoveIntoTheHybridSuiteNeedsTheOperatorsWordOnApps(t *testing.T) {
 	d := startRecoveryDrill(t, hybridSuite, "--lookup-servers=2", "--audited")
 	alice := d.phone("alice", "alice").update("1")
+	d.says(0, `"suite":"ed25519-mldsa44"`, "status", "--json")
 	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml"))) // so the command takes the nodes to be on other machines
 	defer os.Rename(d.path("hidden.toml"), d.path("local.toml"))   // for the nodes to be stopped
 	d.says(0, "before 0.7.0", "migrate", "start", "--dry-run")

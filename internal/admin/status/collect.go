@@ -43,6 +43,7 @@ type Report struct {
 // Log is one log's latest head, and the move out of it.
 type Log struct {
 	Name      string             `json:"name"`
+	Suite     kt.Suite           `json:"suite,omitzero"`
 	Leader    string             `json:"leader"`
 	TreeSize  kt.Size            `json:"tree_size"`
 	Root      string             `json:"root"` // in hex
@@ -291,7 +292,7 @@ func (n *Node) state() string {
 }
 
 func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
-	l := &Log{Name: of.Name}
+	l := &Log{Name: of.Name, Suite: of.Suite()}
 	plan := l.noteSequencers(of, nodes)
 	if freshest := l.noteReplicas(of, nodes); freshest != nil {
 		unplanned := plan == nil
