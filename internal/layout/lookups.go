@@ -76,3 +76,31 @@ func rendezvous(nodes []*Node, partition int) []*Node {
 	}
 	return slices.SortedFunc(slices.Values(nodes), func(a, b *Node) int { return bytes.Compare(scores[a], scores[b]) })
 }
+
+const (
+	// directLookups is how many lookup servers a log may have in one region, for all of them to pull from the sequencers.
+	directLookups = 16
+	// fanOut is how many lookup servers take the feed from the sequencers, and from each other server, in a region that has more.
+	fanOut = 8
+)
+
+// FeedParents returns the lookup servers that one takes the feed from: its parent in its region's tree, and then a stand-in.
+// It returns none for a server that pulls from the sequencers. Both come earlier in the cluster file, so no choice makes a loop.
+// forwards says that the server is another's parent. A stand-in always is, and is in no lower tier than the parent.
+func (l *Log) FeedParents(server *Node) (parents []*Node, forwards bool) {
+	region := In(server.Region, l.Lookups)
+	i := slices.Index(region, server)
+	if len(region) <= directLookups || i < 0 {
+		return nil, false
+	}
+	forwarders := (len(region) - 1) / fanOut
+	if i < fanOut {
+		return nil, i < forwarders
+	}
+	parent, tierEnd := i/fanOut-1, fanOut
+	for tierEnd <= parent {
+		tierEnd = fanOut * (tierEnd + 1)
+	}
+	choices := min(tierEnd, forwarders) // a parent's children all get different ones, where there are enough
+	return []*Node{region[parent], region[(parent+1+i%(choices-1))%choices]}, i < forwarders
+}

@@ -57,3 +57,34 @@ func TestPhonesAreIntroducedToLookupServers(t *testing.T) {
 		t.Errorf("the record names %v, and %v once there is a lookup server", without, with)
 	}
 }
+
+func TestTheFeedsTreeIsShallowAndNoServerFeedsMany(t *testing.T) {
+	for servers, tiers := range map[int]int{1: 1, 16: 1, 17: 2, 24: 2, 25: 2, 72: 2, 73: 3, 81: 3, 584: 3, 1000: 4} {
+		l := new(Log)
+		for i := range servers + 3 {
+			l.Lookups = append(l.Lookups, &Node{Identity: Identity{Name: fmt.Sprint("lookup-", i)}})
+		}
+		l.Lookups[0].Region, l.Lookups[1].Region, l.Lookups[servers+2].Region = "far", "far", "far"
+		tier, children, deepest := map[*Node]int{}, map[*Node]int{}, 0
+		for _, n := range In("", l.Lookups) {
+			parents, _ := l.FeedParents(n)
+			if tier[n] = 1; len(parents) > 0 {
+				parent, standIn := parents[0], parents[1]
+				if _, forwards := l.FeedParents(standIn); !forwards || standIn == parent || tier[standIn] == 0 || tier[standIn] > tier[parent] {
+					t.Errorf("of %d servers, %s follows %s or %s", servers, n.Name, parent.Name, standIn.Name)
+				}
+				tier[n] += tier[parent]
+				children[parent]++
+			}
+			deepest = max(deepest, tier[n])
+		}
+		for _, n := range l.Lookups {
+			if _, forwards := l.FeedParents(n); forwards != (children[n] > 0) || children[n] > fanOut {
+				t.Errorf("of %d servers, %s has %d children, and forwards is %v", servers, n.Name, children[n], forwards)
+			}
+		}
+		if deepest != tiers {
+			t.Errorf("%d servers make %d tiers", servers, deepest)
+		}
+	}
+}

@@ -29,6 +29,9 @@ const cacheShare = 128
 // topShare is the part of the budget that may go to the tops of earlier trees.
 const topShare = 32
 
+// forwardShare is the part of the budget that may go to epochs that it passes on to other lookup servers.
+const forwardShare = 64
+
 // MostCacheBytes is the usual limit on the memory for popular labels.
 const MostCacheBytes = 64 << 20
 
@@ -83,6 +86,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held.cell, held.erasures = cell.New(env, locator, held.history, held, o.Budget/topShare), erasure.NewReader(env, locator)
 	held.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Storage: storage, Confirmed: held.cell.Remember, ReadErasures: held.readErasures, CheckErasures: held.checkErasures,
+		ForwardBytes: o.Budget / forwardShare,
 	})
 	s := &Server{follower: held.follower, storage: storage, dropTops: held.cell.KeepTops(env.Disk)}
 	s.router = route.New(env, route.Options{
@@ -94,6 +98,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	purge.Call.Handle(env.Mux, held.servePurge) // first, since a server that has only the next is taken for one of 0.6.0
 	protocol.ConfirmErasures.Handle(env.Mux, held.serveConfirmErasures)
 	protocol.ReadEffort.Handle(env.Mux, storage.serveEffort)
+	s.follower.Forward(env.Mux)
 	shareCall.Handle(env.Mux, held.serveShare)
 	paged.ServePeers(env.Mux, env.Scheduler, held.serving, held.awaitSize)
 	return s, nil

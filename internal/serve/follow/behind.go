@@ -135,7 +135,7 @@ func (p *puller) askJournals(ctx context.Context, donors []*layout.Node, silence
 // catchUpFrom pulls from some replicas until the store has a size, or they bring nothing more.
 func (p *puller) catchUpFrom(ctx context.Context, from source, size kt.Size) error {
 	for before := p.store.Cursor(); before.Heads < size; before = p.store.Cursor() {
-		feed, err := p.pull(ctx, from, before)
+		feed, err := p.pull(ctx, from, p.request())
 		if err != nil {
 			return nil // the usual sources are tried again
 		}

@@ -41,6 +41,8 @@ type Options struct {
 	Confirmed func(*epoch.Head)
 	// ReadErasures is for lease.Keeper.KeepSealed, and CheckErasures for lease.Server.
 	ReadErasures, CheckErasures func(context.Context) error
+	// ForwardBytes is the memory for the epochs that a lookup server keeps for others, beyond the last two.
+	ForwardBytes int64
 }
 
 // Follower is the only writer of a replica's store.
@@ -60,6 +62,7 @@ type Follower struct {
 	roster      *incarnation.Roster
 	undelivered atomic.Int64 // ballots in a row
 	borrowed    borrowed
+	forwarder   forwarder // a lookup server's
 
 	sealRecorded atomic.Bool // the next log has been seen to hold this one's final head
 
@@ -151,6 +154,8 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 			return err
 		}
 		tasks = append(tasks, f.keepBorrowing)
+	} else {
+		tasks = append(tasks, f.keepForwarding)
 	}
 	if f.Audits.Enabled() {
 		tasks = append(tasks, f.Audits.run)

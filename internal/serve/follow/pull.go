@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -15,7 +14,6 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
-	"keyferry.example/keyferry/kt"
 )
 
 // A source that is silent for pullLimit is given up. One that is heard has longestPull, so that a large
@@ -27,7 +25,7 @@ const (
 
 // pullFeed keeps the store at the end of the feed.
 func (l *life) pullFeed(ctx context.Context) error {
-	p := &puller{life: l, progressed: l.env.Host.Uptime()}
+	p := &puller{life: l, chooser: chooser{follower: l.Follower}, progressed: l.env.Host.Uptime()}
 	for ctx.Err() == nil {
 		if l.pulled = l.store.FeedRange(); l.store.Range() != l.committed { // the head may be waiting for a vote on a gained partition
 			if err := l.commit(); err != nil {
@@ -46,30 +44,25 @@ func (l *life) pullFeed(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// puller chooses where the feed comes from. It stays with a source that brings progress,
-// until its first choice can be had again.
+// puller brings a store its feed, and finds out when no source can.
 type puller struct {
 	*life
-	round      []source // in the order in which they are tried
-	from       source
-	chosen     time.Duration // the uptime of that choice, or of the last probe
+	chooser
 	progressed time.Duration // the uptime of the last progress
 	nextLook   time.Duration // the uptime before which it does not ask again whether it is left behind
 	peer       int           // how far along the cell the last peer asked for a head is
-	fruitless  int           // sources given up since the last progress
-	trimmed    bool          // whether a cell said since then that it had dropped what comes next
+	trimmed    bool          // whether a cell said since the last progress that it had dropped what comes next
 	outrun     bool          // whether any source did
 	broken     bool          // whether a source sent something since then that breaks the chain held here
 
 	donorsFound time.Duration // the uptime at which donors were first seen ahead since the last progress, or zero
 
-	patch   *layout.Cell           // what patchwork stands for, until that is given up
-	patched epoch.Range            // the partitions that patch has
-	inStep  atomic.Pointer[source] // which has just passed a probe, or nil
+	patch   *layout.Cell // what patchwork stands for, until that is given up
+	patched epoch.Range  // the partitions that patch has
 }
 
 func (p *puller) pullOnce(ctx context.Context) error {
-	if p.choose(ctx); len(p.round) == 0 { // a sealed log of one cell, until the layout changes
+	if p.choose(ctx, p.sources, p.pulled, p.store.Cursor().Heads); len(p.round) == 0 { // a sealed log of one cell, until the layout changes
 		return cmp.Or(p.checkLeftBehind(ctx), host.Sleep(ctx, p.env.Host, time.Second))
 	}
 	from := p.from
@@ -79,22 +72,15 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		}
 		from.cell = p.patch
 	}
-	before, known, began := p.store.Cursor(), p.Leases.LogSize(), p.env.Host.Uptime()
-	feed, err := p.pull(ctx, from, before)
+	before := p.store.Cursor()
+	feed, lags, err := p.pullAndJudge(ctx, from, p.request())
 	p.hear(p.from.cell, err)
-	// A source lags if it sends more slowly than the log grows. So does a sequencer that lacks a head
-	// which the leader had before the call.
-	lags := p.env.Host.Uptime()-began > pullLimit+p.Place().Log.Period ||
-		err == nil && p.from.sequencer != nil && known > before.Heads && len(feed.Heads) == 0
 	if err == nil {
 		if err = p.take(p.from, feed); err != nil && !isSourcesFault(err) {
 			return err
 		}
 	}
-	now, patience := p.env.Host.Uptime(), p.patience()
-	if p.from.sequencer != nil {
-		patience *= 2 // it outlasts an election, and one that is cut off says so
-	}
+	now, patience := p.env.Host.Uptime(), p.patienceWith(p.from)
 	if p.store.Cursor() != before {
 		err = nil
 	}
@@ -140,69 +126,10 @@ func (p *puller) findPatch(ctx context.Context) bool {
 
 // giveUp goes on to the next source.
 func (p *puller) giveUp(ctx context.Context) error {
-	p.from, p.patch = p.round[(slices.Index(p.round, p.from)+1)%len(p.round)], nil
-	p.chosen, p.fruitless = p.env.Host.Uptime(), p.fruitless+1
-	if p.fruitless%len(p.round) != 0 {
+	if p.patch = nil; !p.next() {
 		return nil
 	}
 	return p.endRound(ctx)
-}
-
-// probeAfter is how long a server stays away from its first choice before it probes that.
-const probeAfter = 2 * time.Second
-
-// choose brings the sources up to date between rounds, and returns to the first of them when it is time.
-// Without that, a sequencer that had once restarted would never again have its share of the sending.
-func (p *puller) choose(ctx context.Context) {
-	if p.fruitless > 0 && p.fruitless%len(p.round) != 0 {
-		return
-	}
-	if p.round = p.sources(); len(p.round) == 0 {
-		p.fruitless = 0
-		return
-	}
-	first, now := p.round[0], p.env.Host.Uptime()
-	at := slices.IndexFunc(p.round, p.from.is)
-	p.from = p.round[max(at, 0)]
-	probes := first.sequencer != nil || p.from == patchwork // or it would wait for every cell in turn again
-	switch {
-	case at <= 0 || p.fruitless > 0:
-	case !probes && now-p.chosen > p.detour(), probes && p.hasPassed(first):
-		p.from = first
-	case probes && now-p.chosen > probeAfter:
-		p.chosen = now
-		heads, pulled := p.store.Cursor().Heads, p.pulled
-		p.env.Host.Go(func() { p.probe(ctx, first, pulled, heads) })
-	}
-}
-
-func (p *puller) hasPassed(first source) bool {
-	passed := p.inStep.Swap(nil)
-	return passed != nil && passed.is(first)
-}
-
-// detour is how long a server stays away from its first choice of cell.
-func (p *puller) detour() time.Duration {
-	if p.Place().Self.Role == layout.Lookup {
-		return 5 * time.Second
-	}
-	return standInFor
-}
-
-// probe finds out whether a source has a head. It runs beside the pulls, so a silent one delays none.
-func (p *puller) probe(ctx context.Context, from source, pulled epoch.Range, size kt.Size) {
-	nodes := []*layout.Node{from.sequencer}
-	if from.cell != nil {
-		nodes = from.cell.Holders(pulled)
-	}
-	for _, node := range nodes {
-		first := max(pulled.First, node.Partitions.First)
-		request := protocol.PullRequest{After: epoch.Cursor{Epochs: size, Heads: max(size, 1) - 1}, Range: first.Range()}
-		if feed, err := protocol.Pull.Call(ctx, p.env.Net, node.Name, &request, pullLimit); err != nil || len(feed.Heads) == 0 {
-			return
-		}
-	}
-	p.inStep.Store(&from)
 }
 
 // endRound draws the conclusion when every source has been tried in vain.
@@ -262,17 +189,46 @@ func (p *puller) pullFromLenders(ctx context.Context) error {
 	return p.catchUpFrom(ctx, source{cell: lenders}, p.store.Cursor().Heads+1)
 }
 
-func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {
-	ctx = rpc.WhileHeard(ctx, longestPull)
-	share := p.options.Storage.Share()
-	if from.sequencer != nil {
-		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.pulled, Share: share}, pullLimit)
+func (p *puller) request() *protocol.PullRequest {
+	return &protocol.PullRequest{After: p.store.Cursor(), Range: p.pulled, Share: p.options.Storage.Share()}
+}
+
+// pullAndJudge also reports whether the source lags. One does if it sends more slowly than the log grows. So does a sequencer that
+// lacks a head which the leader had before the call, and a lookup server that then has nothing at all.
+func (f *Follower) pullAndJudge(ctx context.Context, from source, q *protocol.PullRequest) (feed *epoch.Feed, lags bool, err error) {
+	known, began := f.Leases.LogSize(), f.env.Host.Uptime()
+	feed, err = f.pull(ctx, from, q)
+	lacksHead := err == nil && known > q.After.Heads && len(feed.Heads) == 0
+	return feed, f.env.Host.Uptime()-began > pullLimit+f.Place().Log.Period ||
+		lacksHead && (from.sequencer != nil || from.server != nil && len(feed.Epochs) == 0), err
+}
+
+// patienceWith is how long a source that answers may bring nothing.
+func (f *Follower) patienceWith(from source) time.Duration {
+	switch {
+	case from.sequencer != nil: // it outlasts an election, and one that is cut off says so
+		return 2 * f.patience()
+	case from.server != nil: // that one goes round its own sources, or a stalled log would send every server to the voters
+		return 8 * f.patience()
 	}
-	holders := from.cell.Holders(p.pulled)
+	return f.patience()
+}
+
+func (f *Follower) pullFrom(ctx context.Context, node *layout.Node, q *protocol.PullRequest) (*epoch.Feed, error) {
+	if node.Role == layout.Lookup && node.Name == f.env.Self.Name {
+		return f.forwardFeed(ctx, q)
+	}
+	return protocol.Pull.Call(ctx, f.env.Net, node.Name, q, pullLimit)
+}
+
+func (f *Follower) pull(ctx context.Context, from source, q *protocol.PullRequest) (*epoch.Feed, error) {
+	if ctx = rpc.WhileHeard(ctx, longestPull); from.cell == nil {
+		return f.pullFrom(ctx, from.node(), q)
+	}
+	holders := from.cell.Holders(q.Range)
 	feeds := make([]*epoch.Feed, len(holders))
-	err := host.Each(p.env.Host, len(holders), len(holders), func(i int) (err error) {
-		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.pulled), Share: share}
-		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, pullLimit)
+	err := host.Each(f.env.Host, len(holders), len(holders), func(i int) (err error) {
+		feeds[i], err = f.pullFrom(ctx, holders[i], &protocol.PullRequest{After: q.After, Range: holders[i].Partitions.Overlap(q.Range), Share: q.Share})
 		return err
 	})
 	if err != nil {
