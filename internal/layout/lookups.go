@@ -54,27 +54,29 @@ func shareOut(partitions int, nodes []*Node) [][]*Node {
 	servers := len(nodes)
 	copies := min(max(leastCopies, servers/mostShares), servers)
 	holders := make([][]*Node, partitions)
-	loads := map[*Node]int{}
+	loads := make([]int, servers)
 	for p := range holders {
 		ranked := rendezvous(nodes, p)
-		full := func(n *Node) int { return loads[n] * servers / (copies * partitions) }
-		slices.SortStableFunc(ranked, func(a, b *Node) int { return full(a) - full(b) })
-		holders[p] = slices.Clone(ranked[:copies])
-		for _, n := range holders[p] {
-			loads[n]++
+		full := func(i int) int { return loads[i] * servers / (copies * partitions) }
+		slices.SortStableFunc(ranked, func(a, b int) int { return full(a) - full(b) })
+		for _, i := range ranked[:copies] {
+			holders[p] = append(holders[p], nodes[i])
+			loads[i]++
 		}
+		holders[p] = slices.Clip(holders[p])
 	}
 	return holders
 }
 
-// rendezvous orders nodes by a hash of their names and a partition.
-func rendezvous(nodes []*Node, partition int) []*Node {
-	scores := map[*Node][]byte{}
-	for _, n := range nodes {
-		score := sha256.Sum256(fmt.Appendf(nil, "%d %s", partition, n.Name))
-		scores[n] = score[:]
+// rendezvous orders the indexes of nodes by a hash of their names and a partition.
+func rendezvous(nodes []*Node, partition int) []int {
+	scores, ranked := make([][sha256.Size]byte, len(nodes)), make([]int, len(nodes))
+	prefix := fmt.Appendf(make([]byte, 0, 128), "%d ", partition)
+	for i, n := range nodes {
+		scores[i], ranked[i] = sha256.Sum256(append(prefix, n.Name...)), i
 	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b *Node) int { return bytes.Compare(scores[a], scores[b]) })
+	slices.SortFunc(ranked, func(a, b int) int { return bytes.Compare(scores[a][:], scores[b][:]) })
+	return ranked
 }
 
 const (

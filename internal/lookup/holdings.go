@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
@@ -28,6 +29,7 @@ type holdings struct {
 	reserved    map[epoch.LabelHash]kt.Step
 	commonPaths *pathCache
 	shares      atomic.Pointer[shares]
+	placing     sync.Mutex    // held while shares is worked out for a new layout
 	surveyed    chan struct{} // closed once the other servers have been asked for their shares
 
 	follower *follow.Follower

@@ -16,6 +16,14 @@ import (
 
 // After a change of layout, the layout says where each partition's records are going, and not where they are. So a server
 // asks the others what they serve, until each serves just what it is given, and sends requests only to those.
+// In a large region it deals only with a sample of them, its neighbours, so that its connections do not grow with the region.
+
+const (
+	// mostNeighbours have six holders of a partition among them on average, and under two for one partition in 75.
+	mostNeighbours = 48
+	// leastPeers is how many holders a server wants for each partition. Where its neighbours are too few, it goes by the layout.
+	leastPeers = 2
+)
 
 var shareCall = rpc.Method[rpc.None, servedShare]{Name: "lookup-share", Callers: []layout.Role{layout.Lookup}}
 
@@ -33,12 +41,12 @@ type shares struct {
 	peers      [][]*layout.Node             // the other servers to ask about each partition
 	others     [][]string                   // their names
 	keepers    [][]string                   // the same, in the order in which to ask them for history
-	everyOther []string                     // all the other lookup servers, starting with this one's neighbour
+	everyOther []string                     // its neighbours and the other regions' servers, starting with the next in the cluster file
 }
 
 func newShares(place *cell.Place, holders [][]*layout.Node, served map[string][]epoch.Partition) *shares {
 	s := &shares{place: place, holders: holders, served: served, peers: make([][]*layout.Node, len(holders))}
-	everyOther := after(place.Self, place.Log.Lookups)
+	everyOther, beyond := sample(place.Self, place.Log.Lookups)
 	for _, n := range everyOther {
 		for _, p := range served[n.Name] {
 			if int(p) < len(s.peers) {
@@ -47,14 +55,51 @@ func newShares(place *cell.Place, holders [][]*layout.Node, served map[string][]
 		}
 	}
 	for p, first := range firstKeepers(place.Self.Region, holders) {
+		lacking := leastPeers - len(layout.In(place.Self.Region, s.peers[p]))
+		for i := 0; lacking > 0 && i < len(beyond); i++ {
+			if slices.Contains(holders[p], beyond[i]) {
+				s.peers[p], lacking = append(s.peers[p], beyond[i]), lacking-1
+			}
+		}
 		if len(s.peers[p]) == 0 {
 			s.peers[p] = after(place.Self, holders[p])
 		}
 		s.others = append(s.others, layout.Names(s.peers[p]))
-		s.keepers = append(s.keepers, layout.Names(layout.HomeFirst(s.peers[p], func(n *layout.Node) bool { return n == first })))
+		keepers := s.peers[p]
+		if slices.Contains(beyond, first) && !slices.Contains(keepers, first) {
+			keepers = append(slices.Clip(keepers), first)
+		}
+		s.keepers = append(s.keepers, layout.Names(layout.HomeFirst(keepers, func(n *layout.Node) bool { return n == first })))
 	}
 	s.everyOther = layout.Names(everyOther)
 	return s
+}
+
+// sample returns a server's neighbours with the other regions' servers, and then the rest of its own region. The neighbours, and any
+// start of the rest, are spread over the whole cluster file, since servers that are added or fail together lie together there.
+func sample(self *layout.Node, servers []*layout.Node) (known, beyond []*layout.Node) {
+	known = after(self, servers)
+	near := layout.In(self.Region, known)
+	if len(near) <= mostNeighbours {
+		return known, nil
+	}
+	stride := len(near) * 618 / 1000 // the golden section spreads best
+	for gcd(stride, len(near)) > 1 {
+		stride++
+	}
+	left := map[*layout.Node]bool{}
+	for i := mostNeighbours; i < len(near); i++ {
+		n := near[i*stride%len(near)]
+		beyond, left[n] = append(beyond, n), true
+	}
+	return slices.DeleteFunc(known, func(n *layout.Node) bool { return left[n] }), beyond
+}
+
+func gcd(a, b int) int {
+	for b > 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // firstKeepers returns the holder that all of a region's servers ask first for each partition's history, so that each page of
@@ -70,7 +115,7 @@ func firstKeepers(region string, holders [][]*layout.Node) []*layout.Node {
 	return firsts
 }
 
-// after returns some nodes without one, starting with its neighbour.
+// after returns some nodes without one, starting with the next.
 func after(self *layout.Node, nodes []*layout.Node) []*layout.Node {
 	i := slices.Index(nodes, self)
 	return slices.Concat(nodes[i+1:], nodes[:max(i, 0)])
@@ -88,6 +133,11 @@ func (s *shares) givenTo(n *layout.Node) (partitions []epoch.Partition) {
 
 // current takes each server to serve what it did, until watchShares has asked under a new layout.
 func (h *holdings) current() *shares {
+	if known := h.shares.Load(); known.place == h.locator.Place() {
+		return known
+	}
+	h.placing.Lock() // with a thousand servers it takes a tenth of a second, which every request would spend
+	defer h.placing.Unlock()
 	known, place := h.shares.Load(), h.locator.Place() // in this order, so that place is never the older
 	if known.place == place {
 		return known
@@ -117,7 +167,11 @@ func (h *holdings) watchShares(ctx context.Context) error {
 					served[n.Name] = asked.givenTo(n)
 				}
 			}
-			return layout.In(place.Self.Region, after(place.Self, place.Log.Lookups))
+			known, beyond := sample(place.Self, place.Log.Lookups)
+			for _, n := range beyond {
+				delete(served, n.Name)
+			}
+			return layout.In(place.Self.Region, known)
 		},
 		Note: func(n *layout.Node, answer *servedShare, err error) bool {
 			given := asked.givenTo(n)
