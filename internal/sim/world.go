@@ -26,6 +26,8 @@ var origin = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // World is a set of machines, the network between them, and their time.
 type World struct {
+	// Seed is the one that Rand began with.
+	Seed uint64
 	// Rand is the source of every choice in the world. A test may draw from it too.
 	Rand *rand.Rand
 	// Layout is what every Env reports. It may be replaced at any time.
@@ -59,7 +61,7 @@ type World struct {
 func New(t *testing.T, seed uint64) *World {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
-	w := &World{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), machines: map[string]*Machine{}}
+	w := &World{t: t, Seed: seed, Rand: rand.New(rand.NewPCG(seed, 0)), machines: map[string]*Machine{}}
 	w.Net = Network{MinDelay: 100 * time.Microsecond, MaxDelay: 2 * time.Millisecond, world: w, cut: map[link]bool{}}
 	w.operator = w.Add(layout.Identity{Name: "operator", Role: layout.Operator}).boot()
 	w.Operator = w.operator.env

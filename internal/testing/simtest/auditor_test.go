@@ -24,8 +24,10 @@ const newAuditor = "new-auditor-1"
 
 var (
 	auditorKey  = kt.NewSigningKey(kt.Ed25519, [32]byte{'a'})
-	auditorKeys = map[kt.Suite]*kt.SigningKey{kt.Ed25519: auditorKey, kt.P256: kt.NewSigningKey(kt.P256, [32]byte{2})}
-	audited     = shape{logs: 2, sequencers: 3, movers: 1, lookups: 2, cells: []int{2, 1, 1}, bits: 2, auditorLag: 10 * time.Second}
+	auditorKeys = map[kt.Suite]*kt.SigningKey{
+		kt.Ed25519: auditorKey, kt.P256: kt.NewSigningKey(kt.P256, [32]byte{2}), kt.Ed25519MLDSA44: kt.NewSigningKey(kt.Ed25519MLDSA44, [32]byte{3}),
+	}
+	audited = shape{logs: 2, sequencers: 3, movers: 1, lookups: 2, cells: []int{2, 1, 1}, bits: 2, auditorLag: 10 * time.Second}
 )
 
 // watchedAuditor objects to two roots for one size, and to a head that the log has not signed.

@@ -44,6 +44,7 @@ type shape struct {
 	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
 	closingAuditor                                          bool          // the first log has one
 	signers                                                 bool          // each sequencer has one, in place of the key
+	hybrid                                                  bool          // the logs after the first have the hybrid suite
 	regions                                                 []string      // each role's nodes are dealt to these in turn
 }
 
@@ -132,6 +133,9 @@ func (c *cluster) keepVouching() {
 
 func (c *cluster) layOut(index int, s shape) *layout.Log {
 	name, suite := logNames[index], []kt.Suite{kt.P256, kt.Ed25519}[min(index, 1)]
+	if s.hybrid && index > 0 {
+		suite = kt.Ed25519MLDSA44
+	}
 	secret := [32]byte{byte(index), byte(c.Rand.Uint32())}
 	c.secrets[name] = secret
 	config := kt.Configuration{
@@ -139,7 +143,7 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 		MaxAhead: time.Minute, MaxBehind: cmp.Or(s.maxBehind, time.Hour), Window: cmp.Or(s.window, 8*time.Second),
 	}
 	if s.auditorLag > 0 && index > 0 {
-		config.Auditor = &kt.Auditing{MaxLag: s.auditorLag, Key: auditorKey.Public()}
+		config.Auditor = &kt.Auditing{MaxLag: s.auditorLag, Key: auditorKeys[suite].Public()}
 	}
 	log := &layout.Log{
 		Name: name, Configuration: config.Encode(), PartitionBits: s.bits,

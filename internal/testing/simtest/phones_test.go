@@ -44,8 +44,9 @@ func (c *cluster) newPhoneOn(network api.Transport, only ...string) *client.Clie
 	}
 	phone, err := client.New(client.Options{
 		Configuration: *c.config("old"), Transport: network, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage, Tokens: tokens,
-		Auditors: [][]byte{auditorKey.Public()}, ClosingAuditors: map[kt.Hash][]byte{c.Layout.Logs[0].ID(): c.Layout.Logs[0].ClosingAuditor},
-		Region: c.home, Regions: map[string][]string{c.home: layout.URLs(layout.In(c.home, c.Layout.Nodes()))},
+		Auditors:        [][]byte{auditorKey.Public(), auditorKeys[kt.Ed25519MLDSA44].Public()},
+		ClosingAuditors: map[kt.Hash][]byte{c.Layout.Logs[0].ID(): c.Layout.Logs[0].ClosingAuditor},
+		Region:          c.home, Regions: map[string][]string{c.home: layout.URLs(layout.In(c.home, c.Layout.Nodes()))},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
 				if node := c.Layout.Node(name); node != nil && node.Log == logNames[log.Index] {

@@ -56,7 +56,7 @@ func startRescue(t *testing.T, seed uint64) *rescue { return startRescueOf(t, se
 // startWitnessedRescue gives every log some witnesses.
 func startWitnessedRescue(t *testing.T, seed uint64, witnesses int) *rescue {
 	s := lean
-	s.witnesses = witnesses
+	s.witnesses, s.hybrid = witnesses, isHybrid(seed)
 	r := startRescueOf(t, seed, s)
 	r.shape = s
 	return r

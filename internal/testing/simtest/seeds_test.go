@@ -52,9 +52,12 @@ func TestSeedReplays(t *testing.T) {
 	}
 }
 
+// isHybrid chooses the seeds whose later logs have the hybrid suite. It draws nothing, so a seed keeps its other choices.
+func isHybrid(seed uint64) bool { return seed%4 == 3 }
+
 func drawShape(w *sim.World) shape {
 	s := shape{
-		logs: 2, sequencers: 3 + 2*(w.Rand.IntN(4)/3), movers: 1 + w.Rand.IntN(2),
+		logs: 2, sequencers: 3 + 2*(w.Rand.IntN(4)/3), movers: 1 + w.Rand.IntN(2), hybrid: isHybrid(w.Seed),
 		followers: w.Rand.IntN(4) / 3, witnesses: []int{0, 3, 3, 1}[w.Rand.IntN(4)], bits: epoch.Bits(1 + w.Rand.IntN(3)),
 	}
 	for range 3 {
