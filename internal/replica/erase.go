@@ -16,7 +16,9 @@ import (
 )
 
 // keepErasures holds the directory's records of erasures, so that every backup of this replica has them.
-func (r *Replica) keepErasures(ctx context.Context) error { return erasures.Keep(ctx, r.env, r.Ready) }
+func (r *Replica) keepErasures(ctx context.Context) error {
+	return erasures.Keep(ctx, r.env, r.follower.Ready)
+}
 
 // erasureKeeper returns the job that keeps the record of erasures. It first marks a store that is older than
 // that record, and so must be called before the follower can make a new one.

@@ -93,9 +93,12 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	r.cell = cell.New(r.env, locator, r.ownPartitions, nil, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
-		Configuration: config, Confirmed: r.cell.Remember, ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
+		Configuration: config, Incoming: r.cell.Expect, Confirmed: r.cell.Remember, ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
 		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs - r.cache.Budget, Workers: (o.Workers + 1) / 2, Window: config.Window},
 	})
+	if r.cache.Budget > 0 {
+		r.cell.KeepTrails(&r.cache, r.follower.Ready)
+	}
 	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
 	}
@@ -146,7 +149,7 @@ func (r *Replica) Router() *route.Router { return r.router }
 func (r *Replica) Run(ctx context.Context) error {
 	keepErasures, err := r.erasureKeeper()
 	if err == nil {
-		err = host.All(ctx, r.env.Host, r.follower.Run, r.cell.Watch, r.followTop, r.writer.watchPredecessor, keepErasures)
+		err = host.All(ctx, r.env.Host, r.follower.Run, r.cell.Watch, r.followTop, r.cell.FetchTrails, r.writer.watchPredecessor, keepErasures)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -154,8 +157,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	return err
 }
 
-// Ready reports whether the replica has caught up and answers clients.
-func (r *Replica) Ready() bool { return r.follower.Ready() }
+// Ready reports whether the replica has caught up, and is warm enough to take its share of the clients.
+func (r *Replica) Ready() bool { return r.follower.Ready() && !r.cell.Warming() }
 
 var errNotHeld = api.Errorf(api.Unavailable, "this replica does not hold that partition")
 

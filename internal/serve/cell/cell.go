@@ -38,7 +38,8 @@ type Cell struct {
 
 	topRounds [lanes]*topRounds
 
-	views   views // empty unless FollowTop runs
+	views   views   // empty unless FollowTop runs
+	trails  *trails // nil unless KeepTrails was called
 	changes changesCache
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/serve/trail"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -29,6 +30,10 @@ type Reader struct {
 	searches []search
 
 	local, remote []int // indexes of searches
+
+	below  []kt.Hash // by query: see top.View.StartPaths
+	work   trail.Workspace
+	misses misses
 }
 
 // Reset prepares r for a request whose entries are all in log and held.
@@ -62,9 +67,33 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		}
 		defer ticket.Force(-bytes)
 	}
+	if r.cell.trails == nil {
+		return r.gatherPaths(queries, paths)
+	}
+	view, err := r.topFor(queries)
+	if err != nil {
+		return err
+	}
+	if view == nil {
+		r.cell.trails.gathered.Inc()
+		return r.gatherPaths(queries, paths)
+	}
+	if err = r.readTrails(view, queries, paths); err == nil && CompareTrails != nil {
+		r.compare(queries, paths)
+	}
+	return err
+}
+
+// gatherPaths reads every path from the keeper of its partition.
+func (r *Reader) gatherPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if err := r.descendTops(queries, paths); err != nil {
 		return err
 	}
+	return r.finishSearches()
+}
+
+// finishSearches takes the paths of r.searches from their partitions' roots to their ends.
+func (r *Reader) finishSearches() error {
 	bits := r.cell.Place().Log.PartitionBits
 	r.local = r.local[:0]
 	for i := range r.searches {

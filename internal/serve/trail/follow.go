@@ -1,7 +1,6 @@
 package trail
 
 import (
-	"math"
 	"math/bits"
 	"sort"
 
@@ -16,6 +15,9 @@ type Epoch struct {
 	Changes []top.Change
 	Kept    *Kept
 }
+
+// mostIdle patches cost about what a fetch does, so a trail that nobody reads gets no more.
+const mostIdle = 64
 
 // subtreesPerPause is about 100 µs of work.
 const subtreesPerPause = 32
@@ -60,9 +62,8 @@ func (c *Cache) followShard(w *Workspace, s *shard, first, last uint64, e *Epoch
 		if end.entry() >= e.Entry { // it was fetched after this epoch
 			continue
 		}
-		// So many patches have cost about what a fetch would, and nobody has read them.
-		if t.idle == math.MaxUint8 || !w.makePatch(t.start, end.length(), e, changes) {
-			if lost++; t.flags&wanted != 0 && t.idle < math.MaxUint8 {
+		if t.idle == mostIdle || !w.makePatch(t.start, end.length(), e, changes) {
+			if lost++; t.flags&wanted != 0 && t.idle < mostIdle {
 				wants = append(wants, Want{t.start, e.Entry, never})
 			}
 			t.flags = t.flags&^wanted | outdated

@@ -148,9 +148,9 @@ func (c *Cache) InDemand(key *kt.SearchKey) bool {
 	return found && s.slots[i].flags&uses > 0
 }
 
-// Hottest lists up to a number of trails, those that were read most first.
+// Hottest lists up to a number of the trails that have been read again since they were fetched, those that were read most first.
 func (c *Cache) Hottest(most int) (wants []Want) {
-	for rank := uint8(uses); rank > 0; rank-- {
+	for rank := uint8(uses); rank > 1; rank-- {
 		for i := 0; i < len(c.shards) && len(wants) < most; i++ {
 			s := &c.shards[i]
 			s.mu.Lock()

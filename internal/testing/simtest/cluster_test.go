@@ -76,6 +76,10 @@ type cluster struct {
 	lookupBudget int64             // of the lookup servers that start from now on, if not the usual
 	mostVersions map[string]uint64 // likewise in a partition of each log
 	lastLookup   *lookup.Server    // the latest to start
+
+	replicaBudget int64   // of the replicas that start from now on, if not the usual
+	metered       bool    // those have metrics
+	meters        []meter // one for each that has started
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -241,9 +245,10 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		serveRoutes(env, s.Router(), s.Ready)
 		return s.Run(ctx)
 	}
-	// The budget is so small that the store merges all the time.
+	c.meter(env)
+	// The usual budget is so small that the store merges all the time.
 	r, err := replica.New(env, replica.Options{
-		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2, MostVersions: c.mostVersions[env.Self.Log],
+		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: cmp.Or(c.replicaBudget, 32<<10), Workers: 2, MostVersions: c.mostVersions[env.Self.Log],
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,11 @@ var symptoms = map[string]*regexp.Regexp{
 
 	"uncommitted-signature": badSignature,
 	"unverified-signature":  badSignature,
+
+	"stale-trail": wrongPath,
 }
+
+var wrongPath = regexp.MustCompile(`has a cached path at entry \d+ that differs.*`)
 
 var badSignature = regexp.MustCompile(`shows a signature that is .*`)
 
@@ -50,7 +54,7 @@ var unbackedVote = regexp.MustCompile(`has voted on epoch \d+, and says|the lend
 var lateRow = regexp.MustCompile(`a late row became current.*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing) {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing, planted.Caching) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -66,6 +70,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "^TestPublishSeeds$"
 			case oldValue:
 				run = "^Test(ThawedSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
+			case wrongPath:
+				run = "^TestTrailSeeds$"
 			case badSignature:
 				run = "^TestSignerSeeds$"
 			case unbackedVote:

@@ -320,7 +320,11 @@ func TestReshardSeeds(t *testing.T) {
 
 func runReshardSeed(t *testing.T, seed uint64) {
 	w := sim.New(t, seed)
-	c := newCluster(t, w, shape{logs: 2, sequencers: 1, movers: 1, lookups: 3 * w.Rand.IntN(2), cells: []int{2 + w.Rand.IntN(2), 1 + w.Rand.IntN(2), 1}, bits: 3})
+	reshardUnderFaults(newCluster(t, w, shape{logs: 2, sequencers: 1, movers: 1, lookups: 3 * w.Rand.IntN(2), cells: []int{2 + w.Rand.IntN(2), 1 + w.Rand.IntN(2), 1}, bits: 3}))
+}
+
+func reshardUnderFaults(c *cluster) {
+	w := c.World
 	c.awaitServing()
 	labels, secrets := c.accounts(24), c.confide(6)
 	load, _ := c.traffic(labels)
