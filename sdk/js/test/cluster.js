@@ -21,7 +21,8 @@ export class Cluster {
 
   async start(origin) {
     // With one replica a log, no device reads a head older than what another has just saved.
-    await this.keyferry("up", "--cells=1", "--sequencers=1", "--period=200ms", "--window=8s", "--lease=1s");
+    const shape = ["--cells=1", "--sequencers=1", "--period=200ms", "--window=8s", "--lease=1s"];
+    await this.keyferry("up", ...shape, "--new-suite=ed25519-mldsa44");
     const file = join(this.dir, "local.toml");
     await writeFile(file, `origins = ["${origin}"]\narchive = "${origin}/archive"\n${await readFile(file)}`);
     await this.keyferry("down");
