@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"sort"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -18,10 +19,24 @@ type Record struct {
 
 	label  []byte
 	pieces cursor // the front's
+	index  frontIndex
 }
+
+// frontIndex lists the first pieces of a front, as far as they have been read. A search asks about each rung three times,
+// so without it the longest ladders, which are the most popular labels', would be parsed dozens of times.
+type frontIndex struct {
+	count    int
+	end      uint32 // of the last piece listed
+	versions [indexedRungs]kt.Version
+	starts   [indexedRungs]uint32
+}
+
+// indexedRungs is the length of a ladder of 65,536 versions.
+const indexedRungs = 32
 
 // Load makes r the label in r.Stored, as of a size. It does not undo a later erasure or publication.
 func (r *Record) Load(size kt.Size) {
+	r.index.count, r.index.end = 0, 0
 	if r.Summary, r.label, r.pieces = (Summary{}), nil, r.Stored.Front; len(r.pieces) == 0 {
 		return
 	}
@@ -36,13 +51,24 @@ func (r *Record) Load(size kt.Size) {
 // Close empties r, and lets go of the tree's files. It may be called again.
 func (r *Record) Close() {
 	r.Stored.Close()
-	r.Summary, r.label, r.pieces = Summary{}, nil, nil
+	r.Summary, r.label, r.pieces, r.index.count, r.index.end = Summary{}, nil, nil, 0, 0
 }
 
 // inFront returns the piece that the front has of a version, or nil.
 func (r *Record) inFront(wanted kt.Version) piece {
-	for rest := r.pieces; len(rest) > 0; {
-		if v, p := rest.piece(); v == wanted {
+	x := &r.index
+	if i := slices.Index(x.versions[:x.count], wanted); i >= 0 {
+		rest := r.pieces[x.starts[i]:]
+		_, p := rest.piece()
+		return p
+	}
+	for rest := r.pieces[x.end:]; len(rest) > 0; {
+		v, p := rest.piece()
+		if x.count < indexedRungs {
+			x.versions[x.count], x.starts[x.count] = v, x.end
+			x.count, x.end = x.count+1, uint32(len(r.pieces)-len(rest))
+		}
+		if v == wanted {
 			return p
 		}
 	}
