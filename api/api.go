@@ -68,6 +68,8 @@ type Request struct {
 	Tops  kt.HeldTops
 	// Landmarks is the same for the requests of a batch that close a sealed log. It goes no further than the first server.
 	Landmarks kt.HeldTops
+	// Room, if set, is memory that a Transport may overwrite, and use for the reply's Body. Only one call at a time may have it.
+	Room []byte
 	// Progress, if set, may be called by a Transport each time that ProgressStep more bytes of the
 	// reply have arrived. The client then waits on for a long reply, and does not ask for it twice.
 	Progress func()

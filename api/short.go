@@ -33,22 +33,21 @@ func (r *Reply) Decode(op Op, encoding string, body []byte) (err error) {
 }
 
 // ExpandSearch restores the draft's bytes of a search in the short form, given the tops that its request listed.
-func (r *Reply) ExpandSearch(tops []*kt.Top) error {
-	r.Short = false
-	return r.rewriteSearches(kt.ExpandSearch, tops)
-}
-
-// RestoreTops is ExpandSearch for an edge. It leaves the search in the short form, as a phone that holds no top would get that.
-func (r *Reply) RestoreTops(tops []*kt.Top) error {
-	r.Short = true
-	return r.rewriteSearches(kt.RestoreTops, tops)
-}
-
-func (r *Reply) rewriteSearches(rewrite func(short []byte, tops []*kt.Top, limit int) ([]byte, error), tops []*kt.Top) (err error) {
-	if len(r.Attached) > 0 {
-		r.Attached, _ = rewrite(r.Attached, tops, MaxRequest) // a client that lacks it asks for itself
+func (r *Reply) ExpandSearch(tops []*kt.Top) (err error) {
+	if r.Short = false; len(r.Attached) > 0 {
+		r.Attached, _ = kt.ExpandSearch(r.Attached, tops, MaxRequest) // a client that lacks it asks for itself
 	}
-	r.Body, err = rewrite(r.Body, tops, MaxReply)
+	r.Body, err = kt.ExpandSearch(r.Body, tops, MaxReply)
+	return err
+}
+
+// RestoreTops is ExpandSearch for an edge. It leaves the search in the short form, as a phone that holds no top
+// would get that. The body goes in room, if it fits.
+func (r *Reply) RestoreTops(room []byte, tops []*kt.Top) (err error) {
+	if r.Short = true; len(r.Attached) > 0 {
+		r.Attached, _ = kt.RestoreTops(nil, r.Attached, tops, MaxRequest) // likewise
+	}
+	r.Body, err = kt.RestoreTops(room[:0], r.Body, tops, MaxReply)
 	return err
 }
 

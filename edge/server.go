@@ -72,9 +72,9 @@ func (s *Server) mountAt(at gateway.Address) *gateway.Mount {
 	if !s.edge.relay.Serves(name) {
 		return nil
 	}
-	return &gateway.Mount{Log: name, Backend: func(ctx context.Context, request *api.Request, pass *token.Pass, _ []byte) (api.Reply, error) {
+	return &gateway.Mount{Log: name, Backend: func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		own := *request
-		own.WantsOutcome = own.Op == api.OpUpdate
+		own.WantsOutcome, own.Room = own.Op == api.OpUpdate, out
 		reply, err := withinMemory(ctx, &own, func(ctx context.Context) (*api.Reply, error) { return s.edge.relay.Answer(ctx, name, &own, pass) })
 		if err != nil {
 			return api.Reply{}, err

@@ -19,6 +19,9 @@ type expander struct {
 	tops []*Top // by full subtree; nil for one that is not held
 
 	keys     []SearchKey
+	sent     []sentPath
+	proofs   []int // how many of those paths each PrefixProof has
+	touched  byte  // see Top.touch
 	trails   []trail
 	passed   []trail // of the receiver of RestoreTops
 	numbers  []int   // of the keys of the last PrefixProof
@@ -26,6 +29,15 @@ type expander struct {
 	searches []KeyPath
 	sorted   []*KeyPath
 	leaves   []Position
+}
+
+// sentPath is one search of a PrefixProof as it was sent. It shares memory with the response.
+type sentPath struct {
+	top           *Top // or nil
+	number, depth int  // of its key, and of its end
+	kind          uint8
+	// marks has a bit for each sibling below the top, and changed has those whose bit is set.
+	other, marks, changed []byte
 }
 
 var expanders = sync.Pool{New: func() any { return new(expander) }}
@@ -47,7 +59,7 @@ func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 	proofs := readNumber[uint8](&x.in)
 	x.out = append(x.out, proofs)
 	x.readKeys()
-	for ; proofs > 0 && x.readPrefixProof(); proofs-- {
+	for range x.readPrefixProofs(proofs) {
 		x.out = ProvePrefix(x.out, x.searches)
 		x.in.require(len(x.out) <= limit)
 	}
@@ -81,7 +93,8 @@ func skipClosingForm(in *reader) (found bool) {
 
 func (x *expander) release() {
 	clear(x.tops)
-	x.in, x.out, x.tops = reader{}, x.out[:0], x.tops[:0]
+	clear(x.sent)
+	x.in, x.out, x.tops, x.sent = reader{}, x.out[:0], x.tops[:0], x.sent[:0]
 	if cap(x.out) <= keptExpansion {
 		expanders.Put(x)
 	}
@@ -108,8 +121,31 @@ func (x *expander) readKeys() {
 	}
 }
 
-// readPrefixProof sets x.searches to those of the next PrefixProof, and reports whether they are well formed.
-func (x *expander) readPrefixProof() bool {
+// readPrefixProofs reads some PrefixProofs. It yields with x.searches set to those of each in turn, for as long as they are well formed.
+func (x *expander) readPrefixProofs(count uint8) func(yield func() bool) {
+	return func(yield func() bool) {
+		for x.proofs = x.proofs[:0]; count > 0 && !x.in.failed; count-- {
+			x.readSentProof()
+		}
+		if x.in.failed {
+			return
+		}
+		for i := range x.sent {
+			if p := &x.sent[i]; p.top != nil {
+				x.touched += p.top.touch(&x.keys[p.number])
+			}
+		}
+		rest := x.sent
+		for _, paths := range x.proofs {
+			x.follow(rest[:paths])
+			if rest = rest[paths:]; x.in.failed || !yield() {
+				return
+			}
+		}
+	}
+}
+
+func (x *expander) readSentProof() {
 	var top *Top
 	if number := int(readNumber[uint8](&x.in)); number > 0 {
 		if number <= len(x.tops) {
@@ -117,18 +153,37 @@ func (x *expander) readPrefixProof() bool {
 		}
 		x.in.require(top != nil)
 	}
-	x.paths, x.searches, x.numbers = resize(x.paths, int(readNumber[uint8](&x.in))), x.searches[:0], x.numbers[:0]
-	for i := range x.paths {
-		number := int(readNumber[uint8](&x.in))
-		x.in.require(number < len(x.keys))
-		if x.in.failed {
-			return false
+	paths := int(readNumber[uint8](&x.in))
+	for x.proofs = append(x.proofs, paths); paths > 0 && !x.in.failed; paths-- {
+		p := sentPath{top: top, number: int(readNumber[uint8](&x.in)), kind: readNumber[uint8](&x.in)}
+		x.in.require(p.number < len(x.keys) && p.kind >= resultInclusion && p.kind <= resultSameLeaf)
+		if p.kind == resultOtherLeaf {
+			p.other = x.in.take(uint64(2 * hashSize))
 		}
-		x.paths[i] = x.trails[number].readPath(&x.in, &x.keys[number], top)
-		x.searches, x.numbers = append(x.searches, KeyPath{x.keys[number], &x.paths[i]}), append(x.numbers, number)
+		p.depth = int(readNumber[uint8](&x.in))
+		below, changed := p.depth, 0
+		if top != nil {
+			below = max(below-int(top.shape.Depth), 0)
+		}
+		p.marks = x.in.take(uint64(below+7) / 8)
+		for i, marks := range p.marks {
+			changed += bits.OnesCount8(marks)
+			x.in.require(8*i+8-bits.TrailingZeros8(marks) <= below)
+		}
+		p.changed = x.in.take(uint64(changed * hashSize))
+		x.sent = append(x.sent, p)
+	}
+}
+
+// follow sets x.searches to those of one PrefixProof.
+func (x *expander) follow(sent []sentPath) {
+	x.paths, x.searches, x.numbers = resize(x.paths, len(sent)), resize(x.searches, len(sent)), resize(x.numbers, len(sent))
+	for i := range sent {
+		number := sent[i].number
+		x.trails[number].follow(&x.paths[i], &sent[i], &x.keys[number])
+		x.searches[i], x.numbers[i] = KeyPath{x.keys[number], &x.paths[i]}, number
 	}
 	x.in.require(x.inOneTree())
-	return !x.in.failed
 }
 
 // inOneTree reports whether the searches have distinct keys, and none goes on past another's end.
@@ -144,35 +199,29 @@ func (x *expander) inOneTree() bool {
 	return true
 }
 
-// readPath returns a path that holds until the trail's next.
-func (t *trail) readPath(in *reader, key *SearchKey, top *Top) (path Path) {
-	switch kind := readNumber[uint8](in); kind {
+// follow sets a path, which holds until the trail's next.
+func (t *trail) follow(path *Path, sent *sentPath, key *SearchKey) {
+	*path = Path{Siblings: t.reach(sent.depth)}
+	switch sent.kind {
 	case resultInclusion:
 		path.Leaf.Key, path.HasLeaf = *key, true
 	case resultOtherLeaf:
-		t.other = Leaf{SearchKey(readHash(in)), readHash(in)}
+		t.other = Leaf{SearchKey(sent.other), Hash(sent.other[hashSize:])}
 		fallthrough
 	case resultSameLeaf:
 		path.Leaf, path.HasLeaf = t.other, true
-	default:
-		in.require(kind == resultMissingChild)
 	}
-	path.Siblings = t.reach(int(readNumber[uint8](in)))
-	below := path.Siblings
-	if top != nil {
-		below = below[top.descend(key, below):]
+	below, changed := path.Siblings, sent.changed
+	if sent.top != nil {
+		below = below[sent.top.descend(key, below):]
 	}
-	for i, marks := range in.take(uint64(len(below)+7) / 8) {
-		for marks != 0 && !in.failed {
+	for i, marks := range sent.marks {
+		for marks != 0 {
 			bit := bits.LeadingZeros8(marks)
 			marks &^= 0x80 >> bit
-			in.require(8*i+bit < len(below))
-			if !in.failed {
-				in.fill(below[8*i+bit][:])
-			}
+			below[8*i+bit], changed = Hash(changed), changed[hashSize:]
 		}
 	}
-	return path
 }
 
 // expandRest restores the prefix roots and the InclusionProof.

@@ -19,12 +19,7 @@ func (l *Leaf) Value() Hash {
 
 func (h *Hash) raw() *[hashSize]byte { return (*[hashSize]byte)(h) }
 
-// difference is 1 if two hashes differ, and otherwise 0. It makes no call, and has no branch.
-func (h *Hash) difference(other *Hash) int {
-	word := func(h *Hash, i int) uint64 { return binary.LittleEndian.Uint64(h[8*i:]) }
-	bits := word(h, 0) ^ word(other, 0) | (word(h, 1) ^ word(other, 1)) | (word(h, 2) ^ word(other, 2)) | (word(h, 3) ^ word(other, 3))
-	return int((bits | -bits) >> 63)
-}
+func (h *Hash) word(i int) uint64 { return binary.LittleEndian.Uint64(h[8*i:]) }
 
 // PrefixBatch computes many nodes of prefix trees together, which is quicker than one by one.
 // Nothing is read or written until Run. The zero value is empty.

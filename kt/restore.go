@@ -1,14 +1,19 @@
 package kt
 
-import "bytes"
+import "slices"
 
-// RestoreTops takes a response of SearchShort and the tops that its request listed. It returns the response that
+// usualGrowth is about how many times as long a response is once its tops are restored.
+const usualGrowth = 3
+
+// RestoreTops takes a response of SearchShort and the tops that its request listed. It appends the response that
 // a request with no tops would have got, so that an edge can pass that on to a phone. It checks no proof,
-// and its only error is ErrMalformed, also for more than limit bytes.
-func RestoreTops(short []byte, held []*Top, limit int) ([]byte, error) {
+// and its only error is ErrMalformed, also for more than limit bytes in all.
+func RestoreTops(out, short []byte, held []*Top, limit int) ([]byte, error) {
 	x, _ := expanders.Get().(*expander)
 	defer x.release()
-	x.in = reader{rest: short}
+	own := x.out
+	defer func() { x.out = own }()
+	x.in, x.out = reader{rest: short}, slices.Grow(out, min(usualGrowth*len(short), len(short)+keptExpansion))
 	x.readNames(held)
 	unchanged := x.in.rest
 	readOpaque[uint32](&x.in)
@@ -16,7 +21,7 @@ func RestoreTops(short []byte, held []*Top, limit int) ([]byte, error) {
 	x.readKeys()
 	x.out = append(append(x.out, 0), unchanged[:len(unchanged)-len(x.in.rest)]...)
 	x.passed = resetTrails(x.passed, len(x.keys))
-	for ; proofs > 0 && x.readPrefixProof(); proofs-- {
+	for range x.readPrefixProofs(proofs) {
 		x.shortenPrefixProof()
 		x.in.require(len(x.out) <= limit)
 	}
@@ -25,7 +30,7 @@ func RestoreTops(short []byte, held []*Top, limit int) ([]byte, error) {
 	if err := x.in.end(); err != nil {
 		return nil, err
 	}
-	return bytes.Clone(x.out), nil
+	return x.out, nil
 }
 
 // shortenPrefixProof appends the proof that was last read, for a receiver that holds no top.

@@ -150,9 +150,7 @@ type depthSet struct {
 	except [8*hashSize/64 + 1]uint64
 }
 
-func (s *depthSet) has(depth int) bool {
-	return depth >= s.from && s.except[uint(depth)/64]>>(uint(depth)%64)&1 == 0
-}
+func (s *depthSet) excepts(depth int) bool { return s.except[uint(depth)/64]>>(uint(depth)%64)&1 != 0 }
 
 // needs returns the depths at which a PrefixProof takes its element from this key's path. Where paths
 // run together the lowest key's serves, and where they part there is no element.
@@ -193,11 +191,13 @@ func (t *trail) appendChanges(out []byte, siblings []Hash, unread, known int, ne
 	out = out[:cap(out)]
 	clear(out[marks:end])
 	// No branch could guess which differ. So each is written, and only those are not written over.
-	for depth := known; depth < len(siblings); depth++ {
-		if needs.has(depth) {
-			at, differs := uint(depth-known), had[depth].difference(&siblings[depth])
-			had[depth] = siblings[depth]
-			*(*Hash)(out[end:]) = siblings[depth]
+	for depth := max(known, needs.from); depth < len(siblings); depth++ {
+		if !needs.excepts(depth) {
+			was, is, at := &had[depth], &siblings[depth], uint(depth-known)
+			bits := was.word(0) ^ is.word(0) | (was.word(1) ^ is.word(1)) | (was.word(2) ^ is.word(2)) | (was.word(3) ^ is.word(3))
+			differs := int((bits | -bits) >> 63)
+			*was = *is
+			*(*Hash)(out[end:]) = *is
 			out[marks+int(at/8)] |= byte(differs << 7 >> (at % 8))
 			end += differs * hashSize
 		}

@@ -229,3 +229,38 @@ func withOtherKeys(l largeLog, r *rand.Rand) *largeLog {
 	}
 	return &l
 }
+
+// BenchmarkHeldTops times an edge's work on searches for many labels, whose paths through its tops are in no cache.
+func BenchmarkHeldTops(b *testing.B) {
+	s := busySearches(6, 0)[0]
+	tops, responses := s.log.blankTops(20), make([][]byte, 8192)
+	for _, top := range tops {
+		for _, level := range append(top.log, top.prefix) {
+			for i := range level {
+				binary.LittleEndian.PutUint64(level[i][:], s.log.random.Uint64())
+			}
+		}
+	}
+	for i := range responses {
+		log, source := *s.log, *s.source
+		log.largeLog, log.drawn, source.Prefix = withOtherKeys(*log.largeLog, log.random), map[SearchKey][]Path{}, &log
+		q := SearchRequest{Last: log.size - Size(math.Pow(86400, log.random.Float64()))}
+		var err error
+		responses[i], _, err = new(Prover).SearchShort(nil, &source, q, &log, ListTops(tops))
+		noError(b, err)
+	}
+	var out []byte
+	for name, rewrite := range map[string]func(short []byte) ([]byte, error){
+		"expand":  func(short []byte) ([]byte, error) { return ExpandSearch(short, tops, 1<<20) },
+		"restore": func(short []byte) ([]byte, error) { return RestoreTops(out[:0], short, tops, 1<<20) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for n := 0; b.Loop(); n++ {
+				var err error
+				out, err = rewrite(responses[n%len(responses)])
+				noError(b, err)
+			}
+			b.ReportMetric(float64(len(out)), "bytes")
+		})
+	}
+}

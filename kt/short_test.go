@@ -68,7 +68,7 @@ func TestShortSearchExpandsToTheDraftsBytes(t *testing.T) {
 				if got, err := kt.ExpandSearch(response, tops, len(plain)); !bytes.Equal(got, plain) {
 					t.Fatalf("at size %d, %+v expanded to other bytes: %v", log.Size(), q, err)
 				}
-				if got, err := kt.RestoreTops(response, tops, len(short)); !bytes.Equal(got, short) || kt.UnverifiedShortSize(response) != kt.UnverifiedSize(plain) {
+				if got, err := kt.RestoreTops(nil, response, tops, len(short)); !bytes.Equal(got, short) || kt.UnverifiedShortSize(response) != kt.UnverifiedSize(plain) {
 					t.Fatalf("at size %d, %+v was restored to other bytes: %v", log.Size(), q, err)
 				}
 			}
@@ -127,7 +127,7 @@ func FuzzShortForm(f *testing.F) {
 		if out, err := kt.ExpandSearch(in, tops, limit); len(out) > limit || err != nil && !errors.Is(err, kt.ErrMalformed) {
 			t.Fatalf("%d bytes, %v", len(out), err)
 		}
-		if out, err := kt.RestoreTops(in, tops, limit); len(out) > limit || err != nil && !errors.Is(err, kt.ErrMalformed) {
+		if out, err := kt.RestoreTops(nil, in, tops, limit); len(out) > limit || err != nil && !errors.Is(err, kt.ErrMalformed) {
 			t.Fatalf("restored to %d bytes, %v", len(out), err)
 		}
 		_, _ = kt.ParseTop(in)

@@ -1,5 +1,7 @@
 package kt
 
+import "encoding/binary"
+
 // MaxTopDepth and MaxTopSpan bound a TopShape, to 128 and 4 MiB of hashes. At an entry a second,
 // the span covers a head that is a day and a half old.
 const (
@@ -127,12 +129,26 @@ func (t *Top) subtree(full, s subtree) Hash {
 // descend fills in the first siblings of a path, and returns how many.
 func (t *Top) descend(key *SearchKey, siblings []Hash) int {
 	siblings = siblings[:min(len(siblings), int(t.shape.Depth))]
-	node := 1
-	for depth := range siblings {
-		node += node + key.Bit(depth)
-		siblings[depth] = t.prefix[node^1]
+	node := lowestNode(key) >> (MaxTopDepth - len(siblings))
+	for depth := len(siblings) - 1; depth >= 0; depth-- {
+		siblings[depth], node = t.prefix[node^1], node>>1
 	}
 	return len(siblings)
+}
+
+// lowestNode returns the number of a key's node at MaxTopDepth.
+func lowestNode(key *SearchKey) uint32 {
+	return 1<<MaxTopDepth | binary.BigEndian.Uint32(key[:])>>(32-MaxTopDepth)
+}
+
+// touch brings a key's lower siblings into the processor's cache. Their loads overlap when all of a response's paths
+// are touched in a row, as they do not when each path is used in turn. The caller keeps the sum, so that the loads are compiled.
+func (t *Top) touch(key *SearchKey) (sum byte) {
+	const cachedNodes = 1 << 7 // every lookup keeps these warm
+	for node := lowestNode(key) >> (MaxTopDepth - t.shape.Depth); node >= cachedNodes; node >>= 1 {
+		sum += t.prefix[node^1][0]
+	}
+	return sum
 }
 
 // ParseTop decodes a response of Prover.Top. The caller must compare its name with the one it asked for.

@@ -242,11 +242,14 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	if request.Op != api.OpSearch {
 		return reply.Decode(request.Op, api.ShortEncoding, reply.Body)
 	}
-	short, restore := reply.Body, reply.ExpandSearch
+	var err error
+	short := reply.Body
 	if request.Short {
-		restore = reply.RestoreTops
+		err = reply.RestoreTops(request.Room, held.held)
+	} else {
+		err = reply.ExpandSearch(held.held)
 	}
-	if err := restore(held.held); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, wanted := range t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)) {
