@@ -32,6 +32,23 @@ type call struct {
 	partial *outcome
 	// refusers are the servers that have refused the phone's token.
 	refusers []string
+
+	// room saves allocations. A call's attempts choose their servers one after another, and only the first takes attempt.
+	room struct {
+		query   query.Query
+		hash    epoch.LabelHash
+		tiers   tierRoom
+		shares  [1]rpc.Share
+		taken   atomic.Bool
+		attempt attempt
+	}
+}
+
+// attempt is the memory of one call to one server.
+type attempt struct {
+	request  api.Request
+	received int
+	outcome  outcome
 }
 
 type outcome struct {
@@ -53,7 +70,7 @@ const mostRefusers = 3
 func passedOn(q *api.Request, pass *token.Pass) api.Request {
 	own := api.Request{
 		Op: q.Op, Body: q.Body, MinSize: q.MinSize, Closing: q.Closing, Nonce: q.Nonce, ThenSearch: q.ThenSearch, Crossing: q.Crossing,
-		Short: q.Short, WantsOutcome: q.WantsOutcome, Progress: q.Progress, Received: q.Received,
+		Short: q.Short, WantsOutcome: q.WantsOutcome, Progress: q.Progress, Received: q.Received, Room: q.Room,
 		Anonymous: pass == nil, // beside a token, a stranger's request would be charged to it, and a phone's tied to it
 	}
 	if pass != nil {
@@ -74,21 +91,21 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 		c.traits.ahead = true
 		return c.forward(ctx)
 	}
-	var q query.Query
-	if err := c.parse(&q, &c.request); err != nil {
+	q := &c.room.query
+	if err := c.parse(q, &c.request); err != nil {
 		return nil, err
 	}
-	c.include(&q)
+	c.include(q)
 	leased := l.leased()
-	if reply := l.kept.recall(l, &q, leased); reply != nil {
+	if reply := l.kept.recall(l, q, leased); reply != nil {
 		return reply, nil
 	}
 	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Curbed && !q.Closing && !c.grant.Owner
-	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.repeats(c.hash)
+	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.Repeats(c.hash)
 	reply, err := c.forward(ctx)
 	if err == nil {
-		l.kept.noteSeal(&q, reply)
-		l.kept.remember(l, &q, reply)
+		l.kept.noteSeal(q, reply)
+		l.kept.remember(l, q, reply)
 	}
 	return reply, err
 }
@@ -106,7 +123,7 @@ func (c *call) include(q *query.Query) {
 	t.ahead = t.ahead || uint64(max(q.Least, c.request.MinSize)) > c.latest.Load() || q.Closing && c.kept.final.Load() == 0
 	c.held = max(q.Search.Last, q.Head.Last)
 	if q.NeedsHolder() && (c.hash == nil || owners) {
-		c.hash = new(q.Hash)
+		c.room.hash, c.hash = q.Hash, &c.room.hash
 	}
 }
 
@@ -154,7 +171,7 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	if c.traits.ahead && c.class != updateClass {
 		places = &c.ahead[c.class]
 	}
-	tiers := c.tiers(c.hash, c.held, c.popular, places, new([2]rpc.Tier))
+	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
 	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead or hung
 		const hung = 500 * time.Millisecond
 		for _, url := range tiers[len(tiers)-1].Nodes {
@@ -165,20 +182,26 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	}
 	share := c.peers().Choose(append(slices.Clip(tried), c.refusers...), tiers...)
 	share.Preferred = false // a server that fails promptly may have tried its peers or saved an update, so every attempt counts
-	return []rpc.Share{share}
+	return append(c.room.shares[:0], share)
 }
 
 // send implements rpc.Job.Call.
 func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) error {
-	request, vouched := c.request, c.vouched && c.renewed.Load() != nil
+	a, vouched := &c.room.attempt, c.vouched && c.renewed.Load() != nil
+	if c.room.taken.Swap(true) {
+		a = &attempt{request: c.request}
+		a.request.Room = nil // the first attempt may still write there
+	} else {
+		a.request = c.request
+	}
+	request := &a.request
 	if vouched {
 		request.Token = c.OwnToken()
 	}
-	received := 0
 	if c.class == lookupClass && (request.Progress != nil || request.Received != nil) { // a hedge must not call them at the same time
-		request.Progress, request.Received = nil, func(bytes int) { received += bytes }
+		request.Progress, request.Received = nil, func(bytes int) { a.received += bytes }
 	}
-	reply, err := c.Send(ctx, s.Node, &request, limit)
+	reply, err := c.Send(ctx, s.Node, request, limit)
 	if err == nil {
 		c.noteContact(s.Node)
 	}
@@ -200,8 +223,9 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	case api.AsError(err).Code.Temporary():
 		return err
 	}
-	if c.outcome.CompareAndSwap(nil, &outcome{reply, err, s.Node}) && received > 0 && c.request.Received != nil {
-		c.request.Received(received)
+	a.outcome = outcome{reply, err, s.Node}
+	if c.outcome.CompareAndSwap(nil, &a.outcome) && a.received > 0 && c.request.Received != nil {
+		c.request.Received(a.received)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -25,7 +26,7 @@ type log struct {
 	renewed   atomic.Pointer[instant]            // when a ready server was last asked for routes, or nil
 	latest    atomic.Uint64                      // the size of the largest head that a server has shown
 	turn      atomic.Uint32                      // spreads the requests that any server can answer
-	recent    recentLabels
+	recent    route.RecentLabels
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
 	readers, writers rpc.Peers
@@ -77,7 +78,7 @@ type table struct {
 	servers []string
 	regions map[string]string // by server
 	all     ring
-	holders []ring // by partition
+	holders [][]string // by partition
 }
 
 // ring is a list twice over, so that each rotation of the list is a slice of it.
@@ -90,11 +91,6 @@ func (r ring) from(n uint32) []string {
 	return r[n%size:][:size]
 }
 
-// firstWithRoom returns the place, in the rotation from n, of the first server that is not full. If all are, that is zero.
-func (r ring) firstWithRoom(n uint32, full func(url string) bool) uint32 {
-	return uint32(max(slices.IndexFunc(r.from(n), func(url string) bool { return !full(url) }), 0))
-}
-
 func newTable(s *Shares) *table {
 	t := &table{bits: s.PartitionBits, regions: map[string]string{}}
 	for _, server := range s.Servers {
@@ -105,7 +101,7 @@ func newTable(s *Shares) *table {
 		for i, index := range indexes {
 			urls[i] = t.servers[index]
 		}
-		t.holders = append(t.holders, newRing(urls))
+		t.holders = append(t.holders, urls)
 	}
 	t.all = newRing(t.servers)
 	return t
@@ -124,32 +120,28 @@ func (l *log) anyServer(held kt.Size) uint32 {
 // tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further hop, and any
 // other server passes it on. The hash is nil for a request that every server can answer.
 //
-// Every edge prefers the same holder for a run of neighbouring labels, whose records share pages on disk. So each page is
-// cached by one server, and one server checks an owner's token. Only for a popular label do edges prefer different holders.
-// A lookup prefers another holder to one whose window is full.
-func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *[2]rpc.Tier) []rpc.Tier {
+// Every edge prefers the same holder, so that only one server caches the label, and checks its owner's token. Only for a
+// popular label do edges prefer different holders. A lookup prefers another holder to one whose window is full.
+func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *tierRoom) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
-		return append(room[:0], rpc.Tier{Nodes: t.all.from(l.anyServer(held)), Class: class})
+		return append(room.tiers[:0], rpc.Tier{Nodes: t.all.from(l.anyServer(held)), Class: class})
 	}
-	const runs = 64 // in a partition
-	run := uint32(t.bits.Rank(*hash) / (epoch.EndRank / runs))
-	spread := run + uint32(l.Order)
+	var shift uint32
 	if popular {
-		run = spread
+		shift = uint32(l.Order)
 	}
-	holders := t.holders[t.bits.OfLabel(*hash)]
+	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
 	if class.Timed && l.Full != nil {
-		run += holders.firstWithRoom(run, l.Full)
+		first := max(slices.IndexFunc(holders, func(url string) bool { return !l.Full(url) }), 0)
+		holders[0], holders[first] = holders[first], holders[0]
 	}
-	return append(room[:0], rpc.Tier{Nodes: holders.from(run), Class: class}, rpc.Tier{Nodes: t.all.from(spread), Class: class})
+	others := t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order))
+	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class}, rpc.Tier{Nodes: others, Class: class})
 }
 
-// recentLabels has a mark of the labels of an edge's last few hundred lookups.
-type recentLabels [256]atomic.Uint32
-
-// repeats notes a lookup, and reports whether its label was among them.
-func (r *recentLabels) repeats(hash *epoch.LabelHash) bool {
-	mark := binary.BigEndian.Uint32(hash[len(hash)-4:])
-	return r[mark%uint32(len(r))].Swap(mark) == mark
+// tierRoom is the memory for one result of tiers.
+type tierRoom struct {
+	tiers   [2]rpc.Tier
+	holders [4]string
 }

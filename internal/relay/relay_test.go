@@ -388,3 +388,15 @@ func TestALookupPrefersTheHolderWhoseWindowHasRoom(t *testing.T) {
 		t.Errorf("with every holder full, the lookup went to %s, and not to %s", got, usual)
 	}
 }
+
+func TestAHedgeDoesNotShareTheFirstAttemptsRoom(t *testing.T) {
+	w := start(t)
+	for _, holder := range w.holders("alice") {
+		w.delays[holder] = 100 * time.Millisecond
+	}
+	request := searchFor("alice")
+	request.Room = make([]byte, 0, 100)
+	if calls, _, err := w.ask(request, phone); err != nil || len(calls) != 2 || cap(calls[0].Room) != 100 || calls[1].Room != nil {
+		t.Errorf("%v, after %+v", err, calls)
+	}
+}
