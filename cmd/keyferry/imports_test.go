@@ -56,3 +56,10 @@ func TestImportsPointOnlyUpward(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheSignerForHSMsNeedsCgo(t *testing.T) {
+	list := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", `{{if and .CgoFiles (not .Standard)}}{{.ImportPath}}{{end}}`, ".", "../keyferry-fleet")
+	if packages, err := list.Output(); err != nil || len(packages) > 0 {
+		t.Errorf("these packages use cgo: %s (%v)", packages, err)
+	}
+}
