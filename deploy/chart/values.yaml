@@ -22,6 +22,7 @@ defaults:
   tolerations: []
   priorityClassName: ""
   podAnnotations: {}
+  signers: {}       # by log, each with a command, and optionally an image, env, volumes and volumeMounts
 roles:
   replica: {storage: 100Gi}
   lookup: {storage: 100Gi}

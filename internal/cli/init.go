@@ -30,6 +30,9 @@ A retired log's archive must also verify at the URL where phones read it.`,
 			if err != nil {
 				return err
 			}
+			if err := makeAbsolute(&o.SignerAt); err != nil {
+				return err
+			}
 			if o.NodesDown, o.NeedWitnesses = a.nodesDown, !trial; dry {
 				return a.previewInit(spec, o)
 			}
@@ -56,6 +59,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "make every check, print what would change, and write nothing")
 	cmd.Flags().BoolVar(&trial, "trial", false, "allow a log with no witnesses, which a restore from a backup could fork")
 	cmd.Flags().StringVar(&o.ArchiveAt, "archive-at", "", "another URL or `folder` of the published archive, if this machine cannot reach the one that phones use")
+	cmd.Flags().StringVar(&o.SignerAt, "signer-at", "", "the `socket` of a new log's signer on this machine, if the cluster file has another")
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed or unused `log` whose data is lost, so that it may go although it cannot retire or record its removal")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
 }

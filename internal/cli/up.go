@@ -26,6 +26,9 @@ Later runs start whichever nodes are not running, and take up any change to that
 			if err := a.checkShape(cmd, shape); err != nil {
 				return err
 			}
+			if err := makeAbsolute(&shape.NewSigner); err != nil {
+				return err
+			}
 			shape.Unwitnessed = shape.Witnesses == 0
 			return a.up(cmd.Context(), shape)
 		},
@@ -40,6 +43,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Edges, "edges", 0, "to which public.json then sends phones")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
 	flags.TextVar(&shape.NewSuite, "new-suite", kt.Ed25519, "the new log's cipher `suite`: "+kt.SuiteNames)
+	flags.StringVar(&shape.NewSigner, "new-signer", "", "keep the new log's keys in the service of the signer at this `socket`, and not in files")
 	flags.BoolVar(&shape.Audited, "audited", false, "put the new log in third-party auditing mode, and run its auditor")
 	flags.DurationVar(&shape.MaxAuditorLag, "max-auditor-lag", 0, "how far that auditor may fall behind before the log refuses phones (default 24h)")
 	flags.BoolVar(&shape.ClosingAuditor, "closing-auditor", false, "have an auditor replay the old log, so that phones close it on its word")

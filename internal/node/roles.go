@@ -23,6 +23,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/internal/witness"
@@ -74,13 +75,15 @@ func (n *node) newService(env *role.Env) (*service, error) {
 }
 
 func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
-	signer := kt.NewSigningKey(env.Log().Config().Suite, folder.Keys().Signing)
 	return &service{
 		run: func(ctx context.Context) error {
 			ctx, stop := context.WithCancel(ctx)
 			defer stop()
 			env.Host.Go(func() { sequencer.StandBy(ctx, env, folder.Net().Connect) })
-			return sequencer.Run(ctx, env, signer)
+			if key := folder.ServiceKey(env.Log()); key != nil {
+				return sequencer.RunWithSigner(ctx, env, key)
+			}
+			return sequencer.Run(ctx, env, kt.NewSigningKey(env.Log().Config().Suite, folder.Keys().Signing))
 		},
 		handOver: func(ctx context.Context) error {
 			_, err := consensus.HandOver.Call(ctx, loopback{env.Mux}, env.Self.Name, &rpc.None{}, consensus.HandOverLimit)
@@ -126,9 +129,22 @@ func (l loopback) Call(ctx context.Context, _, method string, request []byte, li
 	return l.mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
 }
 
+// signerPatience lets a server start at the same time as its signer.
+var signerPatience = retry.Policy{Pause: 250 * time.Millisecond, Patience: 5 * time.Second}
+
+// unwrap returns a server's keys, ready for use. It needs the log's signer, if there is one, only now.
+func unwrap(folder *deploy.Folder, env *role.Env, held deploy.LogKeys) (deploy.LogKeys, error) {
+	ctx := context.Background()
+	return retry.Do(ctx, env.Host, signerPatience, func(int) (deploy.LogKeys, error) { return folder.Unwrap(ctx, env.Log(), held) })
+}
+
 func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	keys, err := unwrap(folder, env, folder.Keys())
+	if err != nil {
+		return nil, err
+	}
 	r, err := replica.New(env, replica.Options{
-		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
+		VRFSeed: keys.VRF, Placement: keys.PlacementKey(),
 		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
@@ -142,7 +158,11 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	}, nil
 }
 
-func lookupService(folder *deploy.Folder, env *role.Env, keys deploy.LogKeys) (*service, error) {
+func lookupService(folder *deploy.Folder, env *role.Env, held deploy.LogKeys) (*service, error) {
+	keys, err := unwrap(folder, env, held)
+	if err != nil {
+		return nil, err
+	}
 	process := folder.Credentials().Identity.Name
 	plan := memoryPlan(folder.Resources(process))
 	s, err := lookup.New(env, lookup.Options{

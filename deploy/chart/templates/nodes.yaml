@@ -77,6 +77,17 @@ spec:
             {{- if eq .role "sequencer" }}
             - {name: first-start, mountPath: /first-start, readOnly: true}
             {{- end }}
+        {{- range $log := .signers }}
+        {{- $signer := get $s.signers $log | required (printf "%s needs a signer: set signers.%s for its role" $node.name $log) }}
+        # This kind of container starts before the node, and stops after it.
+        - name: signer-{{ $log | trunc 56 | trimSuffix "-" }}
+          restartPolicy: Always
+          {{- include "keyferry.container" (dict "Values" (dict "image" ($signer.image | default $.Values.image))) | nindent 10 }}
+          command: {{ append $signer.command (printf "--socket=/run/keyferry/%s.sock" $log) | toJson }}
+          env: {{ $signer.env | default list | toJson }}
+          resources: {requests: {cpu: 50m, memory: 64Mi}, limits: {memory: 256Mi}}
+          volumeMounts: {{ append ($signer.volumeMounts | default list) (dict "name" "signers" "mountPath" "/run/keyferry") | toJson }}
+        {{- end }}
       containers:
         - name: node
           {{- include "keyferry.container" $ | nindent 10 }}
@@ -101,7 +112,18 @@ spec:
             # With a subPath, the running node would never see a new revision.
             - {name: config, mountPath: /bundle/config, readOnly: true}
             - {name: data, mountPath: /volume}
+            {{- if .signers }}
+            - {name: signers, mountPath: /run/keyferry, readOnly: true}
+            {{- end }}
       volumes:
+        {{- if .signers }}
+        - {name: signers, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
+        {{- end }}
+        {{- range $log := .signers }}
+        {{- range (get $s.signers $log).volumes }}
+        - {{ toJson . }}
+        {{- end }}
+        {{- end }}
         - name: config
           secret: {secretName: config.{{ .name }}, defaultMode: 288} # 0440
         {{- if eq .role "sequencer" }}

@@ -69,6 +69,9 @@ func fixedSettings(l *LogSpec) map[string]string {
 	if l.AuditorKey != "" {
 		fixed["auditor_key"], fixed["max_auditor_lag"] = strings.ToLower(l.AuditorKey), l.MaxAuditorLag.String()
 	}
+	if l.Signer != "" { // its path may change
+		fixed["signer"] = "a signer"
+	}
 	return fixed
 }
 
@@ -77,6 +80,8 @@ func (r *review) checkFixed(at place, fixed map[string]string, l *LogSpec) {
 	if len(l.Sequencers) == 0 { // sealed
 		delete(now, "sequencers")
 	}
+	r.checkCustody(at, fixed, l)
+	delete(now, "signer")
 	was, is := cmp.Or(fixed["auditor_key"], "no auditor"), cmp.Or(now["auditor_key"], "no auditor")
 	if !r.require(was == is, at.in("auditor_key"), "auditor_key cannot change: log %q was created with %s, so move to a new log", l.Name, was) {
 		return

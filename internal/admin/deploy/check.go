@@ -87,6 +87,7 @@ func (r *review) check() {
 		r.node(m)
 	}
 	r.checkURLs()
+	r.checkSigners()
 	r.checkRegions()
 }
 

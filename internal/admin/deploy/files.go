@@ -139,7 +139,7 @@ func Flush(dir string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if !entry.IsDir() && entry.Type() != fs.ModeSocket { // a signer's may be here
 			err = errors.Join(err, flushPath(filepath.Join(dir, entry.Name())))
 		}
 	}

@@ -21,6 +21,8 @@ type manifest struct {
 	Archive   string               `json:"archive,omitempty"` // see Spec
 	Origins   []string             `json:"origins,omitempty"` // see Spec
 	Edges     []*EdgeSpec          `json:"edges,omitempty"`   // see Spec
+	// Signers has LogSpec.Signer, by log.
+	Signers map[string]string `json:"signers,omitempty"`
 	// Withdrawn has, by log, the URLs that phones were once given and are no longer.
 	Withdrawn map[string][]string `json:"withdrawn_urls,omitempty"`
 	// FormerFolders has, by node, its earlier settings of overflow or mirror_data. Those folders may still hold values.
@@ -70,9 +72,12 @@ type Resources struct {
 
 // manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
 func (r *review) manifest(s *secrets) *manifest {
-	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Accounts: r.tokenPolicy(), Archive: r.archiveURL(), Origins: r.origins()}
+	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Signers: map[string]string{}, Accounts: r.tokenPolicy(), Archive: r.archiveURL(), Origins: r.origins()}
 	for i, l := range r.spec.Logs {
 		m.Layout.Logs = append(m.Layout.Logs, l.withDefaults().layout(s.Logs[l.Name].LogKeys))
+		if l.Signer != "" {
+			m.Signers[l.Name] = l.Signer
+		}
 		if i > 0 {
 			m.Layout.Logs[i].Predecessor = r.spec.Logs[i-1].Name
 		}

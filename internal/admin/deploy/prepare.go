@@ -32,6 +32,8 @@ type Options struct {
 	NeedWitnesses bool
 	// ArchiveAt, if set, is a URL or a folder at which to read the published archive, for a machine that cannot reach the one that phones are given.
 	ArchiveAt string
+	// SignerAt, if set, is the socket of a new log's signer on this machine, in place of the cluster file's.
+	SignerAt string
 	// Lost names sealed logs of which no copy is left, so that their cells may go although they cannot retire.
 	Lost []string
 	// Seed, if set, determines every key, so that each machine can make its own bundles.
@@ -76,8 +78,11 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		if err := d.refuseEarlyRelease(before); err != nil {
 			return err
 		}
-		if o.preview != nil { // the next step writes to a log
+		if o.preview != nil { // the next steps write to a key service and to a log
 			return nil
+		}
+		if err := d.entrustKeys(spec, added); err != nil {
+			return err
 		}
 		return d.noteMissedErasures(before)
 	})

@@ -83,7 +83,7 @@ func (m *manifest) subjects() []subject {
 		"token keys": cmp.Or(m.Accounts.KeysURL, strings.Join(keys, " ")),
 	}}}
 	for _, l := range cluster.Logs {
-		all = append(all, logSubject(l))
+		all = append(all, logSubject(l, m.Signers[l.Name]))
 	}
 	for _, n := range cluster.Nodes() {
 		all = append(all, m.nodeSubject(n))
@@ -91,7 +91,7 @@ func (m *manifest) subjects() []subject {
 	return all
 }
 
-func logSubject(l *layout.Log) subject {
+func logSubject(l *layout.Log, signer string) subject {
 	var voting, following []string
 	for _, cell := range l.Cells {
 		if cell.Upstream == "" {
@@ -102,7 +102,7 @@ func logSubject(l *layout.Log) subject {
 	}
 	urls := strings.Join(l.PhoneURLs(), " ")
 	return subject{"log " + l.Name, fmt.Sprintf("%v, %d partitions, at %s", l.Config().Suite, l.PartitionBits.All().Len(), urls), map[string]string{
-		"period": l.Period.String(), "URLs for phones": urls, "closing_auditor_key": hex.EncodeToString(l.ClosingAuditor),
+		"period": l.Period.String(), "signer": signer, "URLs for phones": urls, "closing_auditor_key": hex.EncodeToString(l.ClosingAuditor),
 		"voting cells": strings.Join(voting, " "), "other cells": strings.Join(following, ", "),
 	}}
 }

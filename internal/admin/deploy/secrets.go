@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -50,16 +53,27 @@ type LogKeys struct {
 	Signing   Secret `json:"signing,omitzero"`
 	VRF       Secret `json:"vrf,omitzero"`
 	Placement Secret `json:"placement,omitzero"`
+	// Service stands in every file for the other three, if the log has a signer.
+	Service ServiceKeys `json:"service,omitzero"`
 }
 
 // PlacementKey returns the key that spreads labels over partitions.
 func (k LogKeys) PlacementKey() epoch.PlacementKey { return epoch.PlacementKey(k.Placement[:]) }
 
+// public returns the keys as a configuration holds them.
+func (k LogKeys) public(suite kt.Suite) (signature, vrf []byte) {
+	if k.inService() {
+		return []byte(k.Service.SignatureKey), []byte(k.Service.VRFKey)
+	}
+	return kt.NewSigningKey(suite, k.Signing).Public(), kt.NewVRFKey(suite, k.VRF).Public()
+}
+
 func (k LogKeys) configuration(l *LogSpec) *kt.Configuration {
+	signature, vrf := k.public(l.Suite)
 	return &kt.Configuration{
 		Suite:        l.Suite,
-		SignatureKey: kt.NewSigningKey(l.Suite, k.Signing).Public(),
-		VRFKey:       kt.NewVRFKey(l.Suite, k.VRF).Public(),
+		SignatureKey: signature,
+		VRFKey:       vrf,
 		MaxAhead:     time.Duration(l.MaxAhead),
 		MaxBehind:    time.Duration(l.MaxBehind),
 		Window:       time.Duration(l.Window),
@@ -77,9 +91,17 @@ type heldKeys struct {
 	Instances map[string]instanceKeys `json:"instances,omitempty"`
 }
 
-func (k *heldKeys) format() string { return k.formats()[min(len(k.Instances), 1)] }
+// The second format has instances, and the third has keys that are in a service.
+func (k *heldKeys) format() string {
+	if k.inService() || slices.ContainsFunc(slices.Collect(maps.Values(k.Instances)), instanceKeys.inService) {
+		return k.formats()[2]
+	}
+	return k.formats()[min(len(k.Instances), 1)]
+}
 
-func (*heldKeys) formats() []string { return []string{"keyferry keys 1", "keyferry keys 2"} }
+func (*heldKeys) formats() []string {
+	return []string{"keyferry keys 1", "keyferry keys 2", "keyferry keys 3"}
+}
 
 // secrets is every key of a deployment.
 type secrets struct {
@@ -96,13 +118,23 @@ type secrets struct {
 	Rotation string          `json:"rotation,omitempty"`
 }
 
-func (*secrets) format() string { return "keyferry secrets 1" }
+// The second format has a log whose keys are in a service.
+func (s *secrets) format() string {
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.Logs)), logSecrets.inService) {
+		return s.formats()[1]
+	}
+	return s.formats()[0]
+}
+
+func (*secrets) formats() []string { return []string{"keyferry secrets 1", "keyferry secrets 2"} }
 
 type logSecrets struct {
 	LogKeys
 	Fixed map[string]string `json:"fixed"` // see fixedSettings
 	// Uncreated says that Init has yet to create the log. Until it has, no bundle gets the keys.
 	Uncreated bool `json:"uncreated,omitempty"`
+	// Delegate is nil unless the log has a signer.
+	Delegate *delegate `json:"delegate,omitempty"`
 }
 
 func newSecrets(o Options) (*secrets, error) {
@@ -128,8 +160,8 @@ func readSecrets(dir string) (*secrets, error) {
 func (s *secrets) addLogs(spec *Spec, o Options) (added []string) {
 	for _, l := range spec.Logs {
 		if _, known := s.Logs[l.Name]; !known {
-			keys := LogKeys{o.draw(l.Name + " signing"), o.draw(l.Name + " vrf"), o.draw(l.Name + " placement")}
-			s.Logs[l.Name] = logSecrets{keys, fixedSettings(l.withDefaults()), o.create}
+			keys := LogKeys{Signing: o.draw(l.Name + " signing"), VRF: o.draw(l.Name + " vrf"), Placement: o.draw(l.Name + " placement")}
+			s.Logs[l.Name] = logSecrets{LogKeys: keys, Fixed: fixedSettings(l.withDefaults()), Uncreated: o.create}
 			added = append(added, l.Name)
 		}
 	}
@@ -150,9 +182,9 @@ func (s *secrets) heldBy(id layout.Identity) *heldKeys {
 	keys := s.Logs[id.Log]
 	switch id.Role {
 	case layout.Sequencer:
-		return &heldKeys{LogKeys: LogKeys{Signing: keys.Signing}}
+		return &heldKeys{LogKeys: LogKeys{Signing: keys.Signing, Service: ServiceKeys{Name: keys.Service.Name, PostQuantum: keys.Service.PostQuantum}}}
 	case layout.Replica, layout.Lookup:
-		return &heldKeys{LogKeys: LogKeys{VRF: keys.VRF, Placement: keys.Placement}}
+		return &heldKeys{LogKeys: LogKeys{VRF: keys.VRF, Placement: keys.Placement, Service: ServiceKeys{Name: keys.Service.Name, Wrapped: keys.Service.Wrapped}}}
 	case layout.Operator:
 		return &heldKeys{Token: s.Token.Current, Operator: s.Operator}
 	default:
@@ -160,14 +192,25 @@ func (s *secrets) heldBy(id layout.Identity) *heldKeys {
 	}
 }
 
-// ReadKeys returns all of a log's keys from the secrets under dir.
+// ReadKeys returns all of a log's keys from the secrets under dir. If it has a signer, that must unwrap them, and the signing key is missing.
 func ReadKeys(dir, log string) (LogKeys, error) {
 	s, err := readSecrets(dir)
 	keys, known := s.Logs[log]
 	if err == nil && !known {
 		err = errNoLog(dir, log)
 	}
-	return keys.LogKeys, err
+	if err != nil || !keys.inService() {
+		return keys.LogKeys, err
+	}
+	f, err := Open(dir)
+	if err != nil {
+		return LogKeys{}, err
+	}
+	defer f.Close()
+	if f.Layout().Log(log) == nil {
+		return LogKeys{}, errNoLog(dir, log)
+	}
+	return f.Unwrap(context.Background(), f.Layout().Log(log), keys.LogKeys)
 }
 
 // tickets holds the secret from which a server derives the keys of TLS session tickets. Those that phones call by

@@ -53,6 +53,10 @@ type LogSpec struct {
 	Window        Duration   `toml:"window,omitempty"`
 	MaxAhead      Duration   `toml:"max_ahead,omitempty"`
 	MaxBehind     Duration   `toml:"max_behind,omitempty"`
+	// Signer is the path of the Unix socket at which each machine reaches the key service that holds the log's keys.
+	// No file then holds them, and a head takes some milliseconds longer. It is off because it needs such a service,
+	// and is fixed for the log's life. Set it if you have one. See journal/keys-in-a-service.md.
+	Signer string `toml:"signer,omitempty"`
 	// URLs are what phones are given, such as a load balancer's, in place of the nodes' public addresses.
 	URLs []string `toml:"urls,omitempty"`
 	// Sealed lets the log do without sequencers, and without cells once it is retired.

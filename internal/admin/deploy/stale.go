@@ -69,7 +69,7 @@ func (d *deployment) refuseOtherKeys() error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(kt.NewSigningKey(config.Suite, keys.Signing).Public(), config.SignatureKey) {
+		if signature, _ := keys.public(config.Suite); !bytes.Equal(signature, config.SignatureKey) {
 			return fmt.Errorf("%s has other keys for log %q than %s, so they are from two folders that each added it: %s", path, l.Name, manifestFile, restoreAdvice)
 		}
 	}

@@ -119,7 +119,7 @@ func withdrawn(before *manifest, now *layout.Cluster) map[string][]string {
 // secrets/ holds together, so an older deployment has it too, and a stolen bundle does not.
 func (d *deployment) addressKey() ed25519.PrivateKey {
 	first := d.secrets.Logs[d.manifest.Layout.Logs[0].Name]
-	seed := sha256.Sum256(slices.Concat([]byte("keyferry address key"), first.Signing[:], first.VRF[:], d.secrets.Operator[:]))
+	seed := sha256.Sum256(slices.Concat([]byte("keyferry address key"), new(first.endorsing())[:], first.VRF[:], d.secrets.Operator[:]))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
@@ -153,11 +153,16 @@ func (d *deployment) writeAddresses() error {
 	if err != nil {
 		return err
 	}
+	var delegations []addresses.Delegation
 	endorsers := map[kt.Hash]*kt.SigningKey{} // whichever log a recovery leads to, phones then ask for its word
 	for _, l := range d.manifest.Layout.Logs[1:] {
-		endorsers[l.ID()] = kt.NewSigningKey(l.Config().Suite, d.secrets.Logs[l.Name].Signing)
+		keys := d.secrets.Logs[l.Name]
+		endorsers[l.ID()] = kt.NewSigningKey(l.Config().Suite, keys.endorsing())
+		if keys.Delegate != nil {
+			delegations = append(delegations, addresses.Delegation{Log: new(l.ID())[:], Key: endorsers[l.ID()].Public(), Signature: keys.Delegate.Signature})
+		}
 	}
-	file, err := list.Sign(d.addressKey(), endorsers)
+	file, err := list.Sign(d.addressKey(), endorsers, delegations...)
 	if err != nil {
 		return err
 	}

@@ -65,10 +65,10 @@ func (c *Cluster) RecoveryKeys() (keys []*deploy.RecoveryKey, _ error) {
 	return keys, nil
 }
 
-// Working reports whether a log has a leader that has not halted and waits for nothing.
+// Working reports whether a log has a leader that has not halted, can sign, and waits for nothing.
 func (c *Cluster) Working(ctx context.Context, log *layout.Log) bool {
 	state := c.leaderState(ctx, log)
-	return state.Leader != "" && state.Halted == "" && state.Waiting == ""
+	return state.Leader != "" && state.Halted == "" && state.Waiting == "" && !state.Signer.Failed()
 }
 
 // Restarter returns a function that starts the nodes which run now. If those are all the nodes, and every log is working,

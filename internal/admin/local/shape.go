@@ -35,6 +35,9 @@ type Shape struct {
 	// It is off for the same reason, and its figures are at deploy.LogSpec. See journal/closing-on-an-auditors-word.md.
 	ClosingAuditor bool
 
+	// NewSigner is the deploy.LogSpec.Signer of each log after the first.
+	NewSigner string
+
 	Suite          kt.Suite // of the first log: P-256
 	NewSuite       kt.Suite // of the later ones: Ed25519
 	PartitionBits  epoch.Bits
@@ -77,6 +80,9 @@ func (s Shape) Spec() *deploy.Spec {
 		l := s.log(i)
 		if i+1 < logs {
 			l.Movers = s.nodes(l.Name+"-mover", cmp.Or(s.Movers, 1))
+		}
+		if i > 0 {
+			l.Signer = s.NewSigner
 		}
 		if s.ClosingAuditor && i == 0 {
 			l.Auditor = s.node(l.Name + "-auditor")

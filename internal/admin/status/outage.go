@@ -80,7 +80,7 @@ func (l *Log) judge(ctx context.Context, o operator.Operator, of *layout.Log, no
 func lacksSigner(sequencers []*layout.Node, nodes map[string]*Node) bool {
 	return !slices.ContainsFunc(sequencers, func(n *layout.Node) bool {
 		s := nodes[n.Name].Sequencer
-		return s != nil && (!s.Signer.Troubled() || s.Signer.Works)
+		return s != nil && !s.Signer.Failed()
 	})
 }
 

@@ -10,3 +10,6 @@ type SignerState struct {
 
 // Troubled reports whether there is a signer, and it has trouble.
 func (s *SignerState) Troubled() bool { return s != nil && s.Trouble != "" }
+
+// Failed reports whether that trouble is more than slowness.
+func (s *SignerState) Failed() bool { return s.Troubled() && !s.Works }

@@ -2,6 +2,7 @@ package kube_test
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy/kube"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/apptest"
@@ -40,7 +42,7 @@ func TestChart(t *testing.T) {
 		t.Skip("run it with make test-chart")
 	}
 	r := install(t)
-	for _, step := range []func(){r.saveKey, r.checkZones, r.checkMemory, r.checkPhoneServices, r.rotate, r.checkBudget, r.roll, r.rollCrashed, r.loseVolume, r.swapVolumes} {
+	for _, step := range []func(){r.saveKey, r.checkZones, r.checkMemory, r.checkPhoneServices, r.rotate, r.checkBudget, r.roll, r.rollCrashed, r.loseVolume, r.swapVolumes, r.checkSigners} {
 		step()
 	}
 }
@@ -84,6 +86,20 @@ func (r *release) helm(image string) {
 	options := []string{chart, "--values", values, "--set", "image=" + image + ",phones.lingerSeconds=0,overrides.old-a-1.memory=1Gi"}
 	r.run("", "helm", append([]string{"lint", "--strict", "--kube-version=1.30.0", "--set=podMonitor.enabled=true,edges.replicas=2,edges.tlsSecret=edge-tls"}, options...)...)
 	r.run("", "helm", append([]string{"upgrade", "--install", "keyferry"}, options...)...)
+}
+
+// checkSigners has the API server judge the pods that the chart's README would make.
+func (r *release) checkSigners() {
+	f := initialiseWithSigner(r.T, "/run/keyferry/new.sock")
+	_, settings, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(chart, "README.md")))), "## Signers")
+	settings = strings.Split(strings.Split(settings, "```yaml")[1], "```")[0]
+	nodes := must(kube.Describe(f, []*layout.Node{f.Node("new-seq-1"), f.Node("new-a-1")}))
+	rendered := r.run("", "helm", "template", chart, "--set=image=keyferry:1", "--show-only=templates/nodes.yaml",
+		"--values", r.write("signed.json", string(must(json.Marshal(nodes)))), "--values", r.write("signers.yaml", settings))
+	r.run(rendered, "kubectl", "create", "--dry-run=server", "--warnings-as-errors", "-f", "-")
+	if strings.Count(rendered, "--socket=/run/keyferry/new.sock") != 2 || strings.Count(rendered, "vault-sequencer") != 1 || strings.Count(rendered, "vault-server") != 1 {
+		r.Errorf("the pods do not each have a signer with their role's token:\n%s", rendered)
+	}
 }
 
 func (p *pod) ready() bool {

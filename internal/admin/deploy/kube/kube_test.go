@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/signer/signertest"
 )
 
 func TestMain(m *testing.M) {
@@ -66,6 +67,34 @@ func TestWitnessesAreLeftOutUnlessNamed(t *testing.T) {
 	}
 	_, err := kube.Select(f, []string{"nobody"})
 	wantRefusal(t, err, "no node called")
+}
+
+// initialiseWithSigner gives the new log a signer at some path.
+func initialiseWithSigner(t *testing.T, path string) *deploy.Folder {
+	socket := signertest.Socket(t)
+	signertest.Serve(t, socket, new(signertest.Service))
+	var spec *deploy.Spec
+	f := initialise(t, local.Shape{Lookups: 1, NewSigner: socket}, func(s *deploy.Spec) { spec = s })
+	spec.Logs[1].Signer = path
+	must(0, deploy.Init(f.Dir, spec, deploy.Options{}))
+	must(f.Reload())
+	return f
+}
+
+func TestOnlyPodsThatUseALogsKeysGetItsSigner(t *testing.T) {
+	f := initialiseWithSigner(t, "/run/keyferry/new.sock")
+	var given []string
+	for _, n := range must(kube.Describe(f, f.Layout().Nodes())).Nodes {
+		if slices.Equal(n.Signers, []string{"new"}) {
+			given = append(given, n.Name)
+		}
+	}
+	if slices.Sort(given); strings.Join(given, " ") != "lookup-1 new-a-1 new-b-1 new-c-1 new-seq-1 new-seq-2 new-seq-3" {
+		t.Errorf("%v have the signer", given)
+	}
+	f = initialiseWithSigner(t, "signer.sock")
+	_, err := kube.Describe(f, f.Layout().Nodes())
+	wantRefusal(t, err, `signer = "/run/keyferry/new.sock"`)
 }
 
 func TestNodesThatCannotRunInAPodAreRefused(t *testing.T) {

@@ -34,6 +34,8 @@ type Node struct {
 	// Memory is the container's limit, as a Kubernetes quantity.
 	Memory string `json:"memory"`
 	Cores  int    `json:"cores,omitempty"`
+	// Signers names the logs for which the pod needs a signer.
+	Signers []string `json:"signers,omitempty"`
 }
 
 // Select returns the named nodes. With no names it returns all but the witnesses, which must not
@@ -87,8 +89,27 @@ func describe(f *deploy.Folder, n *layout.Node) (d Node, err error) {
 			}
 		}
 	}
+	if d.Signers, err = signers(f, n); err != nil {
+		return d, err
+	}
 	d.Ports, err = ports(n)
 	return d, err
+}
+
+func signers(f *deploy.Folder, n *layout.Node) (logs []string, _ error) {
+	if n.Role != layout.Sequencer && n.Role != layout.Replica && n.Role != layout.Lookup {
+		return nil, nil
+	}
+	for _, served := range append(f.Layout().Instances(n.Name), n) {
+		switch socket := "/run/keyferry/" + served.Log + ".sock"; f.Signer(served.Log) {
+		case "":
+		case socket:
+			logs = append(logs, served.Log)
+		default:
+			return nil, fmt.Errorf("log %q must have signer = %q, which is where the chart puts it", served.Log, socket)
+		}
+	}
+	return logs, nil
 }
 
 func ports(n *layout.Node) (map[string]int, error) {

@@ -67,17 +67,41 @@ type envelope struct {
 	Signature []byte `json:"signature"`
 	// Endorsements are by the signing keys of logs, under their IDs in hex. Releases up to 0.4.0 made none.
 	Endorsements map[string][]byte `json:"endorsements,omitempty"`
+	Delegations  []Delegation      `json:"delegations,omitempty"`
+}
+
+// Delegation names the key that endorses lists for a log, so that the log's own key can stay in an HSM.
+type Delegation struct {
+	Log       []byte `json:"log"`       // the hash of its configuration
+	Key       []byte `json:"key"`       // a public key of the log's suite
+	Signature []byte `json:"signature"` // the log's endorsement of DelegationOf(Key)
+}
+
+// DelegationOf returns what a log endorses to make a key its delegate. No list's signed bytes begin like it.
+func DelegationOf(key []byte) []byte { return append([]byte("keyferry delegation 1\n"), key...) }
+
+// isEndorsedBy reports whether the list has the endorsement of a log, or of a key to which that log has delegated.
+func (e *envelope) isEndorsedBy(log *kt.Configuration) bool {
+	id, endorser := log.Hash(), *log
+	if i := slices.IndexFunc(e.Delegations, func(d Delegation) bool { return string(d.Log) == string(id[:]) }); i >= 0 {
+		d := e.Delegations[i]
+		if log.VerifyEndorsement(DelegationOf(d.Key), d.Signature) != nil {
+			return false
+		}
+		endorser.SignatureKey = d.Key
+	}
+	return endorser.VerifyEndorsement(signed(e.List), e.Endorsements[hex.EncodeToString(id[:])]) == nil
 }
 
 func signed(list []byte) []byte { return append([]byte(format+"\n"), list...) }
 
-// Sign returns the content of File, endorsed by the keys of some logs.
-func (l *List) Sign(key ed25519.PrivateKey, logs map[kt.Hash]*kt.SigningKey) ([]byte, error) {
+// Sign returns the content of File, endorsed by the keys of some logs or of their delegates.
+func (l *List) Sign(key ed25519.PrivateKey, logs map[kt.Hash]*kt.SigningKey, delegations ...Delegation) ([]byte, error) {
 	list, err := json.Marshal(l)
 	if err != nil {
 		return nil, err
 	}
-	e := envelope{format, list, ed25519.Sign(key, signed(list)), map[string][]byte{}}
+	e := envelope{format, list, ed25519.Sign(key, signed(list)), map[string][]byte{}, delegations}
 	for id, log := range logs {
 		e.Endorsements[hex.EncodeToString(id[:])] = log.Endorse(signed(list))
 	}
@@ -96,11 +120,8 @@ func Open(content []byte, key ed25519.PublicKey, endorser *kt.Configuration) (*L
 	if e.Format != format || len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, signed(e.List), e.Signature) {
 		return nil, errors.New("it is not a list of addresses that this directory signed")
 	}
-	if endorser != nil {
-		id := endorser.Hash()
-		if err := endorser.VerifyEndorsement(signed(e.List), e.Endorsements[hex.EncodeToString(id[:])]); err != nil {
-			return nil, ErrUnendorsed
-		}
+	if endorser != nil && !e.isEndorsedBy(endorser) {
+		return nil, ErrUnendorsed
 	}
 	l := new(List)
 	return l, json.Unmarshal(e.List, l)
