@@ -40,7 +40,7 @@ LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY)) $(call s
 	$(call shards,plain,6,./internal/transport/admission)
 
 .PHONY: build check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
-	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-chart last-release \
+	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-vault test-softhsm test-chart last-release \
 	test-upgrade test-upgrade-next test-phones test-traces test-planted-client test-planted-sim test-seeds bench-once bench-stores bench-others demo demo-portable model sim-long
 
 build:
@@ -126,6 +126,17 @@ test-s3: export PATH := $(PATH):$(CURDIR)/bin/_seaweed/bin
 test-s3:
 	$(TEST) -count=1 ./internal/admin/backup -run S3 -weed '$(WEED)'
 
+# Needs Vault, whose program VAULT names. The test starts its own server on loopback.
+VAULT ?= vault
+test-vault: export PATH := $(PATH):$(CURDIR)/bin/_vault/bin
+test-vault:
+	$(TEST) -count=1 ./internal/admin/local -run IntoVault -vault '$(VAULT)'
+
+# Needs SoftHSM, whose library SOFTHSM names, OpenSC's pkcs11-tool, and a C compiler. The tests make their own tokens.
+SOFTHSM ?= /usr/lib/softhsm/libsofthsm2.so
+test-softhsm:
+	$(TEST) -count=1 ./internal/admin/local -run SoftHSM -softhsm '$(SOFTHSM)'
+
 # Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See deploy/chart/README.md.
 test-chart: export PATH := $(PATH):$(CURDIR)/bin/_kube/bin
 test-chart:
@@ -206,7 +217,7 @@ ci-background-jobs:
 ci-computing-jobs:
 	@echo lint test-planted-sim test-planted-client bench-stores test-traces test-phones $(LONG_COMPUTING_JOBS) $(COMPUTING_JOBS)
 ci-timed-jobs:
-	@echo test-upgrade test-upgrade-next check test-chart test-sdk bench-others $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
+	@echo test-upgrade test-upgrade-next check test-chart test-vault test-softhsm test-sdk bench-others $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
 
 ci-install:
 	.ci/install
