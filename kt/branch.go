@@ -3,6 +3,7 @@ package kt
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 )
 
 // BranchLevels is the most levels between a branch's root and its nodes, which are then 256 KiB.
@@ -53,12 +54,29 @@ func (d *Deepening) Add(response []byte) (*Top, error) {
 
 func branchLevels(branch int, depth uint8) int { return int(depth) + 1 - bits.Len(uint(branch)) }
 
-// appendBranch appends nothing unless the tree has the level at hand, and no search ends above it.
-func appendBranch(out []byte, tree PrefixReader, entry Position, q TopRequest) []byte {
+// branchRing keeps the latest branches that were read. All edges deepen a top at about the same time, and ask one server for each branch.
+type branchRing struct {
+	kept []atomic.Pointer[keptBranch]
+	next atomic.Uint32
+}
+
+type keptBranch struct {
+	TopRequest // whose name covers all of the top's hashes
+	nodes      []Hash
+}
+
+// append appends nothing unless the tree has the level at hand, and no search ends above it.
+func (r *branchRing) append(out []byte, tree PrefixReader, entry Position, q TopRequest) []byte {
+	for i := range r.kept {
+		if b := r.kept[i].Load(); b != nil && b.TopRequest == q {
+			return appendHashes(out, b.nodes)
+		}
+	}
 	nodes := make([]Hash, 1<<branchLevels(int(q.Branch), q.Depth))
 	if levels, ok := tree.(LevelReader); !ok || !levels.ReadLevel(entry, int(q.Branch), nodes) {
 		return out
 	}
+	r.kept[r.next.Add(1)%uint32(len(r.kept))].Store(&keptBranch{q, nodes})
 	return appendHashes(out, nodes)
 }
 

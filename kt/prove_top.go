@@ -25,6 +25,7 @@ type TopCache struct {
 	depth     int
 	kept      [64]atomic.Pointer[prefixTop] // by the entry's place on the frontier
 	landmarks landmarkTops
+	branches  branchRing
 	reading   atomic.Bool // a deep one, by its paths
 }
 
@@ -33,8 +34,13 @@ type prefixTop struct {
 	asked int    // the depth, which a small tree does not reach
 }
 
-// NewTopCache returns a cache for tops of at most the given depth. Each takes 64 << depth bytes.
-func NewTopCache(depth int) *TopCache { return &TopCache{depth: depth} }
+// NewTopCache returns a cache for tops of at most the given depth. Each takes 64 << depth bytes,
+// and the branches of deeper ones take as much as two of those, or 256 KiB if that is more.
+func NewTopCache(depth int) *TopCache {
+	c := &TopCache{depth: depth}
+	c.branches.kept = make([]atomic.Pointer[keptBranch], max(4<<depth>>BranchLevels, 1))
+	return c
+}
 
 // TopNamesAt returns the names of the tops of a log's frontier.
 func TopNamesAt(log LogReader, size Size) (names []TopName) {
@@ -54,7 +60,7 @@ func (p *Prover) Top(out []byte, source *Source, q TopRequest, cache *TopCache) 
 		switch {
 		case nameOf(source.Log.Subtree(full.level, full.index)) != q.Name:
 		case q.Branch > 0:
-			return appendBranch(out, source.Prefix, full.end().Last(), q), nil
+			return cache.branches.append(out, source.Prefix, full.end().Last(), q), nil
 		default:
 			return p.appendTop(out, source, full, q.TopShape, cache)
 		}

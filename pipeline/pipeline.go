@@ -253,7 +253,7 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 		return err
 	}
 	for _, wanted := range t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)) {
-		go func() { t.tops.keep(wanted, t.fetch(replica, request.Token, wanted.request(), false)) }()
+		go func() { t.tops.keep(wanted, t.fetch(wanted.from, request.Token, wanted.request(), false)) }()
 	}
 	return nil
 }

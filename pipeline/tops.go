@@ -1,7 +1,9 @@
 package pipeline
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"math/bits"
 	"slices"
@@ -29,6 +31,8 @@ const (
 	// A top that no answer has named in a whole period is dropped.
 	sweepPeriod = 10 * time.Second
 	mostTops    = 1 << 12
+	// lately is a few heads. A replica whose frontier has not moved for longer than that may be down or behind.
+	lately = 3 * time.Second
 )
 
 // tops is the tops that a transport keeps. All of a log's servers name the same ones.
@@ -53,6 +57,7 @@ type namedTop struct {
 	deepest  uint8  // the most depth that it may come to have
 	held     int64  // bytes
 	fetching bool
+	failures uint8         // of its fetches
 	deeper   *kt.Deepening // in progress; only the fetch uses it
 }
 
@@ -61,6 +66,7 @@ type fetch struct {
 	*namedTop
 	kt.TopShape
 	branch bool
+	from   string // the replica to ask
 }
 
 // request may take a while over the memory of a deeper top, so no search should wait for it.
@@ -79,12 +85,13 @@ type frontier struct {
 	named []*namedTop
 	held  []*kt.Top
 	list  kt.HeldTops
+	made  time.Time
 }
 
 var noFrontier = newFrontier(nil)
 
 func newFrontier(named []*namedTop) *frontier {
-	f := &frontier{named: named}
+	f := &frontier{named: named, made: time.Now()}
 	for _, n := range named {
 		if n.top != nil {
 			f.held = append(f.held, n.top)
@@ -139,10 +146,32 @@ func (t *tops) use(replica string, names []kt.TopName) (wanted []fetch) {
 			continue
 		}
 		if shape, branch := t.plan(n); shape.Depth > 0 {
-			n.fetching, wanted = true, append(wanted, fetch{n, shape, branch})
+			from := replica
+			if branch {
+				from = t.keeperOf(n, f.made)
+			}
+			n.fetching, wanted = true, append(wanted, fetch{n, shape, branch, from})
 		}
 	}
 	return wanted
+}
+
+// keeperOf chooses the replica for a top's next branch, among those that have lately named the top. A branch takes a server
+// as long to read as some hundred searches. So all edges choose the same one, by rendezvous hashing, and it reads the branch once.
+func (t *tops) keeperOf(n *namedTop, latest time.Time) (keeper string) {
+	q := kt.TopRequest{Name: n.name}
+	if n.deeper != nil {
+		q = n.deeper.Next()
+	}
+	var best [sha256.Size]byte
+	for replica, f := range t.frontiers {
+		if latest.Sub(f.made) < lately && slices.Contains(f.named, n) {
+			if rank := sha256.Sum256(append(append(q.Encode(), n.failures), replica...)); bytes.Compare(rank[:], best[:]) > 0 {
+				keeper, best = replica, rank
+			}
+		}
+	}
+	return keeper
 }
 
 // plan returns the shape to ask for, whole or by its next branch. It has no depth if the top is as deep as it is worth for now.
@@ -255,7 +284,9 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	f.fetching = false
+	if f.fetching = false; reply == nil || err != nil {
+		f.failures++ // so another replica may be asked
+	}
 	switch {
 	case errors.Is(err, kt.ErrNotFound):
 		f.deeper, f.deepest, f.held = nil, f.Depth-1, nodeBytes<<f.top.Shape().Depth

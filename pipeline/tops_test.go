@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -97,7 +98,7 @@ func TestATopGrowsByBranchesAsFarAsTheTreeAndTheMemoryAllow(t *testing.T) {
 				var encoded []byte
 				asked, err := kt.ParseTopRequest(q.request().Encode())
 				if asked.Branch > 0 {
-					encoded, err = new(kt.Prover).Top(nil, source, asked, nil)
+					encoded, err = new(kt.Prover).Top(nil, source, asked, kt.NewTopCache(0))
 					if branches++; branches%5 == 0 { // a wrong branch is asked for again
 						encoded[branches]++
 					}
@@ -202,4 +203,49 @@ func TestARefusedTopIsAskedForAgainSoon(t *testing.T) {
 			t.Fatalf("it was asked for after %v answers", asked)
 		}
 	}
+}
+
+// countedTree counts the levels that are read from it.
+type countedTree struct {
+	fullTree
+	reads *int
+}
+
+func (c countedTree) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
+	found := c.fullTree.ReadLevel(entry, under, nodes)
+	if found {
+		*c.reads++
+	}
+	return found
+}
+
+func TestEachBranchIsReadOnceHoweverManyEdgesDeepenATop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // its clock stands still, as if the heads kept coming
+		const replicas = 5
+		tree, reads, asked := newFullTree(17), 0, map[string]int{}
+		source := &kt.Source{Head: kt.TreeHead{Size: 1}, Window: 1, Log: tree, Prefix: countedTree{tree, &reads}}
+		names, caches := kt.TopNamesAt(tree, 1), map[string]*kt.TopCache{}
+		for i := range replicas {
+			caches[fmt.Sprint(i)] = kt.NewTopCache(kt.WholeTopDepth)
+		}
+		var first int
+		for edge := range 3 {
+			kept := newTops(4 << 30)
+			for i := range 1<<17 + 20*branchUses {
+				for _, q := range kept.use(fmt.Sprint((i+edge)%replicas), names) {
+					request, reply := q.request(), new(api.Reply)
+					if request.Branch == 0 {
+						reply.Body = tree.whole(int(request.Depth))
+					} else {
+						reply.Body, _ = new(kt.Prover).Top(nil, source, request, caches[q.from])
+						asked[q.from]++
+					}
+					kept.keep(q, reply)
+				}
+			}
+			if first = cmp.Or(first, reads); first == 0 || reads != first || len(asked) < 3 {
+				t.Fatalf("after %d edges, %d branches were read, and %d for the first; the replicas were asked %v", edge+1, reads, first, asked)
+			}
+		}
+	})
 }
