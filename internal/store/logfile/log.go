@@ -21,6 +21,8 @@ type Log struct {
 	file    host.File // nil until there is something to flush
 	flushed int64
 	tail    []byte // what belongs in the file from there on
+
+	view view
 }
 
 // Open opens a log that was last flushed at the given size. It ignores whatever the file has
@@ -49,7 +51,7 @@ func Open(disk host.Disk, size kt.Size) (*Log, error) {
 }
 
 func (l *Log) checkHeader() error {
-	body, err := l.readItem(0, headerSize)
+	body, err := l.readItem(0, headerSize, false)
 	if err != nil {
 		return err
 	}
@@ -61,6 +63,7 @@ func (l *Log) Close() error {
 	if l.file == nil {
 		return nil
 	}
+	l.view.close()
 	return l.file.Close()
 }
 
@@ -121,25 +124,28 @@ func (l *Log) Flush() (err error) {
 	return err
 }
 
-func (l *Log) read(offset int64, size int) ([]byte, error) {
+// read fills buf from an offset. Only a proof's reads should be mapped, since a failure then says less of its cause.
+func (l *Log) read(buf []byte, offset int64, mapped bool) error {
 	l.mu.RLock()
 	file, flushed, tail := l.file, l.flushed, l.tail
 	l.mu.RUnlock()
-	if offset+int64(size) > flushed+int64(len(tail)) {
-		return nil, errors.New("a read beyond the end of the log")
+	if offset+int64(len(buf)) > flushed+int64(len(tail)) {
+		return errors.New("a read beyond the end of the log")
 	}
-	buf := make([]byte, size)
-	inFile := min(max(flushed-offset, 0), int64(size))
+	inFile := min(max(flushed-offset, 0), int64(len(buf)))
 	copy(buf[inFile:], tail[max(offset-flushed, 0):])
-	if inFile == 0 {
-		return buf, nil
+	switch {
+	case inFile == 0:
+		return nil
+	case mapped:
+		return l.view.read(file, buf[:inFile], int(offset))
 	}
-	return buf, checked.Read(file, Name, buf[:inFile], offset)
+	return checked.Read(file, Name, buf[:inFile], offset)
 }
 
-func (l *Log) readItem(offset int64, size int) ([]byte, error) {
-	item, err := l.read(offset, size)
-	if err != nil {
+func (l *Log) readItem(offset int64, size int, mapped bool) ([]byte, error) {
+	item := make([]byte, size)
+	if err := l.read(item, offset, mapped); err != nil {
 		return nil, err
 	}
 	return open(item, offset)
@@ -147,15 +153,14 @@ func (l *Log) readItem(offset int64, size int) ([]byte, error) {
 
 // Entries returns the entries from one position up to a size.
 func (l *Log) Entries(from kt.Position, to kt.Size) ([]kt.LogEntry, error) {
-	entries, _, err := l.entries(kt.Size(from), to)
+	entries, _, err := l.entries(kt.Size(from), to, false)
 	return entries, err
 }
 
 // entries also returns the stretch of the file that they are in.
-func (l *Log) entries(from, to kt.Size) ([]kt.LogEntry, []byte, error) {
-	start := length(from)
-	raw, err := l.read(start, int(length(to)-start))
-	if err != nil {
+func (l *Log) entries(from, to kt.Size, mapped bool) ([]kt.LogEntry, []byte, error) {
+	raw := make([]byte, length(to)-length(from))
+	if err := l.read(raw, length(from), mapped); err != nil {
 		return nil, nil, err
 	}
 	entries, err := parseEntries(raw, from, to)
@@ -180,13 +185,17 @@ func parseEntries(raw []byte, from, to kt.Size) ([]kt.LogEntry, error) {
 }
 
 // Subtree returns the head of the 2^level entries that start at index<<level.
-func (l *Log) Subtree(level int, index uint64) (head kt.Hash, err error) {
+func (l *Log) Subtree(level int, index uint64) (kt.Hash, error) {
+	return l.subtree(level, index, false)
+}
+
+func (l *Log) subtree(level int, index uint64, mapped bool) (head kt.Hash, err error) {
 	if level >= lowestLevel {
-		body, err := l.readItem(headOffset(level, index), headSize)
+		body, err := l.readItem(headOffset(level, index), headSize, mapped)
 		copy(head[:], body)
 		return head, err
 	}
-	entries, err := l.Entries(kt.Position(index<<level), kt.Size((index+1)<<level))
+	entries, _, err := l.entries(kt.Size(index<<level), kt.Size((index+1)<<level), mapped)
 	if err != nil {
 		return head, err
 	}
@@ -207,7 +216,7 @@ func (l *Log) Verify(size kt.Size, pace checked.Pace) (kt.Hash, error) {
 	var expected []byte
 	err := l.checkHeader()
 	for err == nil && e.size < size {
-		entries, raw, readErr := l.entries(e.size, min(e.size+kt.Size(checked.ScrubStep/entrySize), size))
+		entries, raw, readErr := l.entries(e.size, min(e.size+kt.Size(checked.ScrubStep/entrySize), size), false)
 		if readErr != nil {
 			return kt.Hash{}, readErr
 		}

@@ -15,7 +15,7 @@ type Reader struct {
 // Entry implements kt.LogReader.
 func (r *Reader) Entry(p kt.Position) kt.LogEntry {
 	return r.cache.get(item{entryLevel, uint64(p)}, r.Failed, func() (kt.LogEntry, error) {
-		entries, err := r.Log.Entries(p, p.Size())
+		entries, _, err := r.Log.entries(kt.Size(p), p.Size(), true)
 		if err != nil {
 			return kt.LogEntry{}, err
 		}
@@ -41,7 +41,7 @@ func (r *Reader) AppendEntries(out []kt.LogEntry, from, to kt.Size) []kt.LogEntr
 // Subtree implements kt.LogReader.
 func (r *Reader) Subtree(level int, index uint64) kt.Hash {
 	return r.cache.get(item{level, index}, r.Failed, func() (kt.LogEntry, error) {
-		head, err := r.Log.Subtree(level, index)
+		head, err := r.Log.subtree(level, index, true)
 		return kt.LogEntry{PrefixRoot: head}, err
 	}).PrefixRoot
 }
