@@ -98,10 +98,14 @@ func (f *topFile) descend(entry kt.Position, key *kt.SearchKey, path *kt.Path) (
 
 var topRecords = sync.Pool{New: func() any { return new([topRecordSize]byte) }}
 
+// oldestFiled is the greatest age of an entry whose run is joined: a day and a half, at an entry a second. Phones that ask
+// for older ones are spread over months, so few of them would share a run, and one costs as much as ten single tops.
+const oldestFiled = 1 << 17
+
 // isWithinReach decides whether a ring would keep the tops of all the entries up to some age, with as much room to
 // spare. Older runs would only push each other out.
 func isWithinReach(age, capacity, records, entries uint64) bool {
-	return float64(age)*float64(records) <= float64(capacity)/2*float64(entries)
+	return age <= oldestFiled && float64(age)*float64(records) <= float64(capacity)/2*float64(entries)
 }
 
 // quietRuns is how many runs are joined together, where that takes no call and the entries have few leaves.
