@@ -63,7 +63,11 @@ func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 		x.out = ProvePrefix(x.out, x.searches)
 		x.in.require(len(x.out) <= limit)
 	}
-	x.expandRest(closing)
+	if closing && short[0] == linkedForm {
+		x.expandLinked()
+	} else {
+		x.expandRest(closing)
+	}
 	x.in.require(len(x.out) <= limit)
 	if err := x.in.end(); err != nil {
 		return nil, err
@@ -87,7 +91,9 @@ func LandmarkNames(names []TopName, short []byte) []TopName {
 }
 
 func skipClosingForm(in *reader) (found bool) {
-	in.rest, found = bytes.CutPrefix(in.rest, []byte{closingForm})
+	if found = len(in.rest) > 0 && (in.rest[0] == closingForm || in.rest[0] == linkedForm); found {
+		in.take(1)
+	}
 	return found
 }
 

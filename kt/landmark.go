@@ -1,7 +1,6 @@
 package kt
 
 import (
-	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -14,14 +13,17 @@ const (
 	LandmarkDepth = 14
 	// mostLandmarks is how many of the last distinguished entries have one.
 	mostLandmarks = 128
-	// closingForm starts a response of OwnerCloseShort. No frontier has so many names.
-	closingForm = 0xff
+	// One of these starts a response of OwnerCloseShort. No frontier has so many names.
+	closingForm, linkedForm = 0xff, 0xfe
 )
 
 // OwnerCloseShort is OwnerClose, with the response in the short form if it can be.
 func (p *Prover) OwnerCloseShort(out []byte, source *Source, q OwnerCloseRequest, label LabelReader, held HeldTops) (response []byte, short bool, err error) {
 	s := &p.recorder.short
 	response = append(out, closingForm, 0, 0, 0, 0)
+	if held.linked() {
+		response[len(out)] = linkedForm
+	}
 	s.on, s.lead, s.closing = true, len(response), held
 	s.tops, s.landmarks = s.tops[:0], s.landmarks[:0]
 	response, err = p.OwnerClose(response, source, q, label)
@@ -47,7 +49,7 @@ func (p *Prover) notePassed(at Position) {
 func (r *recorder) appendLandmarks(out []byte) []byte {
 	s := &r.short
 	return appendVector[uint8](out, s.landmarks, func(out []byte, p Position) []byte {
-		name := nameOf(r.entry(p).Value())
+		name := landmarkOf(p, s.closing.linked()).nameIn(r.source.Log)
 		s.tops = append(s.tops, s.closing.find(name))
 		return append(out, name[:]...)
 	})
@@ -64,10 +66,16 @@ type landmarkTop struct {
 	lowest []Hash
 }
 
-// appendLandmark appends a top whose subtree of the log is the entry alone. While another request reads it, it has no depth.
+// appendLandmark appends a landmark's top, by either of its names. While another request reads it, it has no depth.
 func (c *TopCache) appendLandmark(out []byte, source *Source, name TopName) ([]byte, error) {
 	all := append(Frontier(source.Head.Size), LastDistinguished(source.Log, source.Head.Size, source.Window, mostLandmarks)...)
-	i := slices.IndexFunc(all, func(p Position) bool { return nameOf(source.Log.Entry(p).Value()) == name })
+	var named subtree
+	i := slices.IndexFunc(all, func(p Position) bool {
+		if named = landmarkOf(p, true); named.nameIn(source.Log) != name {
+			named = landmarkOf(p, false)
+		}
+		return named.nameIn(source.Log) == name
+	})
 	if i < 0 {
 		return out, ErrNotFound
 	}
@@ -84,5 +92,5 @@ func (c *TopCache) appendLandmark(out []byte, source *Source, name TopName) ([]b
 		lowest = slices.Clone(nodes[len(nodes)/2:])
 		slot.top.Store(&landmarkTop{entry.PrefixRoot, lowest})
 	}
-	return appendHashes(appendNumber(append(out, byte(bits.Len(uint(len(lowest)))-1), 0, 0), entry.Timestamp), lowest), nil
+	return encodeTop(out, source.Log, named, 0, lowest), nil
 }

@@ -84,15 +84,21 @@ func (p *Prover) appendTop(out []byte, source *Source, full subtree, most TopSha
 	if err != nil {
 		return out, err
 	}
+	return encodeTop(out, source.Log, full, span, lowest), nil
+}
+
+// encodeTop appends what ParseTop reads, given the lowest level of the prefix tree of a subtree's last entry.
+func encodeTop(out []byte, log LogReader, full subtree, span int, lowest []Hash) []byte {
+	entry := full.end().Last()
 	out = append(out, byte(bits.Len(uint(len(lowest)))-1), byte(span), byte(full.level))
-	out = appendHashes(appendNumber(out, source.Log.Entry(entry).Timestamp), lowest)
+	out = appendHashes(appendNumber(out, log.Entry(entry).Timestamp), lowest)
 	for leaf := uint64(full.end()) - 1<<span; leaf < uint64(entry); leaf++ {
-		out = appendHash(out, source.Log.Subtree(0, leaf))
+		out = appendHash(out, log.Subtree(0, leaf))
 	}
 	for level := span; level < full.level; level++ {
-		out = appendHash(out, source.Log.Subtree(level, uint64(entry)>>level-1))
+		out = appendHash(out, log.Subtree(level, uint64(entry)>>level-1))
 	}
-	return out, nil
+	return out
 }
 
 // level returns the nodes of an entry's prefix tree at some depth, or at the nearest above that it can.

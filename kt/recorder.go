@@ -174,6 +174,9 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 	if r.short.on && len(r.short.tops) > 0 && r.short.closing == nil {
 		return r.shortenLog(out), nil
 	}
+	if r.short.on && r.short.closing.linked() {
+		return r.linkLog(out), nil
+	}
 	return proveLog(out, r.source.Log, r.subtrees, r.audited, r.source.Head.Size, r.leaves), nil
 }
 

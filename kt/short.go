@@ -45,6 +45,7 @@ type shortener struct {
 
 	closing   HeldTops   // if the response names landmarks in place of the frontier
 	landmarks []Position // those, as tops has them
+	elements  elementList
 }
 
 // SearchShort is Search, with the response in the short form.

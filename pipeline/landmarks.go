@@ -39,11 +39,17 @@ type landmarks struct {
 // landmarksWithin returns how many fit in their share of a transport's memory.
 func landmarksWithin(memory int64) int { return int(min(memory/4/landmarkBytes, mostLandmarks)) }
 
+func newOffer(named []*namedTop) *frontier {
+	f := newFrontier(named)
+	f.list = kt.ListLandmarks(f.held)
+	return f
+}
+
 func (l *landmarks) offer() *frontier {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.offered == nil || len(l.byName) > 0 && time.Since(l.used) > landmarkLife {
-		l.byName, l.offered = map[kt.TopName]*namedTop{}, noFrontier
+		l.byName, l.offered = map[kt.TopName]*namedTop{}, newOffer(nil)
 	}
 	return l.offered
 }
@@ -83,6 +89,6 @@ func (l *landmarks) keep(n *namedTop, reply *api.Reply) {
 	l.fetching, n.uses = false, 0 // so that one which cannot be had keeps no other waiting
 	if top != nil && top.Name() == n.name && top.Shape().Depth > 0 {
 		n.top = top
-		l.offered = newFrontier(slices.Collect(maps.Values(l.byName)))
+		l.offered = newOffer(slices.Collect(maps.Values(l.byName)))
 	}
 }
