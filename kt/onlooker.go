@@ -54,6 +54,15 @@ func (o *Onlooker) OwnerClose(q OwnerCloseRequest, response []byte) error {
 	}
 }
 
+// Distinguished checks the answer to an empty DistinguishedRequest, which must be at the onlooker's own final head.
+func (o *Onlooker) Distinguished(response []byte) error {
+	view, _, err := o.verifier.Distinguished(Basis{AnyAge: true}, DistinguishedRequest{}, response)
+	if err == nil && (view.Size() != o.basis.Final.Size || view.head.Root != o.basis.Final.Root) {
+		return badProof("the heads are not those of the final head")
+	}
+	return err
+}
+
 // asker returns an owner who would make a request, and whose verified entry has the given number of versions.
 func (o *Onlooker) asker(q OwnerCloseRequest, passed uint64) *Owner {
 	owner := &Owner{label: o.label, verified: q.Start, keys: slices.Clone(o.keys)}

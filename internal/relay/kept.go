@@ -27,7 +27,7 @@ const (
 )
 
 // kept is all the answers that an edge gives by itself. They are a sealed log's proofs, at its final head, of two of
-// its own records. Those can never change, and every token may read them. README.md has the argument.
+// its own records and of its distinguished heads. Those can never change, and every token may read them. README.md has the argument.
 type kept struct {
 	sealLabel, successorLabel []byte
 
@@ -36,10 +36,11 @@ type kept struct {
 	source    fetched[seal.Source]
 	onlooker  fetched[kt.Onlooker]                // of the successor's record
 	closings  *lru.TwoQueueCache[string, closing] // by the request's body; one token's made-up requests cannot evict those in demand
+	heads     atomic.Pointer[closing]             // the answer to a stranger's comparison
 	nextCheck atomic.Int64                        // the uptime before which no further closing is verified
 }
 
-// closing is a verified answer for the successor's record, and the uptime at which its replays end.
+// closing is a verified answer that every closing phone wants, and the uptime at which its replays end.
 type closing struct {
 	body  []byte
 	until time.Duration
@@ -118,6 +119,13 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 		}
 		l.metrics.closings.misses.Inc()
 	}
+	if k.isComparison(q) {
+		if held := k.heads.Load(); held != nil && l.Host.Uptime() < held.until {
+			l.metrics.heads.hits.Inc()
+			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
+		}
+		l.metrics.heads.misses.Inc()
+	}
 	return nil
 }
 
@@ -144,18 +152,34 @@ func (k *kept) isClosing(q *query.Query) bool {
 	return q.Op == api.OpOwnerClose && !q.OwnerClose.Descent && final > 0 && q.OwnerClose.Last == final && q.Least == final && bytes.Equal(q.Label, k.successorLabel)
 }
 
-// remember keeps a server's reply if it is such a closing, and verifies. Any token can make up requests for closings,
-// so the edge verifies only some in a second. A phone checks more than an edge can, so none is kept for longer than a lease.
+// isComparison reports whether a query is the one that every phone sends as a stranger, to a sealed log.
+func (k *kept) isComparison(q *query.Query) bool {
+	final := kt.Size(k.final.Load())
+	return q.Op == api.OpDistinguished && q.Distinguished == kt.DistinguishedRequest{} && final > 0 && q.Least <= final
+}
+
+// remember keeps a server's reply if it is such a closing or comparison, and verifies. A phone checks more than an edge can,
+// so none is kept for longer than a lease.
 func (k *kept) remember(l *log, q *query.Query, reply *api.Reply) {
 	onlooker := k.onlooker.Load()
-	if onlooker == nil || !k.isClosing(q) || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
+	if onlooker == nil || !reply.Sealed || reply.Short || reply.Absent || len(reply.Body) > longestClosing {
 		return
 	}
-	now, due := int64(l.Host.Uptime()), k.nextCheck.Load()
-	if held, _ := k.closings.Peek(string(q.Body)); now < int64(held.until) || now < due || !k.nextCheck.CompareAndSwap(due, now+int64(checkGap)) {
-		return
+	switch {
+	case k.isClosing(q):
+		if held, _ := k.closings.Peek(string(q.Body)); k.mayCheck(l, &held) && onlooker.OwnerClose(q.OwnerClose, reply.Body) == nil {
+			k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), l.Host.Uptime() + Lease})
+		}
+	case k.isComparison(q):
+		if k.mayCheck(l, k.heads.Load()) && onlooker.Distinguished(reply.Body) == nil {
+			k.heads.Store(&closing{bytes.Clone(reply.Body), l.Host.Uptime() + Lease})
+		}
 	}
-	if onlooker.OwnerClose(q.OwnerClose, reply.Body) == nil {
-		k.closings.Add(string(q.Body), closing{bytes.Clone(reply.Body), time.Duration(now) + Lease})
-	}
+}
+
+// mayCheck reports whether to verify an answer in place of one that may be held. Any token can make up requests for closings,
+// so the edge verifies only some in a second.
+func (k *kept) mayCheck(l *log, held *closing) bool {
+	now, due := l.Host.Uptime(), k.nextCheck.Load()
+	return (held == nil || now >= held.until) && int64(now) >= due && k.nextCheck.CompareAndSwap(due, int64(now+checkGap))
 }

@@ -9,11 +9,11 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// SharedAnswers is the name of the metric that counts the requests for what an edge keeps. Its label "kind" is "seal" or
-// "closing", and its label "kept" is "true" for those that reached no server.
+// SharedAnswers is the name of the metric that counts the requests for what an edge keeps. Its label "kind" is "seal",
+// "closing" or "heads", and its label "kept" is "true" for those that reached no server.
 const SharedAnswers = "keyferry_edge_shared_answers_total"
 
-type metrics struct{ seals, closings hitRate }
+type metrics struct{ seals, closings, heads hitRate }
 
 type hitRate struct{ hits, misses prometheus.Counter }
 
@@ -43,7 +43,7 @@ func newMetrics(r *Relay) *metrics {
 	if r.Metrics != nil {
 		r.Metrics.MustRegister(prometheus.CollectorFunc(r.collectLogs))
 	}
-	return &metrics{seals: rate("seal"), closings: rate("closing")}
+	return &metrics{seals: rate("seal"), closings: rate("closing"), heads: rate("heads")}
 }
 
 func (r *Relay) collectLogs(metrics chan<- prometheus.Metric) {

@@ -251,9 +251,11 @@ func TestTheEdgeAnswersOnlyWhatCanNeverChange(t *testing.T) {
 		"an unlisted label":       {lookup, limited, false},
 		"a later head":            {crossing(kt.SearchRequest{Last: final + 1, Label: alice}), phone, false},
 		"a head":                  {&api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}, nil, false},
-		"a comparison":            {&api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()}, nil, false},
+		"a comparison":            {&api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()}, nil, true},
+		"another comparison":      {&api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{Last: 7}.Encode()}, nil, false},
 	}
 	for _, name := range slices.Sorted(maps.Keys(cases)) { // the order decides which servers a crowd reaches
+		w.Sleep(20 * time.Millisecond) // the edge verifies one answer in that time
 		if c := cases[name]; replayed(c.request, c.pass) != c.kept {
 			t.Errorf("%s: kept is not %v", name, c.kept)
 		}

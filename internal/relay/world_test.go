@@ -44,7 +44,7 @@ type world struct {
 	unready  bool
 	delays   map[string]time.Duration // by URL, in place of a millisecond
 	refuse   func(url string, request *api.Request) error
-	damaging []string // the URLs of the servers that give damaged closings
+	damaging []string // the URLs of the servers that give damaged closings and comparisons
 	full     []string // the URLs of the servers whose windows are full
 	calls    []sent   // all but those for routes
 
@@ -126,7 +126,7 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 		return &api.Reply{Body: api.AppendShortBatch(nil, nil, []api.BatchResult{{Err: refusal}}), Short: true}, nil
 	}
 	reply, err := w.serve(name, q)
-	if err == nil && slices.Contains(w.damaging, url) && q.Op == api.OpOwnerClose {
+	if err == nil && slices.Contains(w.damaging, url) && (q.Op == api.OpOwnerClose || q.Op == api.OpDistinguished) {
 		reply.Body[len(reply.Body)-1] ^= 1
 	}
 	return reply, err
