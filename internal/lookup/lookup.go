@@ -81,7 +81,8 @@ func New(env *role.Env, o Options) (*Server, error) {
 		LogID: log.ID(), VerifyHead: config.VerifyHead, Bits: log.PartitionBits, Window: config.Window,
 		Disk: env.Disk, Mirror: env.Mirror, Memory: o.Budget - cacheBytes,
 		Workers: (workers + 1) / 2, Loaders: workers, Scheduler: env.Scheduler, Applied: env.Scheduler.Applied,
-		Gathers: o.Gathers || env.Mirror != nil, // a second folder says that the disk is small, and may be in memory
+		KeepsFirst: held.keepsFirst,
+		Gathers:    o.Gathers || env.Mirror != nil, // a second folder says that the disk is small, and may be in memory
 	})
 	held.cell, held.erasures = cell.New(env, locator, held.history, held, o.Budget/topShare), erasure.NewReader(env, locator)
 	held.follower = follow.New(env, locator, follow.Options{

@@ -41,6 +41,7 @@ type shares struct {
 	peers      [][]*layout.Node             // the other servers to ask about each partition
 	others     [][]string                   // their names
 	keepers    [][]string                   // the same, in the order in which to ask them for history
+	firsts     []*layout.Node               // by partition: see firstKeepers
 	everyOther []string                     // its neighbours and the other regions' servers, starting with the next in the cluster file
 }
 
@@ -54,7 +55,8 @@ func newShares(place *cell.Place, holders [][]*layout.Node, served map[string][]
 			}
 		}
 	}
-	for p, first := range firstKeepers(place.Self.Region, holders) {
+	s.firsts = firstKeepers(place.Self.Region, holders)
+	for p, first := range s.firsts {
 		lacking := leastPeers - len(layout.In(place.Self.Region, s.peers[p]))
 		for i := 0; lacking > 0 && i < len(beyond); i++ {
 			if slices.Contains(holders[p], beyond[i]) {
@@ -151,6 +153,12 @@ func (h *holdings) current() *shares {
 func (h *holdings) given() []epoch.Partition {
 	now := h.current()
 	return now.givenTo(now.place.Self)
+}
+
+// keepsFirst implements paged.Config.KeepsFirst.
+func (h *holdings) keepsFirst(p epoch.Partition) bool {
+	now := h.current()
+	return now.firsts[p] == now.place.Self
 }
 
 // watchShares keeps the server's knowledge of the others current, until ctx ends.

@@ -56,6 +56,8 @@ type Config struct {
 	Share      epoch.Share // of the records, when the store is opened
 	// Gathers has only the share's partitions keep their history, even if the disk has room for that of all.
 	Gathers bool
+	// KeepsFirst, if set, reports whether other servers ask this one first for a partition's history.
+	KeepsFirst func(epoch.Partition) bool
 	// Backfill, unless it is nil, has Run copy the earlier versions that Load leaves out.
 	Backfill *Backfill
 	// Resharing, unless it is nil, has Run take up other shares.

@@ -31,7 +31,7 @@ const (
 // Run records epochs, sweeps, takes erased values off the disk, scrubs, backfills and takes up new shares. It returns when ctx ends, which ends the
 // store's use too, or with the store's failure.
 func (s *Store) Run(ctx context.Context) error {
-	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepPurging, s.keepSweeping, s.saveAtSeal, s.keepScrubbing, s.keepHistory, s.keepShare, func() error {
+	tasks := []func() error{s.keepRecording, s.keepTrimming, s.keepPurging, s.keepSweeping, s.saveAtSeal, s.warmAtSeal, s.keepScrubbing, s.keepHistory, s.keepShare, func() error {
 		_ = s.host.Wait(ctx, s.life.Done(), host.Forever) // either way, the store's use has ended
 		return store.ErrClosed
 	}}

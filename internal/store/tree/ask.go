@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"iter"
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
@@ -98,24 +99,74 @@ func (s *Single) Warm(pace checked.Pace) error {
 // Warm reads the hot files in long stretches, while pace returns nil. Like Single.Warm, it holds no file open meanwhile.
 func (t *Tree) Warm(pace checked.Pace) error {
 	for i := range t.partitions {
-		var views [][]byte
 		p := &t.partitions[i]
-		err := t.read(p.index, func(*branch) {
+		views, err := t.viewsOf(p.index, func(*branch) (views [][]byte) {
 			for shard := range p.parts {
 				views = append(views, shard.hotView())
 			}
+			return views
 		})
+		for stretch := range stretches(views) {
+			host.ReadThrough(stretch)
+			if err := pace(len(stretch)); err != nil {
+				return err
+			}
+		}
 		if err != nil {
 			return err
 		}
-		for _, view := range views {
-			for stretch := range slices.Chunk(view, checked.Stretch) {
-				host.ReadThrough(stretch)
-				if err := pace(len(stretch)); err != nil {
+	}
+	return nil
+}
+
+// WarmHistory reads what proofs of earlier entries need of some partitions, while pace returns nil. It begins with what
+// every owner needs of each, which is its leaves and its table. It tells pace of no bytes for a stretch that was cached.
+func (t *Tree) WarmHistory(partitions []epoch.Partition, pace checked.Pace) error {
+	for _, filesOf := range []func(*shard) [][]byte{
+		func(s *shard) [][]byte { return [][]byte{s.mapped, s.table.mapped} },
+		func(s *shard) [][]byte { return [][]byte{s.coldMapped} },
+	} {
+		for _, p := range partitions {
+			views, err := t.viewsOf(p, func(root *branch) (views [][]byte) {
+				for s := range root.shards {
+					if s.history {
+						views = append(views, filesOf(s)...)
+					}
+				}
+				return views
+			})
+			for stretch := range stretches(views) {
+				bytes := len(stretch)
+				if host.Cached(stretch) {
+					bytes = 0
+				}
+				if err := pace(bytes); err != nil {
 					return err
 				}
+				host.ReadThrough(stretch)
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// viewsOf returns some of a partition's mapped files. They may be closed at any time, so they are only for advice.
+func (t *Tree) viewsOf(p epoch.Partition, choose func(root *branch) [][]byte) (views [][]byte, err error) {
+	err = t.read(p, func(root *branch) { views = choose(root) })
+	return views, err
+}
+
+func stretches(views [][]byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, view := range views {
+			for stretch := range slices.Chunk(view, checked.Stretch) {
+				if !yield(stretch) {
+					return
+				}
+			}
+		}
+	}
 }

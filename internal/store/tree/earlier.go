@@ -290,7 +290,7 @@ func (r *Reader) walk(b *branch, w *walker, entry stamp) {
 func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) {
 	s := root.find(nodeOf(key, deepestPage)).shard
 	page, _ := s.place(key)
-	if !r.Prefetched {
+	if !r.Prefetched && host.Missing() {
 		s.askWay(page, r.entries)
 	}
 	way := &r.past.way

@@ -3,6 +3,7 @@ package tree
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/kt"
@@ -196,4 +198,43 @@ func BenchmarkVersions(b *testing.B) {
 	}
 	b.ReportMetric(float64(tree.Extent(0).VersionBytes)/float64(labels*versions)-usualRecord, "index-B/version")
 	b.ReportMetric(float64(written)/float64(labels*versions), "swept-B/version")
+}
+
+// BenchmarkWave reads what 20,000 sleepers need of each partition, from a cold disk. That is a hundredth of a full wave.
+func BenchmarkWave(b *testing.B) {
+	var tabled []kt.Position
+	for i := range kt.Position(48) {
+		tabled = append(tabled, (movedSize>>distinguishedLevel-47+i)<<distinguishedLevel-1)
+	}
+	tree, r := movedTree(b, tabled), rand.New(rand.NewPCG(1, 2))
+	reader, paths := tree.NewReader(), make([]kt.Path, len(tabled))
+	for _, warmed := range []bool{false, true} {
+		b.Run(fmt.Sprint("warmed=", warmed), func(b *testing.B) {
+			for b.Loop() {
+				tree.evictHistory()
+				for p := range epoch.Partition(*benchPartitions) {
+					if warmed {
+						must(b, tree.WarmHistory([]epoch.Partition{p}, checked.Unpaced))
+					}
+					for sleeper := range benchsize.Of(20_000, 256) {
+						key, entries := randomKey(r), []kt.Position{kt.Position(movedFrom - r.IntN(movedFrom/2))}
+						switch key[0] = byte(p); {
+						case sleeper%256 < 6: // its own keys
+							entries = tabled[45-r.IntN(40) : 47]
+						case sleeper%256 < 8: // its contacts', and those of the versions that it missed
+						case sleeper%3 == 0:
+							must(b, reader.Roots(p, entries, func(int, epoch.Root) {}))
+							fallthrough
+						default:
+							continue
+						}
+						for i := range paths {
+							paths[i].Siblings = paths[i].Siblings[:0]
+						}
+						must(b, reader.Paths(&key, entries, paths[:len(entries)]))
+					}
+				}
+			}
+		})
+	}
 }
