@@ -138,6 +138,8 @@ func TestOneClientServesManyGoroutines(t *testing.T) {
 // goroutines is the system's runtime as a host.Host.
 type goroutines struct{ client.Runtime }
 
+func (g goroutines) Monotonic() time.Duration { return g.Uptime() }
+
 func (goroutines) Yield() { host.OS{}.Yield() }
 
 func (goroutines) After(delay time.Duration, task func()) func() bool {

@@ -25,6 +25,8 @@ type Host interface {
 	// Uptime reads a clock that never jumps and keeps running through a suspend.
 	// It may stand still while a virtual machine is frozen.
 	Uptime() time.Duration
+	// Monotonic reads a clock for timing work, which never jumps. It is cheaper than Uptime, but may stand still through a suspend.
+	Monotonic() time.Duration
 	// Go starts a task.
 	Go(task func())
 	// After starts a task once a delay has passed, unless stop is called first. Stop reports whether it was,

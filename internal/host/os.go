@@ -26,6 +26,11 @@ func (OS) Uptime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
+var processStart = time.Now()
+
+// Monotonic implements Host.
+func (OS) Monotonic() time.Duration { return time.Since(processStart) }
+
 // Go implements Host.
 func (OS) Go(task func()) { go task() }
 

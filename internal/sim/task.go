@@ -56,6 +56,9 @@ func (p *process) Now() time.Time { return p.machine.world.Now().Add(p.machine.S
 // Uptime implements host.Host.
 func (p *process) Uptime() time.Duration { return p.machine.world.now + p.machine.booted }
 
+// Monotonic implements host.Host.
+func (p *process) Monotonic() time.Duration { return p.Uptime() }
+
 // Go implements host.Host.
 func (p *process) Go(work func()) {
 	if p.dead {
