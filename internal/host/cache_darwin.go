@@ -24,6 +24,8 @@ func Prefetch([]byte) {}
 // InMemory reports false on this system.
 func (Dir) InMemory() bool { return false }
 
+func (*osFile) inMemory() bool { return false }
+
 // Every page counts as cached on this system.
 func survey(_, _ uintptr) (lost bool) { return false }
 

@@ -50,7 +50,7 @@ func Prefetch(mapped []byte) {
 	most := uintptr(128<<10) >> pageShift // Linux ignores what is beyond a disk's readahead, and this is the usual one
 	for page, limit := pagesOf(mapped); page < limit; page += most {
 		if first, end := absentPages(page, min(page+most, limit)); first < end {
-			noteMiss()
+			noteMisses(1)
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_WILLNEED) // only advice
 		}
 	}
@@ -60,6 +60,11 @@ func Prefetch(mapped []byte) {
 func (d Dir) InMemory() bool {
 	var info unix.Statfs_t
 	return unix.Statfs(string(d), &info) == nil && info.Type == unix.TMPFS_MAGIC
+}
+
+func (f *osFile) inMemory() bool {
+	var info unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &info) == nil && info.Type == unix.TMPFS_MAGIC
 }
 
 // ReadThrough reads a long part of a mapped file into memory, in as few reads as the disk allows, and waits for the last.

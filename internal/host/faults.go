@@ -29,7 +29,7 @@ func Resident(mapped []byte) []byte {
 		awaitPages(mapped)
 		pageWaits.Add(-1)
 		absent.setAll(mapped, false)
-	} else if isGuarded(first) || evicting.Load() && rand.N(piecesPerSample) == 0 {
+	} else if isGuarded(first) || isShort() && rand.N(piecesPerSample) == 0 && !diskless.has(first) {
 		populate(mapped)
 	}
 	return mapped
@@ -57,9 +57,11 @@ func Touch(bytes []*byte) {
 			}
 		}
 	}
-	if load(bytes); evicting.Load() {
+	if load(bytes); isShort() {
 		for i := rand.N(bytesPerSample); i < len(bytes); i += bytesPerSample {
-			populate(unsafe.Slice(bytes[i], 1))
+			if page, _ := pagesOf(unsafe.Slice(bytes[i], 1)); !diskless.has(page) {
+				populate(unsafe.Slice(bytes[i], 1))
+			}
 		}
 	}
 }

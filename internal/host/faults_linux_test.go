@@ -1,6 +1,7 @@
 package host
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"runtime"
@@ -159,6 +160,35 @@ func TestOnlyManyReadsOfTheDiskCountAsMissing(t *testing.T) {
 	}
 	if !Missing() {
 		t.Error("many misses do not count")
+	}
+}
+
+// Telling the system of a read maps its page, which /proc/self/pagemap shows.
+func TestTheSystemIsToldOfReadsOnlyInAShortageAndOnlyOnADisk(t *testing.T) {
+	pagemap, err := os.Open("/proc/self/pagemap")
+	if err != nil || Dir(os.TempDir()).InMemory() || !Dir("/dev/shm").InMemory() {
+		t.Skip("this needs a page map, a disk and a tmpfs")
+	}
+	defer pagemap.Close()
+	for _, c := range []struct {
+		folder       string
+		missing      int32
+		wantsTelling bool
+	}{{os.TempDir(), missingRounds, true}, {os.TempDir(), 0, false}, {"/dev/shm", missingRounds, false}} {
+		t.Run("", func(t *testing.T) {
+			t.Setenv("TMPDIR", c.folder)
+			_, view := mapFile(t, 1)
+			for range 100 * piecesPerSample {
+				evicting.Store(true)
+				missing.Store(c.missing)
+				Resident(view)
+			}
+			var entry [8]byte
+			page, _ := pagesOf(view)
+			if _, err := pagemap.ReadAt(entry[:], int64(8*page)); err != nil || (binary.NativeEndian.Uint64(entry[:])>>63 == 1) != c.wantsTelling {
+				t.Errorf("%+v: the page's entry is %x: %v", c, entry, err)
+			}
+		})
 	}
 }
 

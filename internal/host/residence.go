@@ -86,8 +86,8 @@ var misses, missing atomic.Int32
 
 const manyMisses, missingRounds = 16, 50
 
-func noteMiss() {
-	if misses.Add(1) >= manyMisses {
+func noteMisses(count int32) {
+	if misses.Add(count) >= manyMisses {
 		missing.Store(missingRounds)
 	}
 }
@@ -104,6 +104,12 @@ func ageMisses() {
 // what to Prefetch costs more than it saves.
 func Missing() bool { return missing.Load() > 0 }
 
+// isShort reports whether the system evicts pages that the process then needs. A full cache alone is no shortage.
+func isShort() bool { return evicting.Load() && Missing() }
+
+// diskless has the pages of the open views of files that are only in memory. The system cannot evict those.
+var diskless pageSet
+
 // Linux counts no read through a view as use, so it would evict the busiest pages as soon as any others.
-// While it evicts, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.
+// While the cache is short, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.
 const piecesPerSample, bytesPerSample = 16, 64

@@ -57,6 +57,7 @@ func watchEvictions() {
 		var used unix.Rusage
 		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)                                  // only a bad argument fails
 		if faults := int64(used.Majflt); faults != seen || Blocked() > manyBlocked { //nolint:unconvert // it is narrower on some processors
+			noteMisses(int32(min(faults-seen, manyMisses)))
 			seen = faults
 			evicting.Store(surveyViews())
 		} else {
