@@ -27,7 +27,7 @@ func (k *Kept) reads(index int, added kt.Position) bool {
 	return index < k.Starts || (entry+1)&entry <= added
 }
 
-// Put adds a key's paths at some entries, which ascend, to its trail. Each must go on below the top's depth.
+// Put adds a key's paths at some entries, which ascend, to its trail. It does nothing unless each goes on below the top's depth.
 // The last should be at the latest entry, so that the feed's patches continue the trail.
 // A trail that was asked for is fetched ahead if it goes out of date, and one that was itself fetched ahead is not until it is read.
 func (c *Cache) Put(w *Workspace, depth int, kept *Kept, key *kt.SearchKey, entries []kt.Position, paths []kt.Path, asked bool) {
