@@ -38,6 +38,10 @@ type Cell struct {
 
 	topRounds [lanes]*topRounds
 
+	// pause goes between small pieces of work on the top and the trails. Without those, lookups cost several times as much, and
+	// an overloaded server stays so. That work therefore has a sure share of the time, as an epoch does.
+	pause func()
+
 	views   views   // empty unless FollowTop runs
 	trails  *trails // nil unless KeepTrails was called
 	changes changesCache
@@ -47,6 +51,7 @@ type Cell struct {
 // Only a lookup server has a sharing.
 func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget int64) *Cell {
 	c := &Cell{Locator: locator, env: env, local: local, sharing: sharing, peers: new(env.Peers())}
+	c.pause = env.Scheduler.Steps(func() bool { return true })
 	c.tops = newTopCache(budget, locator.Place().Log.PartitionBits.All().Len())
 	for lane := range lanes {
 		c.classes[lane].Calls, c.classes[lane].RetryAfter = lane.mostWaiting(env.Scheduler), lane.RetryAfter()

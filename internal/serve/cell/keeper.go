@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -88,7 +87,7 @@ func (c *Cell) serveSubtrees(ctx context.Context, q *keeperRequest) (*blobs, err
 			out = shape.AppendDelta(out, p, before, after)
 			before, after = after, before
 		}
-		c.env.Host.Yield()
+		c.pause()
 		return out, ctx.Err()
 	})
 }
@@ -107,9 +106,6 @@ func (c *Cell) serveChanges(ctx context.Context, q *keeperRequest) (*blobs, erro
 	})
 }
 
-// leavesPerYield is about 250 µs of a keeper's work.
-const leavesPerYield = 48
-
 func (c *Cell) encodeChanges(keeper Keeper, shape top.Shape, name changesName, mostLeaves int) ([]byte, error) {
 	keys, err := keeper.Added(name.partition, name.entry)
 	if err != nil {
@@ -127,9 +123,7 @@ func (c *Cell) encodeChanges(keeper Keeper, shape top.Shape, name changesName, m
 		if out, err = shape.AppendChange(out, &keys[i], &paths[0]); err != nil {
 			return nil, err
 		}
-		if c.changes.encoded.Add(1)%leavesPerYield == 0 {
-			c.env.Host.Yield()
-		}
+		c.pause()
 	}
 	return out, nil
 }
@@ -139,10 +133,9 @@ const keptChanges = 4
 
 // changesCache lets a keeper encode each partition's changes once for all its callers.
 type changesCache struct {
-	mu      sync.Mutex
-	made    map[changesName]*encodedChanges
-	latest  kt.Position
-	encoded atomic.Uint64 // leaves
+	mu     sync.Mutex
+	made   map[changesName]*encodedChanges
+	latest kt.Position
 }
 
 type changesName struct {

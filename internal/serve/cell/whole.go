@@ -157,7 +157,7 @@ func (f *topFollower) build(ctx context.Context, tip Tip, depth int) error {
 	})
 	view := top.Empty(depth)
 	for i := 0; err == nil && i < len(entries); i++ {
-		view, deltas[i] = view.Next(entries[:i+1], deltas[i], f.env.Host.Yield), nil
+		view, deltas[i] = view.Next(entries[:i+1], deltas[i], f.pause), nil
 		err = checkRoot(view, tip)
 	}
 	if err == nil {
@@ -186,7 +186,7 @@ func (f *topFollower) step(ctx context.Context, tip Tip) error {
 		return err
 	}
 	entries := kt.SearchEntries(tip.Log, entry.Size(), f.Window)
-	view := f.view.Next(entries, deltas, f.env.Host.Yield)
+	view := f.view.Next(entries, deltas, f.pause)
 	if err := checkRoot(view, tip); err != nil {
 		f.giveUp() // since the fault may be in its own memory
 		return err
