@@ -104,14 +104,9 @@ func (r *Reader) fetchWanted(wants []trail.Want) error {
 	if r.remote = append(r.remote[:0], Count(len(r.searches))...); len(r.remote) == 0 {
 		return nil
 	}
-	if err := r.fetch(r.cell.Place().Log.PartitionBits); err != nil {
+	err := r.fetch(r.cell.Place().Log.PartitionBits)
+	if r.putSearches(now, now.view.Depth(), false, r.cell.pause); err != nil {
 		return err
-	}
-	for i := range r.searches {
-		s := &r.searches[i]
-		if t.Put(&r.work, now.view.Depth(), &now.kept, &s.key, s.entries, s.paths, false); i%trailsPerPause == 0 {
-			r.cell.env.Host.Yield()
-		}
 	}
 	t.fetchedAhead.Add(float64(len(r.searches)))
 	return nil

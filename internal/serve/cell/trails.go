@@ -21,13 +21,14 @@ import (
 // trails is a server's cache of trails, and what keeps it fresh.
 type trails struct {
 	*trail.Cache
-	budget int64 // of the top and the trails together
-	window time.Duration
-	ready  func() bool // the server can answer
-	latest atomic.Pointer[followed]
-	work   trail.Workspace // for the task that follows the top
-	ahead  aheadQueue
-	warmth warmth
+	budget  int64 // of the top and the trails together
+	window  time.Duration
+	ready   func() bool // the server can answer
+	latest  atomic.Pointer[followed]
+	work    trail.Workspace // for the task that follows the top
+	ahead   aheadQueue
+	warmth  warmth
+	waiting [lanes]atomic.Int64 // proofs that are fetching trails
 
 	// These count proofs: those that the cache answered, those that fetched some trail, and those that had no top.
 	cached, fetched, gathered prometheus.Counter
@@ -74,7 +75,7 @@ func (c *Cell) followTrails(step *top.Step) {
 	t.SetBudget((t.budget - step.View.Bytes()) / grain * grain)
 	now := &followed{step.View, trail.Kept{Entries: step.Kept, Starts: t.countStarts(step)}}
 	epoch := trail.Epoch{Entry: step.View.Size().Last(), Depth: step.View.Depth(), Changes: step.Changes, Kept: &now.kept}
-	wants := t.Follow(&t.work, &epoch, c.env.Host.Yield)
+	wants := t.Follow(&t.work, &epoch, c.pause)
 	t.latest.Store(now)
 	t.ahead.add(wants, step.View.Size())
 }
@@ -111,26 +112,48 @@ func (r *Reader) readTrails(view *top.View, queries []kt.PathQuery, paths []kt.P
 	if !r.lane.ReadsPast() { // monitoring asks once about each key, and would only displace the lookups' trails
 		now = t.latest.Load()
 	}
+	// Each peer has a bound of its own, but in a cold tier all are slow. The misses must leave memory for the hits.
+	class, waiting := &r.cell.classes[r.lane], t.waiting[r.lane].Add(1)
+	defer t.waiting[r.lane].Add(-1)
+	if int(waiting) > class.Calls {
+		return class.Refuse()
+	}
 	r.planMisses(view, now, queries, missed)
-	if err := r.finishSearches(); err != nil {
+	err := r.finishSearches()
+	if now != nil { // even if some keeper has failed, or the longest ladders would never get into the cache of a busy tier
+		r.putSearches(now, view.Depth(), true, r.turn.Yield)
+	}
+	if err != nil {
 		return err
 	}
+	return r.useSearches(view.Depth(), queries, paths, missed)
+}
+
+// putSearches caches those of r.searches that were answered.
+func (r *Reader) putSearches(now *followed, depth int, asked bool, pause func()) {
+	for i := range r.searches {
+		s := &r.searches[i]
+		if r.cell.trails.Put(&r.work, depth, &now.kept, &s.key, s.entries, s.paths, asked); i%trailsPerPause == trailsPerPause-1 {
+			pause()
+		}
+	}
+}
+
+// useSearches finishes the paths of some queries from r.searches, if each leads to its node in a top of some depth.
+func (r *Reader) useSearches(depth int, queries []kt.PathQuery, paths []kt.Path, missed []int) error {
 	for i := range r.searches {
 		s := &r.searches[i]
 		r.turn.Yield()
 		for at := range s.entries {
 			if len(missed) == 0 || queries[missed[0]].Key != s.key || queries[missed[0]].Entry != s.entries[at] {
-				continue
+				continue // it was fetched only for the cache
 			}
 			got, path := &s.paths[at], &paths[missed[0]]
-			if !trail.Leads(&s.key, got, view.Depth(), &r.below[missed[0]]) {
+			if !trail.Leads(&s.key, got, depth, &r.below[missed[0]]) {
 				return api.Errorf(api.Unavailable, "a keeper's path does not lead to the root of entry %d", s.entries[at])
 			}
-			path.Siblings = append(path.Siblings[:view.Depth()], got.Siblings[view.Depth():]...)
+			path.Siblings = append(path.Siblings[:depth], got.Siblings[depth:]...)
 			path.Leaf, path.HasLeaf, missed = got.Leaf, got.HasLeaf, missed[1:]
-		}
-		if now != nil {
-			t.Put(&r.work, view.Depth(), &now.kept, &s.key, s.entries, s.paths, true)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
@@ -68,7 +69,7 @@ func (c *cluster) count(servers, name, value string) (sum int) {
 }
 
 // TestTrailSeeds compares every read of the top and the trails with a gathered one, through faults, a move and a seal.
-// The old log has up to a few thousand leaves and its caches may be too small for it. The new log is young.
+// The old log has up to 700 leaves and its caches may be too small for it. The new log is young.
 func TestTrailSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -102,7 +103,7 @@ func TestTrailReshardSeeds(t *testing.T) {
 	}
 }
 
-// exerciseTrails looks some labels up at the first cell while others gain versions, and while one gains 255 in each of some entries.
+// exerciseTrails looks some labels up at the first cell while others gain versions, 64 in each of some entries.
 func (c *cluster) exerciseTrails(entries int) (labels []string) {
 	labels = c.confide(12)
 	load, writer := &crowd{cluster: c}, c.newPhone()
@@ -114,8 +115,12 @@ func (c *cluster) exerciseTrails(entries int) (labels []string) {
 		})
 	}
 	load.every(time.Second/2, func() { c.must(second(c.save(writer, fmt.Sprint("other-", c.Rand.IntN(4))))) })
-	c.must(second(c.operator.Import(ctx, []protocol.Item{{Label: []byte("long"), Value: []byte("\x00key")}})))
-	c.addVersions("long", entries, []byte("\x00key"))
+	c.must(host.Each(c.Operator.Host, 8, 8, func(i int) error {
+		label, value := fmt.Sprint("long-", i), []byte("\x00key")
+		_, err := c.operator.Import(ctx, []protocol.Item{{Label: []byte(label), Value: value}})
+		c.addVersions(label, entries, value)
+		return err
+	}))
 	c.Sleep(8 * time.Second)
 	load.stop()
 	return labels
@@ -150,12 +155,100 @@ func (c *cluster) lookUpAll(in int, labels []string) (uncached int) {
 	count := func() int {
 		return c.count("old", cell.TrailProofs, "fetched") + c.count("old", cell.TrailProofs, "gathered")
 	}
-	log, secret, before := c.Layout.Log("old"), c.secrets["old"], count()
+	before := count()
 	for _, label := range labels {
-		holder := log.Cells[in].Holder(log.PartitionBits.OfLabel(new(epoch.PlacementKey(secret[:])).Hash([]byte(label))))
-		c.must(second(c.RoundTrip(ctx, holder.Name, new(plainSearch(label)))))
+		c.must(c.searchAtHolder(in, label))
 	}
 	return count() - before
+}
+
+func (c *cluster) holderIn(in int, label string) string {
+	log, secret := c.Layout.Log("old"), c.secrets["old"]
+	return log.Cells[in].Holder(log.PartitionBits.OfLabel(new(epoch.PlacementKey(secret[:])).Hash([]byte(label)))).Name
+}
+
+func (c *cluster) searchAtHolder(in int, label string) error {
+	return second(c.RoundTrip(ctx, c.holderIn(in, label), new(plainSearch(label))))
+}
+
+// startWide starts one cell of four replicas, and returns some labels of the first.
+func startWide(t *testing.T) (c *cluster, labels []string) {
+	c = newCluster(t, sim.New(t, 1), shape{logs: 1, sequencers: 1, cells: []int{4}, bits: 2})
+	c.replicaBudget, c.metered = 1<<20, true
+	c.awaitServing()
+	labels = slices.DeleteFunc(c.accounts(200), func(label string) bool { return c.holderIn(0, label) != "old-a-1" })
+	c.Sleep(20 * time.Second)
+	return c, labels
+}
+
+// silencePaths keeps some keepers from answering for paths, and from nothing else.
+func (c *cluster) silencePaths(keepers ...string) {
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != "paths" || !slices.Contains(keepers, m.To.Name) }
+}
+
+func TestAColdReplicaServesItsHitsWhileItsMissesWait(t *testing.T) {
+	c, labels := startWide(t)
+	hot, cold := labels[:5], labels[5:]
+	c.lookUpAll(0, hot)
+	c.silencePaths("old-a-2", "old-a-3", "old-a-4")
+	failed, flood := 0, &crowd{cluster: c}
+	for range 50 {
+		flood.every(100*time.Millisecond, func() {
+			if c.searchAtHolder(0, pick(c, cold)) != nil {
+				failed++
+			}
+		})
+	}
+	for range 30 {
+		began := c.Elapsed()
+		if c.must(c.searchAtHolder(0, pick(c, hot))); c.Elapsed()-began > 50*time.Millisecond {
+			t.Errorf("a hit took %v", c.Elapsed()-began)
+		}
+		c.Sleep(100 * time.Millisecond)
+	}
+	if flood.stop(); failed < 50 {
+		t.Errorf("only %d misses failed", failed)
+	}
+}
+
+// startWithLongLadder is startWide with a label of 65 versions, and an empty cache.
+func startWithLongLadder(t *testing.T) (c *cluster, label string) {
+	c, labels := startWide(t)
+	c.addVersions(labels[0], 8, []byte("\x00key"))
+	c.Machine("old-a-1").Kill()
+	c.Machine("old-a-1").Restart()
+	c.Sleep(5 * time.Second)
+	c.meters = c.meters[len(c.meters)-1:]
+	return c, labels[0]
+}
+
+func TestALookupThatFailsKeepsTheTrailsThatItGot(t *testing.T) {
+	c, label := startWithLongLadder(t)
+	c.silencePaths("old-a-2", "old-a-3")
+	if c.searchAtHolder(0, label) == nil {
+		t.Fatal("no trail needed a silent keeper")
+	}
+	if held := c.count("old-a-1", cell.TrailsHeld, ""); held == 0 {
+		t.Error("the cache has no trail of the keeper that answered")
+	}
+}
+
+func TestAKeepersWrongPathIsNeverServed(t *testing.T) {
+	c, label := startWithLongLadder(t)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == "paths" && m.Answer {
+			m.Body[len(m.Body)/2]++
+		}
+		return true
+	}
+	for range 3 {
+		if c.searchAtHolder(0, label) == nil {
+			t.Fatal("it answered with a wrong path")
+		}
+	}
+	c.Net.Intercept = nil
+	c.Sleep(2 * time.Second)
+	c.must(second(c.newPhone("old-a-1").Lookup(ctx, []byte(label))))
 }
 
 func TestLabelsInDemandNeedNoKeeperAsTheLogGrows(t *testing.T) {
