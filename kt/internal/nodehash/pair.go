@@ -37,6 +37,7 @@ func Prefixes(tag byte, jobs []Job) {
 }
 
 func prefixPair(tag byte, p, q *Job, table *[256][16][4]uint32) {
+	prepare()
 	lastP, lastQ := &table[p.B[31]], &table[q.B[31]]
 	p0, p1, p2, p3 := firstBlock(tag, p.A, p.B)
 	q0, q1, q2, q3 := firstBlock(tag, q.A, q.B)

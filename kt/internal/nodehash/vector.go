@@ -17,6 +17,7 @@ func Prefix(tag byte, a, b *hash) (sum hash) {
 	if !Vector() {
 		return portablePrefix(tag, a, b)
 	}
+	prepare()
 	a0, a1 := halves(a)
 	b0, b1 := halves(b)
 	twoBlocks(&sum, 65,
@@ -33,6 +34,7 @@ func Log(tagA byte, a *hash, tagB byte, b *hash) (sum hash) {
 	if !Vector() {
 		return portableLog(tagA, a, tagB, b)
 	}
+	prepare()
 	a0, a1 := halves(a)
 	b0, b1 := halves(b)
 	twoBlocks(&sum, 66,
@@ -43,6 +45,10 @@ func Log(tagA byte, a *hash, tagB byte, b *hash) (sum hash) {
 		archsimd.LoadUint8x16(&padding).ConcatShiftBytesRight(14, b1))
 	return sum
 }
+
+// prepare must precede the SHA instructions, which are SSE ones. While the upper bits of the registers are in use, an Intel processor
+// takes over 100 times as long over a node. Other vector code leaves them so, and so does the runtime when it preempts a goroutine.
+func prepare() { archsimd.ClearAVXUpperBits() }
 
 func halves(h *hash) (low, high bytes) {
 	return archsimd.LoadUint8x16Slice(h[:16]), archsimd.LoadUint8x16Slice(h[16:])
