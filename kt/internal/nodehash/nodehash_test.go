@@ -31,7 +31,7 @@ func TestNodesHashAsTheirBytesDo(t *testing.T) {
 func TestJobsHashAsSingleNodesDo(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{1})
 	for i := range 2000 {
-		jobs := make([]Job, i%41)
+		jobs := make([]Job, i%6)
 		for k := range jobs {
 			jobs[k] = Job{new(hash), new(hash), new(hash)}
 			random.Read(jobs[k].A[:])

@@ -28,11 +28,6 @@ var lastBlocks = sync.OnceValue(func() *[256][16][4]uint32 {
 
 // Prefixes computes each job's Sum. None may depend on another's.
 func Prefixes(tag byte, jobs []Job) {
-	for len(jobs) >= fewestLanes && archsimd.X86.AVX512() {
-		n := min(len(jobs), laneCount)
-		prefixLanes(tag, jobs[:n])
-		jobs = jobs[n:]
-	}
 	if Vector() {
 		for table := lastBlocks(); len(jobs) >= 2; jobs = jobs[2:] {
 			prefixPair(tag, &jobs[0], &jobs[1], table)
