@@ -19,6 +19,8 @@ const (
 	searchLimit = 800 * time.Millisecond
 	// searchAfter is how long a server goes without leases before it allows for a new leader that is further away than the last.
 	searchAfter = time.Second
+	// sequencersGap is the mean time between all servers' renewals once those go unanswered, until one server's are mostBackOff apart.
+	sequencersGap, mostBackOff = 500 * time.Microsecond, 500 * time.Millisecond
 )
 
 // LeaderLimit returns the least time that a call to the leader should be given.
@@ -30,6 +32,16 @@ func (s *state) leaderLimit(uptime time.Duration) time.Duration {
 		return max(limit, searchLimit)
 	}
 	return limit
+}
+
+// backOff returns the rest before the next renewal, which is the time by which an answer is overdue, up to a limit.
+// Each lookup near the fence would otherwise send one, and together they can keep the sequencers too busy to elect a leader.
+func (s *state) backOff(uptime time.Duration, servers int) time.Duration {
+	if s.askedAt == 0 {
+		return 0
+	}
+	overdue := uptime - s.askedAt - 2*s.roundTrip - 2*renewalGap
+	return min(max(overdue, 0), sequencersGap*time.Duration(servers), mostBackOff)
 }
 
 // Notice returns how long a lookup waits for the leader before the phone is told that there is none.

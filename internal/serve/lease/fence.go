@@ -46,6 +46,8 @@ type quorum struct {
 	// voters are one partition's holders. A head needs most of every partition's, so any will do.
 	voters []string
 	gap    time.Duration
+	// servers is how many replicas and lookup servers the log has.
+	servers int
 }
 
 // quorum spreads the lookup servers evenly over the partitions. A replica asks its own, and so counts itself if it votes.
@@ -58,7 +60,7 @@ func (k *Keeper) quorum() *quorum {
 	if i := slices.Index(layout.Names(log.Lookups), k.env.Self.Name); i >= 0 {
 		partition = epoch.Partition(i * log.PartitionBits.All().Len() / len(log.Lookups))
 	}
-	q := &quorum{place: place, digest: protocol.VotersDigest(log), gap: leastFenceGap}
+	q := &quorum{place: place, digest: protocol.VotersDigest(log), gap: leastFenceGap, servers: len(log.Replicas()) + len(log.Lookups)}
 	for _, c := range log.VotingCells() {
 		q.voters = append(q.voters, c.Holder(partition).Name)
 		q.gap = max(q.gap, voterGap*time.Duration(len(log.Entrances())/len(c.Replicas)))

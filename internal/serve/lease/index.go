@@ -37,11 +37,7 @@ func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 	if k.Leaderless() {
 		headStart = 0
 	}
-	renewal, err := k.renewals.send(ctx)
-	if err != nil {
-		return indexes, errCannotTell(err)
-	}
-	deadline := k.env.Host.Uptime() + limit
+	renewal, deadline := k.renewals.next(), k.env.Host.Uptime()+limit
 	promise, err := renewal.await(ctx, headStart)
 	if err != nil {
 		until := deadline
@@ -64,7 +60,7 @@ func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 
 // raceStandIns is askStandIns, but gives up once the leader has answered. A distant leader
 // often answers just after its head start, and the stand-ins would then take a further round trip.
-func (k *Keeper) raceStandIns(ctx context.Context, renewal *question[protocol.Promise], labels []Label, indexes []Index, until time.Duration) {
+func (k *Keeper) raceStandIns(ctx context.Context, renewal nextQuestion[protocol.Promise], labels []Label, indexes []Index, until time.Duration) {
 	_ = host.All(ctx, k.env.Host, func(ctx context.Context) error { // the error only ends the other task
 		k.askStandIns(ctx, labels, indexes, until)
 		return errAnswered

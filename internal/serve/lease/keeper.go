@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -91,6 +92,7 @@ type state struct {
 
 	roundTrip time.Duration // of the last renewal that succeeded
 	renewedAt time.Duration // the uptime at its end
+	askedAt   time.Duration // the uptime at which the first renewal since then began, or zero
 	lostAt    time.Duration // the uptime of the first failure since then, or zero
 	revokedAt time.Duration // the uptime at which the log was last found to have halted
 }
@@ -100,6 +102,9 @@ func NewKeeper(env *role.Env, server Server) *Keeper {
 	k := &Keeper{env: env, server: server, process: newProcess(), successors: env.Peers()}
 	k.state.Store(new(state))
 	k.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, k.renew)
+	k.renewals.rounds.Rest = func(time.Duration) time.Duration {
+		return k.state.Load().backOff(env.Host.Uptime(), k.quorum().servers)
+	}
 	k.fences = newQuestions(env.Host, pacing{}, k.askFence)
 	k.fences.rounds.Rest = func(time.Duration) time.Duration { return k.quorum().gap }
 	k.polls = newQuestions(env.Host, pacing{rest: pollGap}, k.pollVoters)
@@ -185,6 +190,7 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 	// The clocks are read first: the promise runs from some instant after this one, and after the head that is held now.
 	asked, held := readClocks(k.env.Host), k.server.State()
 	renewal := k.renewal()
+	k.update(func(s *state) { s.askedAt = cmp.Or(s.askedAt, asked.uptime) })
 	promise, err := k.server.RequestLease(renewal)
 	// Until its store is open, a server does not know whether its log is sealed. It takes no lease, and only acknowledges.
 	// The store may also open, and show the seal, just after the request was decided on.
@@ -192,7 +198,10 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 		if err != nil {
 			return protocol.Promise{}, err
 		}
-		k.update(func(s *state) { s.adopt(promise) })
+		k.update(func(s *state) {
+			s.adopt(promise)
+			s.askedAt = 0
+		})
 		return *promise, nil
 	}
 	if err == nil && promise.Size < held.Cursor.Heads {
@@ -210,7 +219,7 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 			s.speaksUnder = max(s.speaksUnder, promise.Voters.Serial)
 		}
 		s.dues.add(promise, asked.uptime, period)
-		s.roundTrip, s.renewedAt, s.lostAt = now-asked.uptime, now, 0
+		s.roundTrip, s.renewedAt, s.askedAt, s.lostAt = now-asked.uptime, now, 0, 0
 	})
 	return *promise, nil
 }

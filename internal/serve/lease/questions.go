@@ -42,15 +42,33 @@ func newQuestions[A any](h host.Host, pace pacing, ask func() (A, error)) questi
 	return questions[A]{h, rounds}
 }
 
-// send returns a question that was sent after it was called.
-func (qs questions[A]) send(ctx context.Context) (*question[A], error) {
-	q, _, err := qs.rounds.Join(ctx, rpc.None{}, host.Forever) // no longer than the pacing
-	return q, err
+// nextQuestion is the first to be sent after a call of next.
+type nextQuestion[A any] struct {
+	host   host.Host
+	ticket host.Ticket[rpc.None, *question[A]]
 }
 
-// ask sends a question, and waits for its answer.
+// next has a question sent, and does not wait for that.
+func (qs questions[A]) next() nextQuestion[A] {
+	return nextQuestion[A]{qs.host, qs.rounds.Enter(rpc.None{})}
+}
+
+// await waits for the answer. The limit includes any wait for the question's turn.
+func (n nextQuestion[A]) await(ctx context.Context, limit time.Duration) (none A, _ error) {
+	began := n.host.Uptime()
+	q, _, err := n.ticket.Wait(ctx, limit)
+	if err != nil {
+		return none, err
+	}
+	if limit != host.Forever {
+		limit = max(limit-(n.host.Uptime()-began), 0)
+	}
+	return q.await(ctx, limit)
+}
+
+// ask sends a question, and waits for its answer. The limit starts once it is sent.
 func (qs questions[A]) ask(ctx context.Context, limit time.Duration) (none A, _ error) {
-	q, err := qs.send(ctx)
+	q, _, err := qs.rounds.Join(ctx, rpc.None{}, host.Forever) // no longer than the pacing
 	if err != nil {
 		return none, err
 	}
