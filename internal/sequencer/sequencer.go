@@ -43,6 +43,8 @@ type sequencer struct {
 	contacts contacts
 	leading  atomic.Pointer[leader] // nil unless this sequencer leads
 
+	succession *host.Rounds[struct{}, struct{}]
+
 	booted        atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
 	closure       atomic.Pointer[closure]   // nil until the witnesses have been asked
 	tokenKeyPolls tokenKeyPolls
@@ -67,6 +69,7 @@ func RunWithSigner(ctx context.Context, env *role.Env, signer Signer) error {
 }
 
 func (s *sequencer) run(ctx context.Context, more ...func(context.Context) error) (err error) {
+	s.succession = host.NewRounds(s.env.Host, s.awaitSuccession)
 	if s.auditor, err = audit.New(s.env, s.config); err != nil {
 		return err
 	}
@@ -124,9 +127,9 @@ func whileLeading[Q, A any](s *sequencer, m rpc.Method[Q, A], serve func(*leader
 
 func asLeader[Q, A any](ctx context.Context, s *sequencer, serve func(*leader, context.Context, *Q) (*A, error), q *Q) (*A, error) {
 	// A caller that was sent away now would go back to the silent leader, and wait out its limit there.
-	for waited := time.Duration(0); waited < successionWait && s.inSuccession(); waited += successionPoll {
-		if err := host.Sleep(ctx, s.env.Host, successionPoll); err != nil {
-			return nil, err
+	if s.inSuccession() {
+		if _, _, _ = s.succession.Join(ctx, struct{}{}, successionWait); ctx.Err() != nil { // the wait may end either way
+			return nil, ctx.Err()
 		}
 	}
 	l := s.leading.Load()
@@ -138,6 +141,14 @@ func asLeader[Q, A any](ctx context.Context, s *sequencer, serve func(*leader, c
 
 // successionWait is less than any caller's limit.
 const successionWait, successionPoll = 350 * time.Millisecond, 10 * time.Millisecond
+
+// awaitSuccession polls for all the calls that wait. There may be thousands, and the election needs the processor.
+func (s *sequencer) awaitSuccession([]struct{}) (struct{}, error) {
+	for waited := time.Duration(0); waited < successionWait && s.inSuccession(); waited += successionPoll {
+		_ = host.Sleep(context.Background(), s.env.Host, successionPoll) // that context never ends
+	}
+	return struct{}{}, nil
+}
 
 // inSuccession reports whether a leader is being elected, or this one is at its first attempt at clearance.
 func (s *sequencer) inSuccession() bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,7 @@ func (n *Node[Result]) followLeadership() {
 	if leads && n.reign == nil {
 		r := &Reign[Result]{node: n, term: status.GetTerm(), waiters: map[uint64]*waiter[Result]{}, cancel: func() {}}
 		r.reads = host.NewRounds(n.env.Host, r.readIndex)
+		r.reads.Rest = func(time.Duration) time.Duration { return readRest }
 		n.reign, n.silence, n.abstaining = r, silence{}, 0
 	}
 }

@@ -64,6 +64,9 @@ func (r *Reign[Result]) Barrier(ctx context.Context) error {
 // and a call that has just missed one does not wait for two round trips.
 const readGap = 10 * time.Millisecond
 
+// readRest is the least time between reads. Each costs four calls, so on a quick network a busy log's reads would otherwise fill a core.
+const readRest = time.Millisecond
+
 // readIndex starts a read, and returns when the next may start.
 func (r *Reign[Result]) readIndex([]struct{}) (*waiter[Result], error) {
 	serial := r.serials.Add(1)
