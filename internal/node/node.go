@@ -155,7 +155,7 @@ func (n *node) assemble(held *closers) (err error) {
 	n.scheduler.Register(n.traffic)
 	incarnation.RefuseWhileStarting(n.mux) // before the role, whose own answers replace these
 	n.service, err = n.newService(&role.Env{
-		Self: n.self.Identity, Host: host.OS{}, Disk: disk, Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Mux: n.mux,
+		Self: n.self.Identity, Host: host.OS{}, Disk: disk, Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Connect: n.folder.Net().Connect, Mux: n.mux,
 		Layout: n.folder.Layout, Revision: n.folder.Revision, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
 	})
 	if err != nil {

@@ -64,7 +64,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	held.add(net.Close)
 	i := &instance{started: time.Now(), mux: s.newMux(self.Log), metrics: prometheus.NewRegistry()}
 	env := &role.Env{
-		Self: self.Identity, Host: host.OS{}, Net: timedNetwork{net}, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler.ForLog(self.Log),
+		Self: self.Identity, Host: host.OS{}, Net: timedNetwork{net}, Connect: net.Connect, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler.ForLog(self.Log),
 		CheckFolders: n.checkFolders, Revision: n.folder.Revision,
 		Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"node": self.Name, "log": self.Log}, i.metrics), TokenKeys: n.folder.NewTokenKeys(),
 	}

@@ -25,6 +25,8 @@ type Env struct {
 	CheckFolders func() error
 	// Witnessed, if it is not nil, is told the size of the latest head that a witness has synced.
 	Witnessed func(kt.Size)
+	// Connect, if it is not nil, starts to open the connection that Net would use for a call. It does not wait.
+	Connect   func(node, method string)
 	Net       rpc.Network
 	Mux       *rpc.Mux
 	Scheduler *admission.Scheduler

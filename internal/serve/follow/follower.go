@@ -157,6 +157,9 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 	} else {
 		tasks = append(tasks, f.keepForwarding)
 	}
+	if f.env.Connect != nil {
+		tasks = append(tasks, f.standBy)
+	}
 	if f.Audits.Enabled() {
 		tasks = append(tasks, f.Audits.run)
 	}

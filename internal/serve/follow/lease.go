@@ -46,6 +46,22 @@ func (f *Follower) RequestLease(renewal *protocol.Renewal) (*protocol.Promise, e
 	return ToLeader(ctx, f, protocol.Renew, renewal, callLimit)
 }
 
+// standByPause is how soon a server connects again to a sequencer that has restarted.
+const standByPause = 5 * time.Second
+
+// standBy keeps a connection for leases to every sequencer, until ctx ends. Otherwise all of a log's servers would
+// shake hands with the survivors just as those hold an election, which takes seconds longer among a thousand.
+func (f *Follower) standBy(ctx context.Context) error {
+	for host.Sleep(ctx, f.env.Host, standByPause) == nil {
+		if tier, _ := f.above(); tier < directTiers && !f.State().Sealed {
+			for _, n := range f.Place().Log.Sequencers {
+				f.env.Connect(n.Name, protocol.Renew.Name)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 // Resign gives up this process's lease for good, and tells the leader, so that no move waits for a server that was stopped.
 func (f *Follower) Resign(ctx context.Context) error {
 	if f.State().Sealed {

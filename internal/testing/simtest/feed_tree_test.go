@@ -101,3 +101,20 @@ func TestManyLookupServersTakeTheFeedFromEachOther(t *testing.T) {
 	atMost(c, "the servers that turned to the replicas in a stall", ofReplicas, 8)
 	whole("after a stall")
 }
+
+func TestAServerIsConnectedToEverySequencerBeforeAnElection(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	log := c.Layout.Log("old")
+	for _, m := range c.machines([]*layout.Node{log.Lookups[0], log.Replicas()[0]}) {
+		connected := map[string]bool{}
+		m.Kill()
+		m.Restart()
+		m.Env().Connect = func(node, method string) { connected[node] = method == protocol.Renew.Name }
+		c.Sleep(6 * time.Second)
+		for _, n := range log.Sequencers {
+			if !connected[n.Name] {
+				t.Errorf("%s would first call %s in an election", m.Name, n.Name)
+			}
+		}
+	}
+}

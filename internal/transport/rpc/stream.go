@@ -86,7 +86,11 @@ type stream struct {
 func newStream(conn *tlsconn.Conn, total *tally, writeLimit time.Duration, paced bool) *stream {
 	s := &stream{conn: conn, total: total, writeLimit: writeLimit, paced: paced, due: time.NewTimer(0), closed: make(chan struct{})}
 	s.urgent, s.wrote = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.in = bufio.NewReaderSize(s, 16<<10)
+	buffer := 2 << 10 // a sequencer has a connection from every server, and a long payload bypasses the buffer
+	if paced {
+		buffer = tlsconn.MaxRecord // so that the reader sees where a packet ends
+	}
+	s.in = bufio.NewReaderSize(s, buffer)
 	go s.write()
 	return s
 }
