@@ -12,7 +12,7 @@ import (
 // loadLabel reads a label's record as of a size that v has reached. The caller must release it.
 func loadLabel(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Size, record *store.Record) error {
 	if !v.Held().Contains(bits.OfLabel(hash)) {
-		return errNotHeld
+		return api.NotHeld.Refusal("") // it may have been handed over since the query was placed, which this has placed again
 	}
 	return v.Disk().Label(hash, size, record)
 }
