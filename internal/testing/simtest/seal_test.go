@@ -121,6 +121,10 @@ func TestAReplicaThatGetsTheSealLateDoesNotAnswerWithItsAbsence(t *testing.T) {
 func TestATombstoneThatIsGivenToACrossingPhoneHasNoHintOfTheSeal(t *testing.T) {
 	c := start(t, 4, usual)
 	c.moveAfter(8)
+	// A replica that has seen the new log's record of the final head answers with the seal, and gives no tombstone.
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.Method != protocol.ReadRecord.Name || m.From.Role != layout.Replica || m.From.Log != "old" || m.To.Log != "new"
+	}
 	final, err := c.operator.SealNow(ctx, "old")
 	c.must(err)
 	search := kt.SearchRequest{Label: []byte("user-0"), Last: 1}
