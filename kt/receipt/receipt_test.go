@@ -34,6 +34,15 @@ func TestHonestReceiptVerifies(t *testing.T) {
 	}
 }
 
+func TestAReceiptMayHaveAnotherSignatureOfTheRecordedHead(t *testing.T) {
+	s := newStory()
+	r := s.receipt()
+	s.final.Signature = append([]byte{^r.Final.Signature[0]}, r.Final.Signature[1:]...) // the record's is not what proves the seal
+	if _, err := receipt.Verify(s.publish(&r.Enrolment, r), s.configs(), nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEveryChangedFieldIsNoticed(t *testing.T) {
 	s := newStory()
 	files := s.tell()
