@@ -19,7 +19,7 @@ One signature through the socket, on four shared cores under load, in three runs
 | Vault 2.0.1 on loopback | 2.1 to 2.6 ms | not timed | 2.9 to 5.5 ms |
 
 A fourth run, beside a Kubernetes control plane on the same cores, had medians up to 13 ms. The floor is the signature itself, about 0.04 ms, or 0.5 ms with ML-DSA. A head
-comes once a second, so we left the rest. A head also takes one more commit, for 1.5 ms in the simulation.
+comes once a second, so we left the rest. A head also takes one more commit, for about 1 ms in the simulation.
 
 ## Birth
 

@@ -75,13 +75,18 @@ Simulated mean time from the end of an epoch to its head, with a signer that tak
 
 | Design | One site | Three regions, 70 ms apart |
 | --- | ---: | ---: |
-| Key in a file | 8.9 ms | 292 ms |
-| Signer, `Decide` beside the reservation | 10.9 ms | 354 ms |
-| The same, and the news of `Decide`'s commit waits for `Signed` | 10.4 ms | 307 ms |
+| Key in a file | 8.9 ms | 288 to 307 ms in six seeds |
+| Signer, `Decide` beside the reservation | 10.9 ms | 354 ms in one |
+| The same, and the news of `Decide`'s commit waits 20 ms for `Signed` | 10.4 ms | 302 to 319 ms in six |
+| In place of that, calls with no entries overlap the rest | 10.0 ms | 290 ms in all six |
 
-The floor is the signer's own time, if the witnesses are as far away as the followers, and otherwise one more commit. Our wrong guess was that overlapping the
-commit with the reservation would be enough. Raft sends each follower one call at a time, and the bare news that `Decide` was committed took that call for a round
-trip. `ExpectProposal` holds such news for up to 20 ms. A log with a key in a file never calls it.
+On real processes on one machine, 100 heads of an idle log took a mean of 10.3 ms with a key in a file, and 12.6 ms with SoftHSM, of which 1.7 ms was the signer's.
+
+The floor is the signer's own time, if the witnesses are as far away as the followers, and otherwise one more commit. We guessed wrong twice. Overlapping the
+commit with the reservation was not enough: Raft sends each follower one call at a time, and the bare news that `Decide` was committed took that call for a round
+trip. Holding that news back (`ExpectProposal`, in the commit "Let a sequencer sign through a signer outside its process") passed one seed by luck, since
+other empty messages took the call just before `Decide`. So no message without entries takes it now. One may be overtaken by entries, which Raft allows of any message.
+`OverlapsNotices` is on only with a signer. It would probably help every log across regions, but would change the timing of all of them, so that is left for a change of its own.
 
 ## Rejected
 

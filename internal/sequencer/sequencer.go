@@ -76,6 +76,7 @@ func (s *sequencer) run(ctx context.Context, more ...func(context.Context) error
 	if s.node, err = consensus.Open(s.env, s.machine); err != nil {
 		return err
 	}
+	s.node.OverlapsNotices = s.signer != nil
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }

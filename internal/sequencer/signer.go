@@ -116,8 +116,6 @@ func (s *sequencer) signerState(now *view) *protocol.SignerState {
 // decideAndSign gives the pending epoch its head. It commits the roots while the witnesses reserve them,
 // so the second commit adds no round trip where the witnesses are as far away as the followers.
 func (l *leader) decideAndSign(ctx context.Context, now *view, roots *state.Roots, reserve func(context.Context) error) error {
-	proposing := l.node.ExpectProposal()
-	defer proposing()
 	decide := func(ctx context.Context) (err error) {
 		if now.decided == nil {
 			_, err = l.propose(ctx, (*state.Decide)(roots))
@@ -140,7 +138,6 @@ func (l *leader) decideAndSign(ctx context.Context, now *view, roots *state.Root
 		return errors.Join(err, host.Sleep(ctx, l.env.Host, signRetryPause))
 	}
 	l.metrics.signWait.Observe((l.env.Host.Uptime() - began).Seconds())
-	proposing()
 	_, err = l.propose(ctx, &state.Signed{Chain: roots.Chain, Signature: signature})
 	return err
 }

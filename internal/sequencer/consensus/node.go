@@ -47,7 +47,10 @@ type Entry struct {
 
 // Node is one member of a log's Raft group.
 type Node[Result any] struct {
-	expecting atomic.Int32 // see ExpectProposal
+	// OverlapsNotices, which is set before Run, lets entries go to a follower while a call with none is under way. Across
+	// regions that saves a commit which closely follows another up to a round trip. It is off because it makes more calls, and
+	// the limits of a log with a key in a file were measured without it. A log with a signer sets it. See journal/signing-outside-the-process.md.
+	OverlapsNotices bool
 
 	env     *role.Env
 	machine Machine[Result]

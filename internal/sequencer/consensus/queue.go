@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"sync"
-	"time"
 
 	"keyferry.example/keyferry/internal/host"
 )
@@ -34,19 +33,16 @@ func (q *queue[T]) take() (items []T) {
 	return items
 }
 
-// await returns the next batch of items, or nil if none comes within the limit.
-func (q *queue[T]) await(ctx context.Context, h host.Host, limit time.Duration) (batch []T) {
-	_ = q.pushed.Until(ctx, h, limit, func() bool { batch = q.take(); return len(batch) > 0 }) // the batch tells
-	return batch
-}
-
 // serve calls handle with each batch of items, until it fails or ctx ends.
 func (q *queue[T]) serve(ctx context.Context, h host.Host, handle func([]T) error) error {
 	for ctx.Err() == nil {
-		if batch := q.await(ctx, h, host.Forever); len(batch) > 0 {
-			if err := handle(batch); err != nil {
-				return err
-			}
+		var batch []T
+		err := q.pushed.Until(ctx, h, host.Forever, func() bool { batch = q.take(); return len(batch) > 0 })
+		if err == nil {
+			err = handle(batch)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return ctx.Err()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +35,6 @@ const (
 	longestCall = 30 * time.Second
 	// Raft sends a peer so much before it waits for an acknowledgement.
 	inflightBytes, inflightMessages = 8 << 20, 1024
-	// expectedWithin is how long the news of a commit waits for an expected proposal.
-	expectedWithin = 20 * time.Millisecond
 	// clockMemory is how long a peer's reading of its clock is used.
 	clockMemory = 2 * time.Second
 )
@@ -88,6 +85,9 @@ func (r *receipt) Code(c *wire.Codec) { c.Bool(&r.fit) }
 
 func carriesEntries(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap }
 
+// hasContent tells such a message from a notice, which only says where the leader's log ends and what is committed.
+func hasContent(m *pb.Message) bool { return m.GetType() == pb.MsgSnap || len(m.GetEntries()) > 0 }
+
 // send starts the messages that are for peers on their way. Entries go in order, one call at a
 // time. The rest go at once, so that one lost call holds up no other.
 func (n *Node[Result]) send(messages []*pb.Message) {
@@ -125,21 +125,15 @@ func hasRoom(queued []*pb.Message, m *pb.Message) bool {
 	return bytes < 2*inflightBytes && len(queued) < 2*inflightMessages
 }
 
-// ExpectProposal says that one is about to follow a commit, until done is called. Meanwhile the bare news of a commit
-// waits a moment to go with it. It would otherwise take each follower's one call, and delay the proposal by a round trip.
-func (n *Node[Result]) ExpectProposal() (done func()) {
-	n.expecting.Add(1)
-	return sync.OnceFunc(func() { n.expecting.Add(-1) })
-}
-
 func (n *Node[Result]) keepReplicating(ctx context.Context, p *peer) error {
 	// A call that was given up would stay in the connection's queue, ahead of its own repeat.
-	ctx = rpc.WhileHeard(ctx, longestCall)
+	patient := rpc.WhileHeard(ctx, longestCall)
 	return p.entries.serve(ctx, n.env.Host, func(messages []*pb.Message) error {
-		if n.expecting.Load() > 0 && !slices.ContainsFunc(messages, func(m *pb.Message) bool { return len(m.GetEntries()) > 0 }) {
-			messages = append(messages, p.entries.await(ctx, n.env.Host, expectedWithin)...)
+		if n.OverlapsNotices && !slices.ContainsFunc(messages, hasContent) {
+			n.env.Host.Go(func() { _ = n.deliver(ctx, replicate, p, messages) }) // Raft repeats what is lost
+			return nil
 		}
-		err := n.deliver(ctx, replicate, p, messages)
+		err := n.deliver(patient, replicate, p, messages)
 		snapshot := slices.ContainsFunc(messages, func(m *pb.Message) bool { return m.GetType() == pb.MsgSnap })
 		n.drive(func() {
 			if err != nil {
