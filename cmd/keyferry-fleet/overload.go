@@ -23,7 +23,7 @@ func (a *app) overloadDrillCommand() *cobra.Command {
 	flags.StringVar(&o.Log, "log", "", "the `name` of the log whose nodes are struck (default: old before the move, new after the seal, and by the seed between)")
 	flags.DurationVar(&o.Length, "length", 15*time.Second, "how long a trigger lasts")
 	flags.DurationVar(&o.Patience, "patience", 75*time.Second, "how long to wait for the cluster to recover, before its shares are lifted to help it")
-	flags.Float64Var(&o.Squeeze, "squeeze", overload.UsualSqueeze, "a lookup server gets what it uses when it runs freely, divided by this")
+	flags.Float64Var(&o.Squeeze, "squeeze", 1, "a lookup server gets its gauged share divided by this")
 	for name, value := range map[string]string{"cores": "1", "monitor-turn": "30s"} {
 		flags.Lookup(name).DefValue = value
 		cobra.CheckErr(flags.Set(name, value))

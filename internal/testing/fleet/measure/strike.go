@@ -44,6 +44,8 @@ type Strike struct {
 	Causes          map[string]uint64 `json:"miss_causes,omitempty"`
 	SurgeCauses     map[string]uint64 `json:"surge_miss_causes,omitempty"`
 
+	// Gauged is the part of a free run's share with which the lookup servers still carried their capacity.
+	Gauged float64 `json:"gauged_part"`
 	// Shares, Refusals and Warnings are by the nodes' log and role.
 	Shares    map[string]Share  `json:"shares"`
 	Refusals  map[string]uint64 `json:"refusals,omitempty"`
@@ -113,7 +115,7 @@ func (s *Strike) String() string {
 		n := s.Shares[kind]
 		shares = append(shares, fmt.Sprintf("%s %.0f/%.0f/%.0f%% of %.2f", kind, 100*n.Before, 100*n.During, 100*n.After, n.Cores))
 	}
-	line("busy", "%s", strings.Join(shares, ", "))
+	line("busy", "%s; lookup servers gauged at %.0f%% of a free run's share", strings.Join(shares, ", "), 100*s.Gauged)
 	commonest := func(name string, counts map[string]uint64) {
 		for _, cause := range commonestFirst(counts)[:min(len(counts), mostCauses)] {
 			line(name, "%d: %s", counts[cause], cause)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -88,23 +89,60 @@ func (n *nodes) busiest(period [2]time.Time) map[string]float64 {
 	return used
 }
 
-// hold gives all nodes of a kind one share, by what the busiest has used since the shares were lifted.
-func (n *nodes) hold(lifted time.Time, squeeze float64) (err error) {
+// shareByUse gives all nodes of a kind one share, by what the busiest has used since the shares were lifted.
+func (n *nodes) shareByUse(lifted time.Time) {
 	used := n.busiest([2]time.Time{lifted, time.Now()})
 	n.cores = map[string]float64{}
 	for _, node := range n.site.Layout().Nodes() {
-		n.cores[kind(node)] = share(node.Role, used[kind(node)], squeeze)
-		err = errors.Join(err, n.setSpeed(node.Name, 1))
+		n.cores[kind(node)] = share(node.Role, used[kind(node)])
+	}
+}
+
+// share returns the most cores that a node gets which uses so many when it runs freely. Most of a free lookup
+// server's time goes on waking for single requests, which it stops doing once they queue. So it gets less to spare.
+func share(role layout.Role, used float64) float64 {
+	const freeLookupPart = 0.9
+	if role == layout.Lookup {
+		return max(used/freeLookupPart, leastCores)
+	}
+	return max(used/busyPart, leastCores)
+}
+
+func (n *nodes) withRole(role layout.Role) []*layout.Node {
+	return slices.DeleteFunc(n.site.Layout().Nodes(), func(node *layout.Node) bool { return node.Role != role })
+}
+
+// leastLookupPart returns the part of its share at which the largest lookup server has the least share.
+func (n *nodes) leastLookupPart() float64 {
+	part := 1.0
+	for _, node := range n.withRole(layout.Lookup) {
+		part = min(part, leastCores/n.cores[kind(node)])
+	}
+	return part
+}
+
+// holdLookups holds the lookup servers alone to a part of their shares.
+func (n *nodes) holdLookups(part float64) (err error) {
+	for _, node := range n.withRole(layout.Lookup) {
+		err = errors.Join(err, n.shares.Hold(node.Name, max(part*n.cores[kind(node)], leastCores)))
 	}
 	return err
 }
 
-// share returns the cores of a node that uses so many when it runs freely.
-func share(role layout.Role, used, squeeze float64) float64 {
-	if role == layout.Lookup {
-		return max(used/squeeze, leastCores)
+// scaleLookups multiplies the lookup servers' shares.
+func (n *nodes) scaleLookups(factor float64) {
+	before := maps.Clone(n.cores)
+	for _, node := range n.withRole(layout.Lookup) {
+		n.cores[kind(node)] = max(factor*before[kind(node)], leastCores)
 	}
-	return max(used/busyPart, leastCores)
+}
+
+// hold holds every node to its share.
+func (n *nodes) hold() (err error) {
+	for _, node := range n.site.Layout().Nodes() {
+		err = errors.Join(err, n.setSpeed(node.Name, 1))
+	}
+	return err
 }
 
 // setSpeed gives a node a part of its share.

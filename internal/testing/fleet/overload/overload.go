@@ -46,8 +46,10 @@ func (t *trial) prepare(ctx context.Context, d *drill.Drill) (err error) {
 		return err
 	}
 	d.Record.OnMiss(func(s measure.Sample) { t.misses = append(t.misses, s) })
-	t.owners, err = d.MakeDevices(ctx, "owners", dormant.Group{Count: 600, Shortest: 2 * week, Longest: 8 * week, Missed: [2]int{3, 8}})
-	if err != nil {
+	if t.pulls(d.Seed, "owners") || t.pulls(d.Seed, "one-label") {
+		t.owners, err = d.MakeDevices(ctx, "owners", dormant.Group{Count: 600, Shortest: 2 * week, Longest: 8 * week, Missed: [2]int{3, 8}})
+	}
+	if err != nil || !t.pulls(d.Seed, "veterans") {
 		return err
 	}
 	t.veterans, err = d.MakeDevices(ctx, "veterans", dormant.Group{

@@ -2,10 +2,12 @@ package overload
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
@@ -108,5 +110,40 @@ func TestEvidenceIsReadFromMetricsAndLogs(t *testing.T) {
 	got = warnings([]byte("level=INFO msg=ready\nlevel=WARN msg=\"handing over\" to=a\nlevel=WARN msg=\"handing over\" to=b\n"))
 	if !maps.Equal(got, map[string]uint64{`"handing over"`: 2}) {
 		t.Errorf("warnings: %v", got)
+	}
+}
+
+// Each character is a step of the gauge: carried, or saturated.
+func TestTheGaugeEndsAtTheLastStepBeforeThreeSaturatedOnes(t *testing.T) {
+	for steps, last := range map[string]float64{"sss": 0, ".sss": 0, "...sss": 2, ".s.sss": 2, "ss.sss": 2, ".......": 6, "......s": 5} {
+		taken := 0
+		got, err := leastPart(0.5, func(float64) (bool, error) { taken++; return steps[taken-1] == 's', nil })
+		if want := math.Pow(gaugeStep, last); err != nil || math.Abs(got-want) > 1e-9 || taken != len(steps) {
+			t.Errorf("%s: %v after %d steps, want %v; %v", steps, got, taken, want, err)
+		}
+	}
+}
+
+func TestLateMissedAndWaitingLookupsAllShowSaturation(t *testing.T) {
+	for name, other := range map[string]*measure.Sample{"late": {}, "missed": {Missed: "overloaded", Timeout: 2 * time.Second}, "waiting": nil} {
+		for prompt, want := range map[int]bool{74: true, 75: false} {
+			surge := load.Surge{Mix: load.Mix{Lookups: 100}, Length: time.Second, Record: measure.NewRecorder(measure.Setup{}, 0)}
+			start := surge.Record.Start
+			for i := range 100 {
+				sample := measure.Sample{Scheduled: start, Ended: start.Add(90 * time.Millisecond)}
+				if i >= prompt && other == nil {
+					continue
+				} else if i >= prompt {
+					sample.Missed, sample.Timeout = other.Missed, other.Timeout
+					if other.Missed == "" {
+						sample.Ended = start.Add(110 * time.Millisecond)
+					}
+				}
+				surge.Record.Add(&sample)
+			}
+			if isSaturated(surge) != want {
+				t.Errorf("%d prompt and the rest %s: want saturated %t", prompt, name, want)
+			}
+		}
 	}
 }

@@ -34,7 +34,7 @@ type Options struct {
 	Log string
 	// Length is how long a trigger lasts, and Patience how long the drill then waits for the cluster to recover.
 	Length, Patience time.Duration
-	// Squeeze divides what a lookup server uses when it runs freely, to give its share. See UsualSqueeze.
+	// Squeeze divides the lookup servers' gauged share.
 	Squeeze float64
 }
 
@@ -95,9 +95,16 @@ func (o *Options) plan(seed uint64, phase string) (strikes []planned) {
 	return strikes
 }
 
+// pulls reports whether any strike has a trigger.
+func (o *Options) pulls(seed uint64, trigger string) bool {
+	return slices.ContainsFunc(Phases(), func(phase string) bool {
+		return slices.ContainsFunc(o.plan(seed, phase), func(p planned) bool { return slices.Contains(p.triggers(), trigger) })
+	})
+}
+
 // MoveLength returns how long a whole move at the usual rate must take to outlast its strikes, if few of them fail.
 func (o *Options) MoveLength(seed uint64) time.Duration {
-	const aroundTrigger = 25 * time.Second
+	const aroundTrigger = 40 * time.Second
 	length := 2 * time.Minute
 	for _, p := range o.plan(seed, inMove) {
 		length += o.Length + aroundTrigger

@@ -37,8 +37,3 @@ const Reserves = 1.0 / 16
 
 // Memory returns that of a node: room for a lookup server's data at a scale, and little more.
 func Memory(scale float64) int64 { return int64(192+scale*96*1024) << 20 }
-
-// UsualSqueeze puts a lookup server at about 70% of its capacity. Most of what it uses when it runs freely goes on waking
-// for single requests, which it stops doing once they queue. So a share that it fills to 70% would carry
-// three times the lookups. See journal/overload-drill.md.
-const UsualSqueeze = 0.9

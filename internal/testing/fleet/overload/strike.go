@@ -15,11 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
-const (
-	poll = 250 * time.Millisecond
-	// gauging is how long the nodes run freely before a strike, to show what the base load takes of them.
-	gauging = 3 * time.Second
-)
+const poll = 250 * time.Millisecond
 
 // strike is one under way.
 type strike struct {
@@ -31,6 +27,7 @@ type strike struct {
 	aside     *measure.Recorder // of the surges
 	surges    sync.WaitGroup
 	outage    outage
+	gauged    float64 // the part of a free run's share with which the lookup servers carried their capacity
 
 	mu      sync.Mutex
 	victims []string
@@ -41,17 +38,12 @@ type strike struct {
 
 // strike makes one, and records it. It leaves the cluster carrying the base load, so that the next starts afresh.
 func (t *trial) strike(ctx context.Context, p planned) error {
-	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: 1, OwnToken: !slices.Contains(p.triggers(), sameToken)})
+	strangers, closeEdge, err := t.openEdge(1, !slices.Contains(p.triggers(), sameToken))
 	if err != nil {
 		return err
 	}
-	defer edge.Close()
-	s := &strike{trial: t, planned: p, target: t.Site.Layout().Logs[p.log], aside: t.Record.Aside()}
-	options := edge.LookupOptions()
-	options.Memo, options.Moved = t.Site.Options().Memo, t.Site.Options().Moved
-	if s.strangers, err = t.Traffic.Readers.With(options); err != nil {
-		return err
-	}
+	defer closeEdge()
+	s := &strike{trial: t, planned: p, target: t.Site.Layout().Logs[p.log], strangers: strangers, aside: t.Record.Aside()}
 	row, err := s.run(ctx)
 	if err != nil {
 		return err
@@ -67,17 +59,36 @@ func (t *trial) strike(ctx context.Context, p planned) error {
 	return t.awaitCalm(ctx)
 }
 
+// openEdge starts a further edge, and returns its phones.
+func (t *trial) openEdge(index int, ownToken bool) (_ *load.Readers, closeEdge func(), _ error) {
+	edge, err := site.Reach(t.Dir, site.Access{Compact: t.Access.Compact, Index: index, OwnToken: ownToken})
+	if err != nil {
+		return nil, nil, err
+	}
+	options := edge.LookupOptions()
+	options.Memo, options.Moved = t.Site.Options().Memo, t.Site.Options().Moved
+	readers, err := t.Traffic.Readers.With(options)
+	if err != nil {
+		edge.Close()
+	}
+	return readers, edge.Close, err
+}
+
 func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
 	defer s.DeferCollection()()
 	surging, giveUp := context.WithCancel(ctx)
 	defer s.surges.Wait()
 	defer giveUp()
+	gauging := time.Now()
+	if err := s.gauge(ctx); err != nil {
+		return nil, err
+	}
 	before, census := s.nodes.evidence(ctx), s.Watch.State().Census
 	started, waited := time.Now(), diskWait()
 	if err := s.disturb(surging); err != nil {
 		return nil, err
 	}
-	row := &measure.Strike{Phase: s.phase, Trigger: s.name, Log: s.target.Name, Victims: s.victims}
+	row := &measure.Strike{Phase: s.phase, Trigger: s.name, Log: s.target.Name, Victims: s.victims, Gauged: s.gauged}
 	if err := s.awaitRecovery(ctx, row); err != nil {
 		return nil, err
 	}
@@ -89,21 +100,17 @@ func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
 	row.DiskWait = (diskWait() - waited).Seconds() / time.Since(started).Seconds()
 	now := s.Watch.State().Census
 	row.Moved = (now.Labels - now.Live) - (census.Labels - census.Live)
-	row.Failures = slices.Concat(failures(row), s.nodes.casualties(s.calm))
+	row.Failures = slices.Concat(failures(row), s.nodes.casualties(gauging))
 	if s.phase == inMove && census.Live == 0 {
 		row.Failures = append(row.Failures, "the move had already ended")
 	}
 	return row, nil
 }
 
-// disturb sets the shares, lets the load run calmly under them, and pulls the triggers. It returns once they have all ended.
+// disturb holds the nodes to their shares, lets the load run calmly under them, and pulls the triggers. It returns once they have all ended.
 func (s *strike) disturb(ctx context.Context) error {
-	lifted := time.Now()
-	if err := errors.Join(s.nodes.lift(), s.Sleep(ctx, gauging)); err != nil {
-		return err
-	}
 	s.calm = time.Now()
-	if err := errors.Join(s.nodes.hold(lifted, s.Squeeze), s.Sleep(ctx, s.Calm)); err != nil {
+	if err := errors.Join(s.nodes.hold(), s.Sleep(ctx, s.Calm)); err != nil {
 		return err
 	}
 	s.disturbed = time.Now()

@@ -3,7 +3,6 @@ package overload
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -61,10 +60,7 @@ func (s *strike) send(ctx context.Context, surge load.Surge) error {
 
 // fillCapacity raises the whole load to what the shares are meant to carry, and so shows whether they do.
 func (s *strike) fillCapacity(ctx context.Context) error {
-	const spare = 1/busyPart - 1
-	m := s.Mix
-	more := load.Mix{Lookups: spare * m.Lookups, Updates: spare * m.Updates, Syncs: spare * m.Syncs, Monitors: spare * m.Monitors, Connections: spare * m.Connections}
-	return s.send(ctx, load.Surge{Mix: more, Length: s.Length, Readers: s.strangers})
+	return s.send(ctx, load.Surge{Mix: s.spareLoad(), Length: s.Length, Readers: s.strangers})
 }
 
 func (s *strike) returnOwners(ctx context.Context) error {
@@ -177,10 +173,7 @@ func (s *strike) afflict(ctx context.Context, names []string, harm, mend func(na
 // restartLookups kills the lookup servers of both logs, and empties their disks.
 // They load from the replicas under their shares, and the trigger ends when all are ready.
 func (s *strike) restartLookups(ctx context.Context) error {
-	withRole := func(role layout.Role) []*layout.Node {
-		return slices.DeleteFunc(s.Site.Layout().Nodes(), func(n *layout.Node) bool { return n.Role != role })
-	}
-	servers, replicas := withRole(layout.Lookup), withRole(layout.Replica)
+	servers, replicas := s.nodes.withRole(layout.Lookup), s.nodes.withRole(layout.Replica)
 	s.outage.from = time.Now()
 	defer func() { s.outage.to = time.Now() }()
 	err := host.Each(host.OS{}, len(servers), len(servers), func(i int) error { return s.Site.Wipe(servers[i].Name) })
