@@ -1,6 +1,6 @@
 // Package peer chooses which of several servers to call, by how long each has lately taken, and
 // says when to call a second. It reads no clock and starts no task, so phones, servers and the
-// simulator all use it. Every time is an uptime.
+// simulator all use it. Every time is read from one clock that never jumps.
 //
 // Nothing here takes a lock. One head ends thousands of an edge server's updates at once, and a queue
 // for a lock would make requests late. Two samples that arrive together may count as one.

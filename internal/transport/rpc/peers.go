@@ -29,7 +29,7 @@ type Tier struct {
 // So however slow or full a tier is, its load stays off the tiers behind it. Failing that, Choose returns to the
 // node that was tried longest ago. Some tier must have a node.
 func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
-	for now := p.Host.Uptime(); ; tried = tried[1:] {
+	for now := p.Host.Monotonic(); ; tried = tried[1:] {
 		for _, evenSilent := range [...]bool{false, true} {
 			for i, t := range tiers {
 				preferred := i < len(tiers)-1
@@ -77,24 +77,24 @@ func (p *Peers) hasRoom(c *Class, node string) bool {
 
 // Slower reports whether a node has failed, or is expected to take longer than limit.
 func (p *Peers) Slower(node string, limit time.Duration) bool {
-	return p.table.Expected(node, p.Host.Uptime()) > limit
+	return p.table.Expected(node, p.Host.Monotonic()) > limit
 }
 
 // Time makes a call that a lookup waits for, and notes how long the node took over it.
 func (p *Peers) Time(ctx context.Context, node string, call func() error) error {
-	began := p.Host.Uptime()
+	began := p.Host.Monotonic()
 	timed := p.table.Begin(node, began)
 	err := call()
-	timed.End(p.Host.Uptime(), outcome(ctx, err))
+	timed.End(p.Host.Monotonic(), outcome(ctx, err))
 	if err == nil {
-		p.timer.Measure(p.Host.Uptime() - began)
+		p.timer.Measure(p.Host.Monotonic() - began)
 	}
 	return err
 }
 
 // Judge notes how any other call went, and returns its error.
 func (p *Peers) Judge(ctx context.Context, node string, err error) error {
-	p.table.Report(node, p.Host.Uptime(), outcome(ctx, err))
+	p.table.Report(node, p.Host.Monotonic(), outcome(ctx, err))
 	return err
 }
 
@@ -115,5 +115,5 @@ const AnyWait = time.Hour
 
 // Avoid is Slower for a caller that sends no probes of its own, so it says no now and then.
 func (p *Peers) Avoid(node string, limit time.Duration) bool {
-	return p.table.Avoid(node, p.Host.Uptime(), limit)
+	return p.table.Avoid(node, p.Host.Monotonic(), limit)
 }

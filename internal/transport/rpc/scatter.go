@@ -99,7 +99,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	switch limit := patience[0]; {
 	case a.err != nil:
 	case a.wait != nil:
-		s.end(ctx, a, a.wait(max(a.began+limit-s.Host.Uptime(), 0)))
+		s.end(ctx, a, a.wait(max(a.began+limit-s.Host.Monotonic(), 0)))
 	case s.Hedge:
 		s.callHedged(ctx, a, peer.LeastHedge, limit, tried)
 	default:
@@ -108,7 +108,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	if a.err == nil {
 		return nil
 	}
-	now := s.Host.Uptime()
+	now := s.Host.Monotonic()
 	next := nextStep(a.err, a.Preferred && now-a.began < patience[0]/2, slices.Contains(tried, a.Node))
 	if next == retry {
 		patience = patience[1:]
@@ -162,14 +162,14 @@ func (s *scatter) call(ctx context.Context, a *attempt, limit time.Duration) {
 func (s *scatter) begin(ctx context.Context, a *attempt) bool {
 	c := a.Class
 	if c == nil {
-		a.began = s.Host.Uptime()
+		a.began = s.Host.Monotonic()
 		return true
 	}
 	if a.window = c.window(s.Host, a.Node); !c.Timed {
 		a.bulk = s.table.BeginBulk(a.Node) // a queued call counts too
 	}
 	a.err = c.enter(ctx, a.window)
-	switch a.began = s.Host.Uptime(); {
+	switch a.began = s.Host.Monotonic(); {
 	case a.err != nil && !c.Timed:
 		a.bulk.End(a.began, peer.Abandoned)
 	case a.err == nil && c.Timed:
@@ -180,7 +180,7 @@ func (s *scatter) begin(ctx context.Context, a *attempt) bool {
 
 // end gives an attempt's place back, and notes what its error shows of the node.
 func (s *scatter) end(ctx context.Context, a *attempt, err error) {
-	now, shown := s.Host.Uptime(), outcome(ctx, err)
+	now, shown := s.Host.Monotonic(), outcome(ctx, err)
 	switch a.err = err; {
 	case a.Class == nil:
 		s.table.Report(a.Node, now, shown)
@@ -248,7 +248,7 @@ func (s *scatter) hedgeFor(first *attempt, pieces []int, tried []string) (_ Shar
 	shares := s.Split(pieces, tried)
 	next := shares[0]
 	return next, len(shares) == 1 && !slices.Contains(tried, next.Node) && s.hasRoom(next.Class, next.Node) &&
-		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Uptime())
+		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Monotonic())
 }
 
 // Any calls one node after another, each at most once, until one answers or a refusal stands.
