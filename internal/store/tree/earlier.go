@@ -95,8 +95,22 @@ func (r *Reader) earlierLevel(b *branch, entry stamp, nodes []stamped.Change) {
 			r.tileLevel(s, firstLowerTile+i, entry, nodes[i*each:][:each])
 		}
 	default:
-		for i := range nodes {
-			r.leaves = s.appendUnder(r.leaves[:0], len(nodes)+i, entry, &r.page)
+		r.levelInPages(b, entry, nodes)
+	}
+}
+
+// levelInPages is earlierLevel for a level below one shard's pages, which have values only at kept entries. It starts from
+// the next of those, and hashes the leaves of only the nodes that have gained some since. At a recent entry few have.
+func (r *Reader) levelInPages(b *branch, entry stamp, nodes []stamped.Change) {
+	s, later := b.shard, r.tree.view.Load().horizon.next(entry)
+	for done := 0; done < len(nodes); {
+		done += r.readRun(b, later, b.node*len(nodes)+done, nodes[done:])
+	}
+	kept := r.tree.view.Load().horizon.keeps(later) // or it has been let go meanwhile
+	for i := range nodes {
+		r.leaves = s.appendUnder(r.leaves[:0], len(nodes)+i, later, &r.page)
+		all := len(r.leaves)
+		if r.leaves = slices.DeleteFunc(r.leaves, func(l *stamped.Leaf) bool { return l.Added > entry }); !kept || len(r.leaves) < all {
 			nodes[i] = stamped.Change{Hash: r.leaves.Root(s.depth() + depthOf(len(nodes))).Hash, Many: len(r.leaves) > 1}
 		}
 	}
