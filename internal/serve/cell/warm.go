@@ -67,8 +67,12 @@ type warmth struct {
 // Warming reports whether phones are better sent to the other holders of the server's labels, since its cache is still cold.
 func (c *Cell) Warming() bool { return c.trails != nil && !c.trails.warmth.warm.Load() }
 
+func (c *Cell) listHot() hotList {
+	return c.trails.Hottest(mostHot, c.env.Scheduler.Steps(func() bool { return false }))
+}
+
 func (c *Cell) serveHotTrails(context.Context, *rpc.None) (*hotList, error) {
-	return new(hotList(c.trails.Hottest(mostHot))), nil
+	return new(c.listHot()), nil
 }
 
 func (c *Cell) serveWarm(context.Context, *rpc.None) (*rpc.None, error) {
@@ -90,7 +94,7 @@ func (c *Cell) keepWarm(ctx context.Context) error {
 	c.trails.warmth.warm.Store(true)
 	// The first lists come sooner, so that a server which is stopped again soon has one.
 	for period := listPeriod / 16; host.Sleep(ctx, c.env.Host, period) == nil; period = min(2*period, listPeriod) {
-		if list = c.trails.Hottest(mostHot); len(list) == 0 {
+		if list = c.listHot(); len(list) == 0 {
 			continue
 		}
 		if err := hotFile.Save(c.env.Disk, &list); err != nil { // the next start then has an older list, or its peers'

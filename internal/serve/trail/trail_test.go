@@ -257,7 +257,7 @@ func TestTheClockKeepsTrailsThatAreRead(t *testing.T) {
 	w.require(hits == 99*len(w.keys), "a trail in demand was evicted")
 	w.require(w.cache.Stats().Evicted > 1500, "too few were evicted")
 
-	hottest := w.cache.Hottest(len(w.keys))
+	hottest := w.cache.Hottest(len(w.keys), func() {})
 	w.cache = New(64 << 10)
 	w.fetchAhead(hottest)
 	warm := slices.DeleteFunc(slices.Clone(w.keys), func(key kt.SearchKey) bool { return !w.search(&w.work, key) })

@@ -149,7 +149,8 @@ func (c *Cache) InDemand(key *kt.SearchKey) bool {
 }
 
 // Hottest lists up to a number of the trails that have been read again since they were fetched, those that were read most first.
-func (c *Cache) Hottest(most int) (wants []Want) {
+// It calls pause between small pieces of work.
+func (c *Cache) Hottest(most int, pause func()) (wants []Want) {
 	for rank := uint8(uses); rank > 1; rank-- {
 		for i := 0; i < len(c.shards) && len(wants) < most; i++ {
 			s := &c.shards[i]
@@ -160,6 +161,7 @@ func (c *Cache) Hottest(most int) (wants []Want) {
 				}
 			}
 			s.mu.Unlock()
+			pause()
 		}
 	}
 	return wants[:min(most, len(wants))]
