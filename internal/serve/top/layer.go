@@ -6,6 +6,7 @@ import (
 	"sort"
 	"unsafe"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -41,7 +42,16 @@ func (l *layer) loneUnder(n node) *kt.Leaf {
 	return &l.lones[sort.Search(len(l.lones), func(i int) bool { return nodeOf(Start(&l.lones[i].Key), depth) >= n })]
 }
 
-func newLayer(depth int) *layer { return &layer{words: make([]word, (2<<depth+31)/32)} }
+func newLayer(depth int) *layer { return &layer{words: makeHuge[word]((2<<depth+31)/32)} }
+
+// makeHuge makes an array that is read at random. With small pages, finding each page would take longer than the read.
+func makeHuge[T word | kt.Hash](count int) []T {
+	array := make([]T, count)
+	if bytes := int64(count) * int64(unsafe.Sizeof(array[0])); bytes >= 2<<20 {
+		host.PreferHugePages(unsafe.Pointer(&array[0]), bytes)
+	}
+	return array
+}
 
 // allocate makes room for the hashes, once the words say which nodes the layer has.
 func (l *layer) allocate() {
@@ -50,7 +60,7 @@ func (l *layer) allocate() {
 		l.words[i].first = total
 		total += uint32(bits.OnesCount32(l.words[i].has))
 	}
-	l.hashes = make([]kt.Hash, total+1)
+	l.hashes = makeHuge[kt.Hash](int(total)+1)
 }
 
 func (l *layer) bytes() int64 {

@@ -174,7 +174,8 @@ func (v *View) touch(queries []kt.PathQuery) (sum byte) {
 		q := &queries[i]
 		l, n := v.layers[slices.Index(v.entries, q.Entry)], nodeOf(Start(&q.Key), v.depth)
 		for depth := v.depth; depth > max(q.Known, cachedLevels); depth, n = depth-1, n/2 {
-			sum += l.hash(n ^ 1)[0]
+			w := &l.words[n/32]
+			sum += l.hashes[w.index(n^1)&-(w.has>>((n^1)%32)&1)][0]
 		}
 	}
 	return sum
