@@ -82,6 +82,14 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 			t.Errorf("the log or the metrics of %s hold a label or a value (%v)", name, err)
 		}
 	}
+	// Only a replica that answers phones from a cell of several has a top and trails.
+	wide, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Replicas: 2, Witnesses: 1, PartitionBits: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wide.Close()
+	defer wide.Down(context.Background())
+	served += fetch(t, "http://"+wide.Layout().Logs[0].Replicas()[0].Metrics+"/metrics")
 	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md", "docs/edge.md"} {
 		text, err := os.ReadFile("../../../" + file)
 		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
