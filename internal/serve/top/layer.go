@@ -10,39 +10,37 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// node numbers a node of the prefix tree. The root is 1, and the children of n are 2n and 2n+1.
-type node = uint32
-
 // layer has the nodes that differ between two entries, with their values at the later. It never changes.
 type layer struct {
-	words  []word
-	hashes []kt.Hash // in order of node, and then a spare one for View.touch
+	words  []word    // by block
+	hashes []kt.Hash // in order of slot
 	lones  []kt.Leaf // of its subtrees that have one leaf, in order of key
 }
 
-// word describes 32 nodes, a bit for each.
+// word describes one block, with a bit for each node.
 type word struct {
 	has   uint32
 	many  uint32 // those with several leaves
 	first uint32 // the index of the first hash
 }
 
-// index returns the place of a node's hash, or of the next if the layer lacks the node.
-func (w *word) index(n node) uint32 { return w.first + uint32(bits.OnesCount32(w.has&(1<<(n%32)-1))) }
+// index returns the place of the hash of one of the block's nodes.
+func (w *word) index(bit uint32) uint32 {
+	return w.first + uint32(bits.OnesCount32(w.has&(1<<(bit%32)-1)))
+}
 
-func (l *layer) has(n node) bool { return l.words[n/32].has>>(n%32)&1 == 1 }
+func (l *layer) has(s slot) bool { return l.words[s/32].has>>(s%32)&1 == 1 }
 
-func (l *layer) many(n node) bool { return l.words[n/32].many>>(n%32)&1 == 1 }
+func (l *layer) many(s slot) bool { return l.words[s/32].many>>(s%32)&1 == 1 }
 
-func (l *layer) hash(n node) *kt.Hash { return &l.hashes[l.words[n/32].index(n)] }
+func (l *layer) hash(s slot) *kt.Hash { return &l.hashes[l.words[s/32].index(uint32(s))] }
 
 // loneUnder returns the only leaf under one of the layer's nodes. The node changed when it gained that leaf, so the layer has it.
 func (l *layer) loneUnder(n node) *kt.Leaf {
-	depth := bits.Len32(n) - 1
-	return &l.lones[sort.Search(len(l.lones), func(i int) bool { return nodeOf(Start(&l.lones[i].Key), depth) >= n })]
+	return &l.lones[sort.Search(len(l.lones), func(i int) bool { return nodeOf(Start(&l.lones[i].Key), depthOf(n)) >= n })]
 }
 
-func newLayer(depth int) *layer { return &layer{words: makeHuge[word]((2<<depth+31)/32)} }
+func (g *grid) newLayer() *layer { return &layer{words: makeHuge[word](g.blocks)} }
 
 // makeHuge makes an array that is read at random. With small pages, finding each page would take longer than the read.
 func makeHuge[T word | kt.Hash](count int) []T {
@@ -60,7 +58,7 @@ func (l *layer) allocate() {
 		l.words[i].first = total
 		total += uint32(bits.OnesCount32(l.words[i].has))
 	}
-	l.hashes = makeHuge[kt.Hash](int(total)+1)
+	l.hashes = makeHuge[kt.Hash](int(total))
 }
 
 func (l *layer) bytes() int64 {
@@ -68,15 +66,15 @@ func (l *layer) bytes() int64 {
 }
 
 // merge returns one layer that does the work of some consecutive ones. It calls pause between small pieces of work.
-func merge(layers []*layer, depth int, pause func()) *layer {
+func (g *grid) merge(layers []*layer, pause func()) *layer {
 	last := layers[len(layers)-1]
-	switch layers = slices.DeleteFunc(slices.Clone(layers), func(l *layer) bool { return !l.has(1) }); len(layers) {
+	switch layers = slices.DeleteFunc(slices.Clone(layers), func(l *layer) bool { return len(l.hashes) == 0 }); len(layers) {
 	case 0:
 		return last
 	case 1:
 		return layers[0]
 	}
-	merged := newLayer(depth)
+	merged := g.newLayer()
 	for _, l := range layers {
 		for i := range l.words {
 			merged.words[i].has |= l.words[i].has
@@ -90,8 +88,8 @@ func merge(layers []*layer, depth int, pause func()) *layer {
 		for left, k := to.has, len(layers)-1; left != 0; k-- {
 			from := &layers[k].words[i]
 			for taken := left & from.has; taken != 0; taken &= taken - 1 {
-				n := node(bits.TrailingZeros32(taken))
-				merged.hashes[to.index(n)] = layers[k].hashes[from.index(n)]
+				bit := uint32(bits.TrailingZeros32(taken))
+				merged.hashes[to.index(bit)] = layers[k].hashes[from.index(bit)]
 			}
 			left &^= from.has
 		}
@@ -99,7 +97,7 @@ func merge(layers []*layer, depth int, pause func()) *layer {
 			pause()
 		}
 	}
-	merged.lones = slices.DeleteFunc(merged.lones, func(l kt.Leaf) bool { return merged.many(nodeOf(Start(&l.Key), depth)) })
+	merged.lones = slices.DeleteFunc(merged.lones, func(l kt.Leaf) bool { return merged.many(g.slot(nodeOf(Start(&l.Key), g.depth))) })
 	slices.SortFunc(merged.lones, func(a, b kt.Leaf) int { return slices.Compare(a.Key[:], b.Key[:]) })
 	merged.lones = slices.Clone(merged.lones)
 	return merged

@@ -27,7 +27,7 @@ type world struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), t: t}
 	w.Bits = epoch.Bits(w.IntN(4))
-	w.Depth = int(w.Bits) + w.IntN(7)
+	w.Depth = int(w.Bits) + w.IntN(9)
 	return w
 }
 

@@ -6,7 +6,7 @@ package top
 
 import (
 	"encoding/binary"
-	"math"
+	"math/bits"
 	"slices"
 
 	"keyferry.example/keyferry/kt"
@@ -18,15 +18,14 @@ const MaxDepth = 22
 // View is the top at the entries that searches read at one size of the log. It never changes, so
 // it is safe for concurrent use. Views of nearby sizes share most of their memory.
 type View struct {
-	depth   int
+	*grid
+	full    int // see FullDepth
 	entries []kt.Position
 	layers  []*layer // one for each entry, with what differs from the entry before; a node that none has is empty
 }
 
 // Start returns the first 64 bits of a key.
 func Start(key *kt.SearchKey) uint64 { return binary.BigEndian.Uint64(key[:]) }
-
-func nodeOf(start uint64, depth int) node { return 1<<depth | node(start>>(64-depth)) }
 
 // Depth returns the depth of the subtrees' roots, which is at least that of the partitions.
 func (v *View) Depth() int { return v.depth }
@@ -50,13 +49,13 @@ func (v *View) Root() kt.Hash { return v.Node(1) }
 
 // Node returns the value of a node at the last entry. The root is node 1, and the children of n are 2n and 2n+1.
 func (v *View) Node(n int) kt.Hash {
-	hash, _ := value(v.layers, node(n))
+	hash, _ := value(v.layers, v.slot(node(n)))
 	return *hash
 }
 
 // Subtree returns the value of a key's subtree at one of Entries, and whether it has several leaves.
 func (v *View) Subtree(start uint64, entry kt.Position) (hash *kt.Hash, many bool) {
-	return value(v.upTo(entry), nodeOf(start, v.depth))
+	return value(v.upTo(entry), v.slot(nodeOf(start, v.depth)))
 }
 
 func (v *View) upTo(entry kt.Position) []*layer { return v.layers[:slices.Index(v.entries, entry)+1] }
@@ -64,18 +63,18 @@ func (v *View) upTo(entry kt.Position) []*layer { return v.layers[:slices.Index(
 var empty kt.Hash
 
 // latest returns the last of some layers that has a node, or nil if the node is empty.
-func latest(layers []*layer, n node) *layer {
+func latest(layers []*layer, s slot) *layer {
 	for i := len(layers) - 1; i >= 0; i-- {
-		if layers[i].has(n) {
+		if layers[i].has(s) {
 			return layers[i]
 		}
 	}
 	return nil
 }
 
-func value(layers []*layer, n node) (hash *kt.Hash, many bool) {
-	if l := latest(layers, n); l != nil {
-		return l.hash(n), l.many(n)
+func value(layers []*layer, s slot) (hash *kt.Hash, many bool) {
+	if l := latest(layers, s); l != nil {
+		return l.hash(s), l.many(s)
 	}
 	return &empty, false
 }
@@ -96,10 +95,10 @@ func (v *View) StartPaths(queries []kt.PathQuery, paths []kt.Path, below []kt.Ha
 		q, path := &queries[i], &paths[i]
 		subtree, now := nodeOf(Start(&q.Key), v.depth), slices.Index(v.entries, q.Entry)
 		if subtree != d.subtree || now < d.layer {
-			own, many := value(v.layers[:now+1], subtree)
+			own, many := value(v.layers[:now+1], v.slot(subtree))
 			if !many {
 				d.subtree, below[i] = 0, kt.Hash{}
-				end(v.layers[:now+1], &q.Key, path)
+				v.end(v.layers[:now+1], &q.Key, path)
 				continue
 			}
 			d.subtree, d.own, d.layer, d.valid = subtree, own, now, v.depth
@@ -117,12 +116,12 @@ func (v *View) StartPaths(queries []kt.PathQuery, paths []kt.Path, below []kt.Ha
 const roomBelow = 12
 
 // end sets a path whose search ends in the top.
-func end(layers []*layer, key *kt.SearchKey, path *kt.Path) {
+func (g *grid) end(layers []*layer, key *kt.SearchKey, path *kt.Path) {
 	n, siblings := node(1), path.Siblings[:0]
-	l := latest(layers, n)
-	for ; l != nil && l.many(n); l = latest(layers, n) {
+	l := latest(layers, g.slot(n))
+	for ; l != nil && l.many(g.slot(n)); l = latest(layers, g.slot(n)) {
 		n += n + node(key.Bit(len(siblings)))
-		sibling, _ := value(layers, n^1)
+		sibling, _ := value(layers, g.slot(n^1))
 		siblings = append(siblings, *sibling)
 	}
 	if *path = (kt.Path{Siblings: siblings, HasLeaf: l != nil}); path.HasLeaf {
@@ -141,23 +140,26 @@ type descent struct {
 
 // advance brings a descent to a later layer, from one sibling down.
 func (v *View) advance(d *descent, now, known int) {
-	for depth := known; depth < d.valid; depth++ {
-		sibling, _ := value(v.layers[:now+1], d.subtree>>(v.depth-1-depth)^1)
-		d.siblings[depth] = *sibling
+	since := d.layer + 1
+	if known < d.valid {
+		since = 0
+		clear(d.siblings[known:v.depth])
 	}
-	for _, l := range v.layers[d.layer+1 : now+1] {
-		if l.has(d.subtree) {
-			d.own = l.hash(d.subtree)
-		}
-		for depth := max(known, d.valid); depth < v.depth; depth++ {
-			own := d.subtree >> (v.depth - 1 - depth)
-			if l.has(own ^ 1) {
-				d.siblings[depth] = *l.hash(own ^ 1)
+	for lowest := v.depth - 1; lowest >= known; lowest -= blockLevels {
+		c := v.cross(d.subtree, lowest, known)
+		for i := now; i >= since && c.siblings != 0; i-- {
+			l := v.layers[i]
+			w := &l.words[c.block]
+			for found := w.has & c.siblings; found != 0; found &= found - 1 {
+				bit := uint32(bits.TrailingZeros32(found))
+				d.siblings[c.above+bits.Len32(bit)-2] = l.hashes[w.index(bit)]
 			}
-			if !l.has(own) { // so nothing under it has changed
-				break
-			}
+			c.siblings &^= w.has
 		}
+	}
+	own := v.slot(d.subtree)
+	if l := latest(v.layers[d.layer+1:now+1], own); l != nil {
+		d.own = l.hash(own)
 	}
 	d.layer, d.valid = now, known
 }
@@ -165,18 +167,38 @@ func (v *View) advance(d *descent, now, known int) {
 // cachedLevels is how many of the upper levels are read so often that the processor keeps them.
 const cachedLevels = 10
 
-// touch starts to fetch from memory the siblings that some queries will find in their own entries' layers, so that
-// the waits overlap. No branch depends on what it reads, and it returns a value only so that the reads are compiled.
+// touch starts to fetch from memory what some queries will find in their own entries' layers, so that the waits overlap:
+// first the words, and then the hashes. It returns a value only so that the reads are compiled.
 //
 //go:noinline
-func (v *View) touch(queries []kt.PathQuery) (sum byte) {
-	for i := range queries {
+func (v *View) touch(queries []kt.PathQuery) (sum uint32) {
+	var room [256]struct {
+		layer           *layer
+		block, siblings uint32
+	}
+	wanted := room[:0]
+	for i := 0; i < len(queries) && len(wanted) <= len(room)-MaxDepth/blockLevels; i++ {
 		q := &queries[i]
-		l, n := v.layers[slices.Index(v.entries, q.Entry)], nodeOf(Start(&q.Key), v.depth)
-		for depth := v.depth; depth > max(q.Known, cachedLevels); depth, n = depth-1, n/2 {
-			w := &l.words[n/32]
-			sum += l.hashes[w.index(n^1)&-(w.has>>((n^1)%32)&1)][0]
+		l, subtree := v.layers[slices.Index(v.entries, q.Entry)], nodeOf(Start(&q.Key), v.depth)
+		for lowest := v.depth - 1; lowest >= max(q.Known, cachedLevels); lowest -= blockLevels {
+			c := v.cross(subtree, lowest, q.Known)
+			wanted = wanted[:len(wanted)+1]
+			at := &wanted[len(wanted)-1]
+			at.layer, at.block, at.siblings = l, c.block, c.siblings
 		}
+	}
+	for i := range wanted {
+		wanted[i].siblings &= wanted[i].layer.words[wanted[i].block].has
+	}
+	var hashes [blockLevels * len(room)]*kt.Hash
+	count := 0
+	for _, at := range wanted {
+		for w, found := &at.layer.words[at.block], at.siblings; found != 0; found, count = found&(found-1), count+1 {
+			hashes[count] = &at.layer.hashes[w.index(uint32(bits.TrailingZeros32(found)))]
+		}
+	}
+	for _, hash := range hashes[:count] {
+		sum += uint32(hash[0])
 	}
 	return sum
 }
@@ -188,7 +210,7 @@ func (v *View) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
 		return false
 	}
 	for i := range nodes {
-		hash, _ := value(layers, node(first+i))
+		hash, _ := value(layers, v.slot(node(first+i)))
 		if nodes[i] = *hash; hash == &empty { // a search may end above an empty node's level
 			return false
 		}
@@ -197,17 +219,7 @@ func (v *View) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
 }
 
 // FullDepth returns the depth of the lowest level that has no empty node at any of Entries.
-func (v *View) FullDepth() (depth int) {
-	for n := node(2); n < 2<<v.depth && v.layers[0].has(n); n++ {
-		if n%32 == 0 && v.layers[0].words[n/32].has == math.MaxUint32 {
-			n += 31
-		}
-		if n&(n+1) == 0 {
-			depth++
-		}
-	}
-	return depth
-}
+func (v *View) FullDepth() int { return v.full }
 
 // Bytes returns the memory that the view holds.
 func (v *View) Bytes() (total int64) {
