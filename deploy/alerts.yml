@@ -233,7 +233,7 @@ groups:
 
       # Bulk work is refused first and by design, so only what a phone waits for counts.
       - alert: KeyferryOverloaded
-        expr: sum by (namespace, instance) (rate(keyferry_admission_refusals_total{class=~"urgent|lookup|update|handshake"}[5m])) > 1
+        expr: sum by (namespace, instance) (rate(keyferry_admission_refusals_total{class=~"lookup|update|handshake"}[5m])) > 1
         for: 10m
         labels: {severity: ticket}
         annotations:

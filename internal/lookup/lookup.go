@@ -76,11 +76,10 @@ func New(env *role.Env, o Options) (*Server, error) {
 	}
 	workers, cacheBytes := max(o.Workers, 1), o.cacheBytes()
 	held := newHoldings(locator, key, &o.Placement)
-	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, paged.Config{
 		LogID: log.ID(), VerifyHead: config.VerifyHead, Bits: log.PartitionBits, Window: config.Window,
 		Disk: env.Disk, Mirror: env.Mirror, Memory: o.Budget - cacheBytes,
-		Workers: (workers + 1) / 2, Loaders: workers, Scheduler: env.Scheduler, Applied: env.Scheduler.Applied,
+		Workers: (workers + 1) / 2, Loaders: workers, Scheduler: env.Scheduler,
 		KeepsFirst: held.keepsFirst,
 		Gathers:    o.Gathers || env.Mirror != nil, // a second folder says that the disk is small, and may be in memory
 	})

@@ -9,7 +9,6 @@ import (
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/store/paged"
-	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -28,7 +27,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		return read.Readers{}, api.Errorf(api.Behind, "the log has just been sealed")
 	}
 	if readsPresent(q) {
-		if q.Class() == admission.Lookup { // turns bound the other searches, and a saved update needs its proof
+		if q.IsLoneSearch() { // turns bound the other searches, and a saved update needs its proof
 			s.present.Turn = &q.Turn
 		}
 		return read.Readers{Log: store.Log(), Prefix: &s.present, Label: &s.present}, s.openPresent(store, size)

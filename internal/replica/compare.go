@@ -24,7 +24,7 @@ func (n *node) compareHere(ctx context.Context, rows *protocol.RowBatch) (*proto
 		return nil, err
 	}
 	results := &protocol.RowResults{Size: v.Size(), Each: make([]protocol.RowResult, len(rows.Each)), Obstacle: "a label is being erased"}
-	return results, inTurns(ctx, n.env.Scheduler, admission.Precompute, cell.Count(len(rows.Each)), func(chunk []int, _ func()) error {
+	return results, inTurns(ctx, n.env.Scheduler, admission.Background, cell.Count(len(rows.Each)), func(chunk []int, _ func()) error {
 		var record store.Record
 		defer record.Release()
 		for _, i := range chunk {

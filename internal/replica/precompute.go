@@ -37,7 +37,7 @@ func (w *writer) precompute(ctx context.Context, items []protocol.Item) (*protoc
 	}
 	results := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
 	chunks := slices.Collect(slices.Chunk(items, precomputationsPerTurn))
-	return results, w.env.Scheduler.Each(ctx, admission.Precompute, len(chunks), func(i int, turn *admission.Turn) error {
+	return results, w.env.Scheduler.Each(ctx, admission.Background, len(chunks), func(i int, turn *admission.Turn) error {
 		if !w.precomputations.haveRoom(w.env.Host.Uptime()) {
 			return nil
 		}

@@ -56,7 +56,7 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 			return false, err
 		}
 	}
-	if err = l.env.Scheduler.Apply(func() error { return l.store.Apply(next) }); errors.Is(err, store.ErrNarrow) {
+	if err = l.store.Apply(next); errors.Is(err, store.ErrNarrow) {
 		return false, nil
 	}
 	return true, err

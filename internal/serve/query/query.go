@@ -184,17 +184,18 @@ func (q *Query) Class() admission.Class {
 	case q.Lane == cell.Background:
 		return admission.Monitor
 	case q.Lane == cell.Owner, q.Op == api.OpSearch && q.ThenSearch: // one head ends a whole epoch's updates at once
-		return admission.Owner
+		return admission.Update
 	case q.Op == api.OpTop && !q.Closing, q.Op == api.OpSealSource: // each spares the server many lookups' work
 		return admission.Top
 	case q.Lane == cell.Bulk, q.Closing:
 		return admission.Sync
-	case q.Op == api.OpSearch:
-		return admission.Lookup
 	default:
-		return admission.Urgent
+		return admission.Lookup
 	}
 }
+
+// IsLoneSearch reports whether the query is a search that a phone waits for, and is no part of a batch or an update.
+func (q *Query) IsLoneSearch() bool { return q.Op == api.OpSearch && q.Class() == admission.Lookup }
 
 func (q *Query) checkValues() error {
 	if q.Op == api.OpOwnerRecap && q.Writes() {

@@ -75,12 +75,12 @@ func count(env *role.Env, name, help, class string, load func() uint64) {
 
 // of returns the class of the calls that are made for a query that reads.
 func (c *readClasses) of(q *query.Query) *rpc.Class {
-	switch q.Class() {
-	case admission.Lookup:
+	switch class := q.Class(); {
+	case q.IsLoneSearch():
 		return &c[cell.Urgent]
-	case admission.Sync, admission.Top:
+	case class == admission.Sync, class == admission.Top:
 		return &c[cell.Bulk]
-	case admission.Monitor:
+	case class == admission.Monitor:
 		return &c[cell.Background]
 	default:
 		return &c[cell.Owner]

@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/serve/query"
-	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -50,7 +49,7 @@ func (x *request) forward(ctx context.Context, away []int) {
 		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
 			x.Read.Pin(ctx, x.view, &x.question, &first.Query)
 		}
-		job.Call, job.Hedge = x.passOn(first), first.Class() == admission.Lookup && !first.Search.Version.Set
+		job.Call, job.Hedge = x.passOn(first), first.IsLoneSearch() && !first.Search.Version.Set
 	}
 	peers := x.Peers
 	if first.Remote = true; first.Writes() {

@@ -90,10 +90,6 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	if !trusted && question.Request.Op != api.OpConsistency {
 		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
 	}
-	// The caller has admitted the request and a phone waits for it, so it goes before those of this server's phones.
-	if err := r.env.Scheduler.Admit(ctx, admission.Urgent, nil); err != nil {
-		return nil, err
-	}
 	ticket := r.env.Scheduler.Open(admission.Classify(question.Request.Op, question.Request.Closing), nil)
 	defer ticket.Close()
 	if err := ticket.Hold(admission.RequestCost + len(question.Request.Body)); err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -58,7 +57,7 @@ func (s *Store) open(held *span) (err error) {
 		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(),
 		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1),
 		Pace:    func(bytes int) error { s.purges.Step(); return pace(bytes) },
-		Applied: s.applied, Follow: s.follow, Takes: takes, Supersede: supersede, Redact: redact,
+		Each: s.each, Follow: s.follow, Takes: takes, Supersede: supersede, Redact: redact,
 	}
 	if s.tree, err = tree.Open(s.host, s.config.diskOf, config); err != nil {
 		return err
@@ -76,11 +75,12 @@ func (s *Store) open(held *span) (err error) {
 	return s.Err()
 }
 
-// applied implements tree.Config.Applied. A replay has no lookups to give way to.
-func (s *Store) applied(used time.Duration) {
-	if s.config.Applied != nil && s.confirmed.Load() != nil {
-		s.config.Applied(used)
+// each implements tree.Config.Each. A replay has no lookups to share the cores with.
+func (s *Store) each(n, cores int, step func(int) error) error {
+	if s.config.Scheduler == nil || s.confirmed.Load() == nil {
+		return host.Each(s.host, n, min(cores, max(s.config.Workers, 1)), step)
 	}
+	return s.config.Scheduler.Apply(n, cores, step)
 }
 
 // openLog opens the log tree's file, extends it through the journal's heads, and reads its end into the heap.

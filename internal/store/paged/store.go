@@ -67,12 +67,10 @@ type Config struct {
 	Disk, Mirror host.Disk
 	// Memory is the bytes for the heap and for the system's cache of the files.
 	Memory int64
-	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.
+	// Workers is how many cores upkeep and a replay may keep busy, and Loaders how many Load may.
 	Workers, Loaders int
-	// Scheduler, if set, has Load hash in turns that give way to requests.
+	// Scheduler, if set, shares the cores among requests, Load, epochs and upkeep.
 	Scheduler *admission.Scheduler
-	// Applied, if set, is told how long each step of an epoch took. It may wait.
-	Applied func(used time.Duration)
 }
 
 // mostHeap holds about five million fresh leaves. More would save writes, and make a restart longer.

@@ -40,12 +40,12 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	for i := range own {
 		leaves += len(own[i].Leaves)
 	}
-	err = host.Each(t.host, len(own), min(t.config.Workers, 1+leaves/leavesPerWorker), func(i int) error {
+	each := t.config.Each
+	if each == nil {
+		each = func(n, cores int, step func(int) error) error { return host.Each(t.host, n, min(cores, t.config.Workers), step) }
+	}
+	err = each(len(own), 1+leaves/leavesPerWorker, func(i int) error {
 		p := &t.partitions[i]
-		if len(own[i].Leaves)+len(own[i].Writes) > 0 { // or reading the clock would be most of the work
-			began := t.host.Uptime()
-			defer func() { t.config.Applied(t.host.Uptime() - began) }()
-		}
 		return p.blame(t.applyTo(p, stamp(e.Position), &own[i], v.horizon))
 	})
 	if err != nil {

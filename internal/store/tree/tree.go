@@ -17,7 +17,6 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -50,8 +49,8 @@ type Config struct {
 	// Pace, if set, is told of each stretch of a file that is written, and of no bytes at each short step between.
 	// No lock is then held.
 	Pace checked.Pace
-	// Applied, if set, is told how long Apply took over each partition that it changed. It may wait, since no lock is then held.
-	Applied func(used time.Duration)
+	// Each, if set, runs Apply's n steps on up to some cores, in place of the Workers. It may wait between them, since no lock is then held.
+	Each func(n, cores int, step func(i int) error) error
 	// Follow appends the front that a write leaves, which must not be empty, given the label's last one or nil.
 	// A tree that has fronts needs it. Workers call it side by side.
 	Follow Follow
@@ -78,9 +77,6 @@ func (c Config) withDefaults() Config {
 	}
 	if c.shape = cmp.Or(c.shape, usualShape); c.Pace == nil {
 		c.Pace = checked.Unpaced
-	}
-	if c.Applied == nil {
-		c.Applied = func(time.Duration) {}
 	}
 	return c
 }

@@ -1,55 +1,50 @@
 package admission
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyferry.example/keyferry/internal/host"
 )
 
 const (
-	// costPerRequest turns a token's rate into its share of a processor: a tenth, at 1,000 requests a second.
-	costPerRequest = 100 * time.Microsecond
-	// An account is overdrawn once it has used its share for this far ahead, and owes for no more than longestDebt.
-	overdraft   = time.Second
-	longestDebt = 10 * time.Second
-	// longestCharge keeps a stall of the machine from being charged to whoever was running.
-	longestCharge = 20 * time.Millisecond
+	// costPerRequest turns a token's rate into its share of a core: a tenth, at usualRate.
+	costPerRequest, usualRate = 100 * time.Microsecond, 1000
+	// heavyShare is the part of a core beyond which an account gets queues of its own.
+	heavyShare = 0.005
 	// longestInterval keeps the arithmetic of an absurdly low rate from overflowing.
 	longestInterval = 24 * time.Hour
-	usualRate       = 1000
+	// mostNames is how many of one token's callers are remembered between their connections.
+	mostNames = 1024
 )
 
 // Account is what one token has used of one server, or one named caller's part of that. See Named.
 type Account struct {
-	// parent is the token's account if this is a named caller's, which then uses only the rate and the fields from held to favour.
-	parent *Account
+	parent *Account // the token's, if this is a named caller's
 
 	rate     float64       // requests a second
 	interval time.Duration // between them, at that rate
 	burst    time.Duration // of intervals
-
-	// Each of these is the time until which the account has used up its share.
-	requests    atomic.Int64
-	short, bulk atomic.Int64 // apart, so that an edge server's monitoring cannot set back its lookups
+	requests atomic.Int64  // the time until which it has used up its rate
 
 	held [pools]atomic.Int64 // bytes
+	// use is measured against heavyShare. The others are against the token's share, for each pool apart, so that its monitoring cannot set back its lookups.
+	use    meter
+	shares [pools]meter
 
-	backlog atomic.Int64 // the cost of its lookups that wait at the gate
-	lookups habit
-	lines   [lanes][]*waiter // all its work that waits there, guarded by each lane's queue
-	favour  [lanes]int32     // the weight of each of those lines among its token's; likewise
+	// The scheduler's lock guards these.
+	queues [classCount]*queue // leaves
+	named  [classCount]*queue // the parents of its named callers' leaves
 
-	callers [lanes]atomic.Int32 // counts the token's lines that are not empty
-	favours [lanes]int32        // sums their weights, guarded by each lane's queue
-	names   names
-	shared  atomic.Bool // it has had more than one name
-
+	names    atomic.Pointer[lru.Cache[string, *Account]]
+	shared   atomic.Bool // it has had more than one name
+	guests   atomic.Pointer[Account]
 	prepare  sync.Once
 	awaiting *host.Slots // see Await
-
-	guests atomic.Pointer[Account]
 }
 
 // NewAccount returns the account of a token that may make some requests a second, and save up a burst of them.
@@ -59,7 +54,25 @@ func NewAccount(rate float64, burst int) *Account {
 }
 
 // Rate returns the requests that the account may make in a second.
-func (a *Account) Rate() float64 { return a.rate }
+func (a *Account) Rate() float64 { return a.token().rate }
+
+// Named returns the account of one of the callers that share this account's token, such as one edge of many. Callers
+// choose their own names, so a name only divides what the token has: its rate, its memory and its time against other tokens.
+func (a *Account) Named(name string) *Account {
+	token := a.token()
+	if token.names.Load() == nil {
+		names, _ := lru.New[string, *Account](mostNames) // which fails only for a size below 1
+		token.names.CompareAndSwap(nil, names)
+	}
+	names := token.names.Load()
+	if known, ok := names.Get(name); ok {
+		return known
+	}
+	named := &Account{parent: token}
+	raced, _, _ := names.PeekOrAdd(name, named)
+	token.shared.CompareAndSwap(false, names.Len() > 1)
+	return cmp.Or(raced, named)
+}
 
 // Guests returns the account of the requests with unverified tokens on the pipelines that this account's token opened.
 // A forged token costs its sender nothing, so forgeries must share an account with nobody else's requests.
@@ -70,6 +83,8 @@ func (a *Account) Guests() *Account {
 	}
 	return a.guests.Load()
 }
+
+func (a *Account) token() *Account { return cmp.Or(a.parent, a) }
 
 // Spend counts n requests against the rate, and returns zero. Otherwise it counts none, and returns how
 // long they would have to wait. The time is on any one clock that never jumps.
@@ -87,39 +102,56 @@ func (a *Account) Spend(now time.Duration, n int) time.Duration {
 	}
 }
 
-// share returns the processors that the account may use before others go ahead of it.
-func (a *Account) share() float64 { return a.rate * costPerRequest.Seconds() }
-
-func (a *Account) meter(class Class) *atomic.Int64 {
-	if class.bulk() {
-		return &a.token().bulk
+func (a *Account) charge(now, used time.Duration) {
+	if a != nil {
+		a.use.add(now, used, heavyShare)
 	}
-	return &a.token().short
 }
 
-// overdrawn returns the uptime until which the account is overdrawn, or zero if it is not.
-func (a *Account) overdrawn(class Class, now time.Duration) time.Duration {
-	if a == nil {
-		return 0
-	}
-	until := time.Duration(a.meter(class).Load()) - overdraft
-	if until <= now {
-		return 0
-	}
-	return until
+func (a *Account) share() float64 { return a.Rate() * costPerRequest.Seconds() }
+
+// meter is the time until which some work has used up a share of a core. It remembers ten seconds at most.
+type meter struct{ until atomic.Int64 }
+
+// add counts work. The caller holds the scheduler's lock.
+func (m *meter) add(now, used time.Duration, share float64) {
+	m.until.Store(int64(min(max(float64(m.until.Load()), float64(now))+float64(used)/share, float64(now+10*time.Second))))
 }
 
-// charge counts time on a processor.
-func (a *Account) charge(class Class, now, used time.Duration) {
-	if a == nil {
-		return
+// overdrawn reports whether the work has used its share for over a second ahead.
+func (m *meter) overdrawn(now time.Duration) bool { return m.until.Load() > int64(now+time.Second) }
+
+// hasQueue reports whether an account waits apart from others. Those of a crowd of phones each use little, and wait together.
+func (a *Account) hasQueue(now time.Duration) bool {
+	return a != nil && (a.parent != nil || a.use.overdrawn(now))
+}
+
+// queueOf returns the leaf for some work: its account's, or that of the caller who passed it on, or the common one.
+func (s *Scheduler) queueOf(w *waiter, now time.Duration) *queue {
+	a, parent := w.account, &s.queues[w.class]
+	if !a.hasQueue(now) && w.ticket != nil {
+		a = w.ticket.caller
 	}
-	meter, owed := a.meter(class), time.Duration(min(float64(min(used, longestCharge))/a.share(), float64(longestDebt)))
-	for {
-		before := meter.Load()
-		after := min(max(time.Duration(before), now)+owed, now+longestDebt)
-		if meter.CompareAndSwap(before, int64(after)) {
-			return
+	if !a.hasQueue(now) {
+		return &s.common[w.class]
+	}
+	if a.queues[w.class] == nil {
+		most := a.share() / float64(s.cores)
+		if token := a.parent; token != nil {
+			token.named[w.class] = cmp.Or(token.named[w.class], &queue{parent: parent, most: most})
+			parent = token.named[w.class]
 		}
+		a.queues[w.class] = &queue{parent: parent, most: most}
 	}
+	return a.queues[w.class]
+}
+
+// countedMemory returns the bytes by which the account's next request for a pool is judged. Where callers share
+// a token, each one's bytes count once more, so the caller that holds most is refused while the token still has room.
+func (a *Account) countedMemory(p pool) int64 {
+	whole := a.token().held[p].Load()
+	if a.parent == nil || !a.parent.shared.Load() {
+		return whole
+	}
+	return whole + a.held[p].Load()
 }

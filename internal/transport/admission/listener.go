@@ -11,6 +11,8 @@ const (
 	// backlogPerCore is about a fifth of a second's handshakes. In the usual backlog of thousands, a
 	// flood's connections would all be served after their callers had given up.
 	backlogPerCore = 512
+	// handshakesPerCore may wait in the scheduler, which is about half of their patience.
+	handshakesPerCore = 375
 	// Refusing must be quick enough to empty that backlog at twice the capacity, or callers who hedge because of
 	// its wait would keep it full. Past that it pauses, and the kernel drops the rest at no cost to the server.
 	refusalsPerCore, refusalPause = 6, time.Millisecond
@@ -37,7 +39,7 @@ func (s *Scheduler) Listen(l *net.TCPListener) (net.Listener, error) {
 // Accept implements net.Listener.
 func (l listener) Accept() (net.Conn, error) {
 	s := l.scheduler
-	for s.tooLong(Handshake, s.gate.backlog[Handshake].Load()) && l.socket.Control(l.refuseSome) == nil {
+	for s.CheckQueue(Handshake, handshakesPerCore) != nil && l.socket.Control(l.refuseSome) == nil {
 		time.Sleep(refusalPause)
 	}
 	return l.TCPListener.Accept()

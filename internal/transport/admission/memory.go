@@ -15,15 +15,15 @@ const (
 )
 
 func (c Class) pool() pool {
-	switch {
-	case c == Top:
-		return topPool
-	case c.bulk():
-		return bulkPool
-	case c == Update:
-		return updatePool
-	default:
+	switch c {
+	case Lookup:
 		return lookupPool
+	case Update:
+		return updatePool
+	case Top:
+		return topPool
+	default:
+		return bulkPool
 	}
 }
 
@@ -46,15 +46,15 @@ func (p pool) kept(part int64) int64 {
 // mostParts returns how many sixteenths a pool may hold when it takes a request of this class. Monitoring stops
 // short of syncs, with which it shares a pool. Each update waits for a head, so their pool sets how fast a backlog drains.
 func (c Class) mostParts() int64 {
-	switch {
-	case c == Update:
-		return 9
-	case c == Sync, c == Top:
-		return 8
-	case c.bulk():
-		return 5
-	default:
+	switch c {
+	case Lookup:
 		return sixteenths
+	case Update:
+		return 9
+	case Sync, Top:
+		return 8
+	default:
+		return 5
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// stats are counted only off the fast path.
 type stats struct {
 	refused          [classCount]atomic.Int64
 	waited, computed [classCount]atomic.Int64 // time
@@ -27,6 +26,6 @@ func (s *Scheduler) Register(registry prometheus.Registerer) {
 		}
 		counter("keyferry_admission_refusals_total", "Work refused for lack of processors or memory.", &s.stats.refused[class], 1)
 		counter("keyferry_admission_wait_seconds_total", "Time that work has spent in the scheduler's queues.", &s.stats.waited[class], time.Second)
-		counter("keyferry_admission_turn_seconds_total", "Time that work has computed in turns.", &s.stats.computed[class], time.Second)
+		counter("keyferry_admission_turn_seconds_total", "Time that work has had a core.", &s.stats.computed[class], time.Second)
 	}
 }

@@ -20,7 +20,7 @@ func (s *Scheduler) Postpone(class Class, err error) error {
 	if class != Monitor || !api.Is(err, api.Overloaded) {
 		return err
 	}
-	refusal, now := *api.AsError(err), s.host.Uptime()
+	refusal, now := *api.AsError(err), s.host.Monotonic()
 	for {
 		before := s.postponedUntil.Load()
 		wait := min(max(time.Duration(before)-now, 0)+returnGap/time.Duration(s.cores), longestPostponement)

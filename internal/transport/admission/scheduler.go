@@ -1,99 +1,33 @@
 // Package admission decides which work a server does next, and which it refuses.
 //
-// Go has no priorities, and the requests that wait for a processor do so in the kernel's list of
-// readable sockets, where nothing can order them. So a Scheduler lets only a little work start between
-// two polls of the network. The rest waits in its queues, in order of class and fairly among tokens.
+// A Scheduler has one place for each core. Work computes only while it holds one, and gives it up to wait for anything.
+// A free core goes to the queue that has had least measured time for its weight.
 //
-// A request gets a Ticket, which holds its memory, and passes the gate with Admit. Whatever may
-// compute for long does so in a Turn, which is timed and charged to the token's Account.
+// A request gets a Ticket, which holds its memory and starts it on a core. Whatever may compute for long, or
+// after a wait, does so in a Turn.
 package admission
 
 import (
 	"context"
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 )
 
-// Class is a kind of work. The earlier ones go first.
-type Class int
-
-// Short work passes the gate, and then runs until it ends or waits.
 const (
-	Urgent    Class = iota // heads, closing statements, and what a peer has already admitted
-	Lookup                 // searches
-	Update                 // a phone's update, until it has passed the gate
-	Handshake              // a new connection, which has cost nothing yet
-)
-
-// Bulk work runs in turns, on the processors that short work leaves idle.
-const (
-	Sync       Class = iota + Handshake + 1 // a batch of searches
-	Top                                     // the upper hashes that an edge keeps, without which each of its lookups costs several times as much
-	Owner                                   // an update, and the reads of the past that go with it
-	Write                                   // the operator's writes: the move's, and imports
-	Peer                                    // a peer's bulk work that is under way, such as its monitoring or its copy of the store
-	Monitor                                 // monitoring, and closing a sealed log
-	Precompute                              // what nobody waits for yet, such as the move's VRF proofs
-	classCount
-)
-
-// Classify returns the class of a client's request, as far as that is known before its body is read.
-func Classify(op api.Op, closing bool) Class {
-	switch {
-	case op == api.OpHead, op == api.OpStatement:
-		return Urgent
-	case op == api.OpUpdate:
-		return Update
-	case op == api.OpDistinguished: // each try comes on a new connection, which costs more than the answer
-		return Lookup
-	case op.Monitors(), closing:
-		return Monitor
-	case op == api.OpTop:
-		return Top
-	case op == api.OpBatch:
-		return Sync
-	default:
-		return Lookup
-	}
-}
-
-func (c Class) bulk() bool { return c >= Sync }
-
-func (c Class) String() string { return classes[c].name }
-
-var classes = [classCount]struct {
-	name string
-	// patience is the longest wait in a queue. It outlasts a stall of a few tenths of a second.
-	// Monitoring's and a peer's are shorter than their callers', or a full queue would all be answered too late.
-	patience time.Duration
-	// cost is about what short work takes. Only the ratios need be right: the gate finds the real pace.
-	// An update's includes the signature of its token, which is nearly always new.
-	cost time.Duration
-	// lag queues bulk work as if it had come that much later. That starves only a class whose patience is shorter. See favourMonitoring.
-	lag     time.Duration
-	refusal *api.Error
-}{
-	Urgent:     {name: "urgent", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
-	Lookup:     {name: "lookup", patience: 500 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
-	Update:     {name: "update", patience: 2 * time.Second, cost: 150 * time.Microsecond, refusal: errBusy},
-	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
-	Sync:       {name: "sync", patience: 400 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
-	Top:        {name: "top", patience: time.Second, refusal: errBusy},
-	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},
-	Write:      {name: "write", patience: 5 * time.Second, lag: time.Second / 2, refusal: errNoSpare},
-	Peer:       {name: "peer", patience: 2500 * time.Millisecond, refusal: errNoSpare},
-	Monitor:    {name: "monitor", patience: 1500 * time.Millisecond, lag: 2 * time.Second, refusal: errNoSpare},
-	Precompute: {name: "precompute", patience: 5 * time.Second, lag: 4 * time.Second, refusal: errNoSpare},
-}
-
-var (
-	errBusy    = &api.Error{Code: api.Overloaded, Message: "this server is at capacity", RetryAfter: 100 * time.Millisecond}
-	errNoSpare = &api.Error{Code: api.Overloaded, Message: "this server has no capacity to spare for work that can wait", RetryAfter: 2 * time.Second}
-	errMemory  = &api.Error{Code: api.Overloaded, Message: "this server has no memory to spare for more of this token's requests", RetryAfter: 100 * time.Millisecond}
+	// slice is how long work computes before other work may have its core, and before a busy server polls the network.
+	slice = 500 * time.Microsecond
+	// Work that has kept a core for stallLimit is taken to be waiting, as on a page fault, and its core goes to other work.
+	// After hangLimit its log's disk is taken to have hung.
+	stallLimit, hangLimit = 2 * time.Millisecond, time.Second
+	// longestCharge keeps a stall of the machine from being charged to whoever was running.
+	longestCharge = 20 * time.Millisecond
+	// A server is strained for strainMemory after lookups or updates have queued for longQueue without a break.
+	longQueue, strainMemory = 250 * time.Millisecond, time.Second
 )
 
 // Scheduler shares one server's processors, and its memory for requests. It is safe for concurrent use.
@@ -104,16 +38,26 @@ type Scheduler struct {
 
 // resources are what all of a server's logs share.
 type resources struct {
-	host    host.Host
-	cores   int
-	gate    gate
-	turns   turns
-	memory  memory
-	respite respite
-	stats   stats
+	host   host.Host
+	cores  int
+	memory memory
+	stats  stats
+	upkeep *Account
 
-	postponedUntil atomic.Int64 // the uptime by which all refused monitoring is due back
-	strainedUntil  atomic.Int64 // an uptime
+	postponedUntil atomic.Int64 // the time by which all refused monitoring is due back
+	strainedUntil  atomic.Int64 // a time
+
+	mu       sync.Mutex
+	root     queue
+	queues   [classCount]queue // of the classes
+	common   [classCount]queue // of the callers that have none of their own
+	free     int               // cores
+	holders  []*waiter         // work that has a core, and turns that have stalled
+	turns    [classCount]int   // counts the bounded holders
+	hung     map[string]int    // counts each log's turns that have hung
+	unpolled time.Duration     // computed since the last poll of the network
+	watching bool              // a look for stalls is due
+	serial   uint64
 }
 
 // Unlimited is a memory that never runs out.
@@ -121,12 +65,18 @@ const Unlimited = math.MaxInt64 / 4
 
 // New returns a scheduler for some cores, and some bytes of memory for requests in progress.
 func New(h host.Host, cores int, memory int64) *Scheduler {
-	s := &Scheduler{resources: &resources{host: h, cores: max(cores, 1)}}
-	s.memory.capacity = memory
-	s.gate.credit.Store(int64(s.fullCredit()))
-	s.gate.queues[Handshake].stackFrom = promptHandshakes * s.cores
+	s := &Scheduler{resources: &resources{host: h, cores: max(cores, 1), free: max(cores, 1), hung: map[string]int{}}}
+	s.memory.capacity, s.upkeep = memory, &Account{parent: NewAccount(usualRate, 0)}
+	for class, row := range classes {
+		s.queues[class] = queue{parent: &s.root, least: row.least, most: row.most, rest: Class(class) == Lookup}
+		s.common[class] = queue{parent: &s.queues[class], most: 1}
+	}
 	return s
 }
+
+// ForLog returns the same scheduler, for the work of one of the logs that a server shares it among.
+// Turns that hang on one log's disk then stop only that log's work.
+func (s *Scheduler) ForLog(name string) *Scheduler { return &Scheduler{s.resources, name} }
 
 // Cores returns the processors that it shares.
 func (s *Scheduler) Cores() int { return s.cores }
@@ -134,19 +84,264 @@ func (s *Scheduler) Cores() int { return s.cores }
 // Memory returns the bytes that requests in progress may hold.
 func (s *Scheduler) Memory() int64 { return s.memory.capacity }
 
-// await waits for a waiter's place to come up, and withdraws it if it does not.
-func (s *Scheduler) await(ctx context.Context, withdraw func(*waiter) bool, w *waiter, patience time.Duration) error {
-	err := s.host.Wait(ctx, w.ready, patience)
-	if err == nil || !withdraw(w) {
+// Strained reports whether lookups or updates have lately lacked processors. Work that is not
+// admitted here, such as the epochs of a move, should then be held back where it starts.
+func (s *Scheduler) Strained() bool { return int64(s.host.Monotonic()) < s.strainedUntil.Load() }
+
+// CheckQueue refuses work if so many of its class wait for each core.
+func (s *Scheduler) CheckQueue(class Class, perCore int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queues[class].waiting < perCore*s.cores {
 		return nil
 	}
+	return s.refuse(class, classes[class].refusal)
+}
+
+// Screen refuses a caller's job before any work is done for it, if its queue is shedding and has a full window.
+func (s *Scheduler) Screen(class Class, caller *Account) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := caller.queues[class]
+	if q == nil || q.shedUntil == 0 || len(q.fresh) < max(int(q.window.size), leastWindow) {
+		return nil
+	}
+	now := s.host.Monotonic()
+	if now >= q.shedUntil {
+		return nil
+	}
+	q.shedUntil = now + shedMemory
+	return s.refuse(class, classes[class].refusal)
+}
+
+// waiter is one claim to a core. It has either a task that is parked on ready, or a job for a worker to run.
+type waiter struct {
+	class   Class
+	ticket  *Ticket
+	account *Account // is charged
+	queue   *queue
+	log     string
+	ahead   bool // it goes before its queue's fresh work
+	bounded bool // it counts among its class's turns even while it has stalled
+	state   state
+
+	arrived time.Duration // the time as of which it queues
+	since   time.Duration // the time at which it joined its queue, and then that at which it got its core
+	serial  uint64
+	ready   chan struct{}
+	job     Job
+}
+
+type state uint8
+
+const (
+	queued state = iota
+	running
+	stalled // its core has gone to other work
+	hung
+)
+
+// join gives a waiter a core, or else queues it.
+func (s *Scheduler) join(w *waiter, now time.Duration) (started bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.serial++
+	w.serial, w.since, w.queue = s.serial, now, s.queueOf(w, now)
+	if s.free > 0 && s.turns[w.class] < s.cores {
+		if s.start(w, now); w.job != nil {
+			w.ticket.window = w.queue.window.adjust(now, 0, 0, 0)
+		}
+		return true
+	}
+	if w.job == nil {
+		w.ready = make(chan struct{})
+	}
+	if w.queue.add(w, now); !s.watching {
+		s.watching = true
+		s.host.After(stallLimit/2, s.watch)
+	}
+	s.dispatch(now, false)
+	return false
+}
+
+// acquire returns once a waiter has a core, or refuses it.
+func (s *Scheduler) acquire(ctx context.Context, w *waiter, now, patience time.Duration) error {
+	if s.join(w, now) {
+		return nil
+	}
+	w.ticket.countQueued(1, now)
+	err := s.host.Wait(ctx, w.ready, patience)
+	woke := s.host.Monotonic()
+	w.ticket.countQueued(-1, woke)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil || w.state != queued {
+		w.since = woke // its wait for Go's scheduler is not its own work
+		return nil
+	}
+	at, _ := slices.BinarySearchFunc(*w.line(), w, byArrival)
+	w.queue.remove(w.line(), at, 1)
+	s.stats.waited[w.class].Add(int64(woke - now))
 	return s.refuse(w.class, classes[w.class].refusal)
 }
 
-func (s *Scheduler) refuse(class Class, refusal *api.Error) error {
-	s.stats.refused[class].Add(1)
-	if !class.bulk() && refusal == errBusy {
-		s.respite.extend(s.host.Uptime())
+func (s *Scheduler) start(w *waiter, now time.Duration) {
+	for q := w.queue; q.parent != nil; q = q.parent {
+		q.parent.clock = max(q.parent.clock, q.spent)
 	}
+	s.free--
+	w.state, w.since, s.holders = running, now, append(s.holders, w)
+	if w.bounded {
+		s.turns[w.class]++
+	}
+	if w.job != nil && w.ticket != nil {
+		w.ticket.step.Store(w)
+	}
+}
+
+// release charges a waiter for its time and hands its core on. If the caller is a worker, it may be given the next job.
+func (s *Scheduler) release(w *waiter, worker bool) (next *waiter) {
+	now := s.host.Monotonic()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.state == hung {
+		s.hung[w.log]--
+	} else if w.bounded {
+		s.turns[w.class]--
+	}
+	if w.state == running {
+		s.free++
+	}
+	s.holders = slices.DeleteFunc(s.holders, func(holder *waiter) bool { return holder == w })
+	s.charge(w, now, now-w.since)
+	return s.dispatch(now, worker)
+}
+
+func (s *Scheduler) charge(w *waiter, now, used time.Duration) {
+	used = min(max(used, 0), longestCharge)
+	s.unpolled += used
+	s.stats.computed[w.class].Add(int64(used))
+	w.account.charge(now, used)
+	w.ticket.charge(now, used)
+	class := &s.queues[w.class]
+	w.queue.charge(used.Seconds()/float64(s.cores), now, class.waiting > 0 && now-class.since > standingQueue)
+}
+
+// dispatch hands out the free cores.
+func (s *Scheduler) dispatch(now time.Duration, worker bool) (own *waiter) {
+	// A task that waits for a page holds no processor, but may hold a lock that keeps it from ending its turn.
+	lent := min(int(host.PageWaits()), 3*s.cores)
+	for s.free+lent > 0 {
+		w := s.next(now, s.cores+lent)
+		switch {
+		case w == nil:
+			return own
+		case w.ready != nil:
+			close(w.ready)
+		case worker && own == nil:
+			own = w
+		default:
+			s.host.Go(func() { s.work(w) })
+		}
+	}
+	return own
+}
+
+// poll stands for a core's look at the network. Go polls only when a processor has nothing to run, so without
+// it the requests would wait unseen in the kernel. It also lets the tasks run that need no core, such as readers.
+var poll = new(waiter)
+
+// next gives a free core to the work that is due, and returns that, or nil. No class may have over some turns.
+func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
+	if s.unpolled >= slice && s.free <= 1 || s.unpolled >= 4*slice {
+		s.unpolled, s.free = 0, s.free-1
+		return poll
+	}
+	class := classCount
+	for c := range classCount {
+		if q := &s.queues[c]; q.waiting > 0 && s.turns[c] < mostTurns && (class == classCount || q.spent < s.queues[class].spent) {
+			class = c
+		}
+	}
+	if class == classCount {
+		return nil
+	}
+	if class <= Update && now-s.queues[class].since >= longQueue {
+		s.strainedUntil.Store(int64(now + strainMemory))
+	}
+	w := s.queues[class].neediest().take(now, classes[class].patience)
+	if w.since > 0 {
+		s.stats.waited[class].Add(int64(now - w.since))
+	}
+	s.start(w, now)
+	return w
+}
+
+// work runs jobs to completion on one core, until none is due or one of them gives the core up.
+func (s *Scheduler) work(w *waiter) {
+	for w != nil {
+		if w == poll {
+			s.host.Yield()
+			now := s.host.Monotonic()
+			s.mu.Lock()
+			s.free++
+			w = s.dispatch(now, true)
+			s.mu.Unlock()
+			continue
+		}
+		if w.job.Run(); w.ticket != nil && !w.ticket.step.CompareAndSwap(w, nil) {
+			return
+		}
+		w = s.release(w, true)
+	}
+}
+
+// watch takes the cores from work that has stalled, for as long as other work waits. It polls before it uses them,
+// which takes until a processor is idle. A stalled turn still counts against its class, so a slow disk gathers few of them.
+func (s *Scheduler) watch() {
+	now := s.host.Monotonic()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holders = slices.DeleteFunc(s.holders, func(w *waiter) bool {
+		switch age := now - w.since; {
+		case w.state == running && age >= stallLimit:
+			w.state = stalled
+			s.host.Go(func() { s.work(poll) })
+			return !w.bounded
+		case age >= hangLimit && w.log != "":
+			w.state = hung
+			s.hung[w.log]++
+			s.turns[w.class]--
+			return true
+		}
+		return false
+	})
+	s.dispatch(now, false)
+	if s.watching = s.root.waiting > 0; s.watching {
+		s.host.After(stallLimit, s.watch)
+	}
+}
+
+func (s *Scheduler) hasHung() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hung[s.log] >= s.cores
+}
+
+// refusals is the job of refusing some requests that have waited too long.
+type refusals []*waiter
+
+func (r refusals) Run() {
+	s, class := r[0].ticket.scheduler, r[0].class
+	s.stats.refused[class].Add(int64(len(r)))
+	s.stats.waited[class].Add(int64(len(r)) * int64(s.host.Monotonic()-r[len(r)/2].arrived))
+	for _, w := range r {
+		w.ticket.expired = classes[class].refusal
+		w.job.Run()
+	}
+}
+
+func (s *Scheduler) refuse(class Class, refusal error) error {
+	s.stats.refused[class].Add(1)
 	return refusal
 }

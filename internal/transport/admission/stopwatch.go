@@ -37,14 +37,14 @@ func (s *stopwatch) read(now time.Duration) time.Duration {
 // BeginCall notes that the request waits for another node, until EndCall.
 func (t *Ticket) BeginCall() {
 	if t != nil {
-		t.calls.add(1, t.scheduler.host.Uptime())
+		t.calls.add(1, t.scheduler.host.Monotonic())
 	}
 }
 
 // EndCall ends what BeginCall began.
 func (t *Ticket) EndCall() {
 	if t != nil {
-		t.calls.add(-1, t.scheduler.host.Uptime())
+		t.calls.add(-1, t.scheduler.host.Monotonic())
 	}
 }
 
@@ -54,14 +54,11 @@ func (t *Ticket) countQueued(change int64, now time.Duration) {
 	}
 }
 
-// Waited returns for how long some part of the request has waited for a turn, and for another node. The two may overlap.
+// Waited returns for how long some part of the request has waited for a core, and for another node. The two may overlap.
 func (t *Ticket) Waited() (turns, calls time.Duration) {
 	if t == nil {
 		return 0, 0
 	}
-	now := t.scheduler.host.Uptime()
+	now := t.scheduler.host.Monotonic()
 	return t.queued.read(now), t.calls.read(now)
 }
-
-// Waited returns how long the work stood at the gate, once it has left.
-func (p *Place) Waited() time.Duration { return p.waited }

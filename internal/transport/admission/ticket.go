@@ -7,22 +7,25 @@ import (
 )
 
 // RequestCost is the memory of a request apart from its body: a stack, and room for the usual reply.
-const RequestCost = 16 << 10
+// One that waits with no task takes only QueuedCost.
+const RequestCost, QueuedCost = 16 << 10, 1 << 10
 
 // Ticket is one request's claim on a server, from when it is read until its reply has been sent.
 // Its methods are safe for concurrent use. A nil Ticket holds nothing, and refuses nothing.
 type Ticket struct {
 	scheduler *Scheduler
 	account   *Account
+	caller    *Account // see Assign
 	class     Class
-	arrived   atomic.Int64 // the uptime of its first turn
+	step      atomic.Pointer[waiter] // its hold on the core that it was started on, until it leaves that
+	expired   error
+	window    int
+	arrived   atomic.Int64 // the time of its first turn, as of which all its turns queue
 	begun     atomic.Bool  // it has had that turn
 	held      atomic.Int64
 
 	queued, calls stopwatch // see Waited
 }
-
-type ticketKey struct{}
 
 // Open returns a ticket, which the caller must close. A request with no account is given one of its
 // own, so that it falls behind the others if it goes on for long.
@@ -30,12 +33,86 @@ func (s *Scheduler) Open(class Class, account *Account) *Ticket {
 	if account == nil {
 		account = NewAccount(usualRate, 0)
 	}
-	return &Ticket{scheduler: s, account: account, class: class}
+	return &Ticket{scheduler: s, account: account, caller: account, class: class}
 }
 
-// Context returns a context that carries the ticket.
-func (t *Ticket) Context(ctx context.Context) context.Context {
-	return context.WithValue(ctx, ticketKey{}, t)
+// Assign moves the request and its memory to a token's account, before its work begins.
+// Unless that token is heavy, the request still queues under the account that opened the ticket.
+func (t *Ticket) Assign(account *Account) {
+	held := t.held.Load()
+	t.add(-held)
+	t.account = account
+	t.add(held)
+}
+
+func (t *Ticket) meter() *meter { return &t.account.token().shares[t.class.pool()] }
+
+func (t *Ticket) charge(now, used time.Duration) {
+	if t != nil {
+		t.meter().add(now, used, t.account.share())
+	}
+}
+
+// Job is a request that waits with no task, so that a long queue makes no request dearer.
+type Job interface {
+	// Run answers the request on a worker's task, or refuses it if its ticket has expired.
+	Run()
+}
+
+// Submit queues a job. If a core is free it reports true instead, and the caller must run the job and then call Leave.
+func (t *Ticket) Submit(job Job) (started bool) {
+	now := t.scheduler.host.Monotonic()
+	return t.scheduler.join(&waiter{class: t.class, ticket: t, account: t.account, arrived: now, job: job}, now)
+}
+
+// Expired returns the refusal for a job that has waited too long, or nil.
+func (t *Ticket) Expired() error { return t.expired }
+
+// Window returns how many requests of its class a job's caller should have outstanding, or zero for no limit.
+func (t *Ticket) Window() int { return t.window }
+
+// Start waits for a core, or refuses the request. The caller must then call Leave.
+// A request goes ahead of its queue if a refusal would waste work that has been done for it.
+func (t *Ticket) Start(ctx context.Context, ahead bool) error {
+	now := t.scheduler.host.Monotonic()
+	w := &waiter{class: t.class, ticket: t, account: t.account, arrived: now, ahead: ahead}
+	err := t.scheduler.acquire(ctx, w, now, classes[t.class].patience)
+	if err == nil {
+		t.step.Store(w)
+	}
+	return err
+}
+
+// Leave gives up the core that the request was started on, if it still has that.
+func (t *Ticket) Leave() {
+	if t != nil && t.step.Load() != nil {
+		if w := t.step.Swap(nil); w != nil {
+			t.scheduler.release(w, false)
+		}
+	}
+}
+
+// Context returns a context that carries the ticket. Code that is about to wait asks
+// its context for Done, so that makes the request leave its core.
+func (t *Ticket) Context(ctx context.Context) context.Context { return &ticketContext{ctx, t} }
+
+type ticketKey struct{}
+
+type ticketContext struct {
+	context.Context
+	ticket *Ticket
+}
+
+func (c *ticketContext) Done() <-chan struct{} {
+	c.ticket.Leave()
+	return c.Context.Done()
+}
+
+func (c *ticketContext) Value(key any) any {
+	if key == (ticketKey{}) {
+		return c.ticket
+	}
+	return c.Context.Value(key)
 }
 
 // TicketOf returns the ticket that a context carries, or nil.
@@ -100,19 +177,4 @@ func (t *Ticket) add(n int64) {
 		a.held[t.class.pool()].Add(n)
 	}
 	t.scheduler.memory.held[t.class.pool()].Add(n)
-}
-
-func (t *Ticket) begin() {
-	if t != nil {
-		t.begun.Store(true)
-	}
-}
-
-func (t *Ticket) hasBegun() bool { return t != nil && t.begun.Load() }
-
-// arrival returns the time by which all of a request's turns queue, so that requests finish one after
-// another. If they shared the processors, a backlog would have them all run out of time together.
-func (t *Ticket) arrival(now time.Duration) time.Duration {
-	t.arrived.CompareAndSwap(0, int64(now))
-	return time.Duration(t.arrived.Load())
 }

@@ -10,9 +10,11 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
@@ -82,6 +84,8 @@ const (
 	idleLimit     = 5 * time.Minute
 	// So many connections a second, and at once, are told that the server is loading.
 	earlyRate, earlyBurst = 10, 50
+	// mostNetworks is how many callers' networks have their handshakes counted.
+	mostNetworks = 1024
 )
 
 // AtRoot is the Config.Mount of a server that has one backend, at the empty path.
@@ -106,10 +110,11 @@ type Gateway struct {
 	pipes       *rpc.Dispatcher
 	signatures  api.Signatures // that replies on pipelines have lately had
 	http2       *http.Server
-	lender      net.Listener                 // of http2
-	strangers   *admission.Account           // of the pipelines that have shown no token
-	window      func(*admission.Account) int // the scheduler's
-	early       *admission.Account           // of the connections that come while the backend is loading
+	lender      net.Listener                // of http2
+	strangers   *admission.Account          // of the requests that come with no token
+	early       *admission.Account          // of the connections that come while the backend is loading
+	window      func(*admission.Ticket) int // the scheduler's
+	networks    *lru.Cache[netip.Prefix, *admission.Account]
 	slowBudgets slowBudgets
 	ctx         context.Context // of the backend's calls
 	drained     context.Context // ends when the pipes have nothing left to answer
@@ -128,6 +133,7 @@ type route struct {
 func New(c Config) *Gateway {
 	g := &Gateway{config: c, routes: map[string]*route{}, scheduler: c.Scheduler, slowBudgets: newSlowBudgets()}
 	g.connections = newConnections(int(c.Memory / connectionCost))
+	g.networks, _ = lru.New[netip.Prefix, *admission.Account](mostNetworks) // which fails only for a size below 1
 	g.early = admission.NewAccount(earlyRate, earlyBurst)
 	for _, op := range c.Ops {
 		g.routes[string(op)] = &route{op: op}

@@ -20,7 +20,7 @@ const (
 	http2Protocol = "h2"
 	// mostStreams is enough for a proxy that carries hundreds of updates, each of which waits for a head, on one connection.
 	mostStreams = 1000
-	// streamWindow is the least that net/http allows. A connection's window fits several, so one that waits at the gate holds up no other.
+	// streamWindow is the least that net/http allows. A connection's window fits several, so one that waits for a core holds up no other.
 	streamWindow = 64 << 10
 	// decodedHeaders is the limit that net/http announces. Nothing that a trimmer passes on makes it end a connection.
 	decodedHeaders = 64 << 10

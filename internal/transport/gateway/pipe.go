@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -21,13 +22,16 @@ const (
 	dismissalDelay = 100 * time.Millisecond
 	// pipeUnsent is how far a caller may fall behind with its replies before its requests wait.
 	pipeUnsent = 256 << 10
-	// queuedCost is the memory of a request that waits at the gate, apart from its bytes. It has no stack and no buffers.
-	queuedCost = 1 << 10
+	// A reader pays the scheduler after each readSlice of its work. A gap of readGap between two requests was a wait.
+	readSlice, readGap = 500 * time.Microsecond, 20 * time.Microsecond
+	// loadingQueue is how many lookups may wait for each core of a server that is loading. A long queue would
+	// still stand when it was ready, with lookups that have all but expired.
+	loadingQueue = 40
 	// One pipeline's requests with unverified tokens may hold one part in guestPart of the memory for requests.
 	guestPart = 16
 	// One in guestSample of those requests is verified as it is read. It is prime, so that no short pattern of tokens hides one.
 	guestSample = 61
-	// strangersRate, for each core, gives the requests with no token a quarter of the server before they fall behind others.
+	// strangersRate, for each core, lets the requests with no token keep a quarter of the server, if they usually have that.
 	strangersRate = 2500
 )
 
@@ -37,8 +41,8 @@ func (g *Gateway) acceptPipes() {
 	g.pipes = &rpc.Dispatcher{Linger: pipeLinger, Limits: &rpc.Limits{
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
-	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0)
-	g.window = g.scheduler.Window
+	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0).Named("")
+	g.window = (*admission.Ticket).Window
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, g.converse)
 	g.server.NextProto(api.NamedPipelineProtocol, g.converse)
@@ -49,6 +53,7 @@ func (g *Gateway) converse(conn net.Conn) error {
 	defer cancel()
 	defer context.AfterFunc(g.drained, cancel)()
 	pipe := conn.(*connection)
+	pipe.ctx, pipe.named = ctx, pipe.ConnectionState().NegotiatedProtocol == api.NamedPipelineProtocol
 	pipe.used.Store(true)
 	g.connections.widen(pipe)
 	secure := pipe.channel.(*tlsconn.Conn)
@@ -58,14 +63,14 @@ func (g *Gateway) converse(conn net.Conn) error {
 		if err != nil {
 			return nil, err
 		}
-		return g.openPipe(pipe, pipe.ConnectionState().ServerName, name, g.newGranter(pipe), cancel), nil
+		return g.openPipe(pipe, pipe.ConnectionState().ServerName, name, cancel), nil
 	})
 }
 
 // callerName returns the name by which a pipeline's caller is told from the others that share its token.
 // The first version of the protocol has no names, so there the caller's IP address serves as one.
 func callerName(pipe *connection, hello string) (string, error) {
-	if pipe.ConnectionState().NegotiatedProtocol == api.NamedPipelineProtocol {
+	if pipe.named {
 		return hello, nil
 	}
 	if hello != string(api.OpSearch) {
@@ -92,7 +97,7 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(pipe *connection, serverName, caller string, grants *granter, end func()) rpc.Clerk {
+func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func()) rpc.Clerk {
 	search := g.routes[string(api.OpSearch)] // nil at the registrar, which edges ask for routes
 	var dismissal atomic.Pointer[api.Error]
 	dismiss := func(refusal *api.Error) {
@@ -101,7 +106,12 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, grants *
 		}
 	}
 	payer, host := payers{caller: caller, latest: g.strangers}, []byte(serverName)
+	var reading readMeter
 	return func(request []byte) (rpc.Work, error) {
+		// A flood must be read before it can be refused. That comes out of its caller's share, and the rest stays in the socket.
+		if used := reading.count(time.Now()); used > 0 {
+			g.scheduler.Pay(admission.Lookup, payer.latest, used)
+		}
 		q, err := api.ParsePipedRequest(request)
 		r := search
 		if err == nil && q.Op != api.OpSearch {
@@ -113,8 +123,15 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, grants *
 		if refusal := dismissal.Load(); refusal != nil { // a server that is loading has no time for their tokens
 			return nil, g.meters.countRefusal(r.op, refusal)
 		}
+		if q.Op == api.OpSearch && !q.Closing && payer.sends(q.Token) {
+			if refusal := g.scheduler.Screen(admission.Lookup, payer.latest); refusal != nil {
+				mount, _ := g.findPiped(Address{Host: host, Path: q.Path, Piped: true}) // which only chooses the meters
+				g.metersOf(mount).byOp[r.op].overloaded.Inc()
+				return nil, refusal
+			}
+		}
 		x := newExchange(r, &r.unbuffered, nil)
-		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, grants: grants, began: time.Now()}
+		x.piped = piped{Gateway: g, route: r, exchange: x, pipe: pipe, dismiss: dismiss, began: reading.last}
 		if err == nil {
 			x.piped.mount, err = g.findPiped(Address{Host: host, Path: q.Path, Piped: true})
 		}
@@ -130,6 +147,23 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, grants *
 		}
 		return &x.piped, nil
 	}
+}
+
+// readMeter measures the time that a pipeline's reader takes over requests that come one right after another.
+type readMeter struct {
+	last   time.Time
+	unpaid time.Duration
+}
+
+// count is told of each request, and returns the time that is due to be paid, if any.
+func (m *readMeter) count(now time.Time) (used time.Duration) {
+	if gap := now.Sub(m.last); gap < readGap {
+		m.unpaid += gap
+	}
+	if m.last = now; m.unpaid >= readSlice {
+		used, m.unpaid = m.unpaid, 0
+	}
+	return used
 }
 
 // findPiped returns the mount at an address. Pipelines up to release 0.5.0 leave the URL's path out,
@@ -152,6 +186,7 @@ type payers struct {
 	named *admission.Account
 	// latest pays for heads. Any stranger can use up the strangers' account, so this becomes that of the latest valid token.
 	latest *admission.Account
+	token  string // latest's
 	// guests pays for requests until their tokens are verified. It is nil until the pipeline has shown a valid token.
 	guests *admission.Account
 	// suspect says that the last of the pipeline's new tokens to be verified was not valid.
@@ -161,6 +196,9 @@ type payers struct {
 	// unknown counts all the requests that have come with a token that the verifier did not recall.
 	unknown uint64
 }
+
+// sends reports whether a token is the one that the pipeline last showed.
+func (p *payers) sends(credential []byte) bool { return p.token == string(credential) }
 
 // identify returns what a request's token allows, or nil if the request is to wait as a guest.
 //
@@ -225,8 +263,8 @@ type piped struct {
 	*route
 	*exchange
 	mount       *Mount
+	pipe        *connection
 	dismiss     func(*api.Error) // refuses the rest alike, and ends the pipeline
-	grants      *granter
 	began       time.Time
 	pass        *token.Pass
 	token       []byte
@@ -234,9 +272,8 @@ type piped struct {
 	guestOf     *payers            // set if its token is to be verified before the backend sees it
 	class       admission.Class
 	call        rpc.Call
-	place       admission.Place // at the gate
-	slow, terse bool            // terse accepts the compact encoding
-	lead        [4]byte         // of its reply: any grant, and the flags
+	slow, terse bool    // terse accepts the compact encoding
+	lead        [4]byte // of its reply: any grant, and the flags
 }
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
@@ -246,16 +283,13 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 	switch {
 	case len(q.Body) > maxBody(q.Op):
 		return tooLarge(q.Op)
-	case q.Op.Public():
-		// One connection can ask for thousands of heads. So together these count as one token's lookups.
-		p.class = max(p.class, admission.Lookup)
-	default:
+	case !q.Op.Public():
 		if p.pass, err = payer.identify(p.config.Verifier(), q.Token, p.began); err != nil {
 			return err
 		}
 	}
 	if p.pass != nil {
-		payer.latest = payer.accountOf(p.pass)
+		payer.latest, payer.token = payer.accountOf(p.pass), p.pass.Token
 	}
 	p.request = api.Request{
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce, WantsOutcome: q.WantsOutcome,
@@ -271,12 +305,13 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 		}
 	}
 	if p.pass != nil || q.Op.Public() {
-		return p.reserve(payer.latest, bytes)
+		return p.reserve(cmp.Or(payer.named, payer.latest), payer.latest, bytes)
 	}
 	if payer.unverified.Load() > p.scheduler.Memory()/guestPart/admission.RequestCost {
 		return errGuests
 	}
-	if err := p.reserve(payer.forGuest(), bytes); err != nil {
+	guests := payer.forGuest()
+	if err := p.reserve(guests, guests, bytes); err != nil {
 		return err
 	}
 	p.token, p.guestOf = q.Token, payer
@@ -284,34 +319,25 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 	return nil
 }
 
-// verify checks a new token once its request has passed the gate, and moves the request to the token's account.
+// verify checks a new token once its request has a core, and moves the request to the token's account.
 func (p *piped) verify() (err error) {
-	now, held := time.Now(), p.ticket.Held()
+	now := time.Now()
 	if p.pass, err = p.guestOf.verify(p.config.Verifier(), p.token, now); err != nil {
 		return err
 	}
 	if err := p.pass.Charge(&p.request, now); err != nil {
 		return err
 	}
-	p.ticket.Close()
-	p.ticket = p.scheduler.Open(p.class, p.guestOf.partOf(p.pass, p.pass.Account()))
-	return p.ticket.Grow(held)
+	p.ticket.Assign(p.guestOf.partOf(p.pass, p.pass.Account()))
+	return p.ticket.Grow(0)
 }
 
-// reserve counts the request against the server's backlog, and its token's rate and memory.
-func (p *piped) reserve(account *admission.Account, bytes int) error {
+// reserve counts the request against its token's rate and memory. It will wait in the caller's queue.
+func (p *piped) reserve(caller, account *admission.Account, bytes int) error {
 	if p.class == admission.Lookup && p.mount.Loading != nil && p.mount.Loading() {
-		if err := p.scheduler.Occupied(); err != nil {
+		if err := p.scheduler.CheckQueue(admission.Lookup, loadingQueue); err != nil {
 			return err
 		}
-	}
-	if p.class == admission.Lookup {
-		if err := p.scheduler.Backlogged(account); err != nil {
-			return err
-		}
-	}
-	if err := p.scheduler.CheckRespite(p.class); err != nil {
-		return err
 	}
 	if err := p.checkUnsent(p.began); err != nil {
 		return err
@@ -319,15 +345,16 @@ func (p *piped) reserve(account *admission.Account, bytes int) error {
 	if err := p.pass.Charge(&p.request, p.began); err != nil {
 		return err
 	}
-	p.ticket = p.scheduler.Open(p.class, account)
+	p.ticket = p.scheduler.Open(p.class, caller)
+	p.ticket.Assign(account)
 	return p.ticket.Hold(admission.RequestCost - p.deferred() + bytes)
 }
 
-// deferred returns the memory that the request takes only once it has passed the gate. So a stall can queue
-// lookups for as long as their patience lasts. Other work waits mostly behind the gate, and is best refused as it is read.
+// deferred returns the memory that the request takes only once it has a core. So a stall can queue
+// lookups for as long as their patience lasts. Other work waits mostly after that, and is best refused as it is read.
 func (p *piped) deferred() int {
 	if p.class == admission.Lookup {
-		return admission.RequestCost - queuedCost
+		return admission.RequestCost - admission.QueuedCost
 	}
 	return 0
 }
@@ -335,28 +362,30 @@ func (p *piped) deferred() int {
 // Slow implements rpc.Work.
 func (p *piped) Slow() bool { return p.slow }
 
-// Ready implements rpc.Work. A request that must wait at the gate does so with no goroutine.
+// Ready implements rpc.Work. A request that finds no core free waits with no goroutine.
 func (p *piped) Ready(call rpc.Call) bool {
 	p.call = call
-	lane := p.class
-	if p.guestOf != nil { // verifying its token makes a search as dear as an update
-		lane = max(lane, admission.Update)
-	}
-	return p.scheduler.Queue(&p.place, lane, p.ticket.Account(), p)
+	return p.ticket.Submit(p)
 }
-
-// Wake implements admission.Waker.
-func (p *piped) Wake() { p.call.Start(p) }
 
 // Do implements rpc.Work.
 func (p *piped) Do(ctx context.Context, call rpc.Call) {
+	defer p.ticket.Leave()
+	p.answer(ctx, call)
+}
+
+// Run implements admission.Job.
+func (p *piped) Run() { p.answer(p.pipe.ctx, p.call) }
+
+func (p *piped) answer(ctx context.Context, call rpc.Call) {
 	defer p.Close()
 	buffers := newExchange(p.route, &p.exchanges, nil)
 	defer buffers.Close()
+	started := time.Since(p.began)
 	reply, err := p.ask(ctx, buffers.out)
 	took := time.Since(p.began)
 	if isSlow(p.class, took) {
-		p.logSlow(slowRequest{op: p.op, class: p.class, mount: p.mount, took: took, gate: p.place.Waited(), ticket: p.ticket, err: err})
+		p.logSlow(slowRequest{op: p.op, class: p.class, mount: p.mount, took: took, gate: started, ticket: p.ticket, err: err})
 	}
 	if err != nil {
 		call.Refuse(p.refuse(err))
@@ -368,16 +397,24 @@ func (p *piped) Do(ctx context.Context, call rpc.Call) {
 	}
 	reply, cut := p.signatures.Cut(&buffers.cut, reply, p.held)
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
-	lead := append(p.grants.appendGrant(p.lead[:0], p, p.began.Add(took)), flags|cut)
+	lead := append(p.appendGrant(p.lead[:0]), flags|cut)
 	p.metersOf(p.mount).byOp[p.op].count(p.class, len(lead)+len(body), took)
 	call.Answer(lead, body)
+}
+
+// appendGrant appends the window, if there is one, that goes before the answer to an edge's search.
+func (p *piped) appendGrant(out []byte) []byte {
+	if !p.pipe.named || p.op != api.OpSearch || p.pass == nil || !p.pass.Edge {
+		return out
+	}
+	return api.AppendGrant(out, p.window(p.ticket))
 }
 
 func (p *piped) ask(ctx context.Context, out []byte) (api.Reply, error) {
 	if p.guestOf != nil {
 		p.guestOf.unverified.Add(-1)
 	}
-	if err := p.scheduler.Leave(&p.place); err != nil {
+	if err := p.ticket.Expired(); err != nil {
 		return api.Reply{}, err
 	}
 	if p.guestOf != nil {

@@ -19,7 +19,7 @@ const (
 
 // isSlow is all that the log of slow requests costs one that is not.
 func isSlow(class admission.Class, took time.Duration) bool {
-	return took >= slowLookup && (class <= admission.Lookup || took >= slowOther)
+	return took >= slowLookup && (class == admission.Lookup || took >= slowOther)
 }
 
 // slowRequest is what may be logged of a request. It has no label, value, token or address.
@@ -27,10 +27,10 @@ type slowRequest struct {
 	op    api.Op
 	class admission.Class
 	mount *Mount
-	// Of the whole time, gate passed before the request was admitted, and body while its bytes arrived.
+	// Of the whole time, gate passed before the request first had a core, and body while its bytes arrived.
 	took, gate, body time.Duration
-	ticket           *admission.Ticket // nil if it was refused at the gate
-	traceparent      []byte            // as the caller sent it
+	ticket           *admission.Ticket
+	traceparent      []byte // as the caller sent it
 	err              error
 }
 

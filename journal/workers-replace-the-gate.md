@@ -1,0 +1,1 @@
+# Workers replace the gate
