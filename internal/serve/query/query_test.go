@@ -59,7 +59,7 @@ func TestRequestsAreCheckedBeforeAnyWork(t *testing.T) {
 }
 
 func TestTheSearchThatEndsAnUpdateGoesBehindLookups(t *testing.T) {
-	for ends, want := range map[bool]admission.Class{false: admission.Lookup, true: admission.Owner} {
+	for ends, want := range map[bool]admission.Class{false: admission.Lookup, true: admission.Update} {
 		q := Query{Request: &api.Request{Op: api.OpSearch, ThenSearch: ends}}
 		if got := q.Class(); got != want {
 			t.Errorf("ending an update: %t: its class is %v, not %v", ends, got, want)

@@ -1,32 +1,35 @@
 package paged
 
 import (
-	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
-func TestAnEpochGivesWayAfterEachPartitionThatItChanges(t *testing.T) {
+func TestAnEpochIsAppliedOnTheSchedulersCores(t *testing.T) {
 	m := newModel(t, 1, 4).grow(2, 10)
-	var steps atomic.Int64
-	config := m.config()
-	config.Applied = func(time.Duration) { steps.Add(1) }
+	config, metrics := m.config(), prometheus.NewRegistry()
+	config.Scheduler = admission.New(host.OS{}, 2, admission.Unlimited)
+	config.Scheduler.Register(metrics)
 	s := must(m.load(config))
-	steps.Store(0)
-	e, head := m.commit(m.writes(10)...)
-	if err := m.follow(s, e, head); err != nil {
-		t.Fatal(err)
-	}
-	var changed int64
-	for _, slice := range s.config.Share.Of(*e).Slices {
-		if len(slice.Leaves)+len(slice.Writes) > 0 {
-			changed++
+	epochs := func() float64 {
+		for _, family := range must(metrics.Gather()) {
+			for _, metric := range family.GetMetric() {
+				if family.GetName() == "keyferry_admission_turn_seconds_total" && metric.GetLabel()[0].GetValue() == admission.Epoch.String() {
+					return metric.GetCounter().GetValue()
+				}
+			}
 		}
+		return 0
 	}
-	if changed < 2 || steps.Load() != changed {
-		t.Errorf("it gave way %d times, and changed %d partitions", steps.Load(), changed)
+	before := epochs()
+	e, head := m.commit(m.writes(10)...)
+	if err := m.follow(s, e, head); err != nil || epochs() <= before {
+		t.Errorf("the epoch was charged %v s, and ended with %v", epochs()-before, err)
 	}
 }
 

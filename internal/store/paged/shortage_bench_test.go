@@ -47,7 +47,7 @@ func (m *machine) offer(*[2]waits) (stop func()) {
 		inProgress, answers, refused atomic.Int64
 		all, popular                 waits
 	)
-	gate, account := admission.New(host.OS{}, runtime.GOMAXPROCS(0), 256<<20), admission.NewAccount(lookupRate, 0)
+	scheduler, account := admission.New(host.OS{}, runtime.GOMAXPROCS(0), 256<<20), admission.NewAccount(lookupRate, 0)
 	cache := kt.NewProofCache(32 << 20)
 	searchers := sync.Pool{New: func() any { return &searcher{cache: cache} }}
 	search := func(due time.Time) {
@@ -56,13 +56,15 @@ func (m *machine) offer(*[2]waits) (stop func()) {
 		for !m.old.Holds(m.old.hash(a)) {
 			a = m.popular.At(rand.Float64())
 		}
-		if gate.Admit(context.Background(), admission.Lookup, account) != nil {
+		turn := scheduler.Turn(scheduler.Open(admission.Lookup, account).Context(context.Background()), admission.Lookup)
+		defer turn.End()
+		if turn.Begin() != nil {
 			refused.Add(1)
 			return
 		}
 		s := searchers.Get().(*searcher)
 		defer searchers.Put(s)
-		if s.reader.Turn = new(admission.Turn); s.try(m.old, a) != nil {
+		if s.reader.Turn = &turn; s.try(m.old, a) != nil {
 			refused.Add(1)
 			return
 		}

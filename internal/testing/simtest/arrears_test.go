@@ -11,12 +11,12 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// takeEveryTurn keeps a server busy for longer than a phone in arrears may wait. Computing takes no time here.
+// takeEveryTurn keeps a server from monitoring for longer than a phone in arrears may wait. Computing takes no time here.
 func (c *cluster) takeEveryTurn(server string) {
 	env := c.Machine(server).Env()
 	for range env.Scheduler.Cores() {
 		env.Host.Go(func() {
-			turn := env.Scheduler.Turn(ctx, admission.Owner)
+			turn := env.Scheduler.Turn(ctx, admission.Monitor)
 			defer turn.End()
 			c.must(turn.Begin())
 			c.must(host.Sleep(ctx, env.Host, 1300*time.Millisecond))

@@ -120,7 +120,7 @@ func TestRequestsThatWaitForTheNextLogHoldNoProcessor(t *testing.T) {
 	}
 }
 
-// Every processor of the replica is taken for a while, as if its disk were slow.
+// All of the replica's turns for monitoring are taken for a while, as if its disk were slow.
 func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
 	for range 3 {
@@ -131,7 +131,7 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 	env := c.Machine("old-a-1").Env()
 	jam := func(d time.Duration) {
 		env.Host.Go(func() {
-			_ = env.Scheduler.Each(ctx, admission.Owner, env.Scheduler.Cores(), func(int, *admission.Turn) error { return host.Sleep(ctx, env.Host, d) })
+			_ = env.Scheduler.Each(ctx, admission.Monitor, env.Scheduler.Cores(), func(int, *admission.Turn) error { return host.Sleep(ctx, env.Host, d) })
 		})
 		c.Sleep(10 * time.Millisecond)
 	}
@@ -141,15 +141,17 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 		return second(protocol.Ask.Call(ctx, c.Machine("old-lookup-1").Env().Net, "old-a-1", question, 2*time.Second))
 	}
 
-	// A sleeper's values are asked for first, then the jam is prolonged, and they must wait for that too.
-	jam(300 * time.Millisecond)
-	began, took := c.Elapsed(), time.Duration(0)
-	c.Operator.Host.Go(func() { c.must(ask()); took = c.Elapsed() - began })
+	// A sleeper's values are asked for first, and an update that comes later is saved while they still wait.
+	phone := c.newPhone()
+	c.must(second(phone.Own(ctx, []byte("other"))))
+	jam(4 * time.Second)
+	began := c.Elapsed()
+	c.Operator.Host.Go(func() { _ = ask() })
 	c.Sleep(100 * time.Millisecond)
-	jam(300 * time.Millisecond)
-	if c.Sleep(2 * time.Second); took < 550*time.Millisecond {
-		t.Errorf("a sleeper was answered after %v, ahead of updates", took)
+	if c.must(second(c.save(phone, "other"))); c.Elapsed()-began > 2500*time.Millisecond {
+		t.Errorf("an update took %v behind a sleeper", c.Elapsed()-began)
 	}
+	c.Sleep(6 * time.Second)
 
 	var longest, sent time.Duration
 	c.Net.Intercept = func(m sim.Message) bool {

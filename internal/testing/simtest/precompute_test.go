@@ -109,7 +109,7 @@ func TestPrecomputationsAreSpreadOverThePeriod(t *testing.T) {
 	}
 }
 
-func TestAPrecomputationGivesWayToSyncsButEnds(t *testing.T) {
+func TestAPrecomputationIsBackgroundWorkAndEnds(t *testing.T) {
 	c := start(t, 5, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
 	precompute := func() time.Duration {
 		began, puts := c.Elapsed(), protocol.Puts{Intent: protocol.Precompute, Items: slices.Repeat([]protocol.Item{{Label: []byte("label")}}, 160)}
@@ -118,17 +118,17 @@ func TestAPrecomputationGivesWayToSyncsButEnds(t *testing.T) {
 		return c.Elapsed() - began
 	}
 	calm := precompute()
-	// Syncs keep coming for 400 ms. Only the first of them are there before the precomputation.
+	// Computing takes no time here, so this shows only its class. The scheduler's tests show what that class gets beside syncs.
 	busy := c.Machine("old-a-1").Env()
-	for range 16 {
+	for _, class := range []admission.Class{admission.Background, admission.Sync} {
 		busy.Host.Go(func() {
-			for until := c.Elapsed() + 400*time.Millisecond; c.Elapsed() < until; {
-				_ = busy.Scheduler.Each(ctx, admission.Sync, 1, func(int, *admission.Turn) error { return host.Sleep(ctx, busy.Host, time.Millisecond) })
-			}
+			_ = busy.Scheduler.Each(ctx, class, busy.Scheduler.Cores(), func(int, *admission.Turn) error { return host.Sleep(ctx, busy.Host, 400*time.Millisecond) })
 		})
-	}
-	if crowded := precompute(); crowded < calm+300*time.Millisecond {
-		t.Errorf("it took %v with syncs queueing, and %v without", crowded, calm)
+		c.Sleep(10 * time.Millisecond)
+		if took := precompute(); (took >= calm+300*time.Millisecond) != (class == admission.Background) {
+			t.Errorf("it took %v behind work of the class %v, and %v without", took, class, calm)
+		}
+		c.Sleep(time.Second)
 	}
 }
 

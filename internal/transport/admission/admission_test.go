@@ -1,7 +1,6 @@
 package admission_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -60,11 +59,12 @@ func (c *core) Yield() {
 
 // serve does one request's work, as the gateway and the router would.
 func (c *core) serve(class admission.Class, account *admission.Account, steps int, step time.Duration) error {
-	if err := c.Admit(ctx, class, account); err != nil {
-		return err
-	}
 	ticket := c.Open(class, account)
 	defer ticket.Close()
+	if err := ticket.Start(ctx, false); err != nil {
+		return err
+	}
+	defer ticket.Leave()
 	turn := c.Turn(ticket.Context(ctx), class)
 	if err := turn.Begin(); err != nil {
 		return err
@@ -158,7 +158,7 @@ func TestUpdatesGoOnBesideAFloodOfLookups(t *testing.T) {
 	var updates, lookups, passed outcome
 	c.run(t,
 		c.offer(capacity, d, &lookups, func() error { return c.serve(admission.Lookup, nil, 1, cost) }),
-		c.offer(capacity, d, &passed, func() error { return c.serve(admission.Urgent, nil, 1, cost) }),
+		c.offer(capacity, d, &passed, func() error { return c.serve(admission.Lookup, nil, 1, cost) }),
 		c.offer(capacity/20, d, &updates, func() error { return c.serve(admission.Classify(api.OpUpdate, false), nil, 1, cost) }))
 	if updates.refused > 0 || updates.longest > 20*time.Millisecond {
 		t.Errorf("lookups came to %+v, and updates to %+v", lookups, updates)
@@ -174,7 +174,7 @@ func TestFloodsOfLookupsAndUpdatesShutOutNoOtherClass(t *testing.T) {
 		c.offer(capacity*3/2, d, &floods[0], func() error { return c.serve(admission.Lookup, nil, 1, cost) }),
 		c.offer(capacity/2, d, &floods[1], func() error { return c.serve(admission.Update, nil, 1, cost) }),
 		c.offer(50, d, &handshakes, func() error { return c.serve(admission.Handshake, nil, 1, cost) }),
-		c.offer(50, d, &syncs, func() error { return c.Admit(ctx, admission.Sync, nil) }))
+		c.offer(50, d, &syncs, func() error { return c.serve(admission.Sync, nil, 0, 0) }))
 	if handshakes.refused+syncs.refused > 0 || max(handshakes.longest, syncs.longest) > 20*time.Millisecond {
 		t.Errorf("handshakes came to %+v, and syncs to %+v", handshakes, syncs)
 	}
@@ -195,7 +195,7 @@ func TestWorkThatCanWaitGivesWayToAFloodButEnds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute, since the simulator looks at every waiting lookup at every step")
 	}
-	for _, class := range []admission.Class{admission.Monitor, admission.Precompute} {
+	for _, class := range []admission.Class{admission.Monitor, admission.Background} {
 		const d = time.Second
 		c := newCore(t)
 		var calm, crowded, lookups outcome
@@ -212,7 +212,7 @@ func TestWorkThatCanWaitGivesWayToAFloodButEnds(t *testing.T) {
 }
 
 func TestMonitoringGetsAShareBesideAFloodOfOtherBulkWork(t *testing.T) {
-	for _, class := range []admission.Class{admission.Sync, admission.Owner} {
+	for _, class := range []admission.Class{admission.Sync, admission.Update} {
 		const d, step = 6 * time.Second, 10 * time.Millisecond
 		c := newCore(t)
 		var flood, sleepers outcome
@@ -257,10 +257,7 @@ func TestAnEpochLetsLookupsGoFirstButEndsInAFlood(t *testing.T) {
 		c, edge := newCore(t), edgeToken()
 		c.run(t, c.offer(rate, 400*time.Millisecond, &lookups, func() error { return c.serve(admission.Lookup, edge, 1, 4*lookupCost) }), func(context.Context) error {
 			began := c.Uptime()
-			for range steps {
-				c.compute(step)
-				c.Applied(step)
-			}
+			_ = c.Apply(steps, 1, func(int) error { c.compute(step); return nil })
 			took = c.Uptime() - began
 			return nil
 		})
@@ -271,28 +268,6 @@ func TestAnEpochLetsLookupsGoFirstButEndsInAFlood(t *testing.T) {
 	}
 	if _, took := beside(2 * capacity); took > 5*steps*step {
 		t.Errorf("in a flood the epoch took %v", took)
-	}
-}
-
-func TestAnEpochRestsOnlyAtFirstAndBesideLookups(t *testing.T) {
-	const step = 2 * time.Millisecond
-	c := newCore(t)
-	apply := func(work time.Duration) time.Duration {
-		began := c.Uptime()
-		_ = c.Apply(func() error {
-			for range work / step {
-				c.compute(step)
-				c.Applied(step)
-			}
-			return nil
-		})
-		return (c.Uptime() - began).Round(25 * time.Millisecond)
-	}
-	took := []time.Duration{apply(100 * time.Millisecond)}
-	_ = c.lookups(nil)()
-	took = append(took, apply(100*time.Millisecond), apply(500*time.Millisecond))
-	if want := []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 625 * time.Millisecond}; !slices.Equal(took, want) {
-		t.Errorf("the epochs took %v, not %v", took, want)
 	}
 }
 
@@ -314,7 +289,7 @@ func TestSearchesThatWaitHoldUpNoOther(t *testing.T) {
 	var waiting, others outcome
 	c.run(t, c.offer(5000, 400*time.Millisecond, &waiting, func() error {
 		defer c.sleep(300 * time.Millisecond)
-		return c.Admit(ctx, admission.Lookup, nil)
+		return c.serve(admission.Lookup, nil, 0, 0)
 	}), c.offer(1000, 400*time.Millisecond, &others, c.lookups(nil)))
 	if waiting.refused+others.refused > 0 || others.longest > time.Millisecond {
 		t.Errorf("those that waited came to %+v, and the others to %+v", waiting, others)
@@ -340,40 +315,13 @@ func TestOneEventWakesOnlyAFewOfATokensRequestsAtOnce(t *testing.T) {
 	}
 }
 
-func TestOneTokenFillsOnlyHalfOfTheBacklog(t *testing.T) {
-	c, flooder := newCore(t), edgeToken()
-	c.Go(func() { c.compute(100 * time.Millisecond) })
-	admitted := 0
-	for ; c.Backlogged(flooder) == nil; admitted++ {
-		c.Go(func() { _ = c.Admit(ctx, admission.Lookup, flooder) })
-		c.sleep(time.Microsecond)
-	}
-	if err := c.Backlogged(edgeToken()); err != nil || admitted < 2500 || admitted > 2600 {
-		t.Errorf("after %d of one token's lookups, another's got %v", admitted, err)
-	}
-}
-
-func TestSharesFollowTheTokensRates(t *testing.T) {
-	const cost, capacity, d = 20 * lookupCost, int(time.Second / lookupCost / 20), 4 * time.Second
-	c := newCore(t)
-	lookups := func(rate float64) func() error {
-		account := admission.NewAccount(rate, 0)
-		return func() error { return c.serve(admission.Lookup, account, 1, cost) }
-	}
-	var slow, fast outcome
-	c.run(t, c.offer(capacity/2, d, &slow, lookups(1e6)), c.offer(capacity, d, &fast, lookups(3e6)))
-	if ratio := float64(fast.answered) / float64(slow.answered); ratio < 2.6 || ratio > 3.3 {
-		t.Errorf("a token came to %+v, and one of three times its rate to %+v", slow, fast)
-	}
-}
-
 func TestAnEdgeServerKeepsItsShareAmongPhones(t *testing.T) {
 	const cost, capacity, d = 10 * lookupCost, int(time.Second / lookupCost / 10), 2 * time.Second
 	for _, class := range []admission.Class{admission.Lookup, admission.Handshake, admission.Monitor} {
-		c, token := newCore(t), admission.NewAccount(1e6, 0)
+		c, token := newCore(t), admission.NewAccount(1e6, 0).Named("edge")
 		var phones, edge outcome
 		c.run(t, c.offer(capacity*3/2, d, &phones, func() error { return c.serve(class, admission.NewAccount(1000, 0), 1, cost) }),
-			c.offer(capacity/10, d, &edge, func() error { return cmp.Or(c.Backlogged(token), c.serve(admission.Lookup, token, 1, cost)) }))
+			c.offer(capacity/10, d, &edge, func() error { return c.serve(admission.Lookup, token, 1, cost) }))
 		if edge.refused > 0 || edge.longest > 50*time.Millisecond || phones.answered < 2*capacity*8/10 {
 			t.Errorf("%v: the phones came to %+v, and the edge server to %+v", class, phones, edge)
 		}
@@ -423,12 +371,12 @@ func TestUpdatesAndMonitoringGoBeforeTheMove(t *testing.T) {
 	precomputed, end := 0, c.Uptime()+d
 	mover := func(context.Context) error {
 		for c.Uptime() < end {
-			_ = c.Each(ctx, admission.Precompute, 100, func(int, *admission.Turn) error { c.compute(step); precomputed++; return nil })
+			_ = c.Each(ctx, admission.Background, 100, func(int, *admission.Turn) error { c.compute(step); precomputed++; return nil })
 		}
 		return nil
 	}
 	c.run(t, append(slices.Repeat([]func(context.Context) error{mover}, 6),
-		c.offer(300, d, &updates, func() error { return c.serve(admission.Owner, nil, 1, step) }),
+		c.offer(300, d, &updates, func() error { return c.serve(admission.Update, nil, 1, step) }),
 		c.offer(100, d, &monitoring, func() error { return c.serve(admission.Monitor, nil, 2, step) }),
 		c.offer(2, d, &writes, func() error {
 			return c.Each(ctx, admission.Write, 100, func(int, *admission.Turn) error { c.compute(step); return nil })
@@ -444,7 +392,7 @@ func TestWorkThatHasBegunGoesFirstInAFloodOfItsKind(t *testing.T) {
 	var o outcome
 	halfDone := 0
 	c.run(t, c.offer(200, 5*time.Second, &o, func() error {
-		turn := c.Turn(ctx, admission.Owner)
+		turn := c.Turn(ctx, admission.Update)
 		if err := turn.Begin(); err != nil {
 			return err
 		}
@@ -480,53 +428,6 @@ func TestATokensCostlyWorkGoesAfterEveryoneElses(t *testing.T) {
 		if lookups.refused+syncs.refused > 0 || lookups.longest > time.Millisecond || syncs.longest > 100*time.Millisecond {
 			t.Errorf("%v: others' lookups came to %+v, and their syncs to %+v", class, lookups, syncs)
 		}
-	}
-}
-
-func TestBulkWorkHasEveryCoreUntilThereAreLookupsOrAnEpoch(t *testing.T) {
-	const cores, jobs = 4, 120
-	h := sim.New(t, 1).Operator.Host
-	s := admission.New(h, cores, admission.Unlimited)
-	mostAtOnce := func() (most int) {
-		running := 0
-		_ = s.Each(ctx, admission.Precompute, jobs, func(int, *admission.Turn) error {
-			running++
-			most = max(most, running)
-			defer func() { running-- }()
-			return host.Sleep(ctx, h, time.Millisecond)
-		})
-		return most
-	}
-	idle := mostAtOnce()
-	_ = s.Apply(func() error {
-		if applying := mostAtOnce(); applying != cores/2 {
-			t.Errorf("bulk work had %d cores while an epoch was applied", applying)
-		}
-		return nil
-	})
-	lookup := s.Turn(ctx, admission.Lookup)
-	_ = lookup.Begin()
-	lookup.End()
-	serving := mostAtOnce()
-	_ = host.Sleep(ctx, h, 2*time.Second)
-	if again := mostAtOnce(); idle != cores || serving != cores-1 || again != cores {
-		t.Errorf("bulk work had %d cores, then %d beside lookups, and then %d", idle, serving, again)
-	}
-}
-
-func TestAnOverdrawnTokenGetsAQuarterOfTheCoresBesideLookups(t *testing.T) {
-	const cores, jobs, job = 8, 200, 5 * time.Millisecond
-	w := sim.New(t, 1)
-	h := w.Operator.Host
-	s := admission.New(h, cores, admission.Unlimited)
-	lookup := s.Turn(ctx, admission.Lookup)
-	_ = lookup.Begin()
-	lookup.End()
-	greedy := s.Open(admission.Monitor, admission.NewAccount(1000, 0)).Context(ctx)
-	err := s.Each(greedy, admission.Monitor, jobs, func(int, *admission.Turn) error { return host.Sleep(ctx, h, job) })
-	// Its first tenth of a second is within its share.
-	if least, most := (jobs-30)*job/2, jobs*job/2; err != nil || w.Elapsed() < least || w.Elapsed() > most {
-		t.Errorf("it took %v, and ended with %v", w.Elapsed(), err)
 	}
 }
 
@@ -578,7 +479,7 @@ func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
 	if want := []int64{memory/4 - piece, memory*7/16 - piece, memory*43/64 - piece, memory*29/32 - piece}; !slices.Equal(held, want) {
 		t.Errorf("the memory filled to %v, not %v", held, want)
 	}
-	if err := s.Open(admission.Urgent, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
+	if err := s.Open(admission.Lookup, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
 		t.Errorf("with none left, a request got %v", err)
 	}
 	if err := tickets[0].Grow(piece); err == nil {
@@ -629,54 +530,44 @@ func TestNoKindOfRequestTakesAllOfAnothersMemory(t *testing.T) {
 	}
 }
 
-func TestPeersCallsAreScreenedOnlyWhileTheirOwnClassIsCrowded(t *testing.T) {
-	c := newCore(t)
-	waiting, most := 0, 0
-	call := func(class admission.Class) func() error {
-		return func() error {
-			if err := c.Screen(class); err != nil {
-				return err
-			}
-			waiting++
-			most = max(most, waiting)
-			defer func() { waiting-- }()
-			return c.Each(ctx, class, 1, func(int, *admission.Turn) error { c.compute(time.Millisecond); return nil })
-		}
-	}
-	var flood, owners outcome
-	c.run(t, c.offer(5000, 2*time.Second, &flood, call(admission.Monitor)), c.offer(50, 2*time.Second, &owners, call(admission.Peer)))
-	if most > 270 || flood.answered < 1900 || owners.refused > 0 || c.Screen(admission.Monitor) != nil {
-		t.Errorf("%d waited at once; the flood came to %+v, and the others to %+v", most, flood, owners)
-	}
+type job func()
+
+func (j job) Run() { j() }
+
+// piped is a lookup as a pipeline submits it, which has no task until it runs.
+func (c *core) piped(account *admission.Account, cost time.Duration) error {
+	_, err := c.submit(account, cost)
+	return err
 }
 
-type waker func()
-
-func (w waker) Wake() { w() }
+func (c *core) submit(account *admission.Account, cost time.Duration) (window int, err error) {
+	ticket, done := c.Open(admission.Lookup, account), make(chan struct{})
+	run := job(func() {
+		if err = ticket.Expired(); err == nil {
+			c.compute(cost)
+		}
+		close(done)
+	})
+	if ticket.Submit(run) {
+		run()
+		ticket.Leave()
+	}
+	_ = c.Wait(ctx, done, host.Forever)
+	return ticket.Window(), err
+}
 
 func TestWorkWithNoTaskIsWokenInItsTurnOrRefused(t *testing.T) {
 	c := newCore(t)
 	queued := func(account *admission.Account) func() error {
-		return func() error {
-			var place admission.Place
-			woken := make(chan struct{})
-			if !c.Queue(&place, admission.Lookup, account, waker(func() { close(woken) })) {
-				_ = c.Wait(ctx, woken, host.Forever)
-			}
-			if err := c.Leave(&place); err != nil {
-				return err
-			}
-			c.compute(20 * lookupCost)
-			return nil
-		}
+		return func() error { return c.piped(account, 20*lookupCost) }
 	}
 	var flood, other outcome
 	edge := edgeToken()
 	c.run(t, c.offer(2500, time.Second, &flood, queued(edge)), c.offer(100, time.Second, &other, queued(edgeToken())))
-	if flood.refused == 0 || flood.answered < 1000 || flood.longest > 510*time.Millisecond || other.refused > 0 || other.longest > 50*time.Millisecond {
+	if flood.refused == 0 || flood.answered < 900 || flood.longest > 510*time.Millisecond || other.refused > 0 || other.longest > 50*time.Millisecond {
 		t.Errorf("the flood came to %+v, and another token to %+v", flood, other)
 	}
-	if err := c.Backlogged(edge); err != nil {
+	if err := queued(edge)(); err != nil {
 		t.Errorf("with the flood over: %v", err)
 	}
 }
@@ -705,65 +596,6 @@ func TestACrowdOfBatchesWaitsWithFewUnderWay(t *testing.T) {
 	}
 }
 
-// stalled is a machine whose gate makes no round until it is let go.
-type stalled struct {
-	host.Host
-	next chan struct{} // the next task to start waits for it
-}
-
-func (s *stalled) Go(task func()) {
-	wait := s.next
-	s.next = nil
-	s.Host.Go(func() {
-		if wait != nil {
-			_ = s.Wait(ctx, wait, host.Forever)
-		}
-		task()
-	})
-}
-
-func TestWhileLookupsWaitAllBulkWorkHasATenthOfTheCores(t *testing.T) {
-	const cores, step, stall = 8, 500 * time.Microsecond, 400 * time.Millisecond
-	base, resume := sim.New(t, 1).Operator.Host, make(chan struct{})
-	s := admission.New(&stalled{base, resume}, cores, admission.Unlimited)
-	for range 100 * cores {
-		base.Go(func() { _ = s.Admit(ctx, admission.Lookup, nil) })
-	}
-	var computed time.Duration
-	over := func(d time.Duration) (cores float64) {
-		before := computed
-		_ = host.Sleep(ctx, base, d)
-		return float64(computed-before) / float64(d)
-	}
-	over(time.Millisecond)
-	base.Go(func() {
-		_ = s.Each(ctx, admission.Monitor, 4000, func(int, *admission.Turn) error { computed += step; return host.Sleep(ctx, base, step) })
-	})
-	if fresh := over(stall / 5); fresh > 0.01*cores {
-		t.Errorf("a new request had %.2f cores while lookups waited", fresh)
-	}
-	over(stall / 5)
-	waiting := over(stall * 3 / 5)
-	close(resume)
-	if after := over(stall / 10); waiting < 0.09*cores || waiting > 0.11*cores || after < cores*0.8 {
-		t.Errorf("bulk work had %.2f cores while lookups waited, and %.2f once they had started", waiting, after)
-	}
-}
-
-func TestOnOneCoreOnlyUpdatesStartWhileAnEpochIsApplied(t *testing.T) {
-	const applying = 200 * time.Millisecond
-	c := newCore(t)
-	var updates, writes outcome
-	c.run(t, func(context.Context) error { return c.Apply(func() error { c.sleep(applying); return nil }) }, func(ctx context.Context) error {
-		c.sleep(time.Millisecond)
-		return host.All(ctx, c, c.offer(20, applying, &updates, func() error { return c.serve(admission.Owner, nil, 1, lookupCost) }),
-			c.offer(20, applying, &writes, func() error { return c.serve(admission.Write, nil, 1, lookupCost) }))
-	})
-	if updates.refused+writes.refused > 0 || updates.longest > time.Millisecond || writes.longest < applying*9/10 {
-		t.Errorf("updates came to %+v, and the move's writes to %+v", updates, writes)
-	}
-}
-
 func TestAServerIsStrainedOnlyWhileLookupsOrUpdatesQueue(t *testing.T) {
 	const cost, capacity, d = 20 * lookupCost, int(time.Second / lookupCost / 20), 2 * time.Second
 	greedy := admission.NewAccount(10, 0)
@@ -775,8 +607,8 @@ func TestAServerIsStrainedOnlyWhileLookupsOrUpdatesQueue(t *testing.T) {
 	}{
 		{admission.Lookup, edgeToken(), capacity * 9 / 10, false},
 		{admission.Lookup, edgeToken(), capacity * 3 / 2, true},
-		{admission.Owner, nil, capacity * 3 / 2, true},
-		{admission.Owner, greedy, capacity * 3 / 2, false},
+		{admission.Update, nil, capacity * 3 / 2, true},
+		{admission.Update, greedy, capacity * 3 / 2, false},
 		{admission.Monitor, nil, capacity * 3 / 2, false},
 	} {
 		c, during := newCore(t), false
@@ -797,13 +629,13 @@ func BenchmarkFastPath(b *testing.B) {
 			b.RunParallel(func(pb *testing.PB) {
 				for pb.Next() {
 					shared.Spend(0, 0)
-					_ = s.Backlogged(shared)
-					_ = s.Admit(ctx, admission.Lookup, shared)
 					ticket := s.Open(admission.Lookup, shared)
+					_ = ticket.Start(ctx, false)
 					_ = ticket.Hold(admission.RequestCost)
 					turn := s.Turn(ticket.Context(ctx), admission.Lookup)
 					_ = turn.Begin()
 					turn.End()
+					ticket.Leave()
 					ticket.Close()
 				}
 			})

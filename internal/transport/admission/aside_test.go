@@ -3,6 +3,7 @@ package admission_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -30,3 +31,5 @@ func TestAWaitForTheDiskHoldsNoTurn(t *testing.T) {
 type bubbleHost struct{ host.OS }
 
 func (bubbleHost) Yield() {}
+
+func (bubbleHost) Monotonic() time.Duration { return time.Duration(time.Now().UnixNano()) }

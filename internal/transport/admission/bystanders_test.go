@@ -2,9 +2,11 @@ package admission_test
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
@@ -75,7 +77,7 @@ func TestAnUpdateDoesNotWaitForALongTurnOfMonitoring(t *testing.T) {
 	var sleepers, updates outcome
 	c.run(t,
 		c.offer(2, d, &sleepers, func() error { return c.serve(admission.Monitor, nil, 2000, step) }),
-		c.offer(30, d, &updates, func() error { return c.serve(admission.Owner, nil, 2, step) }))
+		c.offer(30, d, &updates, func() error { return c.serve(admission.Update, nil, 2, step) }))
 	if updates.refused+sleepers.refused > 0 || updates.longest > 20*time.Millisecond {
 		t.Errorf("updates came to %+v, and the sleepers to %+v", updates, sleepers)
 	}
@@ -125,8 +127,7 @@ func TestExpiredLookupsHoldUpNoFreshOne(t *testing.T) {
 	c.Go(func() { c.compute(time.Second) })
 	c.sleep(time.Millisecond)
 	for range 2500 {
-		place := new(admission.Place)
-		c.Queue(place, admission.Lookup, edge, waker(func() { c.Go(func() { _ = c.Leave(place) }) }))
+		c.Go(func() { _ = c.piped(edge, lookupCost) })
 	}
 	c.sleep(time.Second - 2*time.Millisecond)
 	var fresh, handshakes outcome
@@ -203,13 +204,16 @@ func TestTheUsualHandshakesGoOnBesideACrowdOfNewPhones(t *testing.T) {
 // A request must be read before it can be refused. Here that takes a quarter of a lookup's time, and
 // another edge releases four seconds' lookups in one, each of which its phone repeats once.
 func TestASteadyEdgeServerKeepsItsLookupsWhileABurstIsRefused(t *testing.T) {
-	knownbug.Expect(t, missedBystanders)
 	const calm, lookup = 2 * time.Second, slowness * lookupCost
 	c, edge, stranger, usual := newCore(t), edgeToken(), edgeToken(), int(time.Second/lookup)*7/10
+	readers := map[*admission.Account]*host.Slots{edge: host.NewSlots(c, 1, math.MaxInt), stranger: host.NewSlots(c, 1, math.MaxInt)}
 	ask := func(account *admission.Account) error {
 		const phonesPatience = 750 * time.Millisecond
 		began := c.Uptime()
+		_ = readers[account].Take(ctx, host.Forever) // each pipeline has one reader, which pays as the gateway's does
 		c.compute(lookup / 4)
+		c.Pay(admission.Lookup, account, lookup/4)
+		readers[account].Release()
 		if err := c.serve(admission.Lookup, account, 1, lookup*3/4); err != nil || c.Uptime()-began <= phonesPatience {
 			return err
 		}

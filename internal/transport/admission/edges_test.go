@@ -16,14 +16,6 @@ const slowLookup = 8 * lookupCost
 
 const slowCapacity = int(time.Second / slowLookup)
 
-// piped is a lookup as a pipeline admits it.
-func (c *core) piped(account *admission.Account, cost time.Duration) error {
-	if err := c.Backlogged(account); err != nil {
-		return err
-	}
-	return c.serve(admission.Lookup, account, 1, cost)
-}
-
 // edges returns the tasks of some edges that share a token and a rate, and what becomes of each one's lookups.
 func (c *core) edges(token *admission.Account, prefix string, n, rate int, d, cost time.Duration) ([]func(context.Context) error, []outcome) {
 	tasks, outcomes := make([]func(context.Context) error, n), make([]outcome, n)
@@ -74,15 +66,16 @@ func TestEqualEdgesLoseEquallyWhenTheirServerSlows(t *testing.T) {
 func TestNamesGainNothingAgainstAnotherToken(t *testing.T) {
 	for _, names := range []int{2, 64, 1 << 20} {
 		c, greedy, plain, next := newCore(t), edgeToken(), edgeToken(), 0
-		var many, one outcome
+		var many, one, manyInTime, oneInTime outcome
+		c.Go(func() { c.sleep(2 * time.Second); manyInTime, oneInTime = many, one }) // after that, only one may have a queue left
 		c.run(t,
 			c.offer(2*slowCapacity, 2*time.Second, &many, func() error {
 				next++
 				return c.piped(greedy.Named(strconv.Itoa(next%names)), slowLookup)
 			}),
 			c.offer(2*slowCapacity, 2*time.Second, &one, func() error { return c.piped(plain, slowLookup) }))
-		if many.answered > one.answered*11/10 {
-			t.Errorf("a token with %d names came to %+v, and one with none to %+v", names, many, one)
+		if manyInTime.answered > oneInTime.answered*11/10 {
+			t.Errorf("a token with %d names came to %+v, and one with none to %+v", names, manyInTime, oneInTime)
 		}
 	}
 }

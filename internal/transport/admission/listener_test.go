@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
-// paced is a machine whose gate makes no round until its channel is closed, and that refuses nobody for waiting.
+// paced is a machine whose poll of the network lasts until its channel is closed, and that refuses nobody for waiting.
 type paced struct {
 	host.OS
 	resume chan struct{}
@@ -26,6 +26,7 @@ func (p paced) Wait(ctx context.Context, done <-chan struct{}, _ time.Duration) 
 func TestConnectionsAreClosedOnlyWhileTooManyAwaitHandshakes(t *testing.T) {
 	machine := paced{resume: make(chan struct{})}
 	s := admission.New(machine, 1, admission.Unlimited)
+	go s.Pay(admission.Lookup, nil, time.Second) // which takes the core for a poll
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +40,8 @@ func TestConnectionsAreClosedOnlyWhileTooManyAwaitHandshakes(t *testing.T) {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go func() {
 				defer conn.Close()
-				if s.Admit(ctx, admission.Handshake, nil) == nil {
+				if ticket := s.Open(admission.Handshake, nil); ticket.Start(ctx, false) == nil {
+					defer ticket.Leave()
 					conn.Write([]byte("served"))
 				}
 			}()

@@ -17,7 +17,6 @@ func (c *core) besideDearLookups(t *testing.T, d time.Duration, tasks ...func(co
 	const cost = 2 * time.Millisecond
 	edge, rate := edgeToken(), c.Cores()*int(time.Second/cost)*11/10
 	c.run(t, c.offer(rate, time.Second+time.Second/10, new(outcome), c.lookups(edge)))
-	c.SpendRespites()
 	waiting := 0 // an edge bounds its calls
 	c.run(t, append(tasks, c.offer(rate, d, &lookups, func() error {
 		if waiting >= 60*c.Cores() {

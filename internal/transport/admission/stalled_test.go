@@ -34,12 +34,3 @@ func TestOneLogsStalledTurnsStopNoOtherLog(t *testing.T) {
 		}
 	}
 }
-
-func TestOneLogsStalledEpochStopsNoOtherLogOnOneCore(t *testing.T) {
-	c := newCores(t, 1)
-	c.Go(func() { _ = c.ForLog("old").Apply(func() error { c.sleep(time.Minute); return nil }) })
-	c.sleep(2 * time.Second)
-	if err := c.ForLog("new").Enter(ctx, admission.Monitor); err != nil {
-		t.Error(err)
-	}
-}

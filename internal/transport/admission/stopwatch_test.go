@@ -20,14 +20,14 @@ func TestWaitsThatOverlapCountOnce(t *testing.T) {
 	}
 }
 
-// bubbleClock is a host whose uptime follows a synctest bubble's clock.
+// bubbleClock is a host whose clock follows a synctest bubble's clock.
 type bubbleClock struct {
 	host.OS
 	began time.Time
 }
 
-func (b bubbleClock) Uptime() time.Duration { return time.Since(b.began) }
-func (bubbleClock) Yield()                  {}
+func (b bubbleClock) Monotonic() time.Duration { return time.Since(b.began) }
+func (bubbleClock) Yield()                     {}
 
 func TestATicketKnowsItsWaitForATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

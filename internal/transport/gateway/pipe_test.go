@@ -340,8 +340,8 @@ func (p patient) Wait(ctx context.Context, done <-chan struct{}, limit time.Dura
 	return p.OS.Wait(ctx, done, limit)
 }
 
-// Uptime runs slowly, since a piped request's wait is judged by the clock and not by a timer.
-func (p patient) Uptime() time.Duration { return p.OS.Uptime() / 1000 }
+// Monotonic runs slowly, since a piped request's wait is judged by the clock and not by a timer.
+func (p patient) Monotonic() time.Duration { return p.OS.Monotonic() / 1000 }
 
 func TestRepliesFindTheirOwnSearches(t *testing.T) {
 	r := newRigOf(t, patient{}, 1, 1<<30, mirror).piped(true)

@@ -48,7 +48,7 @@ func TestOnlyAValidTraceparentIsKept(t *testing.T) {
 
 func TestWhatIsSlowDependsOnTheClass(t *testing.T) {
 	for class, limit := range map[admission.Class]time.Duration{
-		admission.Urgent: slowLookup, admission.Lookup: slowLookup, admission.Update: slowOther, admission.Sync: slowOther, admission.Monitor: slowOther,
+		admission.Lookup: slowLookup, admission.Update: slowOther, admission.Sync: slowOther, admission.Monitor: slowOther,
 	} {
 		if isSlow(class, limit-1) || !isSlow(class, limit) {
 			t.Errorf("%v does not become slow at %v", class, limit)

@@ -17,7 +17,7 @@ func TestOnlyAnEdgesSearchOnANamedPipelineGetsAGrant(t *testing.T) {
 	r := newRig(t, 1<<30, func(_ context.Context, _ *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
 		return api.Reply{Body: append(out, 'a')}, nil
 	})
-	r.window = func(*admission.Account) int { return 0x0102 }
+	r.window = func(*admission.Ticket) int { return 0x0102 }
 	edges, phones := r.minter.Edge(time.Hour, 0), r.minter.Lookup(time.Hour, 0)
 	for _, test := range []struct {
 		protocol, token string
@@ -51,7 +51,7 @@ func TestAnEdgeKeepsItsExcessFromTheServer(t *testing.T) {
 		}
 		return api.Reply{Body: append(out, 0)}, nil
 	}).piped(false)
-	r.window = func(*admission.Account) int { return window }
+	r.window = func(*admission.Ticket) int { return window }
 	search := api.Request{Op: api.OpSearch, Token: r.minter.Edge(time.Hour, 0)}
 	must(r.send(search))
 	stalled.Store(true)
