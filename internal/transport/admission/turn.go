@@ -180,7 +180,7 @@ func (s *Scheduler) Pay(class Class, account *Account, used time.Duration) {
 	s.charge(w, now, used)
 	s.unpolled -= min(used, longestCharge)
 	s.mu.Unlock()
-	if s.acquire(context.Background(), w, now, host.Forever) == nil {
+	if s.acquire(context.Background(), w, now, classes[class].patience) == nil {
 		s.mu.Lock()
 		s.unpolled += slice // so that the core is not used again until a processor is free of the next step
 		s.mu.Unlock()
