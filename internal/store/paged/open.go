@@ -56,7 +56,7 @@ func (s *Store) open(held *span) (err error) {
 	config := tree.Config{
 		Bits: s.config.Bits, Range: s.config.Bits.All(), Budget: s.config.heap(),
 		TrailBytes: s.config.trailBytes(), Workers: max(s.config.Workers, 1),
-		Pace:    func(bytes int) error { s.purges.Step(); return pace(bytes) },
+		Pace: func(bytes int) error { s.purges.Step(); return pace(bytes) },
 		Each: s.each, Follow: s.follow, Takes: takes, Supersede: supersede, Redact: redact,
 	}
 	if s.tree, err = tree.Open(s.host, s.config.diskOf, config); err != nil {

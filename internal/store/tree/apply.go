@@ -42,7 +42,9 @@ func (t *Tree) Apply(ctx context.Context, e *epoch.Epoch) error {
 	}
 	each := t.config.Each
 	if each == nil {
-		each = func(n, cores int, step func(int) error) error { return host.Each(t.host, n, min(cores, t.config.Workers), step) }
+		each = func(n, cores int, step func(int) error) error {
+			return host.Each(t.host, n, min(cores, t.config.Workers), step)
+		}
 	}
 	err = each(len(own), 1+leaves/leavesPerWorker, func(i int) error {
 		p := &t.partitions[i]
