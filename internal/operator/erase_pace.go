@@ -26,6 +26,11 @@ func (o Operator) awaitApplied(ctx context.Context, servers []string, round []*p
 	for _, r := range round {
 		size = max(size, r.Size)
 	}
+	return o.AwaitSize(ctx, servers, size)
+}
+
+// AwaitSize waits for some servers to have a head of some size, for roundPatience at most, and returns those that have.
+func (o Operator) AwaitSize(ctx context.Context, servers []string, size kt.Size) []string {
 	applied, end := make([]string, len(servers)), o.Host.Uptime()+roundPatience
 	_ = host.Each(o.Host, len(servers), confirmsAtOnce, func(i int) error { // the caller sees that ctx has ended
 		for {

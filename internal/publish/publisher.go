@@ -38,6 +38,7 @@ type Publisher struct {
 
 	mu        sync.Mutex
 	standings map[kt.Hash]standing // by the log's ID
+	published map[kt.Hash]kt.Size  // likewise: the size of the latest head that showed a row
 	turn      int                  // spreads calls over the replicas
 }
 
@@ -79,6 +80,7 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 		}
 		if call.Name == protocol.Publish.Name {
 			s.obstacle = cmp.Or(s.obstacle, s.full)
+			p.pace(ctx, log, s, len(pending))
 		}
 		calls := cut(pending)
 		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.callIn(ctx, call, log, s, calls[i]) }))
@@ -93,6 +95,26 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 	}
 	postpone(pending, "the label has moved to a log that this folder lacks: copy the latest config/ into the folder")
 	return results, lie
+}
+
+// pace holds a large batch back until a log's lookup servers have applied the rows before it. A log commits rows faster
+// than a small lookup server can apply them, and a server that lags refuses every phone which has seen a later head.
+func (p *Publisher) pace(ctx context.Context, log *layout.Log, s standing, rows int) {
+	p.mu.Lock()
+	size := p.published[log.ID()]
+	p.mu.Unlock()
+	if rows >= callRows && size > 0 {
+		p.Operator.AwaitSize(ctx, s.lookups, size)
+	}
+}
+
+func (p *Publisher) notePublished(log *layout.Log, size kt.Size) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.published == nil {
+		p.published = map[kt.Hash]kt.Size{}
+	}
+	p.published[log.ID()] = max(p.published[log.ID()], size)
 }
 
 // attempt is one row on its way through the logs. Its result has no outcome while it is to go on to the next.
@@ -163,6 +185,9 @@ func (p *Publisher) callOne(ctx context.Context, call rowsCall, log *layout.Log,
 		return answerer, nil
 	}
 	size, unverified := p.verify(ctx, log, replicas, rows.Each, answer)
+	if unverified == nil {
+		p.notePublished(log, size)
+	}
 	for i, a := range attempts {
 		switch *a.result = resultOf(log, answer, i); {
 		case a.result.Outcome == Conflict && rows.Each[i].Replaces && rows.Each[i].Versions == answer.Each[i].Versions:

@@ -23,6 +23,7 @@ type standing struct {
 	full      string   // why it should be given no new value now
 	successor kt.Hash  // the log that its labels move to, or zero
 	replicas  []string // those to call, unless it has ended or has an obstacle
+	lookups   []string // its lookup servers that are ready
 }
 
 func (p *Publisher) standingOf(log *layout.Log) standing {
@@ -80,6 +81,11 @@ func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.En
 	}
 	if sealed { // it takes nothing, and only sends the rows on
 		return s
+	}
+	for _, n := range log.Lookups {
+		if servers[n.Name].Ready() {
+			s.lookups = append(s.lookups, n.Name)
+		}
 	}
 	if _, s.full = servers.LookupRoom(log); len(s.replicas) == 0 {
 		s.obstacle = inLog(log, "none of its replicas is ready")

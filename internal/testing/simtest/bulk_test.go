@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -53,7 +52,6 @@ func TestALargeErasureLeavesNoSlowServerBehind(t *testing.T) {
 }
 
 func TestALargePublicationLeavesNoSlowServerBehind(t *testing.T) {
-	knownbug.Expect(t, "the lookup server fell behind by")
 	outrun(t, func(c *cluster, labels []string) error {
 		p := newPublisher(c.operator)
 		c.Operator.Host.Go(func() { _ = p.Watch(ctx) })
