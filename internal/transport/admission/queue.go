@@ -134,26 +134,31 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 
 // charge counts some seconds of the whole server against a leaf and all that are above it.
 func (q *queue) charge(seconds float64, now time.Duration, congested bool) {
-	for ; q.parent != nil; q = q.parent {
-		memory, learnt := usualMemory, seconds/usualMemory.Seconds()
-		if congested {
-			memory, learnt = congestedMemory, 0
-		}
+	memory, learnt := usualMemory, seconds/usualMemory.Seconds()
+	if congested {
+		memory, learnt = congestedMemory, 0
+	}
+	for ; q != nil; q = q.parent {
 		q.usual, q.charged = q.usual*math.Exp(-float64(now-q.charged)/float64(memory))+learnt, now
-		q.spent = max(q.spent, q.parent.clock) + seconds/q.weight()
+		if q.parent != nil {
+			q.spent = max(q.spent, q.parent.clock) + seconds/q.weight()
+		}
 	}
 }
 
+// part is the usual use as a part of its parent's. So it keeps its force when all work gets dearer, as on a host that steals time.
+func (q *queue) part() float64 { return min(q.usual/max(q.parent.usual, 0.25), q.most) }
+
 func (q *queue) weight() float64 {
-	switch usual := min(q.usual, q.most); {
+	switch {
 	case q.least == 0:
-		return max(usual, siblingWeight/float64(max(len(q.parent.active), 1)))
+		return max(q.part(), siblingWeight/float64(max(len(q.parent.active), 1)))
 	case !q.rest:
-		return q.least + usual
+		return q.least + q.part()
 	}
 	left := 1.0
 	for _, sibling := range q.parent.active {
-		left -= min(sibling.usual, sibling.most)
+		left -= sibling.part()
 	}
 	return max(left, q.least)
 }
