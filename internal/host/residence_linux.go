@@ -51,19 +51,26 @@ const surveyStep, surveyRest = 250 * time.Microsecond, 10 * time.Millisecond
 // manyBlocked tasks suggest a disk that hangs. Its faults are counted only once they end.
 const manyBlocked = 100
 
+// quietRounds is the least gap between two surveys, while faults are few. Those cost less than a survey would.
+const quietRounds = 30
+
 // watchEvictions surveys all views again whenever the process has waited in a fault, since the system tells nobody what it evicts.
 func watchEvictions() {
-	for seen := int64(0); ; time.Sleep(10 * surveyRest) {
+	var seen, surveyed int64 // counts of faults
+	for rested := quietRounds; ; rested++ {
 		var used unix.Rusage
-		_ = unix.Getrusage(unix.RUSAGE_SELF, &used)                                  // only a bad argument fails
-		if faults := int64(used.Majflt); faults != seen || Blocked() > manyBlocked { //nolint:unconvert // it is narrower on some processors
-			noteMisses(int32(min(faults-seen, manyMisses)))
-			seen = faults
+		_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // only a bad argument fails
+		faults := int64(used.Majflt)                //nolint:unconvert // it is narrower on some processors
+		noteMisses(int32(min(faults-seen, manyMisses)))
+		seen = faults
+		if faults != surveyed && (Missing() || rested >= quietRounds) || Blocked() > manyBlocked {
+			surveyed, rested = faults, 0
 			evicting.Store(surveyViews())
 		} else {
 			evicting.Store(false)
 		}
 		ageMisses()
+		time.Sleep(10 * surveyRest)
 	}
 }
 
