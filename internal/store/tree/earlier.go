@@ -351,8 +351,9 @@ func (t *Tree) PrefetchRoots(p epoch.Partition, entries []kt.Position) {
 	t.prefetch(p, entries, (*branch).askRoots)
 }
 
+// prefetch does nothing while few pages are missing, since finding a root's pages costs as much as reading a cached one.
 func (t *Tree) prefetch(p epoch.Partition, entries []kt.Position, ask func(root *branch, entries []stamp)) {
-	if t.holds(p) != nil || t.view.Load().admit(entries) != nil {
+	if !host.Missing() || t.holds(p) != nil || t.view.Load().admit(entries) != nil {
 		return
 	}
 	stamps := make([]stamp, len(entries))
