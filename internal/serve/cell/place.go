@@ -49,6 +49,15 @@ func (p *Place) Votes() bool { return p.Self.Role == layout.Replica && p.Own().U
 // counterpartCells is how many of another log's cells one replica may ask.
 const counterpartCells = 4
 
+// Anchor returns the partition whose holders the server asks when any replica of a cell would do.
+// A replica's is one of its own, and the lookup servers are spread evenly over all.
+func (p *Place) Anchor() epoch.Partition {
+	if i := slices.Index(p.Log.Lookups, p.Self); i >= 0 {
+		return epoch.Partition(i * p.Log.PartitionBits.All().Len() / len(p.Log.Lookups))
+	}
+	return p.Self.Partitions.First
+}
+
 // Counterparts names a few replicas of another log, which may be nil. The first is the one whose
 // place there is most like this one.
 func (p *Place) Counterparts(other *layout.Log) (names []string) {

@@ -38,7 +38,7 @@ func (f *Follower) RequestLease(renewal *protocol.Renewal) (*protocol.Promise, e
 	}
 	const upstreamLimit = callLimit / 2 // which a distant server would only wait out
 	if place.Own().Upstream != "" && f.Leases.RoundTrip() < upstreamLimit {
-		relay := place.Log.Cell(place.Own().Upstream).Holder(place.Self.Partitions.First)
+		relay := place.Log.Cell(place.Own().Upstream).Holder(place.Anchor())
 		if promise, err := protocol.Renew.Call(ctx, f.env.Net, relay.Name, renewal, upstreamLimit); err == nil {
 			return promise, nil
 		}

@@ -66,7 +66,7 @@ func (f *Follower) mostCellsLack(ctx context.Context, ask func(ctx context.Conte
 	_, cells := f.above()
 	leased, errs := make([]bool, len(cells)), make([]error, len(cells))
 	_ = host.Each(f.env.Host, len(cells), len(cells), func(i int) error { // errs has the results
-		leased[i], errs[i] = ask(ctx, cells[i].Holder(place.Self.Partitions.First).Name)
+		leased[i], errs[i] = ask(ctx, cells[i].Holder(place.Anchor()).Name)
 		return nil
 	})
 	lacking, asked := 0, len(cells)

@@ -114,7 +114,7 @@ func toRelay[Q, A any](ctx context.Context, f *Follower, m rpc.Method[Q, A], q *
 			return nil, api.Errorf(api.Unavailable, "the layout has just changed")
 		}
 		choice := f.tree.choose(f.env.Host.Uptime())
-		relay := cells[choice%len(cells)].Holder(f.Place().Self.Partitions.First)
+		relay := cells[choice%len(cells)].Holder(f.Place().Anchor())
 		a, err = m.Call(ctx, f.env.Net, relay.Name, q, relayLimit)
 		if ctx.Err() != nil {
 			break

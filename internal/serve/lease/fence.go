@@ -3,13 +3,11 @@ package lease
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -50,16 +48,13 @@ type quorum struct {
 	servers int
 }
 
-// quorum spreads the lookup servers evenly over the partitions. A replica asks its own, and so counts itself if it votes.
+// quorum goes by the server's anchor. A replica thus asks about its own partition, and counts itself if it votes.
 func (k *Keeper) quorum() *quorum {
 	place := k.server.Place()
 	if q := k.lastQuorum.Load(); q != nil && q.place == place {
 		return q
 	}
-	log, partition := place.Log, place.Self.Partitions.First
-	if i := slices.Index(layout.Names(log.Lookups), k.env.Self.Name); i >= 0 {
-		partition = epoch.Partition(i * log.PartitionBits.All().Len() / len(log.Lookups))
-	}
+	log, partition := place.Log, place.Anchor()
 	q := &quorum{place: place, digest: protocol.VotersDigest(log), gap: leastFenceGap, servers: len(log.Replicas()) + len(log.Lookups)}
 	for _, c := range log.VotingCells() {
 		q.voters = append(q.voters, c.Holder(partition).Name)

@@ -118,3 +118,27 @@ func TestAServerIsConnectedToEverySequencerBeforeAnElection(t *testing.T) {
 		}
 	}
 }
+
+// If they all asked the holders of one partition, those would be too busy to vote on the next leader's first head.
+func TestLeaderlessLookupServersSpreadTheirQuestionsOverTheVoters(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 8, cells: []int{4, 4, 4}, bits: 3})
+	log, askers := c.Layout.Log("old"), map[string]map[string]bool{}
+	for _, n := range log.Replicas() {
+		askers[n.Name] = map[string]bool{}
+	}
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Renew.Name && m.From.Role == layout.Lookup && m.To.Role == layout.Replica {
+			askers[m.To.Name][m.From.Name] = true
+		}
+		return true
+	}
+	for _, m := range c.machines(log.Sequencers) {
+		m.Kill()
+	}
+	c.Sleep(log.IdleLease/3 + 2*time.Second)
+	for replica, lookups := range askers {
+		if len(lookups) != 2 {
+			t.Errorf("%d lookup servers asked %s for a lease", len(lookups), replica)
+		}
+	}
+}
