@@ -151,7 +151,7 @@ func (l *leader) commitRoots(ctx context.Context, now *view) (err error) {
 		}
 	}
 	var waited time.Duration
-	reserve := func(ctx context.Context) error {
+	reserve := func() error {
 		began := l.env.Host.Uptime()
 		head, _ := now.NextHead(roots.States)
 		err := l.reserve(ctx, now, kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()})
@@ -160,7 +160,7 @@ func (l *leader) commitRoots(ctx context.Context, now *view) (err error) {
 	}
 	if l.signer != nil {
 		err = l.decideAndSign(ctx, now, roots, reserve)
-	} else if err = reserve(ctx); err == nil {
+	} else if err = reserve(); err == nil {
 		_, err = l.propose(ctx, roots)
 	}
 	if err != nil {

@@ -115,14 +115,13 @@ func (s *sequencer) signerState(now *view) *protocol.SignerState {
 
 // decideAndSign gives the pending epoch its head. It commits the roots while the witnesses reserve them,
 // so the second commit adds no round trip where the witnesses are as far away as the followers.
-func (l *leader) decideAndSign(ctx context.Context, now *view, roots *state.Roots, reserve func(context.Context) error) error {
-	decide := func(ctx context.Context) (err error) {
-		if now.decided == nil {
-			_, err = l.propose(ctx, (*state.Decide)(roots))
-		}
-		return err
+func (l *leader) decideAndSign(ctx context.Context, now *view, roots *state.Roots, reserve func() error) error {
+	steps := []func() error{reserve}
+	if now.decided == nil {
+		steps = append(steps, func() error { _, err := l.propose(ctx, (*state.Decide)(roots)); return err })
 	}
-	if err := host.All(ctx, l.env.Host, decide, reserve); err != nil {
+	// host.All would cancel the calls to the slower witnesses as it returned, so none of those would ever be seated.
+	if err := host.Each(l.env.Host, len(steps), len(steps), func(i int) error { return steps[i]() }); err != nil {
 		return err
 	}
 	if err := l.checkForetold(ctx, now, roots.States); err != nil { // one may have been shown meanwhile

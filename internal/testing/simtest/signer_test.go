@@ -72,8 +72,7 @@ func (s simSigner) Sign(ctx context.Context, message []byte, limit time.Duration
 		signature = s.key.Endorse(bytes.TrimPrefix(message, kt.EndorsementMessage(nil)))
 	}
 	if config.Suite == kt.P256 && c.signers.negates() {
-		half := new(big.Int).SetBytes(signature[32:])
-		half.Sub(elliptic.P256().Params().N, half).FillBytes(signature[32:])
+		negate(signature)
 	}
 	if ails.wrong {
 		signature[0]++
@@ -85,6 +84,12 @@ func (s simSigner) Sign(ctx context.Context, message []byte, limit time.Duration
 		c.signers.onHead(c.Machine(s.env.Self.Name))
 	}
 	return signature, nil
+}
+
+// negate gives a P-256 signature the other of its two forms.
+func negate(signature []byte) {
+	half := new(big.Int).SetBytes(signature[32:])
+	half.Sub(elliptic.P256().Params().N, half).FillBytes(signature[32:])
 }
 
 func (c *cluster) runSequencer(ctx context.Context, env *role.Env, key watchedKey) error {
