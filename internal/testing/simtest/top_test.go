@@ -194,7 +194,6 @@ func TestATopCatchesUpOnMissedEpochs(t *testing.T) {
 // The oracle fails the test if a phone meets a wrong proof.
 func TestATopTakesNoWrongHashFromAKeeper(t *testing.T) {
 	w, load := startWithTop(t)
-	builds := w.metric(cell.TopBuilds)
 	w.tamper = func(_ string, answer []byte) ([]byte, error) {
 		if w.Rand.IntN(3) == 0 {
 			answer[w.Rand.IntN(len(answer))] ^= 1 << w.Rand.IntN(8)
@@ -203,9 +202,19 @@ func TestATopTakesNoWrongHashFromAKeeper(t *testing.T) {
 	}
 	w.Sleep(60 * time.Second)
 	w.tamper = nil
-	if w.awaitTop(10 * time.Second); w.metric(cell.TopBuilds) == builds {
-		t.Error("no wrong hash was noticed")
+	w.awaitTop(10 * time.Second)
+	// Most of those bits were in hashes below the top, which only the trails check.
+	builds := w.metric(cell.TopBuilds)
+	w.tamper = func(_ string, answer []byte) ([]byte, error) {
+		const firstHash = 20 // is within that of the first leaf's subtree
+		if len(answer) > firstHash {
+			answer[firstHash] ^= 1
+			w.tamper = nil
+		}
+		return answer, nil
 	}
+	w.eventually(10*time.Second, "a wrong subtree is noticed", func() bool { return w.metric(cell.TopBuilds) > builds })
+	w.demandTop(5 * time.Second)
 	load.stop()
 	w.finish()
 }
