@@ -10,3 +10,51 @@ No release has carried the customer's load through a move without missing lookup
 3. Where does the time go in the move and in the wave? The redesigns of the request path and the read tier must beat these figures.
 
 A smaller cluster cannot answer the first, since a lookup server's memory follows the size of the whole log.
+
+## The model first
+
+`make model FACTOR=64` ran db49770d on an otherwise quiet machine, from 70% moved to the end. It missed none of 1.7 million lookups, and refused 28 syncs for memory, as the model does. Its lookups' p99 was 23 ms.
+
+## Run 1: memory holds, and slow machines break it
+
+    deploy/fleet/run.sh --faults story deploy/fleet/256.toml $I data results wave --calm 60s --seed 78041117
+
+This was db49770d, unpatched. It took 52 minutes and 453 core-hours: 7 minutes to build, 8 to make the devices, 31 of load, and 4 of checks. **It was not clean, and we stopped it in the wave.**
+
+The hosts were far busier than in the last run. Before the move they took 38 of the old lookup servers' 112 cores, and 15 to 23 during it. That was not spread evenly. At any time two to four of those 14 servers lost 50 to 70% of their time,
+in bursts, and so did several of the 32 generators. Three generators fell up to a minute behind and never recovered, and their sleepers closed at one a second. So we stopped the load at 1,842 s, and gave the machines back once 23 shards had reported.
+
+| Of those 23 shards | Lookups missed outside stalls | Lookup p99 outside stalls, ms |
+| --- | ---: | ---: |
+| Before the move | 1,478 of 8.4 million | 262 |
+| The move, of 25.8 minutes, with all four faults | 1,779,893 of 216 million | 557 |
+| The wave | 0 of 30.7 million | 83 |
+
+With their stalls they missed 2.79 million lookups, or 1.0%. The nine missing shards were the slowest, so the whole was worse. There was no violation in 265 million lookups, or in the 29 million labels that were checked.
+The machines that made the faults had not reported, so the faults' periods are not apart. No line of the progress shows them above the noise.
+
+| Busy cores, with tunnels, and those that the hosts took | Before | 20 to 55% moved | 55 to 100% | The wave |
+| --- | ---: | ---: | ---: | ---: |
+| Old lookup servers, of 112 | 47, 38 | 70, 17 | 63, 17 | 61, 11 |
+| New lookup servers, of 72 | 3, 6 (of 48) | 28, 13 | 40, 9 | 34, 1 (of 48) |
+| Voters, of 60 | 10, 12 | 38, 6 | 33, 9 | 10, 7 |
+| Sequencers and movers, of 12 | 2, 3 | 7, 1 | 6, 2 | 3, 2 |
+
+### What held
+
+- **Memory.** An old lookup server ended with 11.6 GB available, and all 14 together read under 20 MB/s in the move, where 0.6.1's read 836. Its data volume had 4.8 GB free.
+- **The fence's rounds.** A fifth of a healthy old server's searches made a call, early in the move. We saw no miss that they caused.
+- **The wave,** which we had expected to take seven minutes. With each log on its own servers, the old ones have little else to do. Sleepers closed at about 17,000 a second. Of the 32 generators, 27 had closed all of theirs 90 to 215 s after the seal, and half of those within about 120 s.
+
+### What gave way
+
+| Finding | Evidence |
+| --- | --- |
+| **A label is lost while both of its holders are slow.** The other servers have its leaves, but not its record, and the voters' budget is far too small to stand in. | Three servers are named in two thirds of the misses that were sent. The healthy ones each had 1.5 cores idle. |
+| **Heads did not come first.** | One server had 2.4 real cores, and needed 0.75 to apply epochs. For minutes it applied 0.4 a second. It spent 25% of its time on them, 14% on sweeps, and 37% on requests, most of which it refused as `behind`. |
+| **Edges kept a late server late.** | They sent that one 3,900 searches a second while it was ten seconds behind. |
+| **A starved generator collapses.** | It catches up in bursts, which then miss in seconds that do not count as stalled. |
+| The last part's change to pages has a cost with memory in plenty. | `madvise` took 7.7% of a healthy server, mostly for the mirror on tmpfs. |
+| Each edge fetched its own tops. | They took 7% of a healthy server, and 12 MB/s. |
+
+**Our wrong guess** was that one slow server is the hard case, since that is what the drills have. With 14 servers, any two share a 91st of the labels, so the second slow server matters more than the first.

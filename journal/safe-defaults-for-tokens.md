@@ -34,3 +34,7 @@ Minutes are better, but a provider's default lifetime can be hours, and a limit 
 ## `keyferry token` gives `lookup-latest`
 
 The scope `lookup` keeps its meaning, and `--history` asks for it. `--latest` and `--tickets` are still accepted, since scripts that followed the manual pass them.
+
+## The tests fail without the fixes
+
+We later took out five checks, one for each section above, and ran the test of each. All five failed.
