@@ -59,7 +59,7 @@ Trails are in shards of 128 to 256 kB, by the first bits of their keys. A shard 
 go test ./internal/serve/trail -run xxx -bench . -trails 500000 -cpu 1,4
 ```
 
-In the drill's profile the cache is 8 µs of a lookup's 231, so we stopped there. Patches do not overlap their waits across subtrees, which would be the next step if a move at full pace showed them.
+In the drill's profile the cache is 8 µs of a lookup's 193, so we stopped there. Patches do not overlap their waits across subtrees, which would be the next step if a move at full pace showed them.
 
 ## Fetching ahead
 
@@ -73,6 +73,19 @@ A label that a move brings to the new log is not fetched ahead there, since that
 
 A search asked the label's record about each rung three times, and each question parsed the record from its start. An index that is built as the record is read takes a ladder of 3,000 versions from 13.6, 15.3 and 16.0 µs to 2.8, 2.5 and 2.7.
 
+We then ran the grown drill on five replicas at 4,000 lookups a second for 100 s, once, and profiled its last part. A lookup cost 193 µs, against 555 for release 0.6.1 at half that rate, which was all that our four cores allowed it.
+**That is about a third, where the target is a quarter.** The two were not run alternately. The profile is flat, and the cache is not where the rest is.
+
+| Part | µs |
+| --- | ---: |
+| Connections, TLS, system calls and the runtime | about 75 |
+| The prover, and the label's record with absent labels' VRF proofs | 50 |
+| The scrub, which does not grow with the load | 20 |
+| The top | 12 |
+| The trails | 8 |
+| Misses, on both sides | about 15 |
+| Routing and admission | about 13 |
+
 ## Tests
 
 `TestTrailSeeds` and `TestTrailReshardSeeds` gather every path that came from the cache, and compare the two. The planted bug `stale-trail` accepts any mark, and the first seed catches it.
@@ -80,3 +93,5 @@ A search asked the label's record about each rung three times, and each question
 The package's own test spoils the feed and the fetches, drops epochs, and changes the depth and the budget at random.
 
 Our first seeds were weaker than we thought. We took an update to hold 255 values, where it holds 8, so their tops were seldom deeper than the partitions. A test of another thing showed that, and the logs now have up to 700 leaves.
+
+Fresh seeds 78431000 to 78431149 and 78432000 to 78432149 of both passed, the second block with the larger logs. So did 78433000 to 78433059 of `TestSeeds` and the seeds of trails, resharding, erasure, edges and recovery.
