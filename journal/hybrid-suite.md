@@ -86,6 +86,6 @@ I built a phone from the client of 0.6.1, and took it through a move. Before the
 the other labels worked. After the seal every call failed so. There was no alarm, and today's client carried on from the same state.
 
 No server can tell which apps are installed, so `migrate start` wants `--apps-updated`. A cluster that `up` made has no apps, so there it only prints the warning.
-`recover` does not ask, since nothing may block the way out of a disaster.
+`recover` did not ask at first, so that nothing would block the way out of a disaster. [It does now](review-of-signers.md).
 
 `drill faults --new-suite ed25519-mldsa44` passed on its first run: 44 faults, 147,865 lookups and no violation.

@@ -16,7 +16,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/retry"
-	"keyferry.example/keyferry/kt"
 )
 
 // dryRun is what `migrate start` would do.
@@ -85,14 +84,6 @@ func (a *app) previewMove(ctx context.Context, f *deploy.Folder, log string, pac
 	text := new(strings.Builder)
 	run.write(text)
 	return cmp.Or(a.print(run, "%s", text), err)
-}
-
-// strandedApps says which apps can read one log but not another, or returns "" if all can.
-func strandedApps(from, to *layout.Log) string {
-	if to == nil || to.Suite() != kt.Ed25519MLDSA44 || from.Suite() == to.Suite() {
-		return ""
-	}
-	return fmt.Sprintf("An app built with a client before 0.7.0 lacks the suite %v, and can neither look up nor update a label in the %s log.", to.Suite(), to.Name)
 }
 
 func irreversible(from, to *layout.Log, p operator.Progress) (facts []string) {

@@ -25,6 +25,22 @@ func TestAMoveIntoTheHybridSuiteNeedsTheOperatorsWordOnApps(t *testing.T) {
 	d.carryOn(alice)
 }
 
+func TestARecoveryIntoTheHybridSuiteNeedsTheOperatorsWordOnApps(t *testing.T) {
+	d := startRecoveryDrill(t, hybridSuite)
+	alice := d.phone("alice", "alice").update("1")
+	d.kill("old-")
+	d.says(0, "before 0.7.0", "recover", "--dry-run")
+	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml"))) // so the command takes the nodes to be on other machines
+	defer os.Rename(d.path("hidden.toml"), d.path("local.toml"))   // for the nodes to be stopped
+	d.says(2, "--apps-updated", "recover", "--without-witnesses")
+	d.says(3, "0 of the 2 signatures", "recover", "--without-witnesses", "--apps-updated")
+	for _, key := range []string{"recovery/local-1.key", "recovery/local-2.key"} {
+		d.exec(0, "notice", "sign", "--key", d.path(key), d.path("recovery/new.notice"))
+	}
+	d.run(0, "recover", "--without-witnesses", "--is-off=old") // the word was given when the log was filled
+	alice.isTold("recovered")
+}
+
 func TestARecoveryReachesAppsWithEitherKindOfKey(t *testing.T) {
 	d := startRecoveryDrill(t)
 	earlier := d.phone("earlier", "erin").update("1") // its app ships the Ed25519 keys that are in the folder

@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -70,8 +69,7 @@ func (a *app) migrateCommand() *cobra.Command {
 	})
 	addPaceFlags(start, &pace)
 	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk and what cannot be undone")
-	// This is the operator's word, and is off because no server can tell which apps are installed. See journal/hybrid-suite.md.
-	start.Flags().BoolVar(&appsUpdated, "apps-updated", false, "give your word that the apps in use know the new log's suite, if an earlier release lacks it")
+	addAppsUpdatedFlag(start, &appsUpdated)
 	step("pause", "Stop freezing labels, and finish those that are frozen", func(ctx context.Context, f *deploy.Folder, log string) error {
 		return a.afterStep(ctx, f, log, operatorOf(f).Pause(ctx, log))
 	})
@@ -120,12 +118,10 @@ So a trial goes on to the rest of the labels only with --percent 100.`
 func (a *app) startMove(ctx context.Context, f *deploy.Folder, log string, pace operator.Pace, appsUpdated bool) error {
 	const rounding = 1e-6 // of a share to a rank
 	p, err := operatorOf(f).Progress(ctx, log)
-	// The phones of a cluster that `up` made are this program.
-	if risk := strandedApps(f.Layout().Log(log), f.Layout().Successor(log)); err == nil && !p.Declared && risk != "" && !appsUpdated {
-		if !local.Is(f.Dir) {
-			return usagef("%s Once the apps in use have been updated, run this again with --apps-updated", risk)
+	if err == nil && !p.Declared && !appsUpdated {
+		if err := a.askAboutApps(f, strandedApps(f.Layout().Log(log), f.Layout().Successor(log))); err != nil {
+			return err
 		}
-		fmt.Fprintf(a.log, "keyferry: %s A cluster that init made would need --apps-updated.\n", risk)
 	}
 	if err == nil && (!p.Declared || pace.Percent > p.Until+rounding) {
 		_, err = rehearse(ctx, f, log, pace)

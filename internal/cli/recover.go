@@ -41,6 +41,7 @@ type recovering struct {
 	stolen, revive, dry bool
 	unwitnessed, cancel bool
 	gathered            bool
+	appsUpdated         bool
 
 	folder  *deploy.Folder
 	cluster *local.Cluster // nil unless the nodes are on this machine
@@ -77,6 +78,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.off, "is-off", nil, "an abandoned `log` whose sequencers, replicas and lookup servers are all off for good, so that the notice need not wait")
 	flags.BoolVar(&r.unwitnessed, "without-witnesses", false, "go on although most witnesses are lost; a value comes back if no record of its erasure is found")
 	flags.BoolVar(&r.gathered, "erasures-gathered", false, "this folder has every operator's erasures/, which a log that was vouched for may lack")
+	addAppsUpdatedFlag(cmd, &r.appsUpdated)
 	flags.BoolVar(&r.cancel, "cancel", false, "give up a recovery whose notice is not recorded, so that the old logs can run again")
 	flags.BoolVar(&r.revive, "revive", false, "keep moved values that the log before has erased, if their erasure is not in the trail")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
@@ -121,6 +123,11 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	logs, shown := r.folder.Layout().Logs, r.progress("")
 	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operatorOf(r.folder), shown.Step
 	job.Trail = r.folder.Trail(job.Operator)
+	if !r.dry && !r.cancel && !r.appsUpdated {
+		if err := r.askAboutApps(r.folder, r.strandedApps()); err != nil {
+			return err
+		}
+	}
 	release, err := r.unpackBackup(ctx)
 	defer release()
 	if err != nil {
@@ -158,6 +165,24 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 		return err
 	}
 	return job.CheckApplied(recovery.AnyRepeat) // an erasure may have turned up since an earlier run recorded the notice
+}
+
+// strandedApps says which apps can read a log that is to be left, but not the target. It returns "" if all can,
+// or if the target has been filled, since the operator's word was given then.
+func (r *recovering) strandedApps() string {
+	cluster := r.folder.Layout()
+	if _, err := os.Stat(r.path(r.to + ".notice")); err == nil {
+		return ""
+	}
+	for _, log := range cluster.Logs {
+		if log.Name == r.to {
+			break
+		}
+		if risk := strandedApps(log, cluster.Log(r.to)); risk != "" && len(log.Sequencers) > 0 {
+			return risk
+		}
+	}
+	return ""
 }
 
 func (r *recovering) reopen(ctx context.Context, job *recovery.Recovery) (err error) {

@@ -35,6 +35,9 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		fmt.Sprintf("The %s log is filled from those heads, and can never be filled from others.", r.to),
 		"A phone that has followed the notice never asks the earlier logs again.",
 	}}
+	if risk := r.strandedApps(); risk != "" {
+		run.Irreversible = append(run.Irreversible, risk)
+	}
 	trail := r.folder.Trail(job.Operator)
 	if _, err := trail.Gather(ctx, nil, false); err != nil {
 		return nil, err
