@@ -3,7 +3,7 @@
 ## The problem
 
 After the first part of this round a sleeper cost the servers 30% more than in 0.6.1. We were to find out why, to halve 0.6.1's cost, and to bring a sleeper's bytes at full size from 121 kB to 75.
-**The regression is gone, and a sleeper now costs 0.75 of what it did in 0.6.1. That misses the half.** By calculation its bytes at full size are now about 82 kB as the drill counts them, which misses too.
+**The regression is gone, and a sleeper now costs 0.75 of what it did in 0.6.1. That misses the half.** By calculation its bytes at full size are now about 93 kB as the drill counts them, which misses too.
 
 ## How we measured
 
@@ -40,7 +40,7 @@ The same sample took 6 to 8% of the lookup servers' time during the move at full
 | The new log's anonymous heads | 1.3 | 2.6 | 2.0 |
 
 The full size's figures are from the servers' counters, 75 s into a wave of db49770d on `256.toml`, and its batches include the daily monitoring. They add up to 97 kB.
-The drill counts about 8 kB more, since it counts the seal with the hashes that the edge held. Here the edge lacks its landmarks for about half of the short wave.
+The drill counted 117 kB for each sleeper of that wave. It counts the seal with the hashes that the edge held, which is about 8 kB more. We take the rest to be the answers before an edge has its landmarks, and the sleepers' share of the batches, but did not trace it. Here the edge lacks its landmarks for about half of the short wave.
 
 ## The changes
 

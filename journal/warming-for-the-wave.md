@@ -3,7 +3,7 @@
 ## The problem
 
 [At full size](0-6-1-at-full-size.md), 0.6.1's last sleeper had the final head after 19 s, and almost none closed for 35. The wave then took 423 s on 18 cores, while over 80 stood idle.
-A later run of db49770d on `256.toml`, which gives each log its own lookup servers, closed about 17,000 a second after a slow start. Its profiles are our evidence. **None of the changes below has run at full size.**
+A later run of db49770d on `256.toml`, which gives each log its own lookup servers, closed about 17,000 a second after a slow start. Of its 32 generators, 27 had closed all their sleepers within 90 to 215 s, most in about 115, and the others were starved by their hosts. Its profiles are our evidence. **None of the changes below has run at full size.**
 
 ## Where the time went
 
