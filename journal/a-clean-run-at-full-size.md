@@ -22,7 +22,7 @@ A smaller cluster cannot answer the first, since a lookup server's memory follow
 This was db49770d, unpatched. It took 52 minutes and 453 core-hours: 7 minutes to build, 8 to make the devices, 31 of load, and 4 of checks. **It was not clean, and we stopped it in the wave.**
 
 The hosts were far busier than in the last run. Before the move they took 38 of the old lookup servers' 112 cores, and 15 to 23 during it. That was not spread evenly. At any time two to four of those 14 servers lost 50 to 70% of their time,
-in bursts, and so did several of the 32 generators. Three generators fell up to a minute behind and never recovered, and their sleepers closed at one a second. So we stopped the load at 1,842 s, and gave the machines back once 23 shards had reported.
+in bursts, and so did several of the 32 generators. Three generators fell up to a minute behind and never recovered, and two of them closed at most one sleeper a second. So we stopped the load at 1,842 s, and gave the machines back once 23 shards had reported.
 
 | Of those 23 shards | Lookups missed outside stalls | Lookup p99 outside stalls, ms |
 | --- | ---: | ---: |
@@ -50,7 +50,7 @@ The machines that made the faults had not reported, so the faults' periods are n
 
 | Finding | Evidence |
 | --- | --- |
-| **A label is lost while both of its holders are slow.** The other servers have its leaves, but not its record, and the voters' budget is far too small to stand in. | Three servers are named in two thirds of the misses that were sent. The healthy ones each had 1.5 cores idle. |
+| **A label is lost while both of its holders are slow.** The other servers have its leaves, but not its record, and the voters' budget is far too small to stand in. | Three servers are named in six tenths of the misses that were sent. The healthy ones each had 1.5 cores idle. |
 | **Heads did not come first.** | One server had 2.4 real cores, and needed 0.75 to apply epochs. For minutes it applied 0.4 a second. It spent 25% of its time on them, 14% on sweeps, and 37% on requests, most of which it refused as `behind`. |
 | **Edges kept a late server late.** | They sent that one 3,900 searches a second while it was ten seconds behind. |
 | **A starved generator collapses.** | It catches up in bursts, which then miss in seconds that do not count as stalled. |
