@@ -20,13 +20,11 @@ type consumer struct {
 
 	proofSpace []PrefixProof
 	leaves     []LogLeaf
-	climbs     climbs
 }
 
 // reset starts on a response to a user with the given view.
 func (c *consumer) reset(view *View) {
 	c.ledger, c.keys, c.lookups, c.err = view.appendLedger(c.ledger[:0]), c.keys[:0], c.lookups[:0], nil
-	c.climbs.reset()
 }
 
 // read decodes the CombinedTreeProof that ends every response.
@@ -106,7 +104,7 @@ func (c *consumer) endProof() {
 	if len(c.lookups) == 0 || c.err != nil {
 		return
 	}
-	root, err := c.proofs[0].root(c.lookups, &c.climbs)
+	root, err := c.proofs[0].Root(c.lookups)
 	c.proofs, c.lookups = c.proofs[1:], c.lookups[:0]
 	c.note(err)
 	switch entry := c.logEntry(c.entry); {

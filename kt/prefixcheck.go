@@ -76,9 +76,7 @@ type PrefixLookup struct {
 
 // Root returns the root of the one prefix tree in which the proof establishes the lookups,
 // which are in the order of its results.
-func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) { return p.root(lookups, nil) }
-
-func (p PrefixProof) root(lookups []PrefixLookup, earlier *climbs) (Hash, error) {
+func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) {
 	if p.count == 0 || p.count != len(lookups) {
 		return Hash{}, badProof("prefix proof has the wrong number of results")
 	}
@@ -91,7 +89,7 @@ func (p PrefixProof) root(lookups []PrefixLookup, earlier *climbs) (Hash, error)
 		ends = append(ends, end)
 	}
 	slices.SortFunc(ends, func(a, b searchEnd) int { return bytes.Compare(a.key[:], b.key[:]) })
-	c := prefixChecker{elements: p.elements, earlier: earlier}
+	c := prefixChecker{elements: p.elements}
 	root := c.visit(ends, 0)
 	if c.err != nil {
 		return Hash{}, c.err
@@ -138,7 +136,6 @@ func SharedBits(a, b *SearchKey) int {
 
 type prefixChecker struct {
 	elements []byte
-	earlier  *climbs
 	err      error
 }
 
@@ -182,12 +179,11 @@ func (c *prefixChecker) climb(end *searchEnd, depth int) Hash {
 		middle += end.key.Bit(d) * hashSize
 	}
 	value, left, right := end.value, siblings[:middle], siblings[middle:]
-	path := c.earlier.path(&end.key, end.depth)
 	for d := end.depth - 1; d >= depth; d-- {
 		if end.key.Bit(d) == 1 {
-			value, left = parentAt(path, d, (*Hash)(left[len(left)-hashSize:]), &value), left[:len(left)-hashSize]
+			value, left = PrefixParent((*Hash)(left[len(left)-hashSize:]), &value), left[:len(left)-hashSize]
 		} else {
-			value, right = parentAt(path, d, &value, (*Hash)(right)), right[hashSize:]
+			value, right = PrefixParent(&value, (*Hash)(right)), right[hashSize:]
 		}
 	}
 	return value
