@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +15,12 @@ import (
 const (
 	// freeRun is how long the nodes run freely before a strike, to show what the base load takes of them.
 	freeRun = 3 * time.Second
-	// While the lookup servers are gauged, their share is multiplied by gaugeStep once in each stepLength.
-	gaugeStep, stepLength = 0.9, time.Second
+	// While the lookup servers are gauged, their share is multiplied by gaugeStep once a second.
+	gaugeStep = 0.9
 	// saturatedSteps in a row end the gauge. Fewer may be a stall, such as a collection of garbage, and its backlog.
 	saturatedSteps = 3
-	// latePart is the part of a step's added lookups that saturated servers do not answer within the target.
-	latePart = 0.25
+	// latePart is the part of a step's lookups that saturated servers do not answer within the target.
+	latePart = 0.1
 )
 
 // gauge sets the nodes' shares. The lookup servers get the least share with which they carry the load of the
@@ -39,17 +38,19 @@ func (s *strike) gauge(ctx context.Context) error {
 	}
 	defer closeEdge()
 	var surges sync.WaitGroup
-	step := func() (saturated bool) {
-		surge := load.Surge{Mix: s.spareLoad(), Length: stepLength, Readers: readers, Record: s.Record.Aside()}
-		surge.Record.Start = time.Now()
-		surges.Go(s.Traffic.Send(ctx, surge))
-		return isSaturated(surge)
+	added := s.Record.Aside()
+	send := func(length time.Duration) {
+		surges.Go(s.Traffic.Send(ctx, load.Surge{Mix: s.spareLoad(), Length: length, Readers: readers, Record: added}))
 	}
-	step() // the edge connects, and fetches its tops
+	second := s.second(time.Now()) + 2
+	untilEnd := func() time.Duration { return time.Until(s.Record.Start.Add(time.Duration(second) * time.Second)) }
+	send(untilEnd()) // the edge connects, and fetches its tops
 	began := time.Now()
 	part, err := leastPart(s.nodes.leastLookupPart(), func(part float64) (bool, error) {
 		err := s.nodes.holdLookups(part)
-		return err == nil && step(), cmp.Or(err, ctx.Err())
+		second++
+		send(untilEnd())
+		return isSaturated(second-2, s.Record, added), cmp.Or(err, ctx.Err())
 	})
 	err = errors.Join(err, s.nodes.lift())
 	surges.Wait()
@@ -66,32 +67,33 @@ func (s *strike) gauge(ctx context.Context) error {
 	return err
 }
 
-// leastPart lowers a part of a share, from the whole, until saturatedSteps in a row are saturated. It returns the last part that
-// was not, or the whole if there is none.
-func leastPart(least float64, saturated func(part float64) (bool, error)) (float64, error) {
+// leastPart lowers a part of a share, from the whole, until saturatedSteps in a row are saturated. It returns the last part
+// that was not, or the whole if there is none. Each step reports on the one before it, whose lookups have ended by then.
+func leastPart(least float64, step func(part float64) (lastWasSaturated bool, _ error)) (float64, error) {
 	carried := 1.0
-	for part, inRow := 1.0, 0; inRow < saturatedSteps && part >= least; part *= gaugeStep {
-		full, err := saturated(part)
-		if err != nil {
-			return 0, err
-		}
-		if inRow++; !full {
-			carried, inRow = part, 0
+	_, err := step(carried)
+	for last, inRow := carried, 0; err == nil && inRow < saturatedSteps && last >= least; last *= gaugeStep {
+		var saturated bool
+		if saturated, err = step(last * gaugeStep); saturated {
+			inRow++
+		} else {
+			carried, inRow = last, 0
 		}
 	}
-	return carried, nil
+	return carried, err
 }
 
-// isSaturated judges a surge that has just been sent. A lookup that is missed or still waits is late.
-func isSaturated(surge load.Surge) bool {
-	var prompt uint64
-	surge.Record.Note(func(run *measure.Run) {
-		for _, second := range run.Seconds {
-			waits := second.Ops[measure.Lookup].Waits
-			prompt += waits.Count() - waits.Above(time.Duration(targets.lookup)*time.Millisecond)
-		}
-	})
-	return float64(prompt) < (1-latePart)*math.Ceil((surge.Lookups+surge.Connections)*surge.Length.Seconds())
+// isSaturated judges the lookups that were scheduled in one second, whichever edge sent them. A miss counts as late.
+func isSaturated(second int, records ...*measure.Recorder) bool {
+	var waits measure.Histogram
+	for _, r := range records {
+		r.Note(func(run *measure.Run) {
+			if second < len(run.Seconds) {
+				waits.Merge(run.Seconds[second].Ops[measure.Lookup].Waits)
+			}
+		})
+	}
+	return float64(waits.Above(time.Duration(targets.lookup)*time.Millisecond)) >= latePart*float64(waits.Count())
 }
 
 // spareLoad returns what the shares are meant to carry beyond the base load.

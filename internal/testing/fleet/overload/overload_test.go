@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
@@ -117,32 +116,32 @@ func TestEvidenceIsReadFromMetricsAndLogs(t *testing.T) {
 func TestTheGaugeEndsAtTheLastStepBeforeThreeSaturatedOnes(t *testing.T) {
 	for steps, last := range map[string]float64{"sss": 0, ".sss": 0, "...sss": 2, ".s.sss": 2, "ss.sss": 2, ".......": 6, "......s": 5} {
 		taken := 0
-		got, err := leastPart(0.5, func(float64) (bool, error) { taken++; return steps[taken-1] == 's', nil })
-		if want := math.Pow(gaugeStep, last); err != nil || math.Abs(got-want) > 1e-9 || taken != len(steps) {
+		got, err := leastPart(0.5, func(float64) (bool, error) { taken++; return ("s" + steps)[taken-1] == 's', nil })
+		if want := math.Pow(gaugeStep, last); err != nil || math.Abs(got-want) > 1e-9 || taken != len(steps)+1 {
 			t.Errorf("%s: %v after %d steps, want %v; %v", steps, got, taken, want, err)
 		}
 	}
 }
 
-func TestLateMissedAndWaitingLookupsAllShowSaturation(t *testing.T) {
-	for name, other := range map[string]*measure.Sample{"late": {}, "missed": {Missed: "overloaded", Timeout: 2 * time.Second}, "waiting": nil} {
-		for prompt, want := range map[int]bool{74: true, 75: false} {
-			surge := load.Surge{Mix: load.Mix{Lookups: 100}, Length: time.Second, Record: measure.NewRecorder(measure.Setup{}, 0)}
-			start := surge.Record.Start
+func TestLateAndMissedLookupsOfEitherEdgeShowSaturation(t *testing.T) {
+	const ms = time.Millisecond
+	for name, bad := range map[string]struct {
+		edge   int
+		wait   time.Duration
+		missed string
+	}{"late": {0, 110 * ms, ""}, "missed": {0, ms, "overloaded"}, "late at the gauge's edge": {1, 110 * ms, ""}} {
+		for late, want := range map[int]bool{9: false, 10: true} {
+			base := measure.NewRecorder(measure.Setup{}, 0)
+			records, start := []*measure.Recorder{base, base.Aside()}, base.Start
 			for i := range 100 {
-				sample := measure.Sample{Scheduled: start, Ended: start.Add(90 * time.Millisecond)}
-				if i >= prompt && other == nil {
-					continue
-				} else if i >= prompt {
-					sample.Missed, sample.Timeout = other.Missed, other.Timeout
-					if other.Missed == "" {
-						sample.Ended = start.Add(110 * time.Millisecond)
-					}
+				if i < late {
+					records[bad.edge].Add(&measure.Sample{Scheduled: start, Ended: start.Add(bad.wait), Missed: bad.missed, Timeout: time.Second})
+				} else {
+					records[i%2].Add(&measure.Sample{Scheduled: start, Ended: start.Add(90 * ms)})
 				}
-				surge.Record.Add(&sample)
 			}
-			if isSaturated(surge) != want {
-				t.Errorf("%d prompt and the rest %s: want saturated %t", prompt, name, want)
+			if isSaturated(0, records...) != want || !isSaturated(1, records...) {
+				t.Errorf("%d %s: want saturated %t, and true for a second in which none has ended", late, name, want)
 			}
 		}
 	}
