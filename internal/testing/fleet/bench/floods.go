@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -74,9 +75,25 @@ func (t *target) openConnections(ctx context.Context) (LoadResult, error) {
 }
 
 func (t *target) pipelined(ctx context.Context) (LoadResult, error) {
-	p := t.newRawPipe()
-	return t.flood(ctx, source{
-		capacity: func(d time.Duration) float64 { _, answered := p.run(ctx, 0, 200*t.Cores, d); return answered },
-		offer:    func(rate float64, d time.Duration) (sent, answered float64) { return p.run(ctx, rate, 0, d) },
+	return t.floodPipe(ctx, t.newRawPipe(api.PipelineProtocol, t.newToken(edgeRate)))
+}
+
+func (t *target) windowed(ctx context.Context) (LoadResult, error) {
+	return t.floodPipe(ctx, t.newRawPipe(api.NamedPipelineProtocol, t.site.Minter().Edge(time.Hour, edgeRate)))
+}
+
+func (t *target) floodPipe(ctx context.Context, p *rawPipe) (LoadResult, error) {
+	var flood answers
+	r, err := t.flood(ctx, source{
+		capacity: func(d time.Duration) float64 {
+			_, got := p.run(ctx, 0, 200*t.Cores, d)
+			return float64(got.inTime) / d.Seconds()
+		},
+		offer: func(rate float64, d time.Duration) (sent, answered float64) {
+			sent, flood = p.run(ctx, rate, 0, d)
+			return sent, float64(flood.inTime) / d.Seconds()
+		},
 	})
+	r.Note = fmt.Sprintf("%d%% of the answers came within %v", 100*flood.prompt/max(flood.inTime, 1), promptAnswer)
+	return r, err
 }

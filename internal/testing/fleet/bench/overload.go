@@ -38,6 +38,7 @@ var Loads = []Load{
 	{"handshakes", "New connections at five times capacity", (*target).handshakes},
 	{"http", "Lookups on open connections at five times capacity", (*target).openConnections},
 	{"pipeline", "Lookups on a pipeline at five times capacity", (*target).pipelined},
+	{"edge", "The same from an edge that keeps to its window", (*target).windowed},
 	{"burst", "Three seconds of too many new connections, from callers that hedge", (*target).burst},
 	{"phones", "Phones' lookups overload it by half, beside an edge server", besideAnEdge((*target).anySearch)},
 	{"wave", "Phones' monitoring overloads it by half, beside an edge server", besideAnEdge((*target).anyMonitoring)},
