@@ -38,7 +38,7 @@ var classes = [classCount]struct {
 	Sync:       {"sync", 0.05, 0.10, 400 * time.Millisecond, errBusy},
 	Top:        {"top", 0.25, 0.00, time.Second, errBusy},
 	Monitor:    {"monitor", 0.10, 0.05, 1500 * time.Millisecond, errNoSpare},
-	Handshake:  {"handshake", 0.05, 0.60, 300 * time.Millisecond, errBusy},
+	Handshake:  {"handshake", 0.10, 0.60, 300 * time.Millisecond, errBusy},
 	Epoch:      {"epoch", 0.50, 0.00, time.Hour, errBusy},
 	Peer:       {"peer", 0.05, 0.10, 2500 * time.Millisecond, errNoSpare},
 	Write:      {"write", 0.05, 0.00, 5 * time.Second, errNoSpare},

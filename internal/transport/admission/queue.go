@@ -10,8 +10,9 @@ import (
 const (
 	// siblingWeight is divided equally among the tokens that wait in a class, and among the names that wait in a token.
 	siblingWeight = 0.1
-	// A class is congested once it has had waiters for standingQueue without a break.
-	standingQueue = 20 * time.Millisecond
+	// A class is congested once it has had waiters for standingQueue without a break. That lasts
+	// for calmAfter, since the queue of a flood that keeps to its window often empties.
+	standingQueue, calmAfter = 20 * time.Millisecond, 500 * time.Millisecond
 	// Usual use is a mean over usualMemory. While its class is congested it cannot grow, and fades over congestedMemory.
 	usualMemory, congestedMemory = time.Second, time.Minute
 	// shedMemory is how long a queue goes on shedding after its last refusal.
@@ -26,6 +27,7 @@ type queue struct {
 	waiting int           // counts the waiters in it and under it
 	since   time.Duration // the time from which it has had waiters
 	served  int           // since then
+	used    float64       // by those, in seconds of the whole server
 
 	// spent is its time divided by its weight, and clock is the spent of the child that was last served.
 	spent, clock float64
@@ -36,6 +38,7 @@ type queue struct {
 	// So a flood cannot take what others have been using.
 	usual, most float64
 	charged     time.Duration // the time at which usual was last set
+	calmFrom    time.Duration // of a class
 
 	// Work that has begun is served first, oldest request first, so that few requests are under way at once.
 	begun, fresh line
@@ -66,7 +69,7 @@ func (q *queue) add(w *waiter, now time.Duration) {
 	*l = slices.Insert(*l, at, w)
 	for ; q != nil; q = q.parent {
 		if q.waiting++; q.waiting == 1 && q.parent != nil {
-			q.since, q.served, q.spent = now, 0, max(q.spent, q.parent.clock)
+			q.since, q.served, q.used, q.spent = now, 0, 0, max(q.spent, q.parent.clock)
 			q.parent.active = append(q.parent.active, q)
 		}
 	}
@@ -97,13 +100,12 @@ func (q *queue) neediest() *queue {
 
 // take removes a leaf's next waiter. Work that has no task and has waited too long is returned as one job that refuses it all.
 //
-// The oldest go first for as long as all can be served in time, as after a stall. Once they cannot, the queue sheds: the
-// newest go first, and jobs have a tenth of their patience. So those that it does answer are answered promptly.
+// The oldest go first until they are about to expire, since a queue that a stall has left can still be answered whole. Then the
+// newest do, so that those which are answered are answered promptly. A queue that even the whole server could not answer in
+// time sheds: its jobs have a tenth of their patience, and Screen refuses its excess.
 func (q *queue) take(now, patience time.Duration) *waiter {
-	const refusalsAtOnce = 256
-	q.served++
-	if stood := now - q.since; len(q.fresh) > 0 && (now-q.fresh[0].arrived > patience*3/4 ||
-		stood > patience/4 && stood*time.Duration(len(q.fresh)) > 2*patience*time.Duration(q.served)) {
+	const refusalsAtOnce, leastSample = 256, 64
+	if q.served++; q.served > leastSample && q.used/float64(q.served)*float64(len(q.fresh)) > patience.Seconds() {
 		q.shedUntil = now + shedMemory
 	}
 	if now < q.shedUntil {
@@ -117,11 +119,13 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 	case expired > 0:
 		w := &waiter{class: (*l)[0].class, queue: q, job: refusals(slices.Clone((*l)[:expired]))}
 		q.remove(l, 0, expired)
-		q.shedUntil = now + shedMemory
+		if now < q.shedUntil {
+			q.shedUntil = now + shedMemory
+		}
 		return w
 	case len(q.begun) > 0:
 		l = &q.begun
-	case now < q.shedUntil && now-(*l)[0].arrived > patience/2:
+	case now-(*l)[0].arrived > patience*3/4:
 		at = len(*l) - 1
 	}
 	w := (*l)[at]
@@ -138,7 +142,7 @@ func (q *queue) charge(seconds float64, now time.Duration, congested bool) {
 	if congested {
 		memory, learnt = congestedMemory, 0
 	}
-	for ; q != nil; q = q.parent {
+	for q.used += seconds; q != nil; q = q.parent {
 		q.usual, q.charged = q.usual*math.Exp(-float64(now-q.charged)/float64(memory))+learnt, now
 		if q.parent != nil {
 			q.spent = max(q.spent, q.parent.clock) + seconds/q.weight()

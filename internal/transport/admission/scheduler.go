@@ -224,7 +224,10 @@ func (s *Scheduler) charge(w *waiter, now, used time.Duration) {
 	w.account.charge(now, used)
 	w.ticket.charge(now, used)
 	class := &s.queues[w.class]
-	w.queue.charge(used.Seconds()/float64(s.cores), now, class.waiting > 0 && now-class.since > standingQueue)
+	if class.waiting > 0 && now-class.since > standingQueue {
+		class.calmFrom = now + calmAfter
+	}
+	w.queue.charge(used.Seconds()/float64(s.cores), now, now < class.calmFrom)
 }
 
 // dispatch hands out the free cores.

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -197,5 +198,43 @@ func TestOneNetworksCrowdOfHandshakesSparesTheOthers(t *testing.T) {
 		})
 	if bystanders.refused > 0 || crowd.answered == 0 {
 		t.Errorf("%s: they came to %+v, and the crowd to %+v", missedBystanders, bystanders, crowd)
+	}
+}
+
+// The flood comes in bursts, between which the queue empties, as it does from an edge that keeps to its window.
+func TestAFloodWhoseQueueOftenEmptiesGainsNoWeight(t *testing.T) {
+	const calm, d, cost = 2 * time.Second, 4 * time.Second, time.Millisecond
+	c, edge, flooder := newCore(t), edgeToken().Named("edge"), edgeToken().Named("edge")
+	var bystanders outcome
+	dearer := c.Uptime() + calm + d
+	c.run(t, c.offer(700, calm+2*d, &bystanders, func() error {
+		if c.Uptime() > dearer {
+			return c.piped(edge, cost*5/4)
+		}
+		return c.piped(edge, cost)
+	}), func(ctx context.Context) error {
+		for c.sleep(calm); c.Uptime() < dearer; c.sleep(5 * cost) {
+			_ = host.Each(c, 8, 8, func(int) error { return c.piped(flooder, cost) })
+		}
+		return c.offer(1000, d, new(outcome), func() error { return c.piped(flooder, cost) })(ctx)
+	})
+	if bystanders.refused > 0 {
+		t.Errorf("%s: they came to %+v", missedBystanders, bystanders)
+	}
+}
+
+func TestAStallOfMostOfALookupsPatienceRefusesNothing(t *testing.T) {
+	const cost = time.Millisecond
+	c, edge := newCore(t), edgeToken().Named("edge")
+	var o outcome
+	c.run(t, c.offer(850, 2*time.Second, &o, func() error {
+		return cmp.Or(c.Screen(admission.Lookup, edge), c.piped(edge, cost))
+	}), func(context.Context) error {
+		c.sleep(10 * time.Millisecond)
+		c.compute(350 * time.Millisecond)
+		return nil
+	})
+	if o.refused > 0 {
+		t.Errorf("lookups came to %+v", o)
 	}
 }
