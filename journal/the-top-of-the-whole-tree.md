@@ -77,3 +77,8 @@ Paths were 34 of those 76, and serving peers' misses another 18. So even free pa
 
 Twelve replicas of a4ed8516, in cells of two, were replaced one at a time during a move, under 400 lookups a second. Nothing was missed, and there was no violation.
 The first gathered until each partition had an upgraded keeper in some cell. It then built its top once, and kept it through the other restarts.
+
+## What a move pays
+
+In one run of each, 80,000 labels moved between cells of four replicas with 256 MiB, under 400 lookups a second. The move took 46.7 s against a4ed8516's 47.3, and the servers 61.8 s of processor against 61.5.
+That is 1,700 labels a second, so it says little of the full pace.
