@@ -38,6 +38,9 @@ const (
 	fewCalls  = 4
 	restAfter = 100 * time.Millisecond
 
+	// A peer that was late for the log's head is expected to take lateWait, for the next lateFor.
+	lateWait, lateFor = 2 * time.Second, 2 * time.Second
+
 	down time.Duration = math.MaxInt64 / 8 // the wait expected of a peer whose last call failed
 )
 
@@ -55,6 +58,9 @@ type state struct {
 	missed  atomic.Int64  // calls that it has lost since its last probe
 	excess  atomic.Uint64 // a float64: by what share it has lately been slower than the next candidate
 	queued  atomic.Int64  // bulk calls in progress
+	timed   atomic.Int64  // when a timed call last ended
+	owes    atomic.Int64  // when the first of the timed calls began that were given up since its last answer, or zero
+	late    atomic.Int64  // until when it counts as late
 	rested  atomic.Int64  // when it may have room for those again
 }
 
@@ -70,6 +76,9 @@ func (t *Table) state(name string) *state {
 // is as slow as its silence is long, so one that hangs is left long before any call times out.
 func (s *state) expected(now time.Duration) time.Duration {
 	wait := time.Duration(s.wait.Load())
+	if int64(now) < s.late.Load() {
+		wait = max(wait, lateWait)
+	}
 	switch {
 	case s.failed.Load():
 		return down
@@ -138,6 +147,27 @@ func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], yi
 func (t *Table) Expected(name string, now time.Duration) time.Duration {
 	return t.state(name).expected(now)
 }
+
+// Late notes that a peer lacks heads which others have. It then loses its calls to any that is not late, so that it can catch up.
+// Its quick answers to callers that need no recent head do not undo that.
+func (t *Table) Late(name string, now time.Duration) { t.state(name).late.Store(int64(now + lateFor)) }
+
+// Lately is Expected, with two differences. A peer whose calls have all been given up is as slow as that has gone on.
+// And the waits of a peer that has not been timed for two rounds of probes are forgotten.
+func (t *Table) Lately(name string, now time.Duration) time.Duration {
+	s := t.state(name)
+	timed := time.Duration(s.timed.Load())
+	if !s.failed.Load() && s.pending.Load() == 0 && now > max(time.Duration(s.late.Load()), timed+2*probeAfter) {
+		return 0
+	}
+	if owes := time.Duration(s.owes.Load()); owes > 0 {
+		return max(s.expected(now), timed-owes)
+	}
+	return s.expected(now)
+}
+
+// DueProbe counts a call that a peer has lost, and reports whether it should have that all the same.
+func (t *Table) DueProbe(name string, now time.Duration) bool { return t.state(name).dueProbe(now) }
 
 // Failed reports whether the last call to a peer failed.
 func (t *Table) Failed(name string) bool { return t.state(name).failed.Load() }
@@ -213,6 +243,9 @@ func (c Call) End(now time.Duration, outcome Outcome) {
 	s, wait := c.peer, max(now-c.began, 1)
 	s.report(now, outcome)
 	s.pending.Add(-1)
+	if s.timed.Store(int64(now)); outcome == Abandoned {
+		s.owes.CompareAndSwap(0, int64(c.began))
+	}
 	mean := time.Duration(s.wait.Load())
 	switch {
 	case outcome == Busy:
@@ -250,6 +283,7 @@ func (s *state) report(now time.Duration, outcome Outcome) {
 	if outcome != Abandoned {
 		s.heard.Store(int64(now))
 		s.failed.Store(outcome == Failed)
+		s.owes.Store(0)
 	}
 }
 

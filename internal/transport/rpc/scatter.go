@@ -21,6 +21,8 @@ type Share struct {
 	Class *Class
 	// Preferred says that the node has a dearer tier behind it. If it is promptly unavailable, that costs no attempt.
 	Preferred bool
+	// Spills is that of the first tier. Many nodes can then do the share, so a hedge is hedged in turn, up to mostHedges.
+	Spills bool
 }
 
 // Job is work in pieces, each of which any of several nodes can do.
@@ -203,6 +205,9 @@ func (s *scatter) end(ctx context.Context, a *attempt, err error) {
 // abroadAfter is the least wait for a hedge before that is hedged too. A distant node could hardly answer sooner.
 const abroadAfter = 100 * time.Millisecond
 
+// mostHedges lets a call pass three nodes that have stalled together.
+const mostHedges = 3
+
 // callHedged is call, but asks a second node too if the first is late. The first answer ends the other call.
 func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit time.Duration, tried []string) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -216,7 +221,7 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 			return
 		}
 		if share, ok := s.hedgeFor(first, pieces, tried); ok {
-			if second.Share = share; s.HedgeAbroad && !s.Distant(share.Node) {
+			if second.Share = share; share.Spills && len(tried)+1 < mostHedges || s.HedgeAbroad && !s.Distant(share.Node) {
 				s.callHedged(ctx, &second, abroadAfter, limit-delay, append(slices.Clip(tried), first.Node))
 			} else {
 				s.call(ctx, &second, limit-delay)
