@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ type holdings struct {
 
 	follower *follow.Follower
 	cell     *cell.Cell
+	borrower *borrower
 	erasures *erasure.Reader
 	// withholding is the store that the last round's check of a sealed log's erasures reached, or nil if that failed.
 	withholding atomic.Pointer[paged.Store]
@@ -123,6 +125,18 @@ func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
 	return now.others[partition], now.place.HolderNames(partition)
 }
 
+// mostStandIns is how many other servers may be asked in place of a label's holders.
+const mostStandIns = 4
+
+// standIns implements route.Options.StandIns.
+func (h *holdings) standIns(q *query.Query) []string {
+	others := h.current().everyOther
+	if len(others) <= mostStandIns {
+		return others
+	}
+	return others[binary.BigEndian.Uint32(q.Hash[4:])%uint32(len(others)-mostStandIns+1):][:mostStandIns]
+}
+
 // peers returns the other lookup servers that hold a partition's records.
 func (h *holdings) peers(p epoch.Partition) []*layout.Node { return h.current().peers[p] }
 
@@ -130,9 +144,28 @@ func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
 func (h *holdings) TopDepth() int { return kt.WholeTopDepth }
 
-func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
-	_, tombstoned, err := storeOf(v).Outline(hash, size)
+func (h *holdings) HasLeft(ctx context.Context, v *follow.View, q *query.Query, size kt.Size) (bool, error) {
+	tombstoned, err := h.isTombstoned(ctx, storeOf(v), q, size)
 	return tombstoned || v.SealedAt(size), err
+}
+
+func (h *holdings) isTombstoned(ctx context.Context, store *paged.Store, q *query.Query, size kt.Size) (bool, error) {
+	if !borrows(store, q) {
+		_, tombstoned, err := store.Outline(q.Hash, size)
+		return tombstoned, err
+	}
+	record, err := h.borrower.borrow(ctx, store, q, size)
+	if err != nil {
+		return false, err
+	}
+	return record.Tombstoned()
+}
+
+// borrowAhead implements route.Options.Borrow.
+func (h *holdings) borrowAhead(v *follow.View, q *query.Query, size kt.Size) {
+	if store := storeOf(v); borrows(store, q) {
+		h.borrower.join(store, q, size)
+	}
 }
 
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {

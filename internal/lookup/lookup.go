@@ -84,8 +84,13 @@ func New(env *role.Env, o Options) (*Server, error) {
 		Gathers:    o.Gathers || env.Mirror != nil, // a second folder says that the disk is small, and may be in memory
 	})
 	held.cell, held.erasures = cell.New(env, locator, held.history, held, o.Budget/topShare), erasure.NewReader(env, locator)
+	held.borrower = newBorrower(env, locator)
+	confirmed := func(head *epoch.Head) {
+		held.cell.Remember(head)
+		held.borrower.forget()
+	}
 	held.follower = follow.New(env, locator, follow.Options{
-		Configuration: config, Storage: storage, Confirmed: held.cell.Remember, ReadErasures: held.readErasures, CheckErasures: held.checkErasures,
+		Configuration: config, Storage: storage, Confirmed: confirmed, ReadErasures: held.readErasures, CheckErasures: held.checkErasures,
 		ForwardBytes: o.Budget / forwardShare,
 	})
 	s := &Server{follower: held.follower, storage: storage, dropTops: held.cell.KeepTops(env.Disk)}
@@ -93,6 +98,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes),
 		Placement: o.Placement,
 		Peers:     held.cell.Peers(), Holds: held.holds, Holders: held.holders, MirrorsHistory: held.KeepsAll,
+		StandIns: held.standIns, Borrow: held.borrowAhead,
 	})
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	purge.Call.Handle(env.Mux, held.servePurge) // first, since a server that has only the next is taken for one of 0.6.0

@@ -3,6 +3,7 @@ package lookup
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/serve/follow"
@@ -30,7 +31,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		if q.IsLoneSearch() { // turns bound the other searches, and a saved update needs its proof
 			s.present.Turn = &q.Turn
 		}
-		return read.Readers{Log: store.Log(), Prefix: &s.present, Label: &s.present}, s.openPresent(store, size)
+		return read.Readers{Log: store.Log(), Prefix: &s.present, Label: &s.present}, s.openSearch(ctx, store, size)
 	}
 	showsEarlier := s.holdings.mayShowEarlier(store) // before the record is read
 	// The latest record serves any size, so the proof's head cannot pass however long the proof takes.
@@ -42,6 +43,25 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		Label: q.Label, Hash: q.Hash, Size: size, ShowsEarlier: showsEarlier, Evaluate: s.step, Yield: q.Turn.Yield,
 	})
 	return read.Readers{Log: store.Log(), Prefix: &s.trees, Label: &s.label}, nil
+}
+
+// openSearch is openPresent, but borrows the record if it must. Any that does not fit is borrowed again by the next search.
+func (s *session) openSearch(ctx context.Context, store *paged.Store, size kt.Size) error {
+	q, borrower := s.query, s.holdings.borrower
+	if !borrows(store, q) {
+		return s.openPresent(store, size)
+	}
+	record, err := borrower.borrow(ctx, store, q, size)
+	if err == nil {
+		err = q.Turn.Begin()
+	}
+	if err == nil {
+		err = s.present.OpenBorrowed(store, record, size, q.Label, s.step)
+	}
+	if errors.Is(err, paged.ErrBorrowedMisfit) {
+		borrower.forget()
+	}
+	return err
 }
 
 func (s *session) openPresent(store *paged.Store, size kt.Size) error {

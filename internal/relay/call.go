@@ -133,7 +133,7 @@ func (c *call) include(q *query.Query) {
 // It is not judged by that refusal, or a token at the end of its life could have every server passed over.
 func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
-	hedge := c.class == lookupClass
+	hedge := c.isHedged()
 	for {
 		err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, HedgeAbroad: hedge && c.Region != ""})
 		c.outcome.CompareAndSwap(nil, c.partial)
@@ -158,6 +158,8 @@ func (r *Relay) result(ctx context.Context, first *outcome, err error) (*api.Rep
 	return nil, err
 }
 
+func (c *call) isHedged() bool { return c.class == lookupClass || c.class == aheadClass }
+
 func (c *call) peers() *rpc.Peers {
 	if c.class == updateClass {
 		return &c.writers
@@ -172,10 +174,10 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 		places = &c.ahead[c.class]
 	}
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
-	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead or hung
-		const hung = 500 * time.Millisecond
+	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead, hung or late
+		const hung = 250 * time.Millisecond
 		for _, url := range tiers[len(tiers)-1].Nodes {
-			if c.readers.Slower(url, hung) {
+			if c.readers.Lags(url, hung) {
 				tried = append(tried, url)
 			}
 		}
@@ -198,9 +200,10 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	if vouched {
 		request.Token = c.OwnToken()
 	}
-	if c.class == lookupClass && (request.Progress != nil || request.Received != nil) { // a hedge must not call them at the same time
+	if c.isHedged() && (request.Progress != nil || request.Received != nil) { // a hedge must not call them at the same time
 		request.Progress, request.Received = nil, func(bytes int) { a.received += bytes }
 	}
+	latest := kt.Size(c.latest.Load())
 	reply, err := c.Send(ctx, s.Node, request, limit)
 	if err == nil {
 		c.noteContact(s.Node)
@@ -212,7 +215,7 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 			return err
 		}
 	case err == nil:
-		c.noteHead(reply)
+		c.noteHead(s.Node, reply, latest)
 	case vouched && api.Is(err, api.Unauthenticated): // the next attempt carries the phone's token
 		c.renewed.Store(nil)
 		return errOwnToken
@@ -220,6 +223,9 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	case api.ReasonOf(err) == api.NotHeld: // the server has asked its peers already
 	case api.ReasonOf(err) == api.UnknownPath: // its files lack the log, or another log has its address
 		return errNoServer
+	case api.Is(err, api.Behind) && c.class == lookupClass:
+		c.readers.Late(s.Node)
+		return err
 	case api.AsError(err).Code.Temporary():
 		return err
 	}
@@ -230,13 +236,21 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	return nil
 }
 
-func (c *call) noteHead(reply *api.Reply) {
+// lateHeads is how many heads a server must lack to count as late. A replica may answer at the head before its latest.
+const lateHeads = 3
+
+// noteHead takes account of the head in a server's answer, given the latest that the edge had seen when it asked.
+func (c *call) noteHead(server string, reply *api.Reply, latest kt.Size) {
+	var size kt.Size // which stays zero if the answer shows no new head
 	switch {
 	case c.request.Op == api.OpTop:
 	case reply.Short:
-		c.sawHead(kt.UnverifiedShortSize(reply.Body))
+		size = kt.UnverifiedShortSize(reply.Body)
 	default:
-		c.sawHead(kt.UnverifiedSize(reply.Body))
+		size = kt.UnverifiedSize(reply.Body)
+	}
+	if c.sawHead(size); size > 0 && size+lateHeads <= latest && c.class == lookupClass {
+		c.readers.Late(server)
 	}
 }
 

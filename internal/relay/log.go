@@ -117,8 +117,8 @@ func (l *log) anyServer(held kt.Size) uint32 {
 	return l.turn.Add(1)
 }
 
-// tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further hop, and any
-// other server passes it on. The hash is nil for a request that every server can answer.
+// tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further call. When they
+// are slow or late, any other server stands in: it borrows the label's record, or passes the request on. The hash is nil for a request that every server can answer.
 //
 // Every edge prefers the same holder, so that only one server caches the label, and checks its owner's token. Only for a
 // popular label do edges prefer different holders. A lookup prefers another holder to one whose window is full.
@@ -137,7 +137,7 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 		holders[0], holders[first] = holders[first], holders[0]
 	}
 	others := t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order))
-	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class}, rpc.Tier{Nodes: others, Class: class})
+	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: true}, rpc.Tier{Nodes: others, Class: class})
 }
 
 // tierRoom is the memory for one result of tiers.

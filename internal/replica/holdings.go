@@ -28,8 +28,8 @@ type holdings struct {
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
-func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
-	return sealedOr((*store.Record).Tombstoned, v, h.bits, hash, size)
+func (h *holdings) HasLeft(_ context.Context, v *follow.View, q *query.Query, size kt.Size) (bool, error) {
+	return sealedOr((*store.Record).Tombstoned, v, h.bits, q.Hash, size)
 }
 
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {

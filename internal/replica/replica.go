@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/store/purge"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -117,6 +118,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 func (r *Replica) handle(mux *rpc.Mux) {
 	r.follower.Relay(mux)
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
+	paged.BorrowCall.Handle(mux, r.lendRecord)
 	protocol.ProveEnding.Handle(mux, r.router.ProveEnding)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.EntryOf.Handle(mux, r.serveEntryOf)

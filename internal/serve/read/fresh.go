@@ -68,7 +68,7 @@ func (r *Path) Check(ctx context.Context, v *follow.View, question *protocol.Que
 func (r *Path) check(ctx context.Context, v *follow.View, size kt.Size, queries ...*query.Query) {
 	var open []*query.Query
 	for _, q := range queries {
-		if !q.Freshness.Checked && q.NeedsLease() && !r.settleAlone(q, v, size) {
+		if !q.Freshness.Checked && q.NeedsLease() && !r.settleAlone(ctx, q, v, size) {
 			q.Remote = true
 			q.Turn.End()
 			open = append(open, q)
@@ -100,12 +100,12 @@ func (r *Path) decide(q *query.Query, size kt.Size, left bool) lease.Verdict {
 	return lease.Decide(r.follower.Leases.Snapshot(), lease.Lookup{Rank: r.bits.Rank(q.Hash), Sent: q.SentAt(), Size: size, Left: left, Heard: q.Heard})
 }
 
-// settleAlone reports whether a query is answered or refused with no wait. It reads the label only if it has to.
-func (r *Path) settleAlone(q *query.Query, v *follow.View, size kt.Size) bool {
+// settleAlone reports whether a query is answered or refused with no question about the fence. It reads the label only if it has to.
+func (r *Path) settleAlone(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) bool {
 	if r.decide(q, size, false).Step == lease.Answer {
 		return true
 	}
-	left, err := r.hasLeft(v, q, size)
+	left, err := r.hasLeft(ctx, v, q, size)
 	step := r.decide(q, size, left).Step
 	if err == nil && step == lease.Refuse {
 		err = api.Errorf(api.Behind, "head %d is too far behind the log to be called current", size)
@@ -134,7 +134,7 @@ func (r *Path) step(ctx context.Context, v *follow.View, size kt.Size, queries [
 		for i, q := range slices.Concat(by[lease.Recheck], by[lease.Advance]) {
 			outdated := err == nil
 			if q.Freshness.Refusal = err; outdated && i < len(by[lease.Recheck]) {
-				outdated, q.Freshness.Refusal = r.hasLeft(later, q, later.Size())
+				outdated, q.Freshness.Refusal = r.hasLeft(ctx, later, q, later.Size())
 			}
 			if outdated {
 				q.Freshness.Least = later.Size()
@@ -170,7 +170,7 @@ func (r *Path) askLeader(ctx context.Context, queries []*query.Query) {
 	}
 }
 
-func (r *Path) hasLeft(v *follow.View, q *query.Query, size kt.Size) (_ bool, err error) {
+func (r *Path) hasLeft(ctx context.Context, v *follow.View, q *query.Query, size kt.Size) (_ bool, err error) {
 	defer r.contain(&err)
-	return r.holdings.HasLeft(v, q.Hash, size)
+	return r.holdings.HasLeft(ctx, v, q, size)
 }

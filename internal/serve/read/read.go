@@ -24,8 +24,8 @@ var ErrNotHeld = paged.ErrNotHeld
 type Holdings interface {
 	// NewSession returns what reads for one proof at a time.
 	NewSession() Session
-	// HasLeft reports whether, at a size that v has reached, a label lives in the next log.
-	HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error)
+	// HasLeft reports whether, at a size that v has reached, a query's label lives in the next log. It may end the query's turn.
+	HasLeft(ctx context.Context, v *follow.View, q *query.Query, size kt.Size) (bool, error)
 	// IsAbsent reports whether, at such a size, a label has no version. It returns false if it cannot tell.
 	IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool
 	// VRF returns the log's key.

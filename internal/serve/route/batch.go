@@ -148,6 +148,11 @@ func (x *request) queries(indexes []int) []*query.Query {
 
 // answerRuns is answerHere for a batch. It first does the work that the items can share.
 func (x *request) answerRuns(ctx context.Context, own []int) {
+	for _, i := range own {
+		if q := &x.items[i].Query; x.mayBorrow(q) {
+			x.Borrow(x.view, q, x.question.At.Size)
+		}
+	}
 	searches := slices.DeleteFunc(x.queries(own), func(q *query.Query) bool { return !q.NeedsLease() })
 	x.Read.Check(ctx, x.view, &x.question, searches...)
 	x.proveAbsent(ctx, searches)

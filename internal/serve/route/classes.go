@@ -54,11 +54,16 @@ func newClasses(env *role.Env, replicas int) *classes {
 	for lane, name := range laneNames {
 		peers, voters := &c.peers[lane], &c.voters[lane]
 		peers.RetryAfter, voters.RetryAfter = cell.Lane(lane).RetryAfter(), cell.Lane(lane).RetryAfter()
-		count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads.", name, voters.Made.Load)
+		CountVoterReads(env, name, voters)
 		countCalls(env, name, peers, voters)
 	}
 	countCalls(env, "update", &c.writes, new(rpc.Class))
 	return c
+}
+
+// CountVoterReads adds a class of calls to the metric VoterReads.
+func CountVoterReads(env *role.Env, name string, class *rpc.Class) {
+	count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads.", name, class.Made.Load)
 }
 
 func countCalls(env *role.Env, class string, a, b *rpc.Class) {

@@ -63,7 +63,7 @@ func (x *request) split(pieces []int, tried []string) (shares []rpc.Share) {
 	var last int // the index of the share that took the piece before
 	for n, piece := range pieces {
 		if it := &x.items[piece]; n == 0 || !it.goesWith(&x.items[pieces[n-1]]) {
-			chosen := x.choose(&it.Query, x.place(it), tried)
+			chosen := x.choose(it, x.place(it), tried)
 			if last = slices.IndexFunc(shares, func(s rpc.Share) bool { return s.Node == chosen.Node }); last < 0 {
 				last, shares = len(shares), append(shares, chosen)
 			}
@@ -77,8 +77,9 @@ func (it *item) goesWith(other *item) bool {
 	return it.Hash == other.Hash && it.obstacle == other.obstacle
 }
 
-// choose returns an empty share for the server that should answer a query next.
-func (r *Router) choose(q *query.Query, to placing, tried []string) rpc.Share {
+// choose returns an empty share for the server that should answer an item next.
+func (r *Router) choose(it *item, to placing, tried []string) rpc.Share {
+	q := &it.Query
 	servers, cells := r.Holders(q)
 	voters := rpc.Tier{Nodes: cells, Class: r.classes.voters.of(q)}
 	switch {
@@ -88,8 +89,15 @@ func (r *Router) choose(q *query.Query, to placing, tried []string) rpc.Share {
 		return r.Peers.Choose(tried, rpc.Tier{Nodes: cells, Class: r.classes.peers.of(q)})
 	case to == replicas:
 		return r.Peers.Choose(tried, voters)
+	}
+	holders := rpc.Tier{Nodes: servers, Class: r.classes.peers.of(q), Spills: r.mayBorrow(q)}
+	switch {
+	case !holders.Spills:
+		return r.Peers.Choose(tried, holders, voters)
+	case it.obstacle == notHeld:
+		return r.Peers.Choose(tried, holders, rpc.Tier{Nodes: r.self, Class: holders.Class}, voters)
 	default:
-		return r.Peers.Choose(tried, rpc.Tier{Nodes: servers, Class: r.classes.peers.of(q)}, voters)
+		return r.Peers.Choose(tried, holders, rpc.Tier{Nodes: r.StandIns(q), Class: holders.Class}, voters)
 	}
 }
 
@@ -109,6 +117,9 @@ func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Durati
 	question.Here = true
 	return func(ctx context.Context, s *rpc.Share, limit time.Duration) error {
 		answer, err := x.ask(ctx, s.Node, question, limit)
+		if api.Is(err, api.Behind) && it.AsksCurrent() && x.view != nil && s.Node != x.env.Self.Name { // without a view, the head may be made up
+			x.Peers.Late(s.Node)
+		}
 		if err == nil && !answered.Swap(true) {
 			it.reply, it.err = api.Reply(*answer), nil
 			it.reply.Body = append(x.out, answer.Body...)

@@ -178,11 +178,15 @@ func (x *request) place(it *item) placing {
 	case it.obstacle != none:
 	case x.view == nil:
 		it.obstacle = headless
-	case !x.Holds(x.view, &it.Query):
+	case !x.Holds(x.view, &it.Query) && !(x.question.Here && x.mayBorrow(&it.Query)):
 		it.obstacle = notHeld
 	}
 	return place(situation{it.obstacle, x.isLookupServer(), x.question.Here, it.Writes()})
 }
+
+// mayBorrow reports whether any lookup server can answer a query, by borrowing its label's record. A server does so only for
+// a query that was passed on, if only by itself, since the label's holders answer at no cost to the voters.
+func (r *Router) mayBorrow(q *query.Query) bool { return r.isLookupServer() && q.AsksCurrent() }
 
 // meetsObstacle notes any obstacle that showed when this server tried an item.
 func (x *request) meetsObstacle(it *item) bool {

@@ -36,6 +36,10 @@ type Options struct {
 	// Holders names the other servers that hold a query's label, the preferred first: the lookup servers, and
 	// a replica in each cell. The caller must not change the lists.
 	Holders func(*query.Query) (lookupServers, replicas []string)
+	// StandIns names a few other lookup servers, always the same for a label, that can answer its searches when its holders cannot.
+	StandIns func(*query.Query) []string
+	// Borrow has a lookup server begin to borrow the record for a search at a size, unless it holds that. It does not wait.
+	Borrow func(*follow.View, *query.Query, kt.Size)
 	// Update answers a query that writes, and that this server holds. A lookup server holds none.
 	Update func(ctx context.Context, q *query.Query, out []byte) (api.Reply, error)
 }
@@ -49,6 +53,7 @@ type Router struct {
 	arrears *arrears
 	writers rpc.Peers // an update's wait and its failure say little of how its replica reads
 	links   links
+	self    []string // this server's name
 
 	local, remote prometheus.Counter // searches
 	updates       prometheus.Counter
@@ -72,6 +77,7 @@ func New(env *role.Env, o Options) *Router {
 		classes: newClasses(env, len(o.Follower.Place().Log.Replicas())),
 		arrears: newArrears(env),
 		writers: env.Peers(),
+		self:    []string{env.Self.Name},
 		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),

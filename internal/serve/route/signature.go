@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -13,8 +14,15 @@ import (
 
 // A sync is split among many holders, and a long signature would be most of each one's question. They nearly always have it.
 
-// ask puts a question to another server.
+// ask puts a question to a server. That is this one if it is to borrow the records.
 func (r *Router) ask(ctx context.Context, node string, question protocol.Question, limit time.Duration) (*protocol.Answer, error) {
+	if node == r.env.Self.Name {
+		var sent protocol.Question // with only what another server would get
+		if err := wire.Parse(wire.Append(nil, &question), &sent); err != nil {
+			return nil, err
+		}
+		return r.ServeAsk(ctx, r.env.Self, &sent)
+	}
 	if signature := question.At.Signature; len(signature) == kt.MaxSignatureSize {
 		question.At.Signature = nil
 		answer, err := protocol.Ask.Call(ctx, r.env.Net, node, &question, limit)

@@ -134,10 +134,21 @@ func (r *Reader) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
 // No root covers a record, and a proof from a wrong one would accuse an honest log. So the store
 // fails unless each of the versions has its leaf, and the last has the commitment to the record's value.
 func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error {
+	existing := r.layOutFound(evaluate)
+	if err := r.findLeaves(r.found[:existing]); err != nil {
+		return err
+	}
+	if !r.allFit(label, r.found[:existing]) {
+		return refusal(r.store.failRecord(r.hash, "a label's record does not fit the tree"))
+	}
+	return nil
+}
+
+// layOutFound lists the ladder's steps, and returns how many are of existing versions. Those come first.
+func (r *Reader) layOutFound(evaluate func(kt.Version) kt.Step) (existing int) {
 	if r.count == 0 {
 		r.found = append(r.found, foundRung{step: evaluate(0)})
 	}
-	existing := 0 // those come first
 	for i := range r.rungs {
 		step, stored := r.rungs[i].step()
 		if !stored {
@@ -148,15 +159,7 @@ func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error
 			existing++
 		}
 	}
-	if err := r.findLeaves(r.found[:existing]); err != nil {
-		return err
-	}
-	for i := range existing {
-		if !r.fits(label, &r.found[i]) {
-			return refusal(r.store.failRecord(r.hash, "a label's record does not fit the tree"))
-		}
-	}
-	return nil
+	return existing
 }
 
 // findLeaves gives each rung its leaf, if its key has one.
@@ -168,9 +171,15 @@ func (r *Reader) findLeaves(rungs []foundRung) error {
 	return refusal(r.tree.Find(r.keys, r.size, func(i int, l *stamped.Leaf) { rungs[i].leaf, rungs[i].exists = *l, true }))
 }
 
-func (r *Reader) fits(label []byte, rung *foundRung) bool {
-	opening, value, opens := r.Value(rung.step.Version)
-	return rung.exists && (!opens || kt.Commit(opening, label, rung.step.Version, value) == rung.leaf.Commitment)
+func (r *Reader) allFit(label []byte, existing []foundRung) bool {
+	for i := range existing {
+		rung := &existing[i]
+		opening, value, opens := r.Value(rung.step.Version)
+		if !rung.exists || opens && kt.Commit(opening, label, rung.step.Version, value) != rung.leaf.Commitment {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Reader) rungOf(v kt.Version) *foundRung {

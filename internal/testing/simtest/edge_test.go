@@ -57,7 +57,8 @@ func serveRoutes(env *role.Env, router *route.Router, ready func() bool) {
 type edge struct {
 	*cluster
 	relay *relay.Relay
-	calls int // for phones
+	calls int     // for phones
+	seen  kt.Size // the largest head in the old log's answers to searches
 }
 
 func (c *cluster) startEdge() *edge {
@@ -80,6 +81,9 @@ func (e *edge) send(ctx context.Context, url string, request *api.Request, limit
 	}
 	question := &protocol.Question{Request: *request, Current: request.ThenSearch}
 	answer, err := method.Call(ctx, e.Operator.Net, strings.TrimPrefix(url, "https://"), question, limit)
+	if err == nil && request.Op == api.OpSearch && !answer.Short && strings.Contains(url, "old") {
+		e.seen = max(e.seen, kt.UnverifiedSize(answer.Body))
+	}
 	return (*api.Reply)(answer), err
 }
 
