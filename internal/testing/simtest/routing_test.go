@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -174,7 +175,7 @@ func TestARangeThatIsDownCostsABatchOnlyItsOwnQueries(t *testing.T) {
 	}
 	c.Sleep(2 * time.Second)
 	c.Net.Intercept = func(m sim.Message) bool {
-		return m.Method != protocol.Ask.Name || m.Answer || m.From.Role != layout.Lookup
+		return m.Method != protocol.Ask.Name && m.Method != paged.BorrowCall.Name || m.Answer || m.From.Role != layout.Lookup
 	}
 	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(searches)}}
 	answer, err := protocol.Ask.Call(ctx, c.Operator.Net, "old-lookup-1", &question, 10*time.Second)
