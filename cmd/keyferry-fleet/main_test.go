@@ -71,6 +71,13 @@ func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
 	}
 }
 
+func TestAMoveEndsWhileBothHoldersOfTheMostPopularLabelStall(t *testing.T) {
+	r := fleetInParallel(t, "drill slow --scale 0.000001 --lookups 50 --updates 2 --monitors 0 --calm 1s --move-rate 8 --lookup-servers 5"+small)
+	if r.LabelsChecked < 40 || r.Lookups == r.LookupsMissed || r.VoterReads == 0 || r.Move == 0 {
+		t.Errorf("report:\n%v", r)
+	}
+}
+
 func TestAReplayRecordsEachCallAndThePast(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	r := fleetInParallel(t, "replay testdata/story.jsonl --speed 2 --replicas 1 --history "+path+small)
