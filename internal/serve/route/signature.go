@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -17,11 +18,7 @@ import (
 // ask puts a question to a server. That is this one if it is to borrow the records.
 func (r *Router) ask(ctx context.Context, node string, question protocol.Question, limit time.Duration) (*protocol.Answer, error) {
 	if node == r.env.Self.Name {
-		var sent protocol.Question // with only what another server would get
-		if err := wire.Parse(wire.Append(nil, &question), &sent); err != nil {
-			return nil, err
-		}
-		return r.ServeAsk(ctx, r.env.Self, &sent)
+		return r.askSelf(ctx, &question, limit)
 	}
 	if signature := question.At.Signature; len(signature) == kt.MaxSignatureSize {
 		question.At.Signature = nil
@@ -32,6 +29,22 @@ func (r *Router) ask(ctx context.Context, node string, question protocol.Questio
 		question.At.Signature = signature
 	}
 	return protocol.Ask.Call(ctx, r.env.Net, node, &question, limit)
+}
+
+// askSelf answers a question as if another server had sent it, and within a limit likewise.
+func (r *Router) askSelf(ctx context.Context, question *protocol.Question, limit time.Duration) (*protocol.Answer, error) {
+	var sent protocol.Question
+	if err := wire.Parse(wire.Append(nil, question), &sent); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stop := r.env.Host.After(limit, cancel)
+	answer, err := r.ServeAsk(ctx, r.env.Self, &sent)
+	if !stop() {
+		return nil, host.ErrTimeout
+	}
+	return answer, err
 }
 
 // restoreSignature gives a question the signature that ask left out.
