@@ -153,15 +153,15 @@ func (t *Table) Expected(name string, now time.Duration) time.Duration {
 func (t *Table) Late(name string, now time.Duration) { t.state(name).late.Store(int64(now + lateFor)) }
 
 // Lately is Expected, with two differences. A peer whose calls have all been given up is as slow as that has gone on.
-// And the waits of a peer that has not been timed for two rounds of probes are forgotten.
+// The waits of any other are forgotten once it has not been timed for two rounds of probes.
 func (t *Table) Lately(name string, now time.Duration) time.Duration {
 	s := t.state(name)
 	timed := time.Duration(s.timed.Load())
-	if !s.failed.Load() && s.pending.Load() == 0 && now > max(time.Duration(s.late.Load()), timed+2*probeAfter) {
-		return 0
-	}
 	if owes := time.Duration(s.owes.Load()); owes > 0 {
 		return max(s.expected(now), timed-owes)
+	}
+	if !s.failed.Load() && s.pending.Load() == 0 && now > max(time.Duration(s.late.Load()), timed+2*probeAfter) {
+		return 0
 	}
 	return s.expected(now)
 }
