@@ -180,9 +180,9 @@ func (d *drawnDonor) load() {
 	head := &epoch.Head{Header: epoch.Header{Position: d.pastSize.Last(), Timestamp: d.timestamp(d.pastSize.Last())}}
 	l := &loader{host: host.OS{}, config: d.config, from: d, size: head.Size(), entries: kt.SearchEntries(d, d.pastSize, d.config.Window)}
 	must(0, l.planHistory(d, head))
-	build := func(p epoch.Partition, content tree.Content) error {
+	build := func(config tree.Config, p epoch.Partition, content tree.Content) error {
 		content.History = content.History && d.filler == 0
-		return l.build(p, content)
+		return l.build(config, p, content)
 	}
 	must(0, host.Each(l.host, 1<<d.config.Bits, l.tasks(), func(p int) error { return l.copyPartition(context.Background(), epoch.Partition(p), build) }))
 	built := must(tree.Open(l.host, d.config.diskOf, tree.Config{Bits: d.config.Bits, Range: d.config.Bits.All(), Workers: d.config.Loaders}))

@@ -46,8 +46,8 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition) error {
 	return l.copyPartition(ctx, p, l.build)
 }
 
-// copyPartition gives build a partition's content, whose sources call the donors.
-func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build func(epoch.Partition, tree.Content) error) error {
+// copyPartition gives build a partition's content, whose sources call the donors, and the configuration to build it with.
+func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build func(tree.Config, epoch.Partition, tree.Content) error) error {
 	extra := shardBits(l.config.Bits) - l.config.Bits
 	c := &partitionCopy{
 		fetch: l.from.shards(ctx, p), request: shardsRequest{l.size, p << extra, l.config.Share, shardBits(l.config.Bits)}, end: (p + 1) << extra,
@@ -72,16 +72,17 @@ func (l *loader) copyPartition(ctx context.Context, p epoch.Partition, build fun
 			content.FrontBytes += int64(whole(len(it.record)))
 		}
 	}
-	return build(p, content)
+	return build(l.treeConfig(&c.turn), p, content)
 }
 
-func (l *loader) treeConfig() tree.Config {
+// treeConfig ends a turn before each step, since a step may wait for the core that the turn holds.
+func (l *loader) treeConfig(turn *admission.Turn) tree.Config {
 	step := l.config.steps(never)
-	return tree.Config{Bits: l.config.Bits, Pace: func(int) error { step(); return nil }}
+	return tree.Config{Bits: l.config.Bits, Pace: func(int) error { turn.End(); step(); return nil }}
 }
 
-func (l *loader) build(p epoch.Partition, content tree.Content) error {
-	if err := tree.Build(l.config.diskOf(p), l.treeConfig(), p, content); err != nil {
+func (l *loader) build(config tree.Config, p epoch.Partition, content tree.Content) error {
+	if err := tree.Build(l.config.diskOf(p), config, p, content); err != nil {
 		return fmt.Errorf("partition %d: %w", p, err)
 	}
 	return nil

@@ -63,8 +63,8 @@ func (s *Store) buildSome(l *loader, all []replacement) (built []replacement, er
 		if err := s.needRoomFor(r.partition, &l.config); err != nil {
 			return built, err
 		}
-		err := l.copyPartition(s.life, r.partition, func(_ epoch.Partition, content tree.Content) error {
-			return cmp.Or(r.Build(l.treeConfig(), content), wire.Parse(content.Note(), &r.note))
+		err := l.copyPartition(s.life, r.partition, func(config tree.Config, _ epoch.Partition, content tree.Content) error {
+			return cmp.Or(r.Build(config, content), wire.Parse(content.Note(), &r.note))
 		})
 		if err != nil {
 			return built, err
