@@ -1,0 +1,19 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/transport/admission"
+)
+
+func TestOneLogsHungEpochStopsNoOtherLogOnOneCore(t *testing.T) {
+	c := newCores(t, 1)
+	c.Go(func() { _ = c.ForLog("old").Apply(1, 1, func(int) error { c.sleep(time.Minute); return nil }) })
+	c.sleep(2 * time.Second)
+	sound, began := c.ForLog("new"), c.Uptime()
+	_ = sound.Apply(1, 1, func(int) error { return nil })
+	if err := sound.Enter(ctx, admission.Monitor); err != nil || c.Uptime()-began > 10*time.Millisecond {
+		t.Errorf("the other log's epoch and monitoring took %v, and ended with %v", c.Uptime()-began, err)
+	}
+}
