@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -47,17 +46,6 @@ type bubbleHost struct {
 }
 
 func (h bubbleHost) Uptime() time.Duration { return time.Since(h.began) + time.Hour }
-
-func (bubbleHost) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(min(limit, time.Hour)):
-		return host.ErrTimeout
-	}
-}
 
 func TestAThousandServersLeaveTheSequencersTimeToElectALeader(t *testing.T) {
 	log := &layout.Log{Name: "old", Period: time.Second}
