@@ -13,8 +13,9 @@ const (
 	// A class is congested once it has had waiters for standingQueue without a break. That lasts
 	// for calmAfter, since the queue of a flood that keeps to its window often empties.
 	standingQueue, calmAfter = 20 * time.Millisecond, 500 * time.Millisecond
-	// Usual use is a mean over usualMemory. While its class is congested it cannot grow, and fades over congestedMemory.
-	usualMemory, congestedMemory = time.Second, time.Minute
+	// Usual use is a mean over its parent's last usualMemory seconds of the whole server, so no idle time makes it fade.
+	// While its class is congested it cannot grow, and fades congestedFade times as slowly.
+	usualMemory, congestedFade = 0.5, 120
 	// shedMemory is how long a queue goes on shedding after its last refusal.
 	shedMemory = 100 * time.Millisecond
 )
@@ -34,10 +35,11 @@ type queue struct {
 	// least is its least weight, or zero for an equal part of siblingWeight.
 	least float64
 	rest  bool // its weight is what its siblings' usual parts leave
-	// usual is the part of the server that it has lately used with no congestion, of which up to most adds to its weight.
+	// usual is the part of its parent's time that it has lately used with no congestion, of which up to most counts in its weight.
 	// So a flood cannot take what others have been using.
 	usual, most float64
-	charged     time.Duration // the time at which usual was last set
+	// total sums the time by which its children's usual parts fade, and seen is its parent's as of its own last charge.
+	total, seen float64
 	calmFrom    time.Duration // of a class
 
 	// Work that has begun is served first, oldest request first, so that few requests are under way at once.
@@ -137,21 +139,19 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 }
 
 // charge counts some seconds of the whole server against a leaf and all that are above it.
-func (q *queue) charge(seconds float64, now time.Duration, congested bool) {
-	memory, learnt := usualMemory, seconds/usualMemory.Seconds()
+func (q *queue) charge(seconds float64, congested bool) {
+	faded, learnt := seconds, seconds/usualMemory
 	if congested {
-		memory, learnt = congestedMemory, 0
+		faded, learnt = seconds/congestedFade, 0
 	}
-	for q.used += seconds; q != nil; q = q.parent {
-		q.usual, q.charged = q.usual*math.Exp(-float64(now-q.charged)/float64(memory))+learnt, now
-		if q.parent != nil {
-			q.spent = max(q.spent, q.parent.clock) + seconds/q.weight()
-		}
+	for q.used += seconds; q.parent != nil; q = q.parent {
+		q.parent.total += faded
+		q.usual, q.seen = q.usual*math.Exp((q.seen-q.parent.total)/usualMemory)+learnt, q.parent.total
+		q.spent = max(q.spent, q.parent.clock) + seconds/q.weight()
 	}
 }
 
-// part is the usual use as a part of its parent's. So it keeps its force when all work gets dearer, as on a host that steals time.
-func (q *queue) part() float64 { return min(q.usual/max(q.parent.usual, 0.25), q.most) }
+func (q *queue) part() float64 { return min(q.usual, q.most) }
 
 func (q *queue) weight() float64 {
 	switch {

@@ -227,7 +227,7 @@ func (s *Scheduler) charge(w *waiter, now, used time.Duration) {
 	if class.waiting > 0 && now-class.since > standingQueue {
 		class.calmFrom = now + calmAfter
 	}
-	w.queue.charge(used.Seconds()/float64(s.cores), now, now < class.calmFrom)
+	w.queue.charge(used.Seconds()/float64(s.cores), now < class.calmFrom)
 }
 
 // dispatch hands out the free cores.

@@ -238,3 +238,17 @@ func TestAStallOfMostOfALookupsPatienceRefusesNothing(t *testing.T) {
 		t.Errorf("lookups came to %+v", o)
 	}
 }
+
+// All of its phones were cut off for a minute, and they return together with another edge's backlog.
+func TestAnEdgeKeepsItsWeightThroughAPause(t *testing.T) {
+	const d, cost = 3 * time.Second, time.Millisecond
+	c, edge, flooder := newCore(t), edgeToken().Named("edge"), edgeToken().Named("edge")
+	var bystanders outcome
+	c.run(t, c.offer(800, d, new(outcome), func() error { return c.piped(edge, cost) }))
+	c.sleep(time.Minute)
+	c.run(t, c.offer(800, d, &bystanders, func() error { return c.piped(edge, cost) }),
+		c.offer(2000, d, new(outcome), func() error { return c.piped(flooder, cost) }))
+	if bystanders.refused > 0 {
+		t.Errorf("%s: they came to %+v", missedBystanders, bystanders)
+	}
+}
