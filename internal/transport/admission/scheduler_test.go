@@ -13,9 +13,9 @@ import (
 // An epoch comes each second, and a flood of lookups and upkeep would take the whole server.
 func TestEpochsKeepUpBesideAFloodWhenTheCoresSlowToAThird(t *testing.T) {
 	const cores, epochs, steps = 2, 5, 1000
-	for _, slowness := range []time.Duration{1, 3} {
+	for _, slowness := range []int{1, 3} {
 		c, edge := newCores(t, cores), edgeToken().Named("edge")
-		step, lookup := 600*time.Microsecond*slowness, 2*time.Millisecond // so an epoch needs 30% of the server, or 90%
+		step, lookup := time.Duration(600*slowness)*time.Microsecond, 2*time.Millisecond // so an epoch needs 30% of the server, or 90%
 		var lookups outcome
 		var late time.Duration
 		window, end := 0, c.Uptime()+epochs*time.Second

@@ -67,7 +67,10 @@ func TestOnlyAConnectionsFirstLookupGoesAheadOfItsQueue(t *testing.T) {
 			}
 		}
 		must(fmt.Fprintf(conn, "POST %s%s HTTP/1.1\r\nHost: log\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", api.PathPrefix, api.OpSearch, own))
-		reply := must(http.ReadResponse(replies, nil))
+		reply, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if reply.Body.Close(); reply.StatusCode != http.StatusOK || (done.Load() < queue) != ahead {
 			t.Errorf("a lookup that should be ahead: %t, got %s after %d others", ahead, reply.Status, done.Load())
 		}

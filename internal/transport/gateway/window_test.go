@@ -66,7 +66,7 @@ func TestAnEdgeKeepsItsExcessFromTheServer(t *testing.T) {
 			}
 		})
 	}
-	until(func() bool { return int64(r.calls.Load())+shed.Load() == before+burst })
+	until(func() bool { return r.calls.Load()+shed.Load() == before+burst })
 	close(release)
 	if all.Wait(); r.calls.Load() != before+window {
 		t.Errorf("the edge shed %d of %d, and the server had %d", shed.Load(), burst, r.calls.Load()-before)
