@@ -132,7 +132,7 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 	}
 	w := (*l)[at]
 	if w.job != nil {
-		w.ticket.window = q.window.adjust(now, now-q.since, now-(*l)[0].arrived, len(*l))
+		w.ticket.window = q.adjustWindow(now, now-(*l)[0].arrived)
 	}
 	q.remove(l, at, 1)
 	return w

@@ -149,7 +149,7 @@ func (s *Scheduler) join(w *waiter, now time.Duration) (started bool) {
 	w.serial, w.since, w.queue = s.serial, now, s.queueOf(w, now)
 	if s.free > 0 && s.turns[w.class] < s.cores {
 		if s.start(w, now); w.job != nil {
-			w.ticket.window = w.queue.window.adjust(now, 0, 0, 0)
+			w.ticket.window = w.queue.adjustWindow(now, 0)
 		}
 		return true
 	}

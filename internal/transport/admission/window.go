@@ -3,7 +3,10 @@ package admission
 import "time"
 
 const (
-	leastWindow, leastStand = 16, 50 * time.Millisecond
+	// A window is at least leastWindow, and the caller's usual part of usualWindow. Any queue is
+	// old on a host that runs in bursts, and a steady caller must still keep enough in it.
+	leastWindow, usualWindow = 16, 128
+	leastStand               = 50 * time.Millisecond
 	// A window aims at a queue that is targetWait old. A caller gets one at twice that age, and keeps it for windowMemory after it last passed the target.
 	targetWait, windowMemory = 8 * time.Millisecond, 2 * time.Second
 )
@@ -15,21 +18,22 @@ type window struct {
 	until time.Duration
 }
 
-// adjust is told of each request that leaves a queue, and returns the window, or zero for no limit.
-func (w *window) adjust(now, stood, oldest time.Duration, waiting int) int {
-	if stood < leastStand { // a pause of the machine ages any queue, but one that then empties was not too long
+// adjustWindow is told of each job that starts, and of the age of the queue's oldest. It returns the window, or zero for no limit.
+func (q *queue) adjustWindow(now, oldest time.Duration) int {
+	w := &q.window
+	if now-q.since < leastStand { // a pause of the machine ages any queue, but one that then empties was not too long
 		oldest = min(oldest, targetWait/2)
 	}
 	if now >= w.until {
 		if oldest < 2*targetWait {
 			return 0
 		}
-		w.size = float64(waiting)
+		w.size = float64(len(q.fresh))
 	}
 	if oldest > targetWait {
 		w.until = now + windowMemory
 	}
 	// One round trip changes it by a quarter at most, since the caller hears of a change only that much later.
-	w.size = max(w.size+max(1-float64(oldest)/float64(targetWait), -1)/4, leastWindow)
+	w.size = max(w.size+max(1-float64(oldest)/float64(targetWait), -1)/4, leastWindow+usualWindow*q.usual*q.parent.usual)
 	return int(w.size)
 }
