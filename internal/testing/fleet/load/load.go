@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type Load struct {
 type common struct {
 	phones  atomic.Uint64 // counts those that have looked up or synced
 	surges  atomic.Uint64
+	surging atomic.Int64 // counts the surges that have not finished
 	popular population.Zipf
 	focus   atomic.Pointer[func(label []byte) bool]
 	writers
@@ -70,9 +72,27 @@ func (l *Load) LookupsInFlight() int { return 2048 + int(lookupBacklog.Seconds()
 func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 	var streams sync.WaitGroup
 	for _, s := range l.streams(ctx) {
-		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, l.random(s)) })
+		streams.Go(func() {
+			random := l.random(s)
+			s.send(l.pacer(s.kind).pace(stop, Arrivals(stop, s.rate, l.Observer.Record.Start, warmUp, random)), random)()
+		})
 	}
 	streams.Wait()
+}
+
+func (l *Load) pacer(kind measure.Kind) pacer {
+	return pacer{
+		giveWay: func() {
+			if l.surging.Load() == 0 { // otherwise the surge gives way to this load
+				runtime.Gosched()
+			}
+		},
+		giveUp: func(scheduled time.Time) {
+			if !l.paused.Load() {
+				l.Observer.GiveUp(kind, scheduled)
+			}
+		},
+	}
 }
 
 func (l *Load) random(s stream) *rand.Rand {
@@ -83,7 +103,7 @@ func (l *Load) random(s stream) *rand.Rand {
 func (l *Load) streams(ctx context.Context) []stream {
 	of := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) stream {
 		return stream{
-			id: uint64(kind), rate: l.share(rate), inFlight: inFlight, skip: l.paused.Load,
+			id: uint64(kind), kind: kind, rate: l.share(rate), inFlight: inFlight, skip: l.paused.Load,
 			draw: func(r *rand.Rand) job { return l.unfinished.track(draw(ctx, r)) },
 			drop: func(scheduled time.Time) {
 				l.Observer.Drop(kind, scheduled)

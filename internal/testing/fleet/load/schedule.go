@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 )
 
@@ -18,6 +19,7 @@ type job func(scheduled time.Time)
 
 // stream is operations that arrive at random, at a steady average rate, however slow the answers.
 type stream struct {
+	kind measure.Kind
 	id   uint64  // keeps its random numbers apart from other streams'
 	rate float64 // a second
 	// skip, if set, reports that the operation which is due is not to be made.

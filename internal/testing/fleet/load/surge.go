@@ -36,11 +36,16 @@ func (l *Load) Send(ctx context.Context, s Surge) (wait func()) {
 		extra.Daily.Devices = s.Devices
 	}
 	var sending, running sync.WaitGroup
+	l.surging.Add(1)
 	for _, stream := range extra.streams(ctx) {
 		count := int(math.Ceil(stream.rate * s.Length.Seconds()))
 		sending.Go(func() { running.Go(stream.send(evenly(ctx, count, s.Length), extra.random(stream))) })
 	}
 	sending.Wait()
+	go func() {
+		running.Wait()
+		l.surging.Add(-1)
+	}()
 	return running.Wait
 }
 

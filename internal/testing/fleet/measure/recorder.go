@@ -39,6 +39,7 @@ type Sample struct {
 	Kind      Kind
 	Scheduled time.Time
 	Sent      time.Time // zero if it was dropped
+	Overdue   bool      // it was dropped for the generator's own lag, which ran until Ended
 	Ended     time.Time
 	Timeout   time.Duration
 	Missed    string    // the cause, if there was no verified answer

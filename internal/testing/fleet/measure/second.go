@@ -56,9 +56,9 @@ type Second struct {
 	Ops     [kinds]Tally `json:"ops"`
 	HeadAge Histogram    `json:"head_age,omitempty"`
 	Misses  Misses       `json:"misses,omitempty"`
-	// Lag runs from an operation's scheduled send to its real one. It is the generator's fault.
+	// Lag runs from an operation's scheduled send to its real one, or until it was given up as overdue. It is the generator's fault.
 	Lag Histogram `json:"lag,omitempty"`
-	// Dropped counts misses that were never sent, because too much was in flight.
+	// Dropped counts misses that were never sent, because too much was in flight or they were overdue.
 	Dropped uint64 `json:"dropped,omitempty"`
 	// Saves has, by log, the updates that were saved in this second.
 	Saves map[string]Saves `json:"saves,omitempty"`
@@ -95,6 +95,9 @@ func (s *Second) add(op *Sample) {
 		s.Dropped++
 	} else {
 		s.Lag.Add(op.Sent.Sub(op.Scheduled))
+	}
+	if op.Overdue {
+		s.Lag.Add(op.Ended.Sub(op.Scheduled))
 	}
 	s.Searches[0] += op.Searches[0]
 	s.Searches[1] += op.Searches[1]

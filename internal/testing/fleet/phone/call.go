@@ -20,7 +20,18 @@ var missCosts = map[measure.Kind]time.Duration{
 
 // Drop records an operation that was never sent, because too many were in flight.
 func (o *Observer) Drop(kind measure.Kind, scheduled time.Time) {
-	o.Record.Add(&measure.Sample{Kind: kind, Scheduled: scheduled, Ended: time.Now(), Timeout: missCosts[kind], Missed: "never sent"})
+	o.Record.Add(unsent(kind, scheduled))
+}
+
+// GiveUp records an operation that was never sent, because the generator came to it too late.
+func (o *Observer) GiveUp(kind measure.Kind, scheduled time.Time) {
+	sample := unsent(kind, scheduled)
+	sample.Overdue = true
+	o.Record.Add(sample)
+}
+
+func unsent(kind measure.Kind, scheduled time.Time) *measure.Sample {
+	return &measure.Sample{Kind: kind, Scheduled: scheduled, Ended: time.Now(), Timeout: missCosts[kind], Missed: "never sent"}
 }
 
 // call is one operation under way.
