@@ -173,6 +173,7 @@ func (w *wave) wake(ctx context.Context) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, w.process.HangUp)()
+	defer w.Traffic.Share()()
 	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), w.describe(last)) })()
 	defer func() {
 		w.Record.Note(func(run *measure.Run) { run.Waving = measure.Span{From: began, To: w.Elapsed()} })

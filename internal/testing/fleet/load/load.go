@@ -37,6 +37,7 @@ type Load struct {
 	surge      uint64 // its number among the surges, or zero for the base load
 	only       []byte // a surge's Label
 	paused     atomic.Bool
+	sharing    atomic.Bool
 	unfinished unfinished
 }
 
@@ -92,6 +93,7 @@ func (l *Load) pacer(kind measure.Kind) pacer {
 				l.Observer.GiveUp(kind, scheduled)
 			}
 		},
+		shares: func() bool { return kind == measure.Lookup && l.sharing.Load() },
 	}
 }
 

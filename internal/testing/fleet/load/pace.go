@@ -17,6 +17,8 @@ const (
 	turnLength = 10 * time.Millisecond
 	// A late stream sends longestBurst of its schedule at once, and the rest at catchUp times its rate.
 	longestBurst, catchUp = 100 * time.Millisecond, 2
+	// restLength is how long an overdue stream leaves the processors to another process, and then keeps them.
+	restLength = 250 * time.Millisecond
 )
 
 // pacer decides when a stream's late operations are sent, and which never are.
@@ -25,18 +27,24 @@ type pacer struct {
 	giveWay func()
 	// giveUp accounts for an operation that is overdue.
 	giveUp job
+	// shares reports whether a process that gets only idle processors has work to do.
+	shares func() bool
 }
 
 // pace yields those of the arrivals that are not overdue. It delays none while the generator keeps up.
 func (p pacer) pace(ctx context.Context, arrivals iter.Seq[time.Time]) iter.Seq[time.Time] {
 	return func(yield func(time.Time) bool) {
-		var previous, earliest time.Time
+		var previous, earliest, nextRest time.Time
 		var turn time.Duration // of the schedule that has been sent, since what was given up costs nothing
 		for scheduled := range arrivals {
 			gap := min(scheduled.Sub(previous), longestBurst)
 			previous = scheduled
 			if time.Since(scheduled) > overdue {
 				p.giveUp(scheduled)
+				if p.shares() && time.Now().After(nextRest) {
+					_ = SleepUntil(ctx, time.Now().Add(restLength)) // if ctx has ended, so have the arrivals
+					nextRest = time.Now().Add(restLength)
+				}
 				continue
 			}
 			if turn += gap; turn > turnLength {

@@ -18,7 +18,7 @@ type pacedSecond struct {
 }
 
 // paced runs such a stream for ten seconds. Each operation that is sent queues work of some cost, which is done when the stream gives way.
-func paced(t *testing.T, cost func(elapsed time.Duration) time.Duration) (seconds [10]pacedSecond) {
+func paced(t *testing.T, shares bool, cost func(elapsed time.Duration) time.Duration) (seconds [10]pacedSecond) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		now := func() *pacedSecond { return &seconds[min(time.Since(start)/time.Second, 9)] }
@@ -31,7 +31,7 @@ func paced(t *testing.T, cost func(elapsed time.Duration) time.Duration) (second
 			time.Sleep(queued)
 			queued = 0
 		}
-		p := pacer{giveWay: work, giveUp: func(time.Time) { now().givenUp++ }}
+		p := pacer{giveWay: work, giveUp: func(time.Time) { now().givenUp++ }, shares: func() bool { return shares }}
 		for scheduled := range p.pace(stop, Arrivals(stop, 1000, start, 0, rand.New(rand.NewPCG(1, 1)))) {
 			s := now()
 			s.sent, s.lag, queued = s.sent+1, max(s.lag, time.Since(scheduled)), queued+cost(time.Since(start))
@@ -45,7 +45,7 @@ func (s pacedSecond) normal() bool {
 }
 
 func TestAGeneratorThatKeepsUpIsNotPaced(t *testing.T) {
-	for i, s := range paced(t, func(time.Duration) time.Duration { return 0 }) {
+	for i, s := range paced(t, true, func(time.Duration) time.Duration { return 0 }) {
 		if !s.normal() || s.turns < 80 || s.turns > 100 {
 			t.Errorf("second %d: %+v", i, s)
 		}
@@ -59,10 +59,12 @@ func TestAStarvedGeneratorDoesWhatItCanAndRecovers(t *testing.T) {
 		}
 		return 0
 	}
-	for i, s := range paced(t, starved) {
-		if s.lag > overdue+100*time.Millisecond || s.sent > 2300 || i >= 8 && !s.normal() ||
-			2 <= i && i < 6 && ((s.busy-time.Second).Abs() > 100*time.Millisecond || s.givenUp < 500 || s.sent < 8*s.turns) {
-			t.Errorf("second %d: %+v", i, s)
+	for shares, busy := range map[bool]time.Duration{false: time.Second, true: time.Second / 2} {
+		for i, s := range paced(t, shares, starved) {
+			if s.lag > overdue+100*time.Millisecond || s.sent > 2300 || i >= 8 && !s.normal() ||
+				2 <= i && i < 6 && ((s.busy-busy).Abs() > 100*time.Millisecond || s.givenUp < 500 || s.sent < 8*s.turns) {
+				t.Errorf("sharing %t, second %d: %+v", shares, i, s)
+			}
 		}
 	}
 }
@@ -70,7 +72,7 @@ func TestAStarvedGeneratorDoesWhatItCanAndRecovers(t *testing.T) {
 func TestAPauseLosesOnlyWhatIsOverdue(t *testing.T) {
 	for pause, lost := range map[time.Duration]int{900 * time.Millisecond: 0, 5 * time.Second: 4000} {
 		left, givenUp := pause, 0
-		for i, s := range paced(t, func(time.Duration) (took time.Duration) { took, left = left, 0; return took }) {
+		for i, s := range paced(t, false, func(time.Duration) (took time.Duration) { took, left = left, 0; return took }) {
 			if givenUp += s.givenUp; s.sent > 2300 || i >= 7 && !s.normal() {
 				t.Errorf("a pause of %v, second %d: %+v", pause, i, s)
 			}

@@ -16,6 +16,13 @@ func (l *Load) Pause() (resume func()) {
 	return func() { l.paused.Store(false) }
 }
 
+// Share makes room for a process that gets only idle processors, until stop is called. While the generator is so
+// starved that it gives up lookups, it sends none for half of the time. A generator that keeps up is not affected.
+func (l *Load) Share() (stop func()) {
+	l.sharing.Store(true)
+	return func() { l.sharing.Store(false) }
+}
+
 // Focus sends the whole load, and its surges, to the labels that fit, until release is called.
 func (l *Load) Focus(fits func(label []byte) bool) (release func()) {
 	l.focus.Store(&fits)
