@@ -58,3 +58,8 @@ The machines that made the faults had not reported, so the faults' periods are n
 | Each edge fetched its own tops. | They took 7% of a healthy server, and 12 MB/s. |
 
 **Our wrong guess** was that one slow server is the hard case, since that is what the drills have. With 14 servers, any two share a 91st of the labels, so the second slow server matters more than the first.
+
+## The question for run 2
+
+Since run 1, workers have replaced the gate, edges obey windows, any lookup server can answer a search from a borrowed record, and a starved generator gives up what it cannot send.
+Each was tried only on one machine, with stalls that we made up. Do they remove the misses among really slow machines, and does the new scheduler hold at eight cores and 14,000 searches a second? The layout and the faults stay as they were.
