@@ -73,8 +73,18 @@ A label that a move brings to the new log is not fetched ahead there, since that
 
 A search asked the label's record about each rung three times, and each question parsed the record from its start. An index that is built as the record is read takes a ladder of 3,000 versions from 13.6, 15.3 and 16.0 µs to 2.8, 2.5 and 2.7.
 
-We then ran the grown drill on five replicas at 4,000 lookups a second for 100 s, once, and profiled its last part. A lookup cost 193 µs, against 555 for release 0.6.1 at half that rate, which was all that our four cores allowed it.
-**That is about a third, where the target is a quarter.** The two were not run alternately. The profile is flat, and the cache is not where the rest is.
+**The target of a quarter of a4ed8516's time is missed, at 0.70.** These runs of [the same drill](the-top-of-the-whole-tree.md#the-drill-the-target-is-missed) are twice as long, so that 94% of the last lookups need no peer.
+They were alternate, with 89b984a7 starting cold, at 3,000 lookups a second for 100 s. Everything shared four cores of an overloaded machine. None had a violation.
+
+| | a4ed8516 | With trails | Ratio of medians |
+| --- | --- | --- | --- |
+| All servers' µs for a lookup | 527, 532, 544 | 372, 355, 380 | 0.70 |
+| The five replicas' µs, in the last ten seconds | 464, 475, 471 | 282, 261, 270 | 0.57 |
+| Median wait, ms | 34, 14, 83 | 5.1, 3.8, 2.5 | |
+| Missed, of 300,000 | 110, 120, 12,277 | 0, 26, 0 | |
+
+Two earlier single runs, at different rates and hours, had suggested about a third. They were not comparable. One of them, at 4,000 a second, gave this profile of a warm lookup's 193 µs.
+It is flat, and at so low a rate much of it is the cost of waking for one packet.
 
 | Part | µs |
 | --- | ---: |

@@ -56,3 +56,7 @@ The servers and the generator shared four cores, on a machine whose load varied 
 All nine were warm 5 to 7 s after their start, with 4,000 to 10,000 trails each. One replica that was restarted alone had its top after 1.4 s and 18,923 trails 1.2 s later, and no lookup was missed.
 
 So a power cut costs this small tier about one second more of its load than it did. **Nothing here says what it costs at full size,** where the keepers' pages are cold too and the list is 30 times as long.
+
+## A roll
+
+Six replicas of a4ed8516 were replaced one at a time under 1,000 lookups a second, and one then went back with its list still in its folder. No lookup was missed. Four of them warmed from an upgraded peer's list, in 0.2 s or less.
