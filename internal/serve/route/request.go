@@ -178,7 +178,7 @@ func (x *request) place(it *item) placing {
 	case it.obstacle != none:
 	case x.view == nil:
 		it.obstacle = headless
-	case !x.Holds(x.view, &it.Query) && !(x.question.Here && x.mayBorrow(&it.Query)):
+	case !x.Holds(x.view, &it.Query) && (!x.question.Here || !x.mayBorrow(&it.Query)):
 		it.obstacle = notHeld
 	}
 	return place(situation{it.obstacle, x.isLookupServer(), x.question.Here, it.Writes()})

@@ -50,7 +50,7 @@ var afflictions = []struct {
 // stall leaves a server a third of the time, in spells of up to three seconds.
 func (c *crowd) stall(server string) {
 	c.every(time.Millisecond, func() {
-		spell := c.Between(time.Millisecond, pick(c.cluster, []time.Duration{30, 300, 3000})*time.Millisecond)
+		spell := c.Between(time.Millisecond, pick(c.cluster, []time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}))
 		c.Machine(server).Pause()
 		c.Sleep(spell)
 		c.Machine(server).Resume()
