@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,6 +133,14 @@ func (b *borrower) settle(request paged.BorrowRequest, l *loan) {
 			b.bytes = 0
 		}
 	}
+}
+
+// judge returns the outcome of checking a record. Any that does not fit is borrowed again by the next search.
+func (b *borrower) judge(err error) error {
+	if errors.Is(err, paged.ErrBorrowedMisfit) {
+		b.forget()
+	}
+	return err
 }
 
 // forget drops every record. Searches that wait for one still get it.

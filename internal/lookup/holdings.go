@@ -158,7 +158,9 @@ func (h *holdings) isTombstoned(ctx context.Context, store *paged.Store, q *quer
 	if err != nil {
 		return false, err
 	}
-	return record.Tombstoned()
+	keyOnly := func(v kt.Version) kt.Step { return kt.Step{Version: v, Key: h.vrf.Key(q.Label, v)} }
+	tombstoned, err := store.TombstonedByLoan(record, size, q.Label, keyOnly)
+	return tombstoned, h.borrower.judge(err)
 }
 
 // borrowAhead implements route.Options.Borrow.

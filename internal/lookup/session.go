@@ -3,7 +3,6 @@ package lookup
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/serve/follow"
@@ -45,7 +44,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	return read.Readers{Log: store.Log(), Prefix: &s.trees, Label: &s.label}, nil
 }
 
-// openSearch is openPresent, but borrows the record if it must. Any that does not fit is borrowed again by the next search.
+// openSearch is openPresent, but borrows the record if it must.
 func (s *session) openSearch(ctx context.Context, store *paged.Store, size kt.Size) error {
 	q, borrower := s.query, s.holdings.borrower
 	if !borrows(store, q) {
@@ -58,10 +57,7 @@ func (s *session) openSearch(ctx context.Context, store *paged.Store, size kt.Si
 	if err == nil {
 		err = s.present.OpenBorrowed(store, record, size, q.Label, s.step)
 	}
-	if errors.Is(err, paged.ErrBorrowedMisfit) {
-		borrower.forget()
-	}
-	return err
+	return borrower.judge(err)
 }
 
 func (s *session) openPresent(store *paged.Store, size kt.Size) error {

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // A store has every leaf, so a search for a label outside its share lacks only that label's record. A replica can lend it.
@@ -56,28 +57,14 @@ func (b *Borrowed) Code(c *wire.Codec) { c.Bytes(&b.encoded) }
 // Len returns the record's length in bytes.
 func (b *Borrowed) Len() int { return len(b.encoded) }
 
-// Tombstoned reports whether the label's last version is a tombstone.
-func (b *Borrowed) Tombstoned() (bool, error) {
-	var record Record
-	err := b.parse(&record)
-	return record.tombstoned, err
-}
-
-func (b *Borrowed) parse(into *Record) error {
-	if len(b.encoded) > 0 && wire.Parse(b.encoded, into) != nil {
-		return ErrBorrowedMisfit
-	}
-	return nil
-}
-
 // OpenBorrowed is Open and Complete for a record that was borrowed as of a confirmed size. The caller must call Close.
 //
 // Beyond Complete's checks, no later version on the ladder may have a leaf. The version after the last is one of those,
 // so a record that is out of date does not pass, and nor does a false absence.
 func (r *Reader) OpenBorrowed(s *Store, b *Borrowed, size kt.Size, label []byte, evaluate func(kt.Version) kt.Step) error {
 	r.OpenTree(s, size)
-	if err := b.parse(&r.Record); err != nil {
-		return err
+	if len(b.encoded) > 0 && wire.Parse(b.encoded, &r.Record) != nil {
+		return ErrBorrowedMisfit
 	}
 	existing := r.layOutFound(evaluate)
 	if err := r.findLeaves(r.found); err != nil {
@@ -87,4 +74,15 @@ func (r *Reader) OpenBorrowed(s *Store, b *Borrowed, size kt.Size, label []byte,
 		return ErrBorrowedMisfit
 	}
 	return nil
+}
+
+// TombstonedByLoan reports whether a label's last version at a confirmed size is a tombstone, by a record that passes
+// [Reader.OpenBorrowed]. It goes by the value, which the leaves vouch for. A tombstone is never erased.
+func (s *Store) TombstonedByLoan(b *Borrowed, size kt.Size, label []byte, evaluate func(kt.Version) kt.Step) (bool, error) {
+	r := outliners.Get().(*Reader)
+	defer func() { r.Close(); outliners.Put(r) }()
+	if err := r.OpenBorrowed(s, b, size, label, evaluate); err != nil {
+		return false, err
+	}
+	return chain.IsTombstone(r.value), nil
 }

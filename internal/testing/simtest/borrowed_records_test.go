@@ -162,3 +162,43 @@ func TestAVoterAnswersForDeadHoldersIfNoneLendsTheRecord(t *testing.T) {
 		t.Errorf("voters got %d searches, and the phone %v", searches, err)
 	}
 }
+
+// A server whose head is from before a label moved rechecks the label at a later head. No proof is made from that record.
+func TestAnOutdatedLoanCannotHideATombstone(t *testing.T) {
+	c := start(t, 1, eightLookups)
+	label := c.accounts(1)[0]
+	_, others := c.lookupHolders(label)
+	c.addVersions(label, 1, []byte("\x00unmoved"))
+	c.Sleep(2 * time.Second)
+	var outdated []byte
+	c.Net.Intercept = func(m sim.Message) bool {
+		if isLoan(m) && m.Refusal == nil {
+			outdated = bytes.Clone(m.Body)
+		}
+		return true
+	}
+	c.must(second(c.askAlone(others[0], label, kt.TreeHead{})))
+	c.Net.Intercept = nil
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	var before kt.TreeHead
+	c.eventually(time.Minute, "the label moves", func() bool {
+		body, err := c.askAlone(others[0], label, kt.TreeHead{})
+		if bytes.Contains(body, []byte("unmoved")) {
+			before = kt.UnverifiedHead(body)
+			return false
+		}
+		return err == nil
+	})
+	c.Sleep(time.Second)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if isLoan(m) {
+			copy(m.Body, outdated)
+		}
+		return true
+	}
+	question := &protocol.Question{Request: plainSearch(label), Here: true, At: before, Current: true}
+	answer, err := protocol.Ask.Call(ctx, c.Operator.Net, others[0], question, 3*time.Second)
+	if api.ReasonOf(err) != api.NotHeld {
+		t.Errorf("the search gave %v, and showed the moved value: %t", err, err == nil && bytes.Contains(answer.Body, []byte("unmoved")))
+	}
+}
