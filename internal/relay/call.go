@@ -203,7 +203,7 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	if c.isHedged() && (request.Progress != nil || request.Received != nil) { // a hedge must not call them at the same time
 		request.Progress, request.Received = nil, func(bytes int) { a.received += bytes }
 	}
-	latest := kt.Size(c.latest.Load())
+	due := c.lateBelow()
 	reply, err := c.Send(ctx, s.Node, request, limit)
 	if err == nil {
 		c.noteContact(s.Node)
@@ -215,7 +215,7 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 			return err
 		}
 	case err == nil:
-		c.noteHead(s.Node, reply, latest)
+		c.noteHead(s.Node, reply, due)
 	case vouched && api.Is(err, api.Unauthenticated): // the next attempt carries the phone's token
 		c.renewed.Store(nil)
 		return errOwnToken
@@ -236,11 +236,8 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	return nil
 }
 
-// lateHeads is how many heads a server must lack to count as late. A replica may answer at the head before its latest.
-const lateHeads = 3
-
-// noteHead takes account of the head in a server's answer, given the latest that the edge had seen when it asked.
-func (c *call) noteHead(server string, reply *api.Reply, latest kt.Size) {
+// noteHead takes account of the head in a server's answer, given the size that was due when the edge asked.
+func (c *call) noteHead(server string, reply *api.Reply, due kt.Size) {
 	var size kt.Size // which stays zero if the answer shows no new head
 	switch {
 	case c.request.Op == api.OpTop:
@@ -249,7 +246,7 @@ func (c *call) noteHead(server string, reply *api.Reply, latest kt.Size) {
 	default:
 		size = kt.UnverifiedSize(reply.Body)
 	}
-	if c.sawHead(size); size > 0 && size+lateHeads <= latest && c.class == lookupClass {
+	if c.sawHead(size); size > 0 && size < due && c.class == lookupClass {
 		c.readers.Late(server)
 	}
 }

@@ -25,7 +25,8 @@ type log struct {
 	asked     atomic.Bool                        // a request for its routes has ended
 	renewed   atomic.Pointer[instant]            // when a ready server was last asked for routes, or nil
 	latest    atomic.Uint64                      // the size of the largest head that a server has shown
-	turn      atomic.Uint32                      // spreads the requests that any server can answer
+	mark      atomic.Pointer[headMark]
+	turn      atomic.Uint32 // spreads the requests that any server can answer
 	recent    route.RecentLabels
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
@@ -46,6 +47,7 @@ func newLog(r *Relay, name string, config *kt.Configuration) *log {
 		l.readers.Distant, l.writers.Distant = l.distant, l.distant
 	}
 	l.placement.Store(new(epoch.PlacementKey))
+	l.mark.Store(new(headMark))
 	l.kept.init(chain.TopicSealed.Label(l.id), chain.TopicSuccessor.Label(l.id))
 	return l
 }
@@ -70,6 +72,29 @@ func (l *log) sawHead(size kt.Size) {
 	for before := l.latest.Load(); uint64(size) > before && !l.latest.CompareAndSwap(before, uint64(size)); {
 		before = l.latest.Load()
 	}
+	if mark := l.mark.Load(); size > mark.size {
+		if now := l.Host.Uptime(); now-mark.seen >= lateAge {
+			l.mark.CompareAndSwap(mark, &headMark{size: size, seen: now, aged: mark.size})
+		}
+	}
+}
+
+// A server is late if it lacks lateHeads heads, and one that the edge saw lateAge ago. A replica may answer
+// at the head before its latest, and before a seal there are many heads a second.
+const (
+	lateHeads = 3
+	lateAge   = 500 * time.Millisecond
+)
+
+// headMark is a head that the edge first saw at some uptime, and the size of one that it had seen lateAge before that.
+type headMark struct {
+	size, aged kt.Size
+	seen       time.Duration
+}
+
+// lateBelow returns the size that a server must have reached not to be late.
+func (l *log) lateBelow() kt.Size {
+	return min(l.mark.Load().aged, max(kt.Size(l.latest.Load())+1, lateHeads)-lateHeads)
 }
 
 // table is one revision's Shares, as URLs. It is never changed.

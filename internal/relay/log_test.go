@@ -9,7 +9,7 @@ import (
 func TestOnlyOldHeadsGoToTheServerOfTheirStretch(t *testing.T) {
 	const latest, servers = 47_000_000, 11
 	l := new(log)
-	l.sawHead(latest)
+	l.latest.Store(latest)
 	for name, c := range map[string]struct {
 		first, step kt.Size
 		used        int
