@@ -124,7 +124,7 @@ func (l *Log) Flush() (err error) {
 	return err
 }
 
-// read fills buf from an offset. Only a proof's reads should be mapped, since a failure then says less of its cause.
+// read fills buf from an offset. Only short reads should be mapped, since a miss fetches a stretch of fixed length.
 func (l *Log) read(buf []byte, offset int64, mapped bool) error {
 	l.mu.RLock()
 	file, flushed, tail := l.file, l.flushed, l.tail
@@ -134,11 +134,8 @@ func (l *Log) read(buf []byte, offset int64, mapped bool) error {
 	}
 	inFile := min(max(flushed-offset, 0), int64(len(buf)))
 	copy(buf[inFile:], tail[max(offset-flushed, 0):])
-	switch {
-	case inFile == 0:
+	if inFile == 0 || mapped && l.view.read(file, buf[:inFile], int(offset)) {
 		return nil
-	case mapped:
-		return l.view.read(file, buf[:inFile], int(offset))
 	}
 	return checked.Read(file, Name, buf[:inFile], offset)
 }

@@ -3,7 +3,11 @@ package logfile
 import (
 	"errors"
 	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
@@ -57,5 +61,70 @@ func TestAFileThatIsCutShortOrClosedFailsItsReads(t *testing.T) {
 	}
 	if reader.Entry(1); !errors.Is(failure, fs.ErrClosed) {
 		t.Errorf("reading a closed file: %v", failure)
+	}
+}
+
+// troubledFile makes its views slowly, of another file.
+type troubledFile struct {
+	host.File
+	viewed host.File
+	maps   atomic.Int32
+	fault  error // of each read
+}
+
+func (f *troubledFile) Map(length int) ([]byte, error) {
+	f.maps.Add(1)
+	time.Sleep(50 * time.Millisecond)
+	return f.viewed.Map(length)
+}
+
+func (f *troubledFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.fault != nil {
+		return 0, f.fault
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestACrowdOfFirstReadersMapsTheFileOnce(t *testing.T) {
+	log, _ := Open(host.Dir(t.TempDir()), 0) // an empty log has no file to fail on
+	defer log.Close()
+	grow(t, log, 100)
+	file := &troubledFile{File: log.file, viewed: log.file}
+	log.file = file
+	reader := &Reader{Log: log, Failed: func(err error) { t.Error(err) }}
+	var crowd sync.WaitGroup
+	for p := range kt.Position(100) {
+		crowd.Go(func() {
+			if reader.Entry(p).Timestamp != kt.Timestamp(p) {
+				t.Errorf("entry %d is read wrongly", p)
+			}
+		})
+	}
+	if crowd.Wait(); file.maps.Load() != 1 {
+		t.Errorf("the file was mapped %d times", file.maps.Load())
+	}
+}
+
+// A server discards a file that is damaged, so a disk that fails for a moment must not look like that.
+func TestAViewThatFaultsOrCannotBeMadeIsNoDamage(t *testing.T) {
+	disk := host.Dir(t.TempDir())
+	empty, err := disk.Create("empty") // each page of its view faults
+	if err != nil {
+		t.Fatal(err)
+	}
+	log, _ := Open(disk, 0) // an empty log has no file to fail on
+	defer log.Close()
+	grow(t, log, 100)
+	sound := log.file
+	for _, trouble := range []string{"faults", "cannot be made"} {
+		for _, fault := range []error{nil, syscall.ETIMEDOUT} {
+			log.file, log.view.mapped = &troubledFile{File: sound, viewed: empty, fault: fault}, nil
+			var failure error
+			reader := &Reader{Log: log, Failed: func(err error) { failure = err }}
+			if entry := reader.Entry(7); !errors.Is(failure, fault) || fault == nil && entry.Timestamp != 7 {
+				t.Errorf("with a view that %s, and reads that give %v, the failure was %v", trouble, fault, failure)
+			}
+		}
+		empty.Close()
 	}
 }
