@@ -223,3 +223,23 @@ func BenchmarkCachedPiece(b *testing.B) {
 		})
 	}
 }
+
+func TestAFileThatIsClosedAsItIsMappedKeepsNoView(t *testing.T) {
+	for range 20 {
+		file, _ := mapFile(t, 1)
+		mapped := make(chan struct{})
+		go func() {
+			defer close(mapped)
+			for range 100 {
+				if _, err := file.Map(1 << 28); err != nil {
+					return
+				}
+			}
+		}()
+		time.Sleep(time.Millisecond)
+		file.Close()
+		if <-mapped; len(file.(*osFile).views) > 0 {
+			t.Fatal("a view has outlived its file")
+		}
+	}
+}

@@ -137,6 +137,8 @@ func (f *osFile) Size() (int64, error) {
 }
 
 func (f *osFile) Map(length int) ([]byte, error) {
+	f.mu.Lock() // or a Close could miss the view
+	defer f.mu.Unlock()
 	view, err := unix.Mmap(int(f.Fd()), 0, length, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: f.Name(), Err: err}
@@ -144,8 +146,6 @@ func (f *osFile) Map(length int) ([]byte, error) {
 	_ = unix.Madvise(view, unix.MADV_RANDOM) // only advice
 	follow(view)
 	f.noteView(view)
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.views = append(f.views, view)
 	return view, nil
 }
