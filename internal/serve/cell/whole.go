@@ -52,7 +52,7 @@ const (
 	leastChanges = 256
 	// A top takes about subtreeBytes for each subtree, in a log that has been busy for a whole window.
 	subtreeBytes = 576
-	// subtreesPerCall keeps an answer within a few megabytes.
+	// subtreesPerCall keeps an answer within a few megabytes. No call divides a partition, so none has more.
 	subtreesPerCall = 1 << 14
 	// After a failure the task rests for leastRest, and twice as long after each further one.
 	leastRest, mostRest = 100 * time.Millisecond, 5 * time.Second
@@ -133,7 +133,7 @@ func (f *topFollower) advance(ctx context.Context) error {
 
 // topDepth returns the depth of a top that is built at a head.
 func topDepth(head *epoch.Head, budget int64) int {
-	subtrees := min(head.Census().Versions/fewestLeaves, max(uint64(budget)/4/subtreeBytes, 256), 1<<top.MaxDepth)
+	subtrees := min(head.Census().Versions/fewestLeaves, max(uint64(budget)/4/subtreeBytes, 256), uint64(len(head.States))*subtreesPerCall, 1<<top.MaxDepth)
 	return bits.Len64(max(subtrees, uint64(len(head.States)))) - 1
 }
 
