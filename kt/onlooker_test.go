@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
 )
 
 func TestAnOnlookerAcceptsEveryOwnersClosingAndNoDamagedOne(t *testing.T) {
@@ -70,6 +71,25 @@ func TestAnOnlookerRejectsAClosingThatShowsAValueAsErased(t *testing.T) {
 		check(t, err)
 		if err := onlooker.OwnerClose(q, page); (err != nil) != (erased > 0) {
 			t.Errorf("a page with %d erased values got %v", erased, err)
+		}
+	}
+}
+
+func TestAnOnlookerRejectsTheHeadsOfAnotherBranch(t *testing.T) {
+	log := newLog()
+	log.Put(alice, []byte("record"))
+	log.Advance(20, time.Second)
+	branch := log.Fork()
+	log.Commit(time.Second)
+	branch.Commit(2 * time.Second)
+	search, _, err := log.Answer("search", kt.SearchRequest{Label: alice}.Encode(), false)
+	check(t, err)
+	onlooker := must(must(kt.NewVerifier(log.Config, nil)).NewOnlooker(log.Size(), alice, search))
+	for shown, accepted := range map[*kttest.Log]bool{log: true, branch: false} {
+		heads, _, err := shown.Answer("distinguished", kt.DistinguishedRequest{}.Encode(), false)
+		check(t, err)
+		if err := onlooker.Distinguished(heads); (err == nil) != accepted {
+			t.Errorf("heads that should be accepted (%v) gave %v", accepted, err)
 		}
 	}
 }
