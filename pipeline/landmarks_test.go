@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -27,5 +28,11 @@ func TestLandmarksAreFetchedOneByOneAndTheMostUsedFirst(t *testing.T) {
 	}
 	if want := []kt.TopName{always, usual}; !slices.Equal(fetched, want) {
 		t.Errorf("it fetched %v, want %v", fetched, want)
+	}
+}
+
+func TestAnEdgeAsksForLinkedClosings(t *testing.T) {
+	if list := new(landmarks).offer().list; !bytes.Equal(list, kt.ListLandmarks(nil)) {
+		t.Errorf("its list is %x", list)
 	}
 }

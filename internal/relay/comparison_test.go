@@ -31,6 +31,11 @@ func TestOnlyASoundComparisonAtTheFinalHeadIsKeptAndOnlyForALease(t *testing.T) 
 	expect("with damaged answers", 1, 1)
 	w.damaging = nil
 	expect("with sound answers", 1, 0, 0)
+	later := *comparison
+	later.MinSize = w.logs["old"].Size() + 1
+	if made, _, _ := w.ask(&later, nil); len(made) == 0 {
+		t.Error("the edge itself answered a request for a head past the seal")
+	}
 	w.Sleep(relay.Lease)
 	expect("after a lease", 1, 0)
 	w.logs["old"].Commit(time.Second) // the log signs a head past its seal

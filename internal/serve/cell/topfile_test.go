@@ -57,3 +57,10 @@ func TestAFiledTopIsRightOrMissed(t *testing.T) {
 		t.Errorf("after %d records it lists %d runs, and claiming the first gave %v", file.records, len(file.runs), ok)
 	}
 }
+
+func TestOldRunsOfAQuietLogAreNotFiled(t *testing.T) {
+	const capacity, records, entries = 1 << 30, 1, 1024
+	if !isWithinReach(oldestFiled, capacity, records, entries) || isWithinReach(oldestFiled+1, capacity, records, entries) {
+		t.Error("the reach of a file with room to spare is not oldestFiled")
+	}
+}

@@ -64,6 +64,14 @@ func TestAFileThatIsCutShortOrClosedFailsItsReads(t *testing.T) {
 	}
 }
 
+// Another file may be mapped where a closed one was.
+func TestAClosedViewIsNotRead(t *testing.T) {
+	v := view{mapped: make([]byte, shortestView)}
+	if v.close(); v.readMapped(make([]byte, 1), 0) == nil {
+		t.Error("it was read")
+	}
+}
+
 // troubledFile makes its views slowly, of another file.
 type troubledFile struct {
 	host.File
