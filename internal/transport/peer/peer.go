@@ -166,6 +166,11 @@ func (t *Table) Lately(name string, now time.Duration) time.Duration {
 	return s.expected(now)
 }
 
+// Quiet returns how long it is since a peer last answered, or was probed, or got a timed call while it had none.
+func (t *Table) Quiet(name string, now time.Duration) time.Duration {
+	return now - time.Duration(t.state(name).heard.Load())
+}
+
 // DueProbe counts a call that a peer has lost, and reports whether it should have that all the same.
 func (t *Table) DueProbe(name string, now time.Duration) bool { return t.state(name).dueProbe(now) }
 

@@ -23,7 +23,7 @@ type Peers struct {
 type Tier struct {
 	Nodes []string
 	Class *Class
-	// Spills sends the calls to the next tier while that is much quicker than all of these nodes.
+	// Spills sends the calls to the next tier while that is much quicker than all of these nodes. There must be a next tier.
 	Spills bool
 }
 
@@ -37,60 +37,77 @@ func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
 				preferred := i < len(tiers)-1
 				node, spilt := "", false
 				if t.Spills && preferred && !evenSilent {
-					node, spilt = p.spill(now, t.Nodes, tiers[i+1].Nodes, tried)
+					node, spilt = p.spill(now, t, tiers[i+1].Nodes, tried)
 				}
 				if !spilt {
 					node = p.chooseIn(now, t, tried, preferred && !evenSilent)
 				}
 				if node != "" {
-					return Share{Node: node, Class: t.Class, Preferred: preferred, Spills: tiers[0].Spills}
+					spare := len(tried) > 0 && tiers[0].Spills && p.usualWait(now, tiers[1].Nodes, tiers[0].Nodes) <= spillAfter
+					return Share{Node: node, Class: t.Class, Preferred: preferred, Spills: tiers[0].Spills, Spare: spare}
 				}
 			}
 		}
 	}
 }
 
-// A tier spills while each of its nodes takes spillAfter, and spillRatio times as long as the best of the next tier's first
-// few. So tiers that are all busy keep their calls.
+// A tier spills while each of its nodes takes spillAfter, and spillRatio times as long as is usual in the next
+// tier. So tiers that are all busy keep their calls.
 const (
 	spillAfter    = 40 * time.Millisecond
-	spillRatio    = 2
-	spillCompared = 4
+	spillRatio    = 4
+	spillCompared = 7
+	// No hedge overtakes a bulk call, so one is a probe only if no lookup has been for this long.
+	bulkProbeAfter = 30 * time.Second
 )
 
 // spill reports whether a tier's calls go to the next tier just now. It then also returns any node that is due a probe.
-func (p *Peers) spill(now time.Duration, nodes, next, tried []string) (probed string, spilt bool) {
-	own := p.leastWait(now, nodes, tried, nil)
+func (p *Peers) spill(now time.Duration, t Tier, next, tried []string) (probed string, spilt bool) {
+	nodes := t.Nodes
+	own := p.leastWait(now, nodes, tried)
 	if own <= spillAfter {
 		return "", false
 	}
-	limit := spillAfter + spillRatio*p.leastWait(now, next, tried, nodes)
+	limit := spillAfter + spillRatio*p.usualWait(now, next, slices.Concat(tried, nodes))
 	if own <= limit {
 		return "", false
 	}
 	for _, node := range nodes {
-		if len(tried) == 0 && !p.isDistant(node) && p.table.DueProbe(node, now) { // a hedge or a retry is too late to be a probe
+		cheap := t.Class.Timed || p.table.Quiet(node, now) > bulkProbeAfter
+		if len(tried) == 0 && cheap && !p.isDistant(node) && p.table.DueProbe(node, now) { // a hedge or a retry is too late to be a probe
 			return node, true
 		}
 	}
 	return "", true
 }
 
-// leastWait returns the least that a call would take at the first few near nodes which are in neither list, or AnyWait if none is up.
-func (p *Peers) leastWait(now time.Duration, nodes, tried, excluded []string) time.Duration {
-	least, up := AnyWait, 0
-	for _, node := range nodes {
-		if up == spillCompared || least <= spillAfter {
-			break
-		}
-		if slices.Contains(tried, node) || slices.Contains(excluded, node) || p.isDistant(node) {
-			continue
-		}
-		if wait := p.table.Lately(node, now); wait < AnyWait {
-			least, up = min(least, wait), up+1
+// leastWait returns the least that a call would take at the near nodes which have not been tried, or AnyWait if none is up.
+func (p *Peers) leastWait(now time.Duration, nodes, tried []string) time.Duration {
+	least := AnyWait
+	for i := 0; i < len(nodes) && least > spillAfter; i++ {
+		if !slices.Contains(tried, nodes[i]) && !p.isDistant(nodes[i]) {
+			least = min(least, p.table.Lately(nodes[i], now))
 		}
 	}
 	return least
+}
+
+// usualWait returns the median wait at the first few near nodes that are up and not excluded, or AnyWait if there is none.
+// The least would not do: among servers that are all overloaded, some have always just given a quick answer.
+func (p *Peers) usualWait(now time.Duration, nodes, excluded []string) time.Duration {
+	waits := make([]time.Duration, 0, spillCompared)
+	for i := 0; i < len(nodes) && len(waits) < spillCompared; i++ {
+		if slices.Contains(excluded, nodes[i]) || p.isDistant(nodes[i]) {
+			continue
+		}
+		if wait := p.table.Lately(nodes[i], now); wait < hungAfter {
+			waits = append(waits, wait)
+		}
+	}
+	if slices.Sort(waits); len(waits) == 0 {
+		return AnyWait
+	}
+	return waits[(len(waits)-1)/2]
 }
 
 func (p *Peers) isDistant(node string) bool { return p.Distant != nil && p.Distant(node) }

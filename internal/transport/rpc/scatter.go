@@ -21,8 +21,9 @@ type Share struct {
 	Class *Class
 	// Preferred says that the node has a dearer tier behind it. If it is promptly unavailable, that costs no attempt.
 	Preferred bool
-	// Spills is that of the first tier. Many nodes can then do the share, so a hedge is hedged in turn, up to mostHedges.
-	Spills bool
+	// Spills is that of the first tier, and Spare says that the next is quick. A hedge is then hedged in turn, up to mostHedges.
+	// Without Spare that needs its node to be silent, since nodes that are all overloaded would only pass the calls to each other.
+	Spills, Spare bool
 }
 
 // Job is work in pieces, each of which any of several nodes can do.
@@ -68,6 +69,8 @@ type attempt struct {
 	wait     func(time.Duration) error // from Job.Send
 	err      error
 	hedgedTo string
+	// needsSilence allows a hedge only if the node is answering no other call either.
+	needsSilence bool
 }
 
 func (s *scatter) run(ctx context.Context, pieces []int, patience Patience, tried []string) error {
@@ -217,11 +220,13 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 	delay := min(first.Class.timer.HedgeAfter(least, least), limit/2) // servers are near, until shown otherwise
 	stop := s.Host.After(delay, func() {
 		defer close(ended)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || first.needsSilence && s.table.Quiet(first.Node, s.Host.Monotonic()) < delay/2 {
 			return
 		}
 		if share, ok := s.hedgeFor(first, pieces, tried); ok {
-			if second.Share = share; share.Spills && len(tried)+1 < mostHedges || s.HedgeAbroad && !s.Distant(share.Node) {
+			abroad := s.HedgeAbroad && !s.Distant(share.Node)
+			if second.Share = share; abroad || share.Spills && len(tried)+1 < mostHedges {
+				second.needsSilence = !abroad && !share.Spare
 				s.callHedged(ctx, &second, abroadAfter, limit-delay, append(slices.Clip(tried), first.Node))
 			} else {
 				s.call(ctx, &second, limit-delay)
