@@ -76,7 +76,7 @@ func (t *Table) state(name string) *state {
 // is as slow as its silence is long, so one that hangs is left long before any call times out.
 func (s *state) expected(now time.Duration) time.Duration {
 	wait := time.Duration(s.wait.Load())
-	if int64(now) < s.late.Load() {
+	if late := s.late.Load(); late != 0 && int64(now) < late { // the clock is negative under synctest
 		wait = max(wait, lateWait)
 	}
 	switch {
