@@ -86,11 +86,7 @@ func (x *request) awaitView(ctx context.Context, it *item) (err error) {
 	if it.obstacle, it.err = late, err; x.place(it) == refuse {
 		return err
 	}
-	// Other servers must not be judged slow for lacking a head that a client made up.
-	if latest, unasked := x.Follower.ReadIndex(ctx); unasked != nil || latest.Size < size {
-		return err
-	}
-	return nil
+	return x.confirmLate(ctx, it, size)
 }
 
 // answerLone takes a request that is not a batch through its stages.

@@ -7,9 +7,11 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/paged"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // countDetours counts the calls that lookup servers make for searches.
@@ -53,5 +55,41 @@ func TestQuickHeadsMakeNoServerLate(t *testing.T) {
 	c.migrate("old", operator.Pace{})
 	if load.stop(); e.seen < before+50 || *detours > searches/100 {
 		t.Errorf("%d searches took %d further calls, while the log went from size %d to %d", searches, *detours, before, e.seen)
+	}
+}
+
+// A server that is late for a search's head asks the leader whether that exists. It must not wait for a distant leader once it has the head.
+func TestALateServerAnswersAsSoonAsItHasTheHead(t *testing.T) {
+	const lag, toLeader = follow.LagLimit + 100*time.Millisecond, 450 * time.Millisecond
+	c := start(t, 1, eightLookups)
+	label := c.accounts(1)[0]
+	holders, _ := c.lookupHolders(label)
+	size := func() kt.Size { return status(c, protocol.ReplicaStatus, holders[1]).Head.Size }
+	c.Sleep(2 * time.Second)
+	awaitHead := func() kt.Size {
+		next := size() + 1
+		for size() < next {
+			c.Sleep(time.Millisecond)
+		}
+		return next
+	}
+	awaitHead()
+	c.Sleep(100 * time.Millisecond)
+	search, arrives := plainSearch(label), time.Duration(0)
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		switch {
+		case m.To.Name != holders[0] || !m.Answer:
+			return 0
+		case m.Method != protocol.Pull.Name:
+			return toLeader
+		case arrives == 0: // the next epoch and its head
+			arrives = c.Elapsed() + lag
+		}
+		return max(arrives-c.Elapsed(), 0)
+	}
+	search.MinSize = awaitHead()
+	began := c.Elapsed()
+	if _, err := c.RoundTrip(ctx, holders[0], &search); err != nil || c.Elapsed()-began < follow.LagLimit || c.Elapsed()-began > lag+100*time.Millisecond {
+		t.Errorf("the search gave %v after %v", err, c.Elapsed()-began)
 	}
 }
