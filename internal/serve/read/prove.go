@@ -15,6 +15,9 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
+// ErrUnsealed refuses a part of a closing at a head that is not the final one.
+var ErrUnsealed = api.Errorf(api.Behind, "this server has not seen the log sealed")
+
 // proving is the memory that one proof needs, kept from one request to the next.
 type proving struct {
 	kt.Prover
@@ -38,7 +41,7 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (_ api.Reply, err error) {
 	defer r.contain(&err)
 	if q.Closing && !v.SealedAt(at.Size) {
-		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
+		return api.Reply{}, ErrUnsealed
 	}
 	reply, err := r.proveShowing(ctx, r.confirmed(q, v), q, v, at, own, out)
 	if !errors.Is(err, errNeedsRound) {

@@ -96,6 +96,9 @@ func (x *request) answerLone(ctx context.Context, out []byte) (api.Reply, error)
 		if err := x.awaitView(ctx, it); err != nil {
 			return api.Reply{}, err
 		}
+		if it.Closing && !x.view.Head.Final { // other servers must not be judged late for a seal that a client made up
+			return api.Reply{}, read.ErrUnsealed
+		}
 	}
 	var record []byte
 	if it.Crossing && it.AsksCurrent() && !it.Unlisted && x.view != nil && it.obstacle == none {

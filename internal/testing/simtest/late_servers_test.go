@@ -93,3 +93,25 @@ func TestALateServerAnswersAsSoonAsItHasTheHead(t *testing.T) {
 		t.Errorf("the search gave %v after %v", err, c.Elapsed()-began)
 	}
 }
+
+// Every server refuses such a search as behind, so passing it on would have them all taken for late.
+func TestASearchForASealThatIsNotThereMakesNoServerLate(t *testing.T) {
+	c := start(t, 1, eightLookups)
+	labels := c.accounts(20)
+	_, others := c.lookupHolders(labels[0])
+	c.Sleep(2 * time.Second)
+	closing := plainSearch(labels[0])
+	closing.Closing = true
+	if _, err := c.RoundTrip(ctx, others[0], &closing); !api.Is(err, api.Behind) {
+		t.Fatalf("the search gave %v", err)
+	}
+	c.Net.Intercept = func(m sim.Message) bool {
+		if isLoan(m) || isReadOfAVoter(m) {
+			t.Errorf("a search went to a voter, by %s", m.Method)
+		}
+		return true
+	}
+	for _, label := range labels {
+		c.must(second(c.RoundTrip(ctx, others[0], new(plainSearch(label)))))
+	}
+}
