@@ -74,20 +74,19 @@ func TestALateServerAnswersAsSoonAsItHasTheHead(t *testing.T) {
 		return next
 	}
 	awaitHead()
-	c.Sleep(100 * time.Millisecond)
-	search, arrives := plainSearch(label), time.Duration(0)
+	period := c.Layout.Logs[0].Period
+	search, arrives := plainSearch(label), c.Elapsed()+period+lag
+	c.Sleep(period - 50*time.Millisecond)
 	c.Net.Delay = func(m sim.Message) time.Duration {
 		switch {
 		case m.To.Name != holders[0] || !m.Answer:
 			return 0
-		case m.Method != protocol.Pull.Name:
-			return toLeader
-		case arrives == 0: // the next epoch and its head
-			arrives = c.Elapsed() + lag
+		case m.Method == protocol.Pull.Name:
+			return max(arrives-c.Elapsed(), 0)
 		}
-		return max(arrives-c.Elapsed(), 0)
+		return toLeader
 	}
-	search.MinSize = awaitHead()
+	search.MinSize, search.Nonce = awaitHead(), api.TimeNonce(c.Operator.Host.Now())
 	began := c.Elapsed()
 	if _, err := c.RoundTrip(ctx, holders[0], &search); err != nil || c.Elapsed()-began < follow.LagLimit || c.Elapsed()-began > lag+100*time.Millisecond {
 		t.Errorf("the search gave %v after %v", err, c.Elapsed()-began)
