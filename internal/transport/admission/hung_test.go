@@ -17,3 +17,16 @@ func TestOneLogsHungEpochStopsNoOtherLogOnOneCore(t *testing.T) {
 		t.Errorf("the other log's epoch and monitoring took %v, and ended with %v", c.Uptime()-began, err)
 	}
 }
+
+func TestAJobIsRefusedInTimeWhileAllTurnsOfItsClassHang(t *testing.T) {
+	c := newCore(t)
+	c.Go(func() {
+		_ = c.Each(ctx, admission.Update, 1, func(int, *admission.Turn) error { c.sleep(time.Minute); return nil })
+	})
+	c.sleep(time.Second)
+	ticket, ended := c.Open(admission.Update, nil), false
+	started := ticket.Submit(job(func() { ended = true }))
+	if c.sleep(2100 * time.Millisecond); !started && !ended {
+		t.Error("an update has had neither a core nor a refusal")
+	}
+}

@@ -51,6 +51,11 @@ type queue struct {
 // line is waiters in order of arrival.
 type line []*waiter
 
+// hasExpired reports whether there is a job at an index, and it has waited too long. Other waiters have timers of their own.
+func (l line) hasExpired(i int, now, patience time.Duration) bool {
+	return i < len(l) && l[i].job != nil && now-l[i].arrived > patience
+}
+
 func byArrival(a, b *waiter) int {
 	return cmp.Or(cmp.Compare(a.arrived, b.arrived), cmp.Compare(a.serial, b.serial))
 }
@@ -114,7 +119,7 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 		patience /= 10
 	}
 	l, at, expired := &q.fresh, 0, 0
-	for expired < min(len(*l), refusalsAtOnce) && (*l)[expired].job != nil && now-(*l)[expired].arrived > patience {
+	for expired < refusalsAtOnce && l.hasExpired(expired, now, patience) {
 		expired++
 	}
 	switch {

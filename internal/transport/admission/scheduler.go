@@ -254,7 +254,8 @@ func (s *Scheduler) dispatch(now time.Duration, worker bool) (own *waiter) {
 // it the requests would wait unseen in the kernel. It also lets the tasks run that need no core, such as readers.
 var poll = new(waiter)
 
-// next gives a free core to the work that is due, and returns that, or nil. No class may have over some turns.
+// next gives a free core to the work that is due, and returns that, or nil. No class may have over some turns,
+// but one that has them all still refuses its expired jobs.
 func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 	if s.unpolled >= slice && s.free <= 1 || s.unpolled >= 4*slice {
 		s.unpolled, s.free = 0, s.free-1
@@ -262,7 +263,8 @@ func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 	}
 	class := classCount
 	for c := range classCount {
-		if q := &s.queues[c]; q.waiting > 0 && s.turns[c] < mostTurns && (class == classCount || q.spent < s.queues[class].spent) {
+		if q := &s.queues[c]; q.waiting > 0 && (class == classCount || q.spent < s.queues[class].spent) &&
+			(s.turns[c] < mostTurns || q.neediest().fresh.hasExpired(0, now, classes[c].patience)) {
 			class = c
 		}
 	}
