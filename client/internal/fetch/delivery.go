@@ -464,6 +464,9 @@ func (d *Delivery) nextAttempt() time.Duration {
 	case d.call == Update && d.last.Code == api.Overloaded && d.now()-d.began > MostBackoff:
 		// It is one of a backlog, whose repeats would take the processors that could drain it, and crowd out newer updates.
 		d.hint = max(d.hint, min((d.now()-d.began)/2, mostUpdateRest, (d.deadline-d.now())/2))
+	case d.refusals == 0 && len(d.objections.urls) < passLength && d.anyBut(append(d.barred(), d.tried...)):
+		// Only objections have come. Those show no trouble, so the few other opinions are not taken from the budget.
+		return d.now()
 	case !d.log.Health.extras.Spend(d.now()):
 		d.backoff = MostBackoff
 		if d.call == Lookup && d.last.Code == api.Overloaded { // so many are refused that their repeats would keep the log overloaded
