@@ -6,7 +6,8 @@ import pg from "pg";
 
 /** @typedef {{label: string, value_hex: string | null, revision?: string, replaces?: string | null}} Row */
 /** @typedef {Row & {ids: string[], edits: [base: number, made: number][] | null}} Change */
-/** @typedef {{outcome: string, revision?: number, replaces?: string, overrule?: string, reason?: string, error?: string}} Result */
+/** @typedef {{log?: string, version?: number, revision?: number}} Place */
+/** @typedef {Place & {outcome: string, replaces?: string, overrule?: string, reason?: string, error?: string}} Result */
 
 const BATCH_ROWS = 2000;
 /** A request holds 16 MiB, and hex doubles each value. */
@@ -48,7 +49,7 @@ const RESOLVE = `
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
     WHERE label = $4 AND started = pg_postmaster_start_time()
-      AND CASE $5 WHEN 'erased' THEN base IS NULL WHEN 'written' THEN resets AND made > $6 ELSE true END
+      AND CASE $5 WHEN 'erased' THEN base IS NULL WHEN 'recovered' THEN true ELSE resets AND made > $6 END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;
@@ -98,6 +99,30 @@ async function post(operation, rows) {
   return /** @type {{results: Result[]}} */ (await response.json()).results;
 }
 
+/** @type {(rows: Row[]) => Promise<Result[]>} */
+const inspect = (rows) =>
+  post(
+    "compare",
+    rows.map(({ label }) => ({ label, value_hex: "" })),
+  );
+
+/**
+ * Gives another reason to each `erased` conflict whose label has a value, since a phone may have written that.
+ * @param {Map<Change, Result>} results
+ * @returns {Promise<void>}
+ */
+async function findRewritten(results) {
+  const erased = [...results].filter(([, { outcome, reason }]) => outcome === "conflict" && reason === "erased");
+  for (const [i, found] of (await inspect(erased.map(([change]) => change))).entries()) {
+    const [change, conflict] = erased[i];
+    if (found.outcome === "retry" || found.log !== conflict.log || found.version !== conflict.version) {
+      results.set(change, { outcome: "retry", error: found.error ?? "the label has changed since its conflict" });
+    } else if (found.outcome !== "absent") {
+      conflict.reason = "erased and then written";
+    }
+  }
+}
+
 /**
  * Publishes each change, unless it was made from keys that a restore has brought back. The label then has a revision
  * between an edit's base and its own, which the database has lost. That edit's row stays, and so holds later ones back too.
@@ -108,8 +133,7 @@ async function publish(changes) {
   /** @type {Map<Change, Result>} */
   const results = new Map();
   const edited = changes.filter((change) => change.edits !== null);
-  const labels = edited.map(({ label }) => ({ label, value_hex: "" }));
-  for (const [i, found] of (await post("compare", labels)).entries()) {
+  for (const [i, found] of (await inspect(edited)).entries()) {
     const { outcome, revision = -1 } = found;
     if (outcome === "retry") {
       results.set(edited[i], found);
@@ -122,6 +146,7 @@ async function publish(changes) {
   for (const [i, result] of (await post("publish", sound)).entries()) {
     results.set(sound[i], result);
   }
+  await findRewritten(results);
   return results;
 }
 

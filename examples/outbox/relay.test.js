@@ -319,6 +319,27 @@ test("neither an edit, a sign-up nor a repeated reset undoes a phone's revocatio
   assert.deepEqual(await failed(), []);
 });
 
+test("a sign-up undoes nothing that a phone has written since an erasure", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, set, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts SELECT unnest('{unwritten,written}'::text[]), 'first'");
+  await relay();
+  for (const label of ["unwritten", "written"]) {
+    await set(label, null);
+    await keyferry("erase", label);
+    await set(label, "second");
+  }
+  await keyferry("update", "--device", "phone", "written", "revoked by a phone");
+  await relay();
+  assert.match(await lookUp("unwritten"), /second/);
+  assert.match(await lookUp("written"), /revoked by a phone/);
+  assert.deepEqual(await failed(), ["written"]);
+
+  await sql("SELECT reset_keys('written', 'third')");
+  await relay();
+  assert.match(await lookUp("written"), /third/);
+  assert.deepEqual(await failed(), []);
+});
+
 test("a bulk change reads no row of the outbox twice, though that was empty", { timeout: 60_000 }, async (t) => {
   const sql = await startPostgres(undoer(t));
   await sql("INSERT INTO accounts SELECT i, 'first' FROM generate_series(1, 2000) i");
