@@ -340,6 +340,23 @@ test("a sign-up undoes nothing that a phone has written since an erasure", { tim
   assert.deepEqual(await failed(), []);
 });
 
+test("an edit undoes no phone's revocation that a backup has kept", {
+  timeout: 300_000,
+  todo: "a known issue",
+}, async (t) => {
+  const { sql, folder, keyferry, relay, lookUp } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('alice', 'first')");
+  await relay();
+  await keyferry("update", "--device", "phone", "alice", "revoked by a phone");
+  const backup = join(folder, "backup");
+  const [{ tree_size, root }] = JSON.parse(await keyferry("backup", "--to", backup)).logs;
+  await keyferry("down");
+  await keyferry("recover", "--backup", backup, "--without-witnesses", "--head", `old=${tree_size}:${root}`);
+  await sql("UPDATE accounts SET keys = keys || ', watch'::bytea");
+  await relay();
+  assert.match(await lookUp("alice"), /revoked by a phone/);
+});
+
 test("a bulk change reads no row of the outbox twice, though that was empty", { timeout: 60_000 }, async (t) => {
   const sql = await startPostgres(undoer(t));
   await sql("INSERT INTO accounts SELECT i, 'first' FROM generate_series(1, 2000) i");

@@ -1,0 +1,44 @@
+# The last checks of the safety fixes
+
+[The third review](a-third-review-of-the-safety-fixes.md) only read some repairs, and nobody had attacked the outbox example's change. A model that wrote none of them tried these on real processes.
+It found two ways in which the example still replaced a phone's write. One is mended, and the other is a known issue.
+
+## The outbox example
+
+With PostgreSQL, nine accounts each had another history: edited, set to the same keys, emptied, erased, never published, or reset by a relay that died once it had sent.
+A phone wrote all but one, and the service then changed each twice and reset it. We ran that at rest, across a move and a seal, and across a recovery with and without a backup.
+
+**A sign-up replaced what a phone had written since an erasure.** The reason `erased` outlasts a phone's write, by design, and the relay resolved it for any keys that were not an edit.
+
+| Option | Verdict |
+| --- | --- |
+| Resolve `erased` only after `reset_keys` | Every reused name would need a reset, as would each account that a recovery left erased. |
+| A new reason in the protocol | Callers that treat every reason but `erased` as harmless would revive erased keys again. |
+| **Compare the label after the conflict, and resolve it unasked only if it has no value** | Chosen. It costs one more call for a batch that has such a conflict. |
+
+The comparison must show the conflict's log and version, or the row waits, so a replica that lags cannot mislead it. `replaces` names that version, so a later write is a new conflict. The new test fails with the earlier relay.
+
+**Open: after a recovery that may have lost updates, any row replaces a phone's write.** `publicationOfCopy` marks each copy `Recovered`, and forgets that a phone wrote it. The example's manual said so of its step after a recovery, but a plain edit does it too.
+The relay cannot tell that value from one whose later row was lost. Holding back every label that differs would send each lost row to the operator.
+The fix to try is for the copy to keep `WrittenSince`. That changes `Marked`, `Doubted` and the rule for a stolen log, so it needs an argument and fresh seeds.
+
+## What held
+
+| Tried | Result |
+| --- | --- |
+| An old log was frozen and recovered from a copy, with a `max_behind` of 40 s. A key was replaced, and the old log thawed without its witnesses. | `recover` waited, and a phone without the notice then got no answer. As a control, a false `--is-off` gave that phone the old key. |
+| The same, with the file of the closure deleted | The wait began again. |
+| The same, with two of three witnesses restarted | It asked for `--is-off` each time. |
+| Five witnesses became three in a revision that the frozen log never read | It asked for `--is-off` with two closed, and waited with three. |
+| An erasure was repeated after a next holder's save, from a folder with no record. Only an emptied or restored replica answered, and the rest thawed after 1, 7 or 13 s. | The later key survived that, the next repeat and `--sparing-later`. At 13 s the erasure was only recorded. |
+| 0.6.1's client was killed in a first `Update` before it had sent anything. Another device revoked the key, and this release repeated the value with a fresh base. | One conflict: at rest, after a `Monitor`, an erasure, another value, a move and a seal. Over an absence it was saved. |
+
+## Second readings
+
+- The tests of the calls to slower witnesses and of `recover --apps-updated` each fail without their fix.
+- We stopped every server for 8 s under `drill steady` at 2,000 lookups a second. All 15,275 misses counted: none was dropped, no second was stalled, and the lag's p99 stayed under 7 ms.
+- By reading, a generator's catching up at twice its rate can lengthen a stall by up to a second of its schedule, and `clean` leaves those seconds out, however many there are. `clean_with_stalls` leaves out none.
+
+## Not tried
+
+A log whose heads are dated ahead, since that needs a wrong clock. Still only read or simulated: a replaced voter, the withdrawal of a borrowed vote, and the sealed log's lease.
