@@ -58,6 +58,7 @@ type state struct {
 	missed  atomic.Int64  // calls that it has lost since its last probe
 	excess  atomic.Uint64 // a float64: by what share it has lately been slower than the next candidate
 	queued  atomic.Int64  // bulk calls in progress
+	judged  atomic.Int64  // when failed was last set
 	timed   atomic.Int64  // when a timed call last ended
 	owes    atomic.Int64  // when the first of the timed calls began that were given up since its last answer, or zero
 	late    atomic.Int64  // until when it counts as late
@@ -169,6 +170,12 @@ func (t *Table) Lately(name string, now time.Duration) time.Duration {
 // Quiet returns how long it is since a peer last answered, or was probed, or got a timed call while it had none.
 func (t *Table) Quiet(name string, now time.Duration) time.Duration {
 	return now - time.Duration(t.state(name).heard.Load())
+}
+
+// FailedLongAgo reports whether all that is known of a peer is a failure from which it has had time to recover.
+func (t *Table) FailedLongAgo(name string, now time.Duration) bool {
+	s := t.state(name)
+	return s.failed.Load() && s.owes.Load() == 0 && now > time.Duration(s.judged.Load())+2*probeAfter
 }
 
 // DueProbe counts a call that a peer has lost, and reports whether it should have that all the same.
@@ -289,6 +296,7 @@ func (s *state) report(now time.Duration, outcome Outcome) {
 		s.heard.Store(int64(now))
 		s.failed.Store(outcome == Failed)
 		s.owes.Store(0)
+		s.judged.Store(int64(now))
 	}
 }
 

@@ -127,13 +127,15 @@ const hungAfter = 1500 * time.Millisecond
 // place goes before one that has none. If onlyUp is set, a tier whose nodes are all silent or hung gets only probes.
 func (p *Peers) chooseIn(now time.Duration, t Tier, tried []string, onlyUp bool) string {
 	untried := func(node string) bool { return !slices.Contains(tried, node) }
-	hung := func(node string) bool { return p.table.Lately(node, now) > hungAfter }
+	hung := func(node string) bool {
+		return p.table.Lately(node, now) > hungAfter && !p.table.FailedLongAgo(node, now)
+	}
 	up := func(node string) bool {
 		return untried(node) && !t.Class.window(p.Host, node).silent.Load() && !hung(node)
 	}
 	if onlyUp && !slices.ContainsFunc(t.Nodes, up) {
 		for _, node := range t.Nodes {
-			if untried(node) && (!hung(node) || len(tried) == 0 && p.table.DueProbe(node, now)) {
+			if untried(node) && (p.table.Lately(node, now) <= hungAfter || len(tried) == 0 && p.table.DueProbe(node, now)) {
 				return node
 			}
 		}
