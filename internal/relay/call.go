@@ -167,6 +167,10 @@ func (c *call) peers() *rpc.Peers {
 	return &c.readers
 }
 
+// hungLimits is for the classes that cannot afford to probe a server: an update has one attempt, and each of monitoring's
+// lasts ten seconds. They pass over the servers that reads have found dead, late, or slower than this.
+var hungLimits = [classCount]time.Duration{updateClass: 250 * time.Millisecond, monitorClass: 1500 * time.Millisecond}
+
 // choose implements rpc.Job.Split.
 func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	places := &c.classes[c.class]
@@ -174,8 +178,7 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 		places = &c.ahead[c.class]
 	}
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
-	if c.class == updateClass { // it has one attempt, so it also passes over the servers that reads have found dead, hung or late
-		const hung = 250 * time.Millisecond
+	if hung := hungLimits[c.class]; hung > 0 {
 		for _, url := range tiers[len(tiers)-1].Nodes {
 			if c.readers.Lags(url, hung) {
 				tried = append(tried, url)
