@@ -33,8 +33,8 @@ The entries use [the manual's terms](../docs/architecture.md#glossary), and a fe
 | The story | One run through the move, the seal and the wave, under load |
 | The fleet, a drill | The load and fault tester `keyferry-fleet`; one of its scenarios |
 | The present, the past | The data that a lookup reads; the earlier trees and versions that monitoring reads |
-| The gate | A server's admission control |
-| Re-cut, fill, trail | Resharding; a recovery's copying into the new log; the record of erasures |
+| The gate | A server's admission control, before workers replaced it |
+| Re-cut, fill, trail | Resharding; a recovery's copying into the new log; the record of erasures. In later entries a trail is a key's cached path below the top of the tree. |
 
 ## Decisions that stand
 
@@ -62,6 +62,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Deeper tops, and landmarks](deeper-tops.md) | How much of a tree should an edge server hold, and when should it fetch that? |
 | [Reply lengths](reply-lengths.md) | Why were packed answers given up? |
 | [An auditor that the log never waits for](auditor.md) | How do updates reach an outsider, and its heads the phones? |
+| [The hybrid suite](hybrid-suite.md) | How does a head carry a post-quantum signature, at few bytes for each lookup? |
 
 ### Ordering writes, and never forking
 
@@ -78,6 +79,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Scaling out](scaling-out.md) | What grew with the number of cells? |
 | [Only the old seats, or the operator, seat new witnesses](only-old-seats-seat-new-witnesses.md) | Who may seat witnesses that have lost their heads? |
 | [A majority for each timestamp](a-majority-for-each-timestamp.md) | Whose clocks may date a head? |
+| [Signing outside the process](signing-outside-the-process.md) | Why can a slow signer with random signatures not fork the log? |
 
 ### Leases and freshness
 
@@ -104,6 +106,9 @@ Where a later entry changed part of a decision, the row says so.
 | [No repair for being slow](no-repair-for-being-slow.md) | How far behind may a replica fall, and still catch up? |
 | [A second folder that a replica cannot lose sight of](a-second-folder-that-cannot-be-lost.md) | How does a replica never overlook the values on its second volume? |
 | [A disk's wait holds no processor](a-disks-wait-holds-no-processor.md) | How does a server that is short of cache go on answering? |
+| [The top of the whole tree](the-top-of-the-whole-tree.md) | How does a replica keep the upper levels of every partition fresh? |
+| [Trails that check themselves](trails-that-check-themselves.md) | How does a replica cache the lower paths of its labels, and why is none wrong? |
+| [Warming a cold cache](warming-a-cold-cache.md) | What does a restarted replica fetch first? |
 
 ### Lookup servers and edges
 
@@ -121,6 +126,8 @@ Where a later entry changed part of a decision, the row says so.
 | [Crossing a seal](crossing-a-seal.md) | How does a lookup then take one request to each log, and why is that sound? |
 | [A lookup server's memory](a-lookup-servers-memory.md) | What must fit at the end of a move, and which layout has room? |
 | [Why two of 32 edges were spared, and a name for each edge](edges-names.md) | How are edges that share a token kept equal? |
+| [Any lookup server answers any search](any-lookup-server-answers-any-search.md) | Who answers while both of a label's holders are slow? |
+| [The edge's own cost, and the generator's](a-cheaper-edge.md) | Where does an edge's time go, and what did not pay? |
 
 ### Networks and regions
 
@@ -137,22 +144,21 @@ Where a later entry changed part of a decision, the row says so.
 | [Distant regions, and lost ones](distance.md) | How do regions work 250 ms apart, and how is a lost one replaced? |
 | [Idle connections, and redials that back off](idle-connections.md) | What does each peer cost an idle node? |
 | [A phone's own hedges on a slow link](hedges-on-a-slow-link.md) | When should a phone drop a second copy of a reply? |
+| [Methods share a connection](shared-connections.md) | How do all methods share two connections, with votes never behind bulk data? |
+| [A thousand servers of one core](a-thousand-servers.md) | What grew with the number of nodes? |
 
 ### Overload
 
 | Entry | The question |
 | --- | --- |
-| [One admission scheduler](admission.md) | How does a server order work that waits where Go cannot see it? |
-| [The order of work](order-of-work.md) | Who goes first when a crowd of phones does nothing wrong? |
 | [Bounded calls](bounded-calls.md) | What does one routing loop gain, with a bound for each peer and class? |
 | [Classes that share no fate](classes-that-share-no-fate.md) | How does a backlog of one kind leave the others their memory? |
-| [The usual rate goes first](the-usual-rate-goes-first.md) | How does a full server tell steady callers from a surge? |
-| [A floor for bulk work](a-floor-for-bulk-work.md) | Why did monitoring and tops starve, and what does a sure share cost lookups? |
 | [The tail of lookups](the-tail-of-lookups.md) | What did lookups and leases still wait behind? |
 | [Lookups beside a wave](lookups-beside-a-wave.md) | How do they keep their turn through a wave, an epoch and a burst of connections? |
 | [A backlog of monitoring](monitoring-backlog.md) | How did the gateway collapse once the voters no longer did? |
 | [A crowd of owners](a-crowd-of-owners.md) | Why did returning phones get lookups refused, and which strikes still fail? |
-| [A surge of every kind](a-surge-of-every-kind.md) | Why did the overload drill fail, and what does a whole run show? |
+| [Workers replace the gate](workers-replace-the-gate.md) | What does one fair queue on measured time gain, and which strikes still fail? |
+| [Windows: an excess waits at its edge](windows.md) | How does a server tell an edge how much to send? |
 
 ### The move and the seal
 
@@ -188,6 +194,8 @@ Where a later entry changed part of a decision, the row says so.
 | [The registrar](registrar.md) | How does one small node count 110 million devices? **Since then:** [The registrar's disk is only a copy](registrar-in-the-log.md) moved its records into the logs. |
 | [The registrar's disk is only a copy](registrar-in-the-log.md) | How does one registrar lose its disk and forget nothing? |
 | [A receipt that counts](receipt-counts.md) | What does an exception commit to, and how does a receipt pass 128 cohorts? |
+| [A cheaper sleeper](a-cheaper-sleeper.md) | Which of its bytes and requests can a returning phone do without? |
+| [Warming for the wave](warming-for-the-wave.md) | What should be in memory when the sleepers return? |
 
 ### Recovery, backups and erasure
 
@@ -253,6 +261,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Kubernetes](kubernetes.md) | How does a new log get its first data exactly once, on a system that puts everything back? |
 | [What we ship](what-we-ship.md) | Why are the example balancer, the alerts and `make test` as they are? |
 | [A terminal changes nothing](a-terminal-changes-nothing.md) | Why does no command ask a question? |
+| [Keys in a service](keys-in-a-service.md) | How are a log's keys born in Vault or an HSM, and kept off its disks? |
 
 ### Test tools
 
@@ -276,6 +285,8 @@ Where a later entry changed part of a decision, the row says so.
 | [CI runs from two queues](ci-schedule.md) | How do the same tests take half the time? |
 | [A model that runs short of memory](a-model-that-runs-short-of-memory.md) | How does one machine show what the full size ran out of? |
 | [A run that explains itself](a-run-that-explains-itself.md) | What must a run across machines report? |
+| [Gauging the overload drill by saturation](gauging-by-saturation.md) | How does the overload drill find a server's capacity? |
+| [A starved generator](a-starved-generator.md) | What should a generator do when its host takes its processors? |
 
 ## Decisions that were replaced
 
@@ -299,6 +310,11 @@ These entries are mainly about code that has gone. They remain as a record of wh
 | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? | [A move in twenty minutes](faster-move.md) |
 | [A review of saving first](review-of-leaps.md) | Does it hold against a dishonest log, and through a retirement? | [One slot](one-slot.md) |
 | [Signing a run of padding on one vote](padding-in-runs.md) | Can a seal add 65,536 entries quickly across regions? | A vote on each entry, as in [Witnesses are asked first](reserving-heads.md), since one vote admitted a fork |
+| [One admission scheduler](admission.md) | How does a server order work that waits where Go cannot see it? | [Workers replace the gate](workers-replace-the-gate.md) |
+| [The order of work](order-of-work.md) | Who goes first when a crowd of phones does nothing wrong? | [Workers replace the gate](workers-replace-the-gate.md) |
+| [The usual rate goes first](the-usual-rate-goes-first.md) | How does a full server tell steady callers from a surge? | [Workers replace the gate](workers-replace-the-gate.md) |
+| [A floor for bulk work](a-floor-for-bulk-work.md) | Why did monitoring and tops starve, and what does a sure share cost lookups? | [Workers replace the gate](workers-replace-the-gate.md) |
+| [A surge of every kind](a-surge-of-every-kind.md) | Why did the overload drill fail, and what does a whole run show? | [Workers replace the gate](workers-replace-the-gate.md) |
 
 ## Measurements
 
@@ -306,6 +322,7 @@ These are runs, and what they showed about the design of their day. The more rec
 
 | Entry | The question |
 | --- | --- |
+| [A clean run at full size](a-clean-run-at-full-size.md) | What do 256 cores carry, and what still keeps a run from being clean? |
 | [Release 0.6.1 at full size](0-6-1-at-full-size.md) | What gave way on 200 cores? |
 | [A quarter of the story](a-quarter-of-the-story.md) | Does the story end by itself, through faults? |
 | [Voters that are short of cache](voters-short-of-cache.md) | Why did small voters read so much? |
@@ -364,6 +381,11 @@ All the reviewers and testers were models.
 | [A review of the waits for pages, and of the forecast of memory](review-of-pages-and-memory.md) | What does a stalled disk do to the new waits? |
 | [A review of idle connections, edges' names and slow links](review-of-the-transports.md) | Do back-offs, names and dropped hedges lose a call? |
 | [The two seeds that 0.6.1 failed](the-two-seeds-of-0-6-1.md) | Was the system at fault, or the tests? |
+| [The last checks of the safety fixes](the-last-checks-of-the-safety-fixes.md) | Do the repairs that were only read hold on real processes? |
+| [A review of signers and the hybrid suite](review-of-signers.md) | Can an outside signer fork a log? |
+| [A review of the read tier, and of the wave's changes](review-of-the-read-tier.md) | Can a cached trail, or a kept head, mislead a phone? |
+| [A review of the workers, the shared connections and the feed's tree](reviewing-the-workers-and-shared-connections.md) | Can the new request path lose a core, or hang? |
+| [A review of borrowed records, and two old failures](a-review-of-borrowed-records.md) | Can a borrowed record give an old value? |
 
 ## Bugs
 

@@ -105,3 +105,22 @@ The package's own test spoils the feed and the fetches, drops epochs, and change
 Our first seeds were weaker than we thought. We took an update to hold 255 values, where it holds 8, so their tops were seldom deeper than the partitions. A test of another thing showed that, and the logs now have up to 700 leaves.
 
 Fresh seeds 78431000 to 78431149 and 78432000 to 78432149 of both passed, the second block with the larger logs. So did 78433000 to 78433059 of `TestSeeds` and the seeds of trails, resharding, erasure, edges and recovery.
+
+## On an idle machine
+
+We then ran this alternately on an idle AMD EPYC of 32 cores, each commit with its own generator. Each run begins with a cold cache.
+
+    keyferry-fleet drill stages --grown --scale 0.001 --heads 2000000 --lookup-servers 0 --cells 1 --replicas 5 --cores 2 \
+        --lookups 15000 --stages 3000:50s --monitor-turn 20s --seed 78640213
+
+| | a4ed8516 | 6f2606ff |
+| --- | --- | --- |
+| Servers' cores | 5.94, 5.72, 5.24 | 3.78, 3.76, 3.63 |
+| Lookups' p99, ms | 1,008, 23, 18 | 8.7, 8.6, 8.2 |
+| Lookups missed | 24,922, 0, 0 | 0, 0, 0 |
+| Searches with no call to another server | 48% | 94% |
+| Bytes for a lookup | 12,600 | 7,400 |
+| The edge's µs for a lookup | 104, 114, 97 | 140, 136, 133 |
+
+The ratio is 0.66, for a target of 0.25. **The edge pays for part of that:** it costs 30% more here, which we put down to restoring deeper tops.
+This log is small, so half of a4ed8516's searches already made no call. We expect more from a large cell, where all of them do, but have not run one.
