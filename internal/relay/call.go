@@ -179,11 +179,13 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	}
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
 	if hung := hungLimits[c.class]; hung > 0 {
+		var lagging []string
 		for _, url := range tiers[len(tiers)-1].Nodes {
 			if c.readers.Lags(url, hung) {
-				tried = append(tried, url)
+				lagging = append(lagging, url)
 			}
 		}
+		tried = append(lagging, tried...) // if no other is left, these go before a server that has just failed this call
 	}
 	share := c.peers().Choose(append(slices.Clip(tried), c.refusers...), tiers...)
 	share.Preferred = false // a server that fails promptly may have tried its peers or saved an update, so every attempt counts
