@@ -14,8 +14,9 @@ import (
 const (
 	// costPerRequest turns a token's rate into its share of a core: a tenth, at usualRate.
 	costPerRequest, usualRate = 100 * time.Microsecond, 1000
-	// heavyShare is the part of a core beyond which an account gets queues of its own.
-	heavyShare = 0.005
+	// heavyShare is the part of a core beyond which an account gets queues of its own. A second's worth of
+	// it must first be served from the common queue, so it also bounds how long an unnamed edge shares a crowd's wait.
+	heavyShare = 0.004
 	// longestInterval keeps the arithmetic of an absurdly low rate from overflowing.
 	longestInterval = 24 * time.Hour
 	// mostNames is how many of one token's callers are remembered between their connections.

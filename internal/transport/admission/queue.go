@@ -109,14 +109,11 @@ func (q *queue) neediest() *queue {
 //
 // The oldest go first until they are about to expire, since a queue that a stall has left can still be answered whole. Then the
 // newest do, so that those which are answered are answered promptly. A queue that even the whole server could not answer in
-// time sheds: its jobs have a tenth of their patience, and Screen refuses its excess.
+// time sheds: its jobs have a tenth of their patience until the rest could be, and Screen refuses its excess.
 func (q *queue) take(now, patience time.Duration) *waiter {
 	const refusalsAtOnce, leastSample = 256, 64
 	if q.served++; q.served > leastSample && q.used/float64(q.served)*float64(len(q.fresh)) > patience.Seconds() {
-		q.shedUntil = now + shedMemory
-	}
-	if now < q.shedUntil {
-		patience /= 10
+		q.shedUntil, patience = now+shedMemory, patience/10
 	}
 	l, at, expired := &q.fresh, 0, 0
 	for expired < refusalsAtOnce && l.hasExpired(expired, now, patience) {
