@@ -144,14 +144,16 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 	// A sleeper's values are asked for first, and an update that comes later is saved while they still wait.
 	phone := c.newPhone()
 	c.must(second(phone.Own(ctx, []byte("other"))))
-	jam(4 * time.Second)
-	began := c.Elapsed()
-	c.Operator.Host.Go(func() { _ = ask() })
+	jam(1400 * time.Millisecond)
+	answered := false
+	c.Operator.Host.Go(func() { c.must(ask()); answered = true })
 	c.Sleep(100 * time.Millisecond)
-	if c.must(second(c.save(phone, "other"))); c.Elapsed()-began > 2500*time.Millisecond {
-		t.Errorf("an update took %v behind a sleeper", c.Elapsed()-began)
+	if c.must(second(c.save(phone, "other"))); answered {
+		t.Error("a sleeper was answered ahead of an update")
 	}
-	c.Sleep(6 * time.Second)
+	if c.Sleep(2 * time.Second); !answered {
+		t.Error("the sleeper was never answered")
+	}
 
 	var longest, sent time.Duration
 	c.Net.Intercept = func(m sim.Message) bool {

@@ -318,7 +318,7 @@ func TestOneEventWakesOnlyAFewOfATokensRequestsAtOnce(t *testing.T) {
 func TestAnEdgeServerKeepsItsShareAmongPhones(t *testing.T) {
 	const cost, capacity, d = 10 * lookupCost, int(time.Second / lookupCost / 10), 2 * time.Second
 	for _, class := range []admission.Class{admission.Lookup, admission.Handshake, admission.Monitor} {
-		c, token := newCore(t), admission.NewAccount(1e6, 0).Named("edge")
+		c, token := newCore(t), admission.NewAccount(1e6, 0)
 		var phones, edge outcome
 		c.run(t, c.offer(capacity*3/2, d, &phones, func() error { return c.serve(class, admission.NewAccount(1000, 0), 1, cost) }),
 			c.offer(capacity/10, d, &edge, func() error { return c.serve(admission.Lookup, token, 1, cost) }))
@@ -564,7 +564,7 @@ func TestWorkWithNoTaskIsWokenInItsTurnOrRefused(t *testing.T) {
 	var flood, other outcome
 	edge := edgeToken()
 	c.run(t, c.offer(2500, time.Second, &flood, queued(edge)), c.offer(100, time.Second, &other, queued(edgeToken())))
-	if flood.refused == 0 || flood.answered < 900 || flood.longest > 510*time.Millisecond || other.refused > 0 || other.longest > 50*time.Millisecond {
+	if flood.refused == 0 || flood.answered < 1000 || flood.longest > 510*time.Millisecond || other.refused > 0 || other.longest > 50*time.Millisecond {
 		t.Errorf("the flood came to %+v, and another token to %+v", flood, other)
 	}
 	if err := queued(edge)(); err != nil {

@@ -203,17 +203,34 @@ func TestTheUsualHandshakesGoOnBesideACrowdOfNewPhones(t *testing.T) {
 
 // A request must be read before it can be refused. Here that takes a quarter of a lookup's time, and
 // another edge releases four seconds' lookups in one, each of which its phone repeats once.
+// Each has a reader of its own, as over HTTP, so nothing holds their reading back.
 func TestASteadyEdgeServerKeepsItsLookupsWhileABurstIsRefused(t *testing.T) {
+	knownbug.Expect(t, missedBystanders)
+	burst(t, func(c *core, _ *admission.Account, cost time.Duration) { c.compute(cost) })
+}
+
+// A pipeline has one reader, which pays for its work.
+func TestASteadyEdgeServerKeepsItsLookupsWhileAPipelinesBurstIsRefused(t *testing.T) {
+	readers := map[*admission.Account]*host.Slots{}
+	burst(t, func(c *core, account *admission.Account, cost time.Duration) {
+		if readers[account] == nil {
+			readers[account] = host.NewSlots(c, 1, math.MaxInt)
+		}
+		_ = readers[account].Take(ctx, host.Forever) // which cannot fail
+		defer readers[account].Release()
+		c.compute(cost)
+		c.Pay(admission.Lookup, account, cost)
+	})
+}
+
+func burst(t *testing.T, read func(*core, *admission.Account, time.Duration)) {
+	t.Helper()
 	const calm, lookup = 2 * time.Second, slowness * lookupCost
 	c, edge, stranger, usual := newCore(t), edgeToken(), edgeToken(), int(time.Second/lookup)*7/10
-	readers := map[*admission.Account]*host.Slots{edge: host.NewSlots(c, 1, math.MaxInt), stranger: host.NewSlots(c, 1, math.MaxInt)}
 	ask := func(account *admission.Account) error {
 		const phonesPatience = 750 * time.Millisecond
 		began := c.Uptime()
-		_ = readers[account].Take(ctx, host.Forever) // each pipeline has one reader, which pays as the gateway's does
-		c.compute(lookup / 4)
-		c.Pay(admission.Lookup, account, lookup/4)
-		readers[account].Release()
+		read(c, account, lookup/4)
 		if err := c.serve(admission.Lookup, account, 1, lookup*3/4); err != nil || c.Uptime()-began <= phonesPatience {
 			return err
 		}
@@ -228,5 +245,20 @@ func TestASteadyEdgeServerKeepsItsLookupsWhileABurstIsRefused(t *testing.T) {
 		})
 	if bystanders.refused > 0 {
 		t.Errorf("%s: they came to %+v, and the burst to %+v", missedBystanders, bystanders, burst)
+	}
+}
+
+// Sleepers keep the only core busy for over a second. Each update comes after all of them.
+func TestAnUpdateOvertakesTheSleepersThatWaitForACore(t *testing.T) {
+	const step = time.Millisecond
+	c := newCore(t)
+	var sleepers, updates outcome
+	c.run(t, c.offer(120_000, 10*time.Millisecond, &sleepers, func() error { return c.serve(admission.Monitor, nil, 1, step) }),
+		func(ctx context.Context) error {
+			c.sleep(100 * time.Millisecond)
+			return c.offer(50, time.Second/2, &updates, func() error { return c.serve(admission.Update, nil, 1, step) })(ctx)
+		})
+	if updates.refused+sleepers.refused > 0 || updates.longest > 5*step || sleepers.longest < time.Second {
+		t.Errorf("updates came to %+v, and the sleepers to %+v", updates, sleepers)
 	}
 }

@@ -66,16 +66,15 @@ func TestEqualEdgesLoseEquallyWhenTheirServerSlows(t *testing.T) {
 func TestNamesGainNothingAgainstAnotherToken(t *testing.T) {
 	for _, names := range []int{2, 64, 1 << 20} {
 		c, greedy, plain, next := newCore(t), edgeToken(), edgeToken(), 0
-		var many, one, manyInTime, oneInTime outcome
-		c.Go(func() { c.sleep(2 * time.Second); manyInTime, oneInTime = many, one }) // after that, only one may have a queue left
+		var many, one outcome
 		c.run(t,
 			c.offer(2*slowCapacity, 2*time.Second, &many, func() error {
 				next++
 				return c.piped(greedy.Named(strconv.Itoa(next%names)), slowLookup)
 			}),
 			c.offer(2*slowCapacity, 2*time.Second, &one, func() error { return c.piped(plain, slowLookup) }))
-		if manyInTime.answered > oneInTime.answered*11/10 {
-			t.Errorf("a token with %d names came to %+v, and one with none to %+v", names, manyInTime, oneInTime)
+		if many.answered > one.answered*11/10 {
+			t.Errorf("a token with %d names came to %+v, and one with none to %+v", names, many, one)
 		}
 	}
 }

@@ -113,7 +113,7 @@ func TestFiveTimesTheCapacityIsAnsweredAtCapacityAndPromptly(t *testing.T) {
 		}
 		return err
 	}), c.offer(10, d, &others, func() error { return c.Screen(admission.Lookup, other) }))
-	if flood.answered < int(d/cost)*9/10 || prompt < flood.answered*4/5 || screened < flood.refused*4/5 || others.refused > 0 {
+	if flood.answered < int(d/cost)*9/10 || prompt < flood.answered*4/5 || screened < flood.refused*9/10 || others.refused > 0 {
 		t.Errorf("the flood came to %+v, with %d prompt and %d screened, and another token to %+v", flood, prompt, screened, others)
 	}
 }
