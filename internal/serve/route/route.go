@@ -96,7 +96,7 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	if !trusted && question.Request.Op != api.OpConsistency {
 		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
 	}
-	ticket := r.env.Scheduler.Open(admission.Classify(question.Request.Op, question.Request.Closing), nil)
+	ticket := r.env.Scheduler.OpenForPeer(admission.Classify(question.Request.Op, question.Request.Closing), string(caller.Role))
 	defer ticket.Close()
 	if err := ticket.Hold(admission.RequestCost + len(question.Request.Body)); err != nil {
 		return nil, err

@@ -43,6 +43,7 @@ type resources struct {
 	memory memory
 	stats  stats
 	upkeep *Account
+	peers  *Account // see OpenForPeer
 
 	postponedUntil atomic.Int64 // the time by which all refused monitoring is due back
 	strainedUntil  atomic.Int64 // a time
@@ -67,6 +68,7 @@ const Unlimited = math.MaxInt64 / 4
 func New(h host.Host, cores int, memory int64) *Scheduler {
 	s := &Scheduler{resources: &resources{host: h, cores: max(cores, 1), free: max(cores, 1), hung: map[string]int{}}}
 	s.memory.capacity, s.upkeep = memory, &Account{parent: NewAccount(usualRate, 0)}
+	s.peers = NewAccount(float64(s.cores)/costPerRequest.Seconds(), 0) // whose share is the whole server
 	for class, row := range classes {
 		s.queues[class] = queue{parent: &s.root, least: row.least, most: row.most, rest: Class(class) == Lookup}
 		s.common[class] = queue{parent: &s.queues[class], most: 1}

@@ -36,6 +36,16 @@ func (s *Scheduler) Open(class Class, account *Account) *Ticket {
 	return &Ticket{scheduler: s, account: account, caller: account, class: class}
 }
 
+// OpenForPeer is Open for another server's request. A head or a phone waits for its lookups, so those have a
+// queue for each role of server, apart from this server's phones. Each request still has an account of its own.
+func (s *Scheduler) OpenForPeer(class Class, role string) *Ticket {
+	t := s.Open(class, nil)
+	if class == Lookup {
+		t.caller = s.peers.Named(role)
+	}
+	return t
+}
+
 // Assign moves the request and its memory to a token's account, before its work begins.
 // Unless that token is heavy, the request still queues under the account that opened the ticket.
 func (t *Ticket) Assign(account *Account) {
