@@ -105,6 +105,19 @@ func (q *queue) neediest() *queue {
 	return slices.MinFunc(q.active, func(a, b *queue) int { return cmp.Compare(a.spent, b.spent) }).neediest()
 }
 
+// overdue returns a leaf under q whose oldest waiter is a job that has expired, or nil.
+func (q *queue) overdue(now, patience time.Duration) *queue {
+	if q.fresh.hasExpired(0, now, patience) {
+		return q
+	}
+	for _, child := range q.active {
+		if leaf := child.overdue(now, patience); leaf != nil {
+			return leaf
+		}
+	}
+	return nil
+}
+
 // take removes a leaf's next waiter. Work that has no task and has waited too long is returned as one job that refuses it all.
 //
 // The oldest go first until they are about to expire, since a queue that a stall has left can still be answered whole. Then the

@@ -266,7 +266,7 @@ func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 	class := classCount
 	for c := range classCount {
 		if q := &s.queues[c]; q.waiting > 0 && (class == classCount || q.spent < s.queues[class].spent) &&
-			(s.turns[c] < mostTurns || q.neediest().fresh.hasExpired(0, now, classes[c].patience)) {
+			(s.turns[c] < mostTurns || q.overdue(now, classes[c].patience) != nil) {
 			class = c
 		}
 	}
@@ -276,7 +276,11 @@ func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 	if class <= Update && now-s.queues[class].since >= longQueue {
 		s.strainedUntil.Store(int64(now + strainMemory))
 	}
-	w := s.queues[class].neediest().take(now, classes[class].patience)
+	leaf, patience := s.queues[class].neediest(), classes[class].patience
+	if s.turns[class] >= mostTurns {
+		leaf = s.queues[class].overdue(now, patience)
+	}
+	w := leaf.take(now, patience)
 	if w.since > 0 {
 		s.stats.waited[class].Add(int64(now - w.since))
 	}
