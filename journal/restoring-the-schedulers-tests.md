@@ -1,6 +1,6 @@
 # Restoring the scheduler's tests
 
-[The workers](workers-replace-the-gate.md) loosened some fault tests. We put each back as it was at db49770d, and five of them failed. All figures are simulated.
+[The workers](workers-replace-the-gate.md) loosened some fault tests. We put each back as it was at db49770d, and five of them failed. Figures are simulated, except for the bench's.
 
 | Test | Restored | It gave | Now |
 | --- | --- | --- | --- |
@@ -11,7 +11,10 @@
 | `...WhileABurstIsRefused` | No reader that pays | Bystanders were refused | **A known issue again** |
 
 **The first three had one cause.** For as long as a queue shed, its jobs had a tenth of their patience, so it dropped work that it could have answered.
-A flood under several names never shed, and kept its backlog. Patience is now cut only while the queue is longer than the whole server could answer in time.
+A flood under several names never shed, and kept its backlog. Patience is now cut only while the queue is longer than the whole server could answer in time, or while its excess is being screened.
+Our first try left out that second case. It passed every test, but in `bench overload pipeline` only 77 and 62% of the answers came within 25 ms, against 96 and 95% before.
+With it, three runs gave 98%, at 68 to 69% of capacity (before: 65 and 78%). An expiry in a shedding queue also cuts its window to what is left, so the excess is screened and does not expire.
+The first two tests call no `Screen`, so a real pipeline's flood still loses its backlog when it ends, and names can still put off shedding.
 A flood that cannot be screened therefore keeps up to 500 ms of work in its queue, and its answers are older. We did not make names shed by their token's length, since steady edges share tokens with floods.
 
 **The fourth is a tuned constant.** A token waits in the common queue until it has used 4 ms, where that was 5. We did not give a queue to every token with a high rate, since an operator may give that rate to all phones.

@@ -45,7 +45,8 @@ type queue struct {
 	// Work that has begun is served first, oldest request first, so that few requests are under way at once.
 	begun, fresh line
 	window       window
-	shedUntil    time.Duration
+
+	shedUntil, screenedUntil time.Duration
 }
 
 // line is waiters in order of arrival.
@@ -122,11 +123,13 @@ func (q *queue) overdue(now, patience time.Duration) *queue {
 //
 // The oldest go first until they are about to expire, since a queue that a stall has left can still be answered whole. Then the
 // newest do, so that those which are answered are answered promptly. A queue that even the whole server could not answer in
-// time sheds: its jobs have a tenth of their patience until the rest could be, and Screen refuses its excess.
+// time sheds: Screen refuses its excess. Its jobs have a tenth of their patience while it is that long, or Screen is refusing.
 func (q *queue) take(now, patience time.Duration) *waiter {
 	const refusalsAtOnce, leastSample = 256, 64
 	if q.served++; q.served > leastSample && q.used/float64(q.served)*float64(len(q.fresh)) > patience.Seconds() {
 		q.shedUntil, patience = now+shedMemory, patience/10
+	} else if now < q.screenedUntil {
+		patience /= 10
 	}
 	l, at, expired := &q.fresh, 0, 0
 	for expired < refusalsAtOnce && l.hasExpired(expired, now, patience) {
@@ -137,7 +140,7 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 		w := &waiter{class: (*l)[0].class, queue: q, job: refusals(slices.Clone((*l)[:expired]))}
 		q.remove(l, 0, expired)
 		if now < q.shedUntil {
-			q.shedUntil = now + shedMemory
+			q.shedUntil, q.window.size = now+shedMemory, min(q.window.size, float64(len(q.fresh))) // any more would only expire too
 		}
 		return w
 	case len(q.begun) > 0:

@@ -112,7 +112,7 @@ func (s *Scheduler) Screen(class Class, caller *Account) error {
 	if now >= q.shedUntil {
 		return nil
 	}
-	q.shedUntil = now + shedMemory
+	q.shedUntil, q.screenedUntil = now+shedMemory, now+shedMemory
 	return s.refuse(class, classes[class].refusal)
 }
 
