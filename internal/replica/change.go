@@ -35,6 +35,8 @@ type change struct {
 	rule func(*standing) *write.Draft
 	// isCopy marks a value from the previous log. A full log takes it, since it can be moved itself only once that move has ended.
 	isCopy bool
+	// class is the same for all changes that are driven together. A lone write goes with the users' updates, whatever its class.
+	class protocol.WriteClass
 
 	settled  bool
 	cleared  bool // the label is known to have left the previous log, or need not have
@@ -109,7 +111,11 @@ func (w *writer) driveWhile(ctx context.Context, changes []*change, size kt.Size
 		}
 		size, err = w.submit(ctx, v, pending)
 		if err != nil {
-			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || errors.Is(err, tokenkey.ErrDropped) || host.Sleep(ctx, w.env.Host, resubmit) != nil {
+			pause := resubmit
+			if pending[0].class == protocol.BulkWrites {
+				pause = max(pause, api.AsError(err).RetryAfter)
+			}
+			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || errors.Is(err, tokenkey.ErrDropped) || host.Sleep(ctx, w.env.Host, pause) != nil {
 				return nil, err
 			}
 		}

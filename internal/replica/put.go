@@ -96,7 +96,10 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 	}
 	isCopy := puts.Intent == protocol.Copy || puts.Intent == protocol.Distrust || puts.Intent == protocol.Doubt
-	cleared := isCopy
+	cleared, class := isCopy, protocol.Unclassed
+	if isCopy || puts.Intent == protocol.Tombstone || puts.Intent == protocol.Create {
+		class = protocol.BulkWrites
+	}
 	if puts.Intent.Destroys() {
 		var err error
 		if cleared, err = w.filled(ctx); err != nil {
@@ -106,7 +109,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, &results[i]}
-		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy}
+		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy, class: class}
 	}
 	v, err := w.driveWhile(ctx, changes, least, guard)
 	if err == nil && puts.Intent.Destroys() {

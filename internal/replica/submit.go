@@ -44,7 +44,7 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) 
 		return size, err
 	default:
 		return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-			return follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, &protocol.Submission{Writes: *chunk}, bulkSubmitLimit)
+			return follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, &protocol.Submission{Writes: *chunk, Class: changes[0].class}, bulkSubmitLimit)
 		})
 	}
 }
@@ -60,7 +60,7 @@ func (w *writer) submitRound(due []*proposal) (kt.Size, error) {
 		}
 	}
 	return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-		verdicts, err := w.follower.Submit(context.Background(), &protocol.Submission{Writes: *chunk, TokenKeys: keys}, updateSubmitLimit)
+		verdicts, err := w.follower.Submit(context.Background(), &protocol.Submission{Writes: *chunk, TokenKeys: keys, Class: protocol.UserUpdates}, updateSubmitLimit)
 		if api.Is(err, api.Unauthenticated) { // a new lease says which key was dropped, so that the other updates pass in the next round
 			_, _ = w.follower.ReadIndex(context.Background())
 		}

@@ -20,11 +20,11 @@ const (
 	smallestEpoch, largestEpoch = 4 << 20, 64 << 20
 	// minBulkBytes is the least room that bulk writes are left, if the epoch has that much for them.
 	minBulkBytes = 4 << 20
-	// bulkWrites is the size from which a batch is taken for a mover's or an import's.
+	// bulkWrites is the size from which a batch waits for a slot and counts as bulk, unless it is of users' updates.
 	bulkWrites = 64
 	// largeBatch is the bytes from which any other batch may not take the last of an epoch.
 	largeBatch = 64 << 10
-	// bulkInFlight is how many bulk batches may be on their way through Raft. An update, the end of an epoch and
+	// bulkInFlight is how many such batches may be on their way through Raft. An update, the end of an epoch and
 	// a lease all wait for those, so the rest wait outside, and the move goes at the pace that the sequencers bear.
 	bulkInFlight = 8
 	// roundsPerEpoch is about how many rounds of Raft carry small batches. Waiting for one costs a
@@ -53,7 +53,7 @@ func newIntake(env *role.Env) *intake {
 	return &intake{room: epochBytes(env), bulk: host.NewSlots(env.Host, bulkInFlight, math.MaxInt)}
 }
 
-// maxBulkBytes keeps a quarter of each epoch for small batches.
+// maxBulkBytes keeps a quarter of each epoch for users' updates.
 func (in *intake) maxBulkBytes() int { return in.room / 4 * 3 }
 
 // reserve reports whether a batch fits. If so, the caller must release it once it is applied.
@@ -97,12 +97,14 @@ func (in *intake) headed(late bool) {
 	in.withheld = in.maxBulkBytes() - min(max(share, minBulkBytes), in.maxBulkBytes())
 }
 
-func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol.Verdicts, error) {
+func (l *leader) submit(ctx context.Context, batch *protocol.Submission) (*protocol.Verdicts, error) {
 	if err := l.serving(); err != nil {
 		return nil, err
 	}
-	bulk := len(*writes) >= bulkWrites
-	if bulk {
+	writes := &batch.Writes
+	updates := batch.Class == protocol.UserUpdates || len(batch.TokenKeys) > 0 // release 0.6.1 marks updates only by their keys
+	queued := !updates && len(*writes) >= bulkWrites
+	if queued {
 		if l.intake.bulk.Take(ctx, l.env.Log().Period) != nil {
 			return nil, l.shed(writes, "the sequencers are at capacity")
 		}
@@ -116,12 +118,12 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 	if now.Last().Final {
 		return now.AfterSeal(len(*writes)), nil // a sealed log is never trimmed, so it must not grow
 	}
-	if !l.intake.reserve(now.openBytes, len(command), bulk) {
+	if !l.intake.reserve(now.openBytes, len(command), queued || batch.Class == protocol.BulkWrites) {
 		return nil, l.shed(writes, "the open epoch is full")
 	}
 	defer l.intake.release(len(command))
 	linger := l.env.Log().Period / roundsPerEpoch
-	if bulk {
+	if queued {
 		linger /= bulkInFlight // or small batches in all the slots would make only a few rounds a second
 	}
 	// The bytes stay reserved until Raft is done with them, even if the caller has gone.

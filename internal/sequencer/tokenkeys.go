@@ -65,5 +65,5 @@ func (l *leader) submitUpdates(ctx context.Context, updates *protocol.Submission
 	case slices.ContainsFunc(updates.TokenKeys, l.env.TokenKeys.Drops):
 		return nil, api.Errorf(api.Unauthenticated, "a write was authorised by a token key that has been dropped")
 	}
-	return l.submit(ctx, &updates.Writes)
+	return l.submit(ctx, updates)
 }

@@ -53,7 +53,7 @@ var examples = []wire.Message{
 	&Renewal{[]Lessee{{"a", 1, 2, 3, true, incarnation.ID{Number: 4, Nonce: 5}}}},
 	&Resignation{1, 2},
 	&VotersFence{1, 2, 3},
-	&Submission{TokenKeys: []tokenkey.Use{{Revision: 5, Key: "k"}}},
+	&Submission{TokenKeys: []tokenkey.Use{{Revision: 5, Key: "k"}}, Class: UserUpdates},
 	&epoch.Feed{
 		Epochs: []epoch.Epoch{{Header: header, Range: epoch.Partition(1).Range(), Slices: []epoch.Slice{{Writes: Writes{write}, Leaves: write.Leaves}}}},
 		Heads:  []epoch.Head{{Header: header, States: []epoch.State{state}, Root: kt.Hash{1}, Signature: []byte{2}}},
@@ -81,7 +81,7 @@ func addedSince(example wire.Message) []int {
 	case *Renewal:
 		return []int{len(wire.Append(nil, example))}
 	case *Submission:
-		return []int{1 + len(wire.Append(nil, &example.TokenKeys[0]))}
+		return []int{1, 2 + len(wire.Append(nil, &example.TokenKeys[0]))}
 	case *Page:
 		return []int{3, 3 + 2 + len(kt.Opening{})}
 	case *Puts:
