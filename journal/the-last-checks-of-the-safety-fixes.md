@@ -1,7 +1,7 @@
 # The last checks of the safety fixes
 
 [The third review](a-third-review-of-the-safety-fixes.md) only read some repairs, and nobody had attacked the outbox example's change. A model that wrote none of them tried these on real processes.
-It found two ways in which the example still replaced a phone's write. One is mended, and the other is a known issue.
+It found two ways in which the example still replaced a phone's write. Both are mended.
 
 ## The outbox example
 
@@ -18,9 +18,28 @@ A phone wrote all but one, and the service then changed each twice and reset it.
 
 The comparison must show the conflict's log and version, or the row waits, so a replica that lags cannot mislead it. `replaces` names that version, so a later write is a new conflict. The new test fails with the earlier relay.
 
-**Open: after a recovery that may have lost updates, any row replaces a phone's write.** `publicationOfCopy` marks each copy `Recovered`, and forgets that a phone wrote it. The example's manual said so of its step after a recovery, but a plain edit does it too.
-The relay cannot tell that value from one whose later row was lost. Holding back every label that differs would send each lost row to the operator.
-The fix to try is for the copy to keep `WrittenSince`. That changes `Marked`, `Doubted` and the rule for a stolen log, so it needs an argument and fresh seeds.
+**After a recovery that may have lost updates, any row replaced a phone's write.** `publicationOfCopy` marked each copy `Recovered`, and forgot that a phone wrote it. The example's manual said so of its step after a recovery, but a plain edit did it too.
+
+| Option | Verdict |
+| --- | --- |
+| The relay holds back every recovered label that differs | Each lost row would go to the operator, and other callers would keep the bug. |
+| The copy keeps `WrittenSince` | Needed, but not enough: flagging a value and distrusting a revision each replaced the mark. |
+| `WrittenSince` also stands in for `Doubted`, as `ErasedSince` does | Not built. After any move, a row that confirms a phone's value would add a version, which its owner would hear of. |
+| **Keep it in all three places, with one more mark, `WrittenAndDoubted`** | Chosen. The marks are values of an existing field, so no encoding changes. |
+
+**The invariant:** a label that has a value is in conflict as `recovered` only if a row or an import wrote that value. `Publication.PhoneMayHaveWritten` decides, and says yes unless the publication shows otherwise.
+
+- **A move or a lossless recovery** already gave a phone's write `WrittenSince`, or no publication. It now carries the new mark too.
+- **A lossy recovery** gives it `WrittenSince`. If the label had a row beyond the recovered head, that row had replaced the value, so the copy is `Recovered`.
+- **A stolen log's** row beyond the trusted head proves nothing, and has overwritten the earlier publication, so the copy counts as a phone's. The price is that each such account waits for `reset_keys`, or for `publish --replacing`.
+- **Distrusting** a mover's copy leaves `WrittenSince` if either that copy or the trusted value may be a phone's. **Flagging** a phone's value leaves `WrittenAndDoubted`.
+- **A log that 0.6.0 recovered** called every first version that was out of step `recovered`. It now does so only for one with a revision and no mark.
+- **No late row gains.** Every mark is out of step, so a row must still name the version. After a loss, a label that no row has confirmed still answers a late row with a conflict, and not with `stale`.
+
+By reading, replicas of 0.6.1 store the new mark and take it for out of step. Until they are upgraded, they replace `WrittenSince` when they flag a value.
+**What is left:** a copy that an earlier release's recovery made has lost the fact for good. The changelog has an upgrade step for that.
+
+Three new simulated tests fail without the fix. Four earlier ones and one row of `judgeRow`'s table expected `recovered` for a value that a phone wrote or may have written, and were changed.
 
 ## What held
 

@@ -340,12 +340,9 @@ test("a sign-up undoes nothing that a phone has written since an erasure", { tim
   assert.deepEqual(await failed(), []);
 });
 
-test("an edit undoes no phone's revocation that a backup has kept", {
-  timeout: 300_000,
-  todo: "a known issue",
-}, async (t) => {
-  const { sql, folder, keyferry, relay, lookUp } = await startService(t);
-  await sql("INSERT INTO accounts VALUES ('alice', 'first')");
+test("an edit undoes no phone's revocation that a backup has kept", { timeout: 300_000 }, async (t) => {
+  const { sql, folder, keyferry, relay, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('alice', 'first'), ('bob', 'first')");
   await relay();
   await keyferry("update", "--device", "phone", "alice", "revoked by a phone");
   const backup = join(folder, "backup");
@@ -355,6 +352,13 @@ test("an edit undoes no phone's revocation that a backup has kept", {
   await sql("UPDATE accounts SET keys = keys || ', watch'::bytea");
   await relay();
   assert.match(await lookUp("alice"), /revoked by a phone/);
+  assert.match(await lookUp("bob"), /watch/);
+  assert.deepEqual(await failed(), ["alice"]);
+
+  await sql("SELECT reset_keys('alice', 'second')");
+  await relay();
+  assert.match(await lookUp("alice"), /second/);
+  assert.deepEqual(await failed(), []);
 });
 
 test("a bulk change reads no row of the outbox twice, though that was empty", { timeout: 60_000 }, async (t) => {

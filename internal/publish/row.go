@@ -110,7 +110,7 @@ const (
 
 var explanations = map[Reason]string{
 	Erased:    "the label was erased since its last row, or release 0.6.1 moved it and left that unknown",
-	Written:   "the label's last version was not published, but written by a phone or imported without a revision",
+	Written:   "the label's last version may have been written by a phone, or imported without a revision",
 	Recovered: "a recovery may have lost the label's latest value",
 }
 

@@ -283,15 +283,21 @@ func (p put) mark(s *standing) *write.Draft {
 		return p.end(s, protocol.Absent)
 	}
 	had, since := s.Published()
-	marked := had
+	marked, written := had, p.published.Versions == epoch.WrittenSince
 	switch _, value, _ := s.Value(0); {
 	case since > s.head.Size():
 		return nil
 	case s.frozen || s.head.Final:
 	case p.intent == protocol.Doubt && s.Count() == 1 && bytes.Equal(value, p.value):
-		marked.Versions = epoch.Doubted
-	case p.intent == protocol.Distrust && !had.IsZero() && since == s.Position(0).Size() && (had.Next != p.published.Next || p.published.Versions == epoch.ErasedSince):
+		if marked.Versions = epoch.Doubted; had.PhoneMayHaveWritten(0) {
+			marked.Versions = epoch.WrittenAndDoubted
+		}
+	case p.intent == protocol.Distrust && !had.IsZero() && since == s.Position(0).Size() &&
+		(had.Next != p.published.Next || p.published.Versions == epoch.ErasedSince || written && !had.PhoneMayHaveWritten(0)):
 		marked = epoch.Publication{Next: p.published.Next, Versions: epoch.Recovered}
+		if written || had.PhoneMayHaveWritten(0) {
+			marked.Versions = epoch.WrittenSince
+		}
 	}
 	if marked != had && (had.Versions == epoch.ErasedSince || p.published.Versions == epoch.ErasedSince) {
 		marked.Versions = epoch.ErasedSince

@@ -83,7 +83,7 @@ func judgeImport(value []byte, next uint64, label labelState) (rowStep, protocol
 }
 
 // recovered reports whether the label's revision came from a recovery that may have lost rows, and no row has confirmed it.
-// A copy of any other write loses the mark, so after such a recovery each of those counts too.
+// A phone's write and an erasure have other marks or none, so after such a recovery each of those counts too.
 func (l labelState) recovered() bool {
 	_, confirmed := l.published.Version()
 	return l.published.Marked() || l.loss != protocol.NoLoss && !confirmed
@@ -91,7 +91,8 @@ func (l labelState) recovered() bool {
 
 // mayBeFlagged reports whether phones may flag the label's value as revived, which only a new version ends.
 func (l labelState) mayBeFlagged() bool {
-	return l.versions == 1 && (l.published.Versions == epoch.Doubted || l.published.Versions == epoch.ErasedSince)
+	mark := l.published.Versions
+	return l.versions == 1 && (mark == epoch.Doubted || mark == epoch.WrittenAndDoubted || mark == epoch.ErasedSince)
 }
 
 // conflict says why a label is out of step. A recovery's copy is always version 0.
@@ -99,7 +100,7 @@ func (l labelState) conflict() protocol.RowOutcome {
 	switch value, _ := chain.ParseValue(l.value); {
 	case value.Kind == chain.KindErased, l.erased:
 		return protocol.RowErased
-	case l.versions == 0, l.versions == 1 && (l.published.Marked() || l.loss == protocol.UnmarkedLoss):
+	case l.versions == 0, l.versions == 1 && (l.published.Marked() || l.loss == protocol.UnmarkedLoss && l.published.Unexplained()):
 		return protocol.RowRecovered
 	case l.published.Unexplained(): // an erasure cannot be ruled out
 		return protocol.RowErased

@@ -26,6 +26,7 @@ func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
 
 // publicationOfCopy returns the publication for the copy of a label's last value. The copy is intact unless a mark of erasure takes its place.
 // A revision from after the source's end still outranks the earlier ones, unless a thief may have written it.
+// Nothing then says who wrote the copied value, so it counts as a phone's.
 func (r *Recovery) publicationOfCopy(s *source, v survivor, label []byte, record *store.Record, intact bool) epoch.Publication {
 	published, since := record.Published()
 	if s.stolen && since > s.end.Size {
@@ -35,6 +36,8 @@ func (r *Recovery) publicationOfCopy(s *source, v survivor, label []byte, record
 	}
 	last, _ := lastBeforeTombstone(record)
 	switch erased := intact && r.erasedSince(s, v, label, record, published); {
+	case s.losesRows && !erased && intact && published.PhoneMayHaveWritten(last):
+		return epoch.Publication{Next: published.Next, Versions: epoch.WrittenSince}
 	case s.losesRows && !erased:
 		return epoch.Publication{Next: published.Next, Versions: epoch.Recovered}
 	case !intact:

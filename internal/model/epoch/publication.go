@@ -20,11 +20,13 @@ type Publication struct {
 // A move or a recovery marks a copy whose value no row is known to hold by giving Publication.Versions one of these, which
 // no label reaches. An earlier release that does not know a mark stores it, and rightly takes the label to be out of step.
 const (
-	// WrittenSince says that a phone has written the label since its last row, and that no erasure came in that time.
+	// WrittenAndDoubted says what both WrittenSince and Doubted do.
+	WrittenAndDoubted kt.Version = math.MaxUint32 - 4
+	// WrittenSince says that a phone may have written the label since its last row, and that no erasure came in that time.
 	WrittenSince kt.Version = math.MaxUint32 - 3
-	// ErasedSince says that the label has been erased since its last row. It stands in for the next two, which never replace it.
+	// ErasedSince says that the label has been erased since its last row. It stands in for the other marks, which never replace it.
 	ErasedSince kt.Version = math.MaxUint32 - 2
-	// Recovered says that a recovery may have lost the label's later rows.
+	// Recovered says that a recovery may have lost the label's later rows, and that no phone wrote the copied value.
 	Recovered kt.Version = math.MaxUint32 - 1
 	// Doubted says too that phones flag that version, so a row must add another even for the same value.
 	Doubted kt.Version = math.MaxUint32
@@ -39,15 +41,23 @@ func (p *Publication) Code(c *wire.Codec) {
 // IsZero reports whether nothing was published.
 func (p Publication) IsZero() bool { return p == Publication{} }
 
-// Marked reports whether a recovery has marked the label.
+// Marked reports whether a recovery has marked a value that no phone wrote.
 func (p Publication) Marked() bool { return p.Versions >= Recovered }
 
 // Version returns the version in this log that holds the revision's value, if there is one.
 func (p Publication) Version() (_ kt.Version, known bool) {
-	if p.Versions == 0 || p.Versions >= WrittenSince {
+	if p.Versions == 0 || p.Versions >= WrittenAndDoubted {
 		return 0, false
 	}
 	return p.Versions - 1, true
+}
+
+// PhoneMayHaveWritten reports whether nothing shows that a row or an import wrote the label's last version, or a later one.
+func (p Publication) PhoneMayHaveWritten(last kt.Version) bool {
+	if version, known := p.Version(); known {
+		return version < last
+	}
+	return last > 0 || !p.Marked()
 }
 
 // Unexplained reports whether the label has had a row, and was copied out of step with no mark that says why.
@@ -62,7 +72,7 @@ func (p Publication) OfCopy(copied kt.Version, erased bool) Publication {
 		return Publication{Next: p.Next, Versions: ErasedSince}
 	case p.Versions == copied+1:
 		return Publication{Next: p.Next, Versions: 1}
-	case copied == 0 && p.Marked(), p.Unexplained():
+	case copied == 0 && (p.Marked() || p.Versions == WrittenAndDoubted), p.Unexplained():
 		return p
 	case p.Next > 0:
 		return Publication{Next: p.Next, Versions: WrittenSince}

@@ -32,7 +32,7 @@ type Loss byte
 const (
 	NoLoss       Loss = iota // the log has no such record
 	UnmarkedLoss             // any version 0 may be a recovery's copy, as in release 0.6.0
-	MarkedLoss               // the copies have epoch.Recovered, epoch.Doubted or epoch.ErasedSince
+	MarkedLoss               // each copy has one of the marks of epoch.Publication
 )
 
 // RowsLostLabel returns that record's label, which is the same in every log.

@@ -128,9 +128,9 @@ const (
 	// result has the Proof that a Copy will have, unless the holder lacks room for it or runs release 0.5.0.
 	Precompute
 	// Distrust compares version 0 as Copy does, and adds no version. If the label still has the publication that
-	// came with that version, and its revision is not the item's, it takes the item's revision and epoch.Recovered.
+	// came with that version, and its revision is not the item's, it takes the item's revision and a mark, such as epoch.Recovered.
 	Distrust
-	// Doubt compares likewise. If that is the label's only version and has the item's value, its publication becomes epoch.Doubted.
+	// Doubt compares likewise. If that is the label's only version and has the item's value, its publication gets a mark, such as epoch.Doubted.
 	Doubt
 	_ // release 0.6.1 erased with this intent and left no mark, so replicas refuse it
 	// Fill is a Copy by a recovery. It fails with api.Forbidden once the log has the verdict FillCancelled, so none is saved
