@@ -46,7 +46,9 @@ func TestJudgeRow(t *testing.T) {
 		"a phone wrote again":             {row: naming(a, 6, 2), label: labelState{versions: 3, value: b, published: five}, outcome: protocol.RowWritten},
 		"perhaps lost":                    {row: row(a, 1), label: labelState{loss: protocol.UnmarkedLoss}, outcome: protocol.RowRecovered},
 		"perhaps lost, and named":         {row: naming(a, 1, 0), label: labelState{loss: protocol.UnmarkedLoss}, step: addVersion},
-		"copied by release 0.6.0":         {row: row(a, 1), label: labelState{versions: 1, value: a, loss: protocol.UnmarkedLoss}, outcome: protocol.RowRecovered},
+		"copied by release 0.6.0":         {row: row(a, 1), label: labelState{versions: 1, value: a, published: five.WithoutValue(), loss: protocol.UnmarkedLoss}, outcome: protocol.RowRecovered},
+		"a phone's alone, after 0.6.0":    {row: row(a, 1), label: labelState{versions: 1, value: a, loss: protocol.UnmarkedLoss}, outcome: protocol.RowWritten},
+		"written and moved, after 0.6.0":  {row: row(a, 6), label: labelState{versions: 1, value: a, published: five.OfCopy(1, false), loss: protocol.UnmarkedLoss}, outcome: protocol.RowWritten},
 		"published since the loss":        {row: row(b, 6), label: labelState{versions: 1, value: a, published: five, loss: protocol.UnmarkedLoss}, step: addVersion},
 	} {
 		if step, outcome := judgeRow(&c.row, c.label); step != c.step || outcome != c.outcome {

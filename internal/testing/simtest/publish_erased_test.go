@@ -44,11 +44,7 @@ func TestALabelStaysErasedInEveryLaterLogUntilARowNamesThat(t *testing.T) {
 					r.set(label, "R")
 					r.expectRows(label + " C 3 = conflict written third:2")
 				}
-				reason := "written"
-				if firstName == "a lossy recovery" || thenName == "a lossy recovery" {
-					reason = "recovered"
-				}
-				r.expectRows("returned C 3 = conflict " + reason + " third:0")
+				r.expectRows("returned C 3 = conflict written third:0")
 			})
 		}
 	}
@@ -133,4 +129,62 @@ func TestARepeatThatKeepsAMovedValueLeavesItsLabelErased(t *testing.T) {
 	r.moveAll("old")
 	r.need(r.eraseSparing(func() {}))
 	r.expectRows("alice A 2 = conflict erased new:2")
+}
+
+func TestAPhonesWriteStaysWrittenInEveryLaterLog(t *testing.T) {
+	for firstName, first := range successions {
+		for thenName, then := range successions {
+			t.Run(firstName+" and then "+thenName, func(t *testing.T) {
+				r := startWitnessedRescue(t, 1, 3)
+				r.expectRows("published A 1 = saved old:0", "later A 1 = saved old:0")
+				r.set("published", "P")
+				r.set("unpublished", "P")
+				first(r, "old", "new")
+				r.expectRows("published B 2 = conflict written new:0", "unpublished B 2 = conflict written new:0")
+				r.set("later", "P")
+				then(r, "new", r.addLog())
+				for _, label := range []string{"published", "unpublished", "later"} {
+					r.expectRows(label + " B 2 = conflict written third:0")
+					r.expectRows(label + " P 2 third:0 = unchanged third:0")
+				}
+			})
+		}
+	}
+}
+
+func TestARecoveryThatFlagsAPhonesWriteKeepsItWritten(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("published A 5 = saved old:0")
+	r.set("published", "P")
+	r.set("unpublished", "P")
+	trusted := r.backUp("old")
+	r.set("published", "Q")
+	r.set("unpublished", "Q")
+	r.recover(trusting(r.job("new", r.kill("old")), trusted))
+	r.expectRows("published B 6 = conflict written new:0", "unpublished B 6 = conflict written new:0")
+	r.addLog()
+	r.migrate("new", operator.Pace{})
+	for _, label := range []string{"published", "unpublished"} {
+		r.expectFlagged(label, true)
+		r.expectRows(label + " A 1 = conflict written third:0")
+		r.expectRows(label + " P 6 third:0 = saved third:1")
+		r.expectFlagged(label, false)
+	}
+}
+
+func TestAThiefsRowHidesNoPhonesWrite(t *testing.T) {
+	for _, movedOn := range []bool{false, true} {
+		r := startRescue(t, 1)
+		r.expectRows("alice A 1 = saved old:0", "bob A 1 = saved old:0")
+		for _, label := range []string{"alice", "bob", "cy"} {
+			r.set(label, "P")
+		}
+		trusted := r.backUp("old")
+		r.expectRows("alice forged 9 old:1 = saved old:2", "bob forged 1 old:1 = saved old:2", "cy forged 9 old:0 = saved old:1")
+		if movedOn {
+			r.moveAll("old")
+		}
+		r.recover(stolen(r.job("new", r.kill("old")), trusted))
+		r.expectRows("alice A 2 = conflict written new:0", "bob A 2 = conflict written new:0", "cy A 2 = conflict written new:0")
+	}
 }

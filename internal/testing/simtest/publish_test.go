@@ -241,7 +241,7 @@ func TestAThiefsRevisionDoesNotOutlastTheRecovery(t *testing.T) {
 	trusted := r.backUp("old")
 	r.expectRows("alice forged 9223372036854775807 = saved old:1")
 	r.recover(stolen(r.job("new", r.kill("old")), trusted))
-	r.expectRows("alice B 3 = conflict recovered new:0")
+	r.expectRows("alice B 3 = conflict written new:0") // the thief's row hides who wrote the trusted value
 	r.expectRows("alice B 3 new:0 = saved new:1")
 }
 

@@ -24,8 +24,9 @@ func TestAThiefsRevisionThatAMoveCarriedIsTakenBack(t *testing.T) {
 				r.addLog()
 			}
 			r.recover(stolen(trusting(r.job(to, copies...), copies[len(copies)-1]), trusted))
+			// The thief's rows hide who wrote the trusted values, and cy had none.
+			r.expectRows("alice B 2 = conflict written "+to+":0", "bob B 2 = conflict written "+to+":0", "cy B 2 = conflict recovered "+to+":0")
 			for _, label := range []string{"alice", "bob", "cy"} {
-				r.expectRows(label + " B 2 = conflict recovered " + to + ":0")
 				r.expectRows(label + " B 2 " + to + ":0 = saved " + to + ":1")
 				r.expectRows(label + " A 1 = stale")
 			}
@@ -66,7 +67,7 @@ func TestPublishingAFlaggedValueAgainEndsItsFlag(t *testing.T) {
 	}
 }
 
-func TestOnlyARecoverysCopyIsInConflictAsRecovered(t *testing.T) {
+func TestOnlyARecoverysCopyOfARowIsInConflictAsRecovered(t *testing.T) {
 	r := startRescue(t, 1)
 	r.expectRows("alice A 1 = saved old:0", "cy A 1 = saved old:0")
 	r.set("dee", "P")
@@ -76,7 +77,7 @@ func TestOnlyARecoverysCopyIsInConflictAsRecovered(t *testing.T) {
 	r.migrate("new", operator.Pace{})
 	r.set("bob", "P")
 	r.expectRows("alice A 1 = conflict written third:0", "bob A 1 = conflict written third:0")
-	r.expectRows("cy A 1 = conflict recovered third:0", "dee A 1 = conflict recovered third:0")
+	r.expectRows("cy A 1 = conflict recovered third:0", "dee A 1 = conflict written third:0")
 }
 
 // The replica applies each row, but its vote is lost, so no head shows them.
