@@ -17,6 +17,7 @@ A phone wrote all but one, and the service then changed each twice and reset it.
 | **Compare the label after the conflict, and resolve it unasked only if it has no value** | Chosen. It costs one more call for a batch that has such a conflict. |
 
 The comparison must show the conflict's log and version, or the row waits, so a replica that lags cannot mislead it. `replaces` names that version, so a later write is a new conflict. The new test fails with the earlier relay.
+A second reviewer ran eight erased labels on real processes, during a move, after one, and after a recovery from a backup. The five that a phone had written were held, even with an empty value or the service's own. The three with no value were published.
 
 **After a recovery that may have lost updates, any row replaced a phone's write.** `publicationOfCopy` marked each copy `Recovered`, and forgot that a phone wrote it. The example's manual said so of its step after a recovery, but a plain edit did it too.
 
@@ -40,6 +41,7 @@ By reading, replicas of 0.6.1 store the new mark and take it for out of step. Un
 **What is left:** a copy that an earlier release's recovery made has lost the fact for good. The changelog has an upgrade step for that.
 
 Three new simulated tests fail without the fix. Four earlier ones and one row of `judgeRow`'s table expected `recovered` for a value that a phone wrote or may have written, and were changed.
+Seeds 78,641,200 to 78,641,219 passed in `TestPublishSeeds`, `TestSourceSeeds`, `TestRecoverySeeds` and `TestBackupSeeds`. Nobody but its author has attacked this fix, and it was not run beside 0.6.1.
 
 ## What held
 
