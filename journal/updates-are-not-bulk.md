@@ -38,8 +38,22 @@ The new leader then goes by token keys, and else by size. No rule of admission, 
 With the bulk share of an epoch full, 200 updates at one replica took 9.4 s in the simulation, and now take under 4 s, which is the test's limit.
 It has not been measured at full size. A move's small batches can now be refused while the share is full, so a frozen label may wait an epoch longer then.
 
-A refused bulk batch was sent again after 0.1 s, whatever the leader said. It now waits the quarter period that the leader asks for. By arithmetic that
-leaves two fifths of the resends at most while an epoch is full. It is not the floor, which is none: that needs the replica to ask for room before it sends the bytes.
+## The storm of resends
+
+A refused batch was sent again after 0.1 s, whatever the leader said, and each batch by itself. In a later episode the leader's refusals rose within seconds
+to 400,000–800,000 writes a second, against 28,000 useful ones, and took 3.4 of its 4 cores. A late head shrinks the bulk share, so more of the
+frozen backlog is resent, which makes the next head late.
+
+| Option | Calls for 40 batches, while an epoch is full for 3 s |
+| --- | --- |
+| Each batch waits for the time that the leader names ("Tell users' updates from bulk writes by class, not by size") | 480. It still grows with the backlog. |
+| Wait for the next head | Not tried. A head comes up to a period after the next epoch has opened, so room would go unused. |
+| **After a refusal, a replica's batches queue, and the first probes at the time named** | At most 52: one for each batch, and four a second. |
+
+So 30 replicas with batches of at most 384 labels have at most 46,000 writes a second refused while an epoch is full, whatever the backlog. That is arithmetic, and not measured.
+Batches go on one at a time for two periods after a refusal, since releasing all at the first success would flood each new epoch. That costs a lone, distant
+replica some pace, but only just after the leader was full. The first burst, before any refusal or after that calm, is not bounded. Large batches of published rows or erasures are resent as before.
+The wait adds no risk: a write names the size at which it was checked, and the leader refuses it if that is too old.
 
 ## Open: three elections in the new log
 
@@ -51,5 +65,5 @@ In the same run the new log changed leader three times in 8 s, with no hand-over
 - **Each leader was flooded.** The second refused 826,631 writes in its 4 s, and admitted 1,199. It reads and decodes a batch before it can refuse it, and encodes it again if it gets a slot.
 
 The likeliest cause is that this flood, on the two cores or so that were left, kept the leader's heartbeats or their answers waiting in its own process for the 0.6 s that
-an election needs. The flood follows the lead, which would explain the series. Fewer resends make it smaller, but may not end it. The next step is an execution trace
+an election needs. The flood follows the lead, which would explain the series. The queue bounds it, but no run has yet shown that the elections are gone. If they return, the next step is an execution trace
 of a leader under such a flood on two cores, and then a refusal that comes before the batch is decoded.

@@ -109,13 +109,9 @@ func (w *writer) driveWhile(ctx context.Context, changes []*change, size kt.Size
 				return nil, err
 			}
 		}
-		size, err = w.submit(ctx, v, pending)
+		size, err = w.submit(ctx, v, pending, deadline)
 		if err != nil {
-			pause := resubmit
-			if pending[0].class == protocol.BulkWrites {
-				pause = max(pause, api.AsError(err).RetryAfter)
-			}
-			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || errors.Is(err, tokenkey.ErrDropped) || host.Sleep(ctx, w.env.Host, pause) != nil {
+			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || errors.Is(err, tokenkey.ErrDropped) || host.Sleep(ctx, w.env.Host, resubmit) != nil {
 				return nil, err
 			}
 		}

@@ -25,7 +25,7 @@ const (
 const submitsPerEpoch = 12
 
 // submit sends the writes that are due, and returns the size at which to look again.
-func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
+func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change, deadline time.Duration) (kt.Size, error) {
 	var due []*proposal
 	for _, c := range changes {
 		if w.env.TokenKeys.Drops(c.tokenKey) {
@@ -44,9 +44,22 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) 
 		return size, err
 	default:
 		return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-			return follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, &protocol.Submission{Writes: *chunk, Class: changes[0].class}, bulkSubmitLimit)
+			return w.submitBatch(ctx, &protocol.Submission{Writes: *chunk, Class: changes[0].class}, deadline)
 		})
 	}
+}
+
+func (w *writer) submitBatch(ctx context.Context, batch *protocol.Submission, deadline time.Duration) (verdicts *protocol.Verdicts, err error) {
+	send := func() (err error) {
+		verdicts, err = follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, batch, bulkSubmitLimit)
+		return err
+	}
+	if batch.Class == protocol.BulkWrites {
+		err = w.bulk.do(ctx, deadline, send)
+	} else {
+		err = send()
+	}
+	return verdicts, err
 }
 
 // submitRound outlives any one update's context, since they share it. Its limits end it.

@@ -60,10 +60,6 @@ func TestUpdatesThatPileUpAreNotRefusedAsBulkWrites(t *testing.T) {
 // Many replicas cut a mover's batch small, and its parts must not take the room that is kept for updates.
 func TestSmallBatchesOfCopiesKeepToTheBulkShare(t *testing.T) {
 	c := startWithBulkShareFull(t)
-	puts := protocol.Puts{Intent: protocol.Copy, Here: true}
-	for i := range 20 {
-		puts.Items = append(puts.Items, protocol.Item{Label: fmt.Append(nil, "copy-", i), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("key")}.Encode()})
-	}
 	calls, inner := 0, c.Net.Intercept
 	c.Net.Intercept = func(m sim.Message) bool {
 		if m.Method == protocol.Submit.Name && !m.Answer {
@@ -72,10 +68,38 @@ func TestSmallBatchesOfCopiesKeepToTheBulkShare(t *testing.T) {
 		return inner(m)
 	}
 	began := c.Elapsed()
-	if _, err := protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", &puts, time.Minute); !api.Is(err, api.Overloaded) {
+	if _, err := protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", someCopies("copy-"), time.Minute); !api.Is(err, api.Overloaded) {
 		t.Errorf("the copies gave %v", err)
 	}
 	if took := c.Elapsed() - began; calls > 2+int(took/(time.Second/4)) {
 		t.Errorf("they were sent %d times in %v, sooner than the leader asked", calls, took)
 	}
+}
+
+// If each of a move's waiting batches were sent again and again, the leader would spend its processors on refusals, and its late heads would shrink the share further.
+func TestAReplicaProbesAFullEpochWithOneBatch(t *testing.T) {
+	c := startWithBulkShareFull(t)
+	const batches, stall = 40, 3 * time.Second
+	calls, began := 0, c.Elapsed()
+	c.Net.Intercept = func(m sim.Message) bool {
+		stalled := c.Elapsed()-began < stall
+		if stalled && m.Method == protocol.Submit.Name && !m.Answer {
+			calls++
+		}
+		return m.Method != protocol.Vote.Name || !stalled
+	}
+	c.must(host.Each(c.Operator.Host, batches, batches, func(i int) error {
+		return second(protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", someCopies(fmt.Sprint("copy-", i, "-")), time.Minute))
+	}))
+	if most := batches + int(stall/(time.Second/4)); calls > most {
+		t.Errorf("%d batches took %d calls while the epoch was full, and not at most %d", batches, calls, most)
+	}
+}
+
+func someCopies(prefix string) *protocol.Puts {
+	puts := &protocol.Puts{Intent: protocol.Copy, Here: true}
+	for i := range 20 {
+		puts.Items = append(puts.Items, protocol.Item{Label: fmt.Append(nil, prefix, i), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("key")}.Encode()})
+	}
+	return puts
 }
