@@ -173,6 +173,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Large values in a move](large-values-in-a-move.md) | How is what is frozen bounded in bytes, and a mover that loses large packets found? |
 | [Announcing the successor](announcing-the-successor.md) | Should a seal pad the log, or wait for a distinguished entry? **Since then:** [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) removed the way to seal early. |
 | [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) | What does a phone need before it trusts a successor? |
+| [Users' updates are not bulk, however many they are](updates-are-not-bulk.md) | Why did a move get updates refused, and starve its leader? |
 
 ### Monitoring, closing and retirement
 
@@ -386,6 +387,9 @@ All the reviewers and testers were models.
 | [A review of the read tier, and of the wave's changes](review-of-the-read-tier.md) | Can a cached trail, or a kept head, mislead a phone? |
 | [A review of the workers, the shared connections and the feed's tree](reviewing-the-workers-and-shared-connections.md) | Can the new request path lose a core, or hang? |
 | [A review of borrowed records, and two old failures](a-review-of-borrowed-records.md) | Can a borrowed record give an old value? |
+| [Restoring the scheduler's tests](restoring-the-schedulers-tests.md) | Were the tests of the new scheduler as strict as those of the gate? |
+| [A review of the fixes to borrowing](a-review-of-the-fixes-to-borrowing.md) | Do the repairs to borrowing hold? |
+| [A review of the written mark and the bulk queue](a-review-of-the-written-mark-and-the-bulk-queue.md) | Does a revocation outlast recoveries, and is a move as fast? |
 
 ## Bugs
 

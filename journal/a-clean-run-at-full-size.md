@@ -63,3 +63,49 @@ The machines that made the faults had not reported, so the faults' periods are n
 
 Since run 1, workers have replaced the gate, edges obey windows, any lookup server can answer a search from a borrowed record, and a starved generator gives up what it cannot send.
 Each was tried only on one machine, with stalls that we made up. Do they remove the misses among really slow machines, and does the new scheduler hold at eight cores and 14,000 searches a second? The layout and the faults stay as they were.
+
+## Run 2: lookups hold, updates do not, and one answer is wrong
+
+The seed was 78530291. Every node and generator ran 496e0199, and f8d12b15 had built the past's files. It took 51 minutes and 433 core-hours. **It was not clean.**
+
+These machines had no AVX-512, so VRF proofs cost more everywhere. Their hosts took less than half as much as in run 1. **So the two runs are not a fair comparison,** and this one does not show that borrowing survives run 1's machines.
+Two generators' machines were lost, at about 1,260 and 1,680 s. The others had 17 GB free, so we think that the pool took them back. We stopped the load once all other sleepers had closed, and merged 30 shards.
+
+| Of those 30 shards | Lookups missed outside stalls | Their p99, ms | Updates missed outside stalls |
+| --- | ---: | ---: | ---: |
+| Before the move | 0 of 11.2 million | 46 | 0 |
+| The move, of 24.1 minutes, with all four faults | 2,400 of 270 million | 72 | 21,000 of 4.1 million |
+| The wave, of 202 s | 7 of 37.5 million | 71 | 0 |
+
+With the stalls it missed 11,472 lookups and 21,194 updates. In the progress, the four planned faults cost no lookup and at most two updates between them. The machine of voters took at least 40 s to be ready again.
+
+### A wrong answer
+
+The generators reported **one violation of P3** in 323 million lookups. At 323 s a lookup gave a label's old value as current, after that generator had seen it in the new log.
+The progress does not show violations, so we learnt of it from the report, half an hour later.
+
+We found a cause by reading. A server that is still applying the latest epoch may answer at the head before, if that epoch does not write the label. But a lookup server's epochs have only the writes of its own share.
+For a [borrowed record](any-lookup-server-answers-any-search.md) it therefore saw no write, even in the epoch of the tombstone. A comment on that very function stated the assumption that borrowing broke.
+The author, two reviewers and a build that borrowed every record had all missed it. A server now assumes that such an epoch moves any label that it does not hold.
+
+`TestABorrowerThatLacksOnlyTheHeadOfATombstone` and its siblings reproduce the old value in the simulation, and a false absence too. The run kept no trace of its request, so that this was its path is an inference. No release had borrowing.
+
+### Updates
+
+Nearly all of the misses came in five episodes of 10 to 20 s, none of them a planned fault. We sampled the sequencers each second through the last two.
+
+| At | What we saw |
+| --- | --- |
+| 150 and 300 s | The new log's heads were 10 to 14 s old, and its leader changed. |
+| 220 and 450 s | The old log's heads kept coming, but it refused updates as `the open epoch is full`. At 450 s its leader refused up to 800,000 writes a second, where 28,000 were useful, and filled its machine. |
+| 1,240 s | Both leaders were on one machine, which lost up to 2.5 of its 4 cores. The new log's leader refused up to 300,000 writes a second, signed nothing for 13 s, and then stood down. That cost 18,000 updates, and nearly all of the lookups that were missed outside stalls. |
+
+Our first guess was a slow disk, since a leader had handed over for that reason. That was just as we took a profile, and the disks had waited for only 18 s in all.
+[The causes](updates-are-not-bulk.md) were that users' updates counted as bulk once they piled up, and that refused bulk writes were resent until they starved the leader. Both are mended, but not yet tried at this size.
+
+### What the next run should know
+
+- **A slow leader is worse than a dead one.** One that signs nothing takes over ten seconds to stand down, and nothing keeps the two logs' leaders on different machines.
+- **A stalled log gets lookups refused.** We suspect that searches which wait for a head fill the edges' windows.
+- **The progress should show violations,** and the run should go on to its end when a generator's machine is lost.
+- The wave was slower than in run 1, at about 11,000 sleepers a second against 17,000, on these processors and with the new scheduler. The old log's servers had half of their cores idle. We have not found the limit.

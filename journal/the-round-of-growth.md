@@ -1,24 +1,39 @@
 # The round of growth
 
-This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **One is done.** A part that CI refuses counts too.
+This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **Two are done.** A part that CI refuses counts too.
 
 | Part | Plan | State |
 | --- | --- | --- |
 | 1 | Every known loss and wrong answer, a shorter CI, the early tidying, the scale model, and the first steps of the clean run | Done, but for what is listed below |
-| 2 | The clean run at full size, early. The request path, and trails on replicas. Begin the wave, and keys. | |
+| 2 | The clean run at full size, early. The request path, and trails on replicas. Begin the wave, and keys. | Done, but **neither of two runs was clean** |
 | 3 | The grown log, and the story on fewer cores. Finish keys and daily use. | |
 | 4 | A thousand machines, the manual and the last checks | |
 
 ## Start the next part here
 
-**Nothing of this round has run on more than one machine.** The next step is the full-size run, which asks what no model can: do the lookup servers' processors have a quarter to spare, and do the fence's rounds hold at 200,000 lookups a second?
+**No run is clean yet.** [Two runs at full size](a-clean-run-at-full-size.md) each showed one kind of trouble, and each kind has a fix that has not run at that size. Mend these, and then run again:
+
+1. A starved leader stands down only after ten seconds, and both logs' leaders may share a machine. Lookups are refused while their log is stalled.
+2. The progress shows no violations, and a run cannot end by itself once a generator's machine is lost.
+3. Run 2 had a wrong answer, from borrowed records. Have its fix attacked again, and look for other code that assumes that a server holds the label.
+
+A run takes about 50 minutes and 440 core-hours. Start it first, since its report comes only at the end.
 
     deploy/fleet/run.sh --faults story deploy/fleet/256.toml $I data results wave --calm 60s --seed FRESH
 
-- Run `make model` on an idle machine first. Every run of it so far was at a load of 60 to 340, and none had faults or the final code. [One run with shared lookup servers collapsed](a-lookup-servers-memory.md), for no cause that we found.
-- `256.toml` gives each log its own lookup servers, and needs no second volume. It has not been through `run.sh`. Shared servers still lack about 0.6 GB each, so `200.toml` is no way to a clean run.
-- Watch `progress.log` on the first generator, and fetch that machine by itself. `drill.txt` has [the verdict](a-run-that-explains-itself.md). A clean run checks every label, which the last run did not, so allow for that time.
-- [The fence now waits for a dead server](a-horizon-for-the-fence.md) after two minutes, and [at once if a voter restarts while another server is dead](reviewing-the-horizon.md).
+## What the second part changed
+
+| Area | Gain | Open |
+| --- | --- | --- |
+| [Workers](workers-replace-the-gate.md) and [windows](windows.md) | At five times capacity, an edge gets 85% or more of it answered, most within 25 ms. | The overload drill has had no whole run, and three strikes fail. A flood that ignores windows gets less than before. The path is no nearer its floor. Admission has 1,500 lines and ten classes. A waiting update still holds 16 KiB. |
+| [Connections](shared-connections.md), and [many servers](a-thousand-servers.md) | Two connections for each pair of nodes, and a tree for the feed | A sequencer's memory grows 2.5 times from 33 nodes to 300. |
+| [The top](the-top-of-the-whole-tree.md) and [trails](trails-that-check-themselves.md) on replicas | 0.66 of a lookup's time, and 0.6 of its bytes | The target is 0.25, and the edge pays 30% more. Lookup servers still mirror. The grown log has not run. Erasure is no cheaper. |
+| [Borrowed records](any-lookup-server-answers-any-search.md) | No miss with three of seven lookup servers stalling | Updates and monitoring still wait for a slow holder. |
+| [Updates beside a move](updates-are-not-bulk.md) | A fortieth of the refused writes when epochs fill | Not tried under users' load on real processes |
+| [The wave](a-cheaper-sleeper.md) | 0.75 of 0.6.1's time for a sleeper, and 97 kB at full size in place of 121 | 202 s, for a target of 120. The generator is [no cheaper](a-cheaper-edge.md). |
+| [Signers](keys-in-a-service.md) and [the hybrid suite](hybrid-suite.md) | Both work, and were reviewed | Queued lookups repeat the long signature, which cost 16% more bytes in one starved move. |
+
+Fresh seeds were taken from 78,000,000 up, so start the next at 90,000,000.
 
 ## What the first part changed
 
@@ -75,16 +90,11 @@ Across regions the fence's price is larger: a lookup's p99 in a move is now one 
 
 We had expected the fixes to shrink the code, since most were designed as deletions. With the fleet's new reports, the source outside tests grew by about 4,000 lines.
 
-## Left open
+## Left open by the first part
 
 | What | Entry |
 | --- | --- |
 | Many outside cases now fail in their set-up. They call `Update`, or need `--trial`, `--head`, `--is-off` or `issuer`. `cases/` has a script for the first, and a patch for 22 cases of backups. The suite has not been run as a whole. | [Bases](every-write-names-its-base.md) |
-| The overload drill has not been run as a whole. Its new strike, with one token for all edges, still fails some runs. | [Edges](edges-names.md) |
 | With a fast disk and busy cores, a server that is short of cache is no better than before. A log on its own disk still costs a system call for each cached page. The shortage has not been measured on the final code. | [Waits for the disk](a-disks-wait-holds-no-processor.md) |
 | A repeated erasure of 100,000 labels takes five to eight times as long as the first, and one ended as interrupted. | [The review](review-of-repeats-and-withheld-versions.md) |
 | No test would fail if the node stopped guarding its own disk, or bounding its threads. A phone can drop a hedge that is faster than the reply that it keeps. | [The review](review-of-pages-and-memory.md) |
-| The generator is no cheaper. | [Reports](a-run-that-explains-itself.md) |
-| Methods do not share connections, and a start still makes 30,000 dials at 101 nodes. | [Connections](idle-connections.md) |
-
-Fresh seeds were taken from 71,000,000 to 77,999,999, so start the next at 78,000,000.
