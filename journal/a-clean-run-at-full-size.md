@@ -88,7 +88,7 @@ We found a cause by reading. A server that is still applying the latest epoch ma
 For a [borrowed record](any-lookup-server-answers-any-search.md) it therefore saw no write, even in the epoch of the tombstone. A comment on that very function stated the assumption that borrowing broke.
 The author, two reviewers and a build that borrowed every record had all missed it. A server now assumes that such an epoch moves any label that it does not hold.
 
-`TestABorrowerThatLacksOnlyTheHeadOfATombstone` and its siblings reproduce the old value in the simulation, and a false absence too. The run kept no trace of its request, so that this was its path is an inference. No release had borrowing.
+Two simulated tests, `TestABorrowerThatLacksOnlyTheHeadOfATombstone…`, reproduce the old value and a false absence. The run kept no trace of its request, so that this was its path is an inference. No release had borrowing.
 
 ### Updates
 
