@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/paged"
@@ -200,5 +201,72 @@ func TestAnOutdatedLoanCannotHideATombstone(t *testing.T) {
 	answer, err := protocol.Ask.Call(ctx, c.Operator.Net, others[0], question, 3*time.Second)
 	if api.ReasonOf(err) != api.NotHeld {
 		t.Errorf("the search gave %v, and showed the moved value: %t", err, err == nil && bytes.Contains(answer.Body, []byte("unmoved")))
+	}
+}
+
+// A lookup server's epochs have no writes to the labels that it borrows, so they cannot show that such a label has stayed.
+func TestABorrowerThatLacksOnlyTheHeadOfATombstoneShowsNoMovedValue(t *testing.T) {
+	c := start(t, 1, eightLookups)
+	labels := c.accounts(8)
+	label := labels[0]
+	_, others := c.lookupHolders(label)
+	server := others[0]
+	c.addVersions(label, 1, []byte("\x00unmoved"))
+	c.Sleep(2 * time.Second)
+	shows := func(name string) (bool, error) {
+		question := &protocol.Question{Request: plainSearch(label), Here: true}
+		question.Request.Nonce = api.TimeNonce(c.Now())
+		if name != server {
+			question.Request.MinSize = c.signedSize()
+		}
+		answer, err := protocol.Ask.Call(ctx, c.Operator.Net, name, question, 3*time.Second)
+		return err == nil && bytes.Contains(answer.Body, []byte("unmoved")), err
+	}
+	cursor := func(name string) epoch.Cursor { return status(c, protocol.ReplicaStatus, name).Cursor }
+	await := func(what string, done func() bool) {
+		for began := c.Elapsed(); !done(); c.Sleep(5 * time.Millisecond) {
+			if c.Elapsed() > began+10*time.Second {
+				t.Fatalf("%s: the cells are at %v, and the server at %v", what, cursor("old-b-1"), cursor(server))
+			}
+		}
+	}
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 1}))
+	votes, feed := false, true
+	c.Net.Intercept = func(m sim.Message) bool {
+		return (votes || m.Method != protocol.Vote.Name || m.From.Log != "old") && (feed || m.Method != protocol.Pull.Name || m.To.Name != server)
+	}
+	for unmoved := true; unmoved; { // the log takes one step each time, and the server gets its epoch but not its head
+		c.Sleep(100 * time.Millisecond)
+		var next epoch.Cursor
+		await("the next epoch", func() bool { next = cursor("old-b-1"); return next.Epochs > next.Heads && cursor(server) == next })
+		votes, feed = true, false
+		await("its head", func() bool { return cursor("old-b-1").Heads >= next.Epochs })
+		votes = false
+		var err error
+		unmoved, err = shows("old-b-1")
+		c.must(err)
+		if stale, _ := shows(server); stale && !unmoved {
+			t.Errorf("the label left at head %d, and the server then showed its value", next.Epochs)
+		} else if cursor(server) != next {
+			t.Fatalf("the server has gone on from %v to %v", next, cursor(server))
+		}
+		feed = true
+	}
+}
+
+func TestABorrowerThatLacksOnlyTheHeadOfATombstoneCallsNoLabelAbsent(t *testing.T) {
+	for name, leaderless := range map[string]bool{"by the leader's word": false, "by the stand-ins' word": true} {
+		t.Run(name, func(t *testing.T) {
+			c, labels := restAtHalf(t, shape{logs: 2, sequencers: 3, movers: 1, lookups: 4, cells: []int{1, 1, 1}, bits: 2}, 2)
+			_, others := c.lookupHolders(labels[0])
+			if c.missTombstoneOf(labels[0], others[0], true); leaderless {
+				c.eachSequencer((*sim.Machine).Kill)
+			}
+			question := &protocol.Question{Request: plainSearch(labels[0]), Here: true}
+			question.Request.Nonce = api.TimeNonce(c.Now())
+			if answer, err := protocol.Ask.Call(ctx, c.Operator.Net, others[0], question, 3*time.Second); err == nil && answer.Absent {
+				t.Error("a label that had moved was called absent")
+			}
+		})
 	}
 }

@@ -132,6 +132,12 @@ func (w withoutTheNewLog) RoundTrip(ctx context.Context, url string, request *ap
 // once the cells have that epoch's head. The other label is absent too, and below the fence.
 func missTombstone(t *testing.T, server string, withEpoch bool) (c *cluster, moved, other string) {
 	c, labels := restAtHalf(t, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2}, 2)
+	c.missTombstoneOf(labels[0], server, withEpoch)
+	return c, labels[0], labels[1]
+}
+
+// missTombstoneOf is missTombstone for a given label, which is absent and below the fence.
+func (c *cluster) missTombstoneOf(label, server string, withEpoch bool) {
 	cursor := func(name string) epoch.Cursor { return status(c, protocol.ReplicaStatus, name).Cursor }
 	await := func(done func() bool) {
 		for began := c.Elapsed(); !done() && c.Elapsed() < began+5*time.Second; {
@@ -144,14 +150,13 @@ func missTombstone(t *testing.T, server string, withEpoch bool) (c *cluster, mov
 	c.Net.Intercept = func(m sim.Message) bool {
 		return (votes || m.Method != protocol.Vote.Name || m.From.Log != "old") && (feed || m.Method != protocol.Pull.Name || m.To.Name != server)
 	}
-	c.Operator.Host.Go(func() { c.save(c.newPhoneOn(withoutTheNewLog{c}, "old-a-1"), labels[0]) })
+	c.Operator.Host.Go(func() { c.save(c.newPhoneOn(withoutTheNewLog{c}, "old-a-1"), label) })
 	await(func() bool { return cursor("old-a-1").Epochs == last && (!withEpoch || cursor(server).Epochs == last) })
 	votes, feed = true, false
 	await(func() bool { return cursor("old-a-1").Heads == last })
 	if cursor("old-a-1") != (epoch.Cursor{Epochs: last, Heads: last}) || (cursor(server) == epoch.Cursor{Epochs: last, Heads: last - 1}) != withEpoch {
-		t.Fatalf("the cells are at %v, and the server at %v", cursor("old-a-1"), cursor(server))
+		c.t.Fatalf("the cells are at %v, and the server at %v", cursor("old-a-1"), cursor(server))
 	}
-	return c, labels[0], labels[1]
 }
 
 // The next log has no version of the label, so only the cells know that it has left.
