@@ -15,7 +15,7 @@ This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **Two 
 
 1. A starved leader stands down only after ten seconds, and both logs' leaders may share a machine. Lookups are refused while their log is stalled.
 2. The progress shows no violations, and a run cannot end by itself once a generator's machine is lost.
-3. Run 2 had a wrong answer, from borrowed records. Have its fix attacked again, and look for other code that assumes that a server holds the label.
+3. Run 2 had a wrong answer, from borrowed records. Its fix reads the share when it checks, and not the share with which the epoch was pulled. By reading, that leaves two narrow races while a share changes. Keep the pulled share beside the incoming epoch, which closes both.
 
 A run takes about 50 minutes and 440 core-hours. Start it first, since its report comes only at the end.
 
