@@ -109,3 +109,12 @@ Our first guess was a slow disk, since a leader had handed over for that reason.
 - **A stalled log gets lookups refused.** We suspect that searches which wait for a head fill the edges' windows.
 - **The progress should show violations,** and the run should go on to its end when a generator's machine is lost.
 - The wave was slower than in run 1, at about 11,000 sleepers a second against 17,000, on these processors and with the new scheduler. The old log's servers had half of their cores idle. We have not found the limit.
+
+## The question for run 3
+
+The fixes for run 2's wrong answer and for its resent writes have run only on one machine. And we have no measure of what the machines wait for, which should choose the next work on speed.
+
+1. Is 6a3b3bcd clean, once the two logs' sequencers have their own machines (`268.toml`)?
+2. In each phase, how much of each machine's time goes to computing, sending, its disk and waiting? Which machines finish last, and why?
+
+Every machine samples its kernel's counters once a second. We take profiles of each role before the move, in it and in the wave.
