@@ -43,9 +43,8 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		LiveHeap: int64(heap[1].Value.Uint64()), Memory: n.folder.Resources(n.self.Name).Memory,
-		MajorFaults: used.Majflt, DiskRead: used.Inblock * rusageBlock,
+		MajorFaults: used.Majflt, DiskRead: used.Inblock * rusageBlock, MachineUse: deploy.ReadMachineUse(),
 	}
-	describeMachine(u)
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
 	u.Volume = volumeOf(data)
 	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
@@ -74,20 +73,6 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 
 // rusageBlock is the unit of a process's count of blocks read.
 const rusageBlock = 512
-
-// describeMachine leaves a figure at zero where it cannot be read, as off Linux.
-func describeMachine(u *deploy.Usage) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return
-	}
-	stat, _ := proc.Stat()
-	cpu := stat.CPUTotal
-	u.MachineCPUSeconds, u.MachineStolenSeconds = cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Steal
-	if memory, _ := proc.Meminfo(); memory.MemAvailableBytes != nil {
-		u.MachineAvailable = int64(*memory.MemAvailableBytes)
-	}
-}
 
 func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	switch name {

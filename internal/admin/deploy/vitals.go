@@ -54,12 +54,7 @@ type Usage struct {
 	LiveHeap   int64   `json:"live_heap,omitempty"` // at the last collection
 	Memory     int64   `json:"memory,omitempty"`    // that the node is given; release 0.5.0 does not say
 	Goroutines int     `json:"goroutines"`
-	// MachineCPUSeconds counts every process and the kernel's own work, since boot. It is zero off Linux.
-	MachineCPUSeconds float64 `json:"machine_cpu_seconds"`
-	// MachineStolenSeconds is the processor time that a virtual machine's host has withheld, since boot.
-	MachineStolenSeconds float64 `json:"machine_stolen_seconds,omitempty"`
-	// MachineAvailable is the bytes of the machine's memory that are free, or only cache files.
-	MachineAvailable int64 `json:"machine_available,omitempty"`
+	MachineUse
 	// MajorFaults counts the process's page faults that waited for a disk. DiskRead is the bytes that disks have read for it, faults included.
 	MajorFaults int64 `json:"major_faults,omitempty"`
 	DiskRead    int64 `json:"disk_read,omitempty"`

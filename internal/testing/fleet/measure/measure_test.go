@@ -163,7 +163,7 @@ func TestTheMoveAndTheWaveEachHaveTheirOwnCores(t *testing.T) {
 		r.Used(start.Add(at), Use{Kinds: map[string]float64{"old lookup": cores}, Machines: map[string]float64{"m1": cores, "m2": 1}})
 	}
 	got := r.Report()
-	if m, w := got.InMove, got.InWave; m.Machines["old lookup"] != (Machines{Count: 2, Cores: 3, Busiest: 2}) || w.Machines["old lookup"] != (Machines{Count: 2, Cores: 5, Busiest: 4}) ||
+	if m, w := got.InMove, got.InWave; m.Machines["old lookup"] != (Machines{Count: 2, Spent: Spent{Busy: 3}, Busiest: 2}) || w.Machines["old lookup"] != (Machines{Count: 2, Spent: Spent{Busy: 5}, Busiest: 4}) ||
 		m.Searches["old"] != 1 || m.Searches["new"] != 0 || w.Searches["new"] != 1 || got.SleeperCPU != 30 {
 		t.Errorf("report:\n%v", got)
 	}

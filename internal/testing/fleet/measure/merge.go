@@ -26,6 +26,7 @@ func (m *Merger) Add(r *Report) error {
 	}
 	if len(r.Raw.Merged) == 1 {
 		r.Raw.ByShard = map[int]Summary{r.Raw.Merged[0]: r.Summary}
+		r.Raw.Endings = map[int]Ending{r.Raw.Merged[0]: {r.Raw.WaveProof, r.Raw.WaveClosed, r.Raw.CheckTook, r.Raw.OwnMachine}}
 	}
 	if m.run == nil {
 		m.run = r.Raw

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -77,8 +78,32 @@ func (h *Histogram) GobDecode(encoded []byte) error {
 	return nil
 }
 
-// GobEncode writes the figures in the order of their names, so that the names compress to almost nothing.
-func (f Figures) GobEncode() ([]byte, error) { return json.Marshal(f) }
+// GobEncode writes the names in order, so that they compress to almost nothing, and then each figure in thousandths.
+func (f Figures) GobEncode() ([]byte, error) {
+	names := slices.Sorted(maps.Keys(f))
+	encoded, err := json.Marshal(names)
+	encoded = append(encoded, '\n')
+	for _, name := range names {
+		encoded = binary.AppendVarint(encoded, int64(math.Round(1000*f[name])))
+	}
+	return encoded, err
+}
 
 // GobDecode reads what GobEncode wrote.
-func (f *Figures) GobDecode(encoded []byte) error { return json.Unmarshal(encoded, f) }
+func (f *Figures) GobDecode(encoded []byte) error {
+	var names []string
+	list, rest, _ := bytes.Cut(encoded, []byte{'\n'})
+	if err := json.Unmarshal(list, &names); err != nil {
+		return err
+	}
+	*f = Figures{}
+	figures := bytes.NewReader(rest)
+	for _, name := range names {
+		thousandths, err := binary.ReadVarint(figures)
+		if err != nil {
+			return err
+		}
+		(*f)[name] = float64(thousandths) / 1000
+	}
+	return nil
+}

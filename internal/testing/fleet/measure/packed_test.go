@@ -46,7 +46,7 @@ func fullSizeRun(length int, share float64) *Run {
 			}
 			return byMachine
 		}
-		s.Use = Use{Machines: figures(8000, 1000), Stolen: figures(200, 100), Faults: figures(5000, 1), Read: figures(500, 1), Available: figures(8000, 1)}
+		s.Use = Use{Machines: figures(8000, 1000), Kernel: figures(300, 100), Stolen: figures(200, 100), DiskWait: figures(20, 100), Idle: figures(800, 100), Faults: figures(5000, 1), Read: figures(500, 1), Available: figures(8000, 1)}
 		for _, log := range []string{"old", "new"} {
 			at := func() time.Duration { return time.Duration(i)*time.Second + time.Duration(random.IntN(1e9)) }
 			s.save(log, Saves{Span{at(), at()}, at()})

@@ -72,6 +72,7 @@ type Report struct {
 	Machines map[string]float64 `json:"machine_cores,omitempty"`
 	Nodes    map[string]Node    `json:"nodes,omitempty"`
 	ByShard  map[int]Summary    `json:"by_shard,omitempty"`
+	Tails    []Tail             `json:"tails,omitempty"`
 	Timeline []Point            `json:"timeline"`
 	// Raw is what merging needs. Only the report of a sharded run has it.
 	Raw *Run `json:"raw,omitempty"`
@@ -151,7 +152,7 @@ func (r *Run) Report() *Report {
 // totals summarises a run whose Seconds have every operation.
 func (r *Run) totals() *Report {
 	report := &Report{
-		Setup: r.Setup, ShardsMerged: len(r.Merged), ByShard: r.ByShard,
+		Setup: r.Setup, ShardsMerged: len(r.Merged), ByShard: r.ByShard, Tails: r.tails(),
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
 		Summary:        *r.summary(all),
 		CheckTook:      seconds(r.CheckTook),

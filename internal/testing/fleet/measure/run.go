@@ -43,6 +43,8 @@ type Run struct {
 	Stalls  map[int][]int `json:"stalls,omitempty"`
 	// ByShard is each shard's own summary, once a Merger has taken its report.
 	ByShard map[int]Summary `json:"by_shard,omitempty"`
+	// Endings likewise has when each shard finished its phases.
+	Endings map[int]Ending `json:"endings,omitempty"`
 	// WarmUp is what was scheduled before time zero.
 	WarmUp Second `json:"warm_up"`
 	// Length is how long operations were being scheduled.
@@ -78,6 +80,8 @@ type Run struct {
 	Move       time.Duration   `json:"move,omitempty"`
 	WaveProof  time.Duration   `json:"wave_proof,omitempty"`
 	WaveClosed time.Duration   `json:"wave_closed,omitempty"`
+	// OwnMachine is how one generator's machine spent the wave.
+	OwnMachine Spent `json:"own_machine,omitzero"`
 }
 
 // EdgeUse describes the edges inside the generators.
@@ -112,7 +116,7 @@ func (r *Run) Merge(other *Run) error {
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Edge = EdgeUse{r.Edge.CPU + other.Edge.CPU, r.Edge.Shared + other.Edge.Shared, r.Edge.Kept + other.Edge.Kept}
 	r.Length = max(r.Length, other.Length)
-	r.ByShard = union(r.ByShard, other.ByShard)
+	r.ByShard, r.Endings = union(r.ByShard, other.ByShard), union(r.Endings, other.Endings)
 	r.Nodes = union(r.Nodes, other.Nodes)
 	r.DiskBytes += other.DiskBytes
 	r.Move = max(r.Move, other.Move)

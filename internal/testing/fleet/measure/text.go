@@ -98,6 +98,9 @@ func (r *Report) printEvents(line printLine) {
 		line("sleepers", "%v", r.Wave)
 	}
 	r.AfterWave.print(line, "afterwards")
+	for _, tail := range r.Tails {
+		line("tail", "%v", tail)
+	}
 	for _, f := range r.Faults {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)

@@ -15,8 +15,11 @@ type Use struct {
 	Kinds Figures `json:"kinds,omitempty"`
 	// Machines has everything that ran on each of their machines.
 	Machines Figures `json:"machines,omitempty"`
-	// Stolen has the processor time that each machine's host withheld.
-	Stolen Figures `json:"stolen,omitempty"`
+	// These have each machine's other parts of a [Spent].
+	Kernel   Figures `json:"kernel,omitempty"`
+	Stolen   Figures `json:"stolen,omitempty"`
+	DiskWait Figures `json:"disk_wait,omitempty"`
+	Idle     Figures `json:"idle,omitempty"`
 	// Faults and Read have the major page faults of each machine's nodes, and the megabytes that disks read for them.
 	Faults Figures `json:"faults,omitempty"`
 	Read   Figures `json:"read,omitempty"`
@@ -31,9 +34,22 @@ type Figures map[string]float64
 func (u *Use) add(other Use, times float64) {
 	addTo(&u.Kinds, other.Kinds, times)
 	addTo(&u.Machines, other.Machines, times)
+	addTo(&u.Kernel, other.Kernel, times)
 	addTo(&u.Stolen, other.Stolen, times)
+	addTo(&u.DiskWait, other.DiskWait, times)
+	addTo(&u.Idle, other.Idle, times)
 	addTo(&u.Faults, other.Faults, times)
 	addTo(&u.Read, other.Read, times)
+}
+
+// Spend adds to a machine's time.
+func (u *Use) Spend(machine string, s Spent) {
+	of := func(seconds float64) Figures { return Figures{machine: seconds} }
+	u.add(Use{Machines: of(s.Busy), Kernel: of(s.Kernel), Stolen: of(s.Stolen), DiskWait: of(s.DiskWait), Idle: of(s.Idle)}, 1)
+}
+
+func (u *Use) spent(machine string) Spent {
+	return Spent{u.Machines[machine], u.Kernel[machine], u.Stolen[machine], u.DiskWait[machine], u.Idle[machine]}
 }
 
 func (u *Use) merge(other Use) {
@@ -94,10 +110,9 @@ type Period struct {
 
 // Machines describes those of one role.
 type Machines struct {
-	Count   int     `json:"count"`
-	Cores   float64 `json:"busy_cores"`
+	Count int `json:"count"`
+	Spent
 	Busiest float64 `json:"busiest_cores"`
-	Stolen  float64 `json:"stolen_cores"`
 	Faults  float64 `json:"major_faults_per_s"`
 	Read    float64 `json:"disk_read_mb_per_s"`
 	// Available is the least memory that any of them had free, or only caching files.
@@ -113,8 +128,8 @@ func (u *Use) byRole(nodes map[string]Node, seconds float64) map[string]Machines
 		plus := func(rate float64, figures map[string]float64) float64 { return ratio(rate+figures[name]/seconds, 1) }
 		available := cmp.Or(u.Available[name], m.Available) // a machine that is down tells nothing
 		roles[role] = Machines{
-			Count: m.Count + 1, Cores: ratio(m.Cores+cores, 1), Busiest: max(m.Busiest, cores),
-			Stolen: plus(m.Stolen, u.Stolen), Faults: plus(m.Faults, u.Faults), Read: plus(m.Read, u.Read),
+			Count: m.Count + 1, Spent: m.Plus(u.spent(name), 1/seconds), Busiest: max(m.Busiest, cores),
+			Faults: plus(m.Faults, u.Faults), Read: plus(m.Read, u.Read),
 			Available: min(cmp.Or(m.Available, available), available),
 		}
 	}
@@ -125,8 +140,8 @@ func (u *Use) byRole(nodes map[string]Node, seconds float64) map[string]Machines
 func describeRoles(roles map[string]Machines) (lines []string) {
 	for _, role := range slices.Sorted(maps.Keys(roles)) {
 		m := roles[role]
-		lines = append(lines, fmt.Sprintf("%s: %.1f cores on %d (busiest %.1f, stolen %.1f); %.0f major faults/s, %.0f MB/s read; least available %.1f GB",
-			role, m.Cores, m.Count, m.Busiest, m.Stolen, m.Faults, m.Read, m.Available/1000))
+		lines = append(lines, fmt.Sprintf("%s: %.1f cores on %d (busiest %.1f; %s); %.0f major faults/s, %.0f MB/s read; least available %.1f GB",
+			role, m.Busy, m.Count, m.Busiest, m.shares(), m.Faults, m.Read, m.Available/1000))
 	}
 	return lines
 }

@@ -25,6 +25,8 @@ type Window struct {
 	Monitoring int64  `json:"monitoring"`
 	Sleepers   uint64 `json:"sleepers"`
 	Closed     uint64 `json:"closed"`
+	// Violations counts all of the run's so far, so that any later line still shows them.
+	Violations uint64 `json:"violations"`
 	// Troubles describes the new violations, and the nodes that are down or not ready.
 	Troubles []string `json:"troubles"`
 }
@@ -34,6 +36,7 @@ func (r *Recorder) Window(end int, now time.Time) *Window {
 	w := &Window{End: end}
 	r.Note(func(run *Run) {
 		w.Shard, w.Shards, w.Length, w.Ended = run.Merged[0], run.Shards, now.Sub(cmp.Or(r.since, r.Start)), r.recent
+		w.Violations = run.Violations
 		if run.Wave.Proved > 0 {
 			w.Sleepers, w.Closed = run.Wave.Sleepers, run.Wave.Closed
 		}
@@ -56,6 +59,7 @@ func (ws Windows) Sum() *Window {
 		total.Ended.merge(&w.Ended)
 		maps.Copy(total.Nodes, w.Nodes)
 		total.GeneratorCPU += w.GeneratorCPU
+		total.Violations += w.Violations
 		total.Monitoring, total.Sleepers, total.Closed = total.Monitoring+w.Monitoring, total.Sleepers+w.Sleepers, total.Closed+w.Closed
 		total.Troubles = append(total.Troubles, w.Troubles...)
 	}
@@ -87,7 +91,11 @@ func (ws Windows) describe() string {
 	var b strings.Builder
 	total := ws.Sum()
 	summary, seconds := total.Ended.summary(total.Length), total.Length.Seconds()
-	fmt.Fprintf(&b, "%4d s: %s; %.1f%% moved; %d devices monitoring", total.End, summary.describe(), 100*total.MovedShare(), total.Monitoring)
+	fmt.Fprintf(&b, "%4d s: ", total.End)
+	if total.Violations > 0 {
+		fmt.Fprintf(&b, "%d VIOLATIONS so far; ", total.Violations)
+	}
+	fmt.Fprintf(&b, "%s; %.1f%% moved; %d devices monitoring", summary.describe(), 100*total.MovedShare(), total.Monitoring)
 	if total.Sleepers > 0 {
 		fmt.Fprintf(&b, "; %d of %d sleepers closed", total.Closed, total.Sleepers)
 	}

@@ -17,7 +17,7 @@ func windowOf(shard, missed int) *Window {
 		}
 	}
 	on := func(n float64) map[string]float64 { return map[string]float64{server: n} }
-	r.Used(start, Use{Machines: on(40), Faults: on(1000), Read: on(4000), Available: on(9000)})
+	r.Used(start, Use{Machines: on(40), Kernel: on(16), Stolen: on(8), DiskWait: on(4), Idle: on(28), Faults: on(1000), Read: on(4000), Available: on(9000)})
 	r.Used(start, Use{Available: on(2000 + 1000*float64(shard))})
 	w := r.Window(10, start.Add(10*time.Second))
 	w.Nodes = map[string]Node{server: {Machine: server, Role: "lookup"}}
@@ -28,7 +28,7 @@ func TestOneLineSumsTheShardsAndNamesTheWorst(t *testing.T) {
 	windows := Windows{windowOf(0, 0), windowOf(1, 28)}
 	for _, want := range []string{
 		"10 s: 17 lookups/s", "missed 28 lookups", "worst shard 1 (28% missed", "best shard 0 (0% missed",
-		"lookup: 8.0 cores on 2 (busiest 4.0, stolen 0.0); 200 major faults/s, 800 MB/s read; least available 2.0 GB",
+		"lookup: 8.0 cores on 2 (busiest 4.0; 30% computing, 20% kernel, 5% disk, 10% stolen, 35% idle); 200 major faults/s, 800 MB/s read; least available 2.0 GB",
 		"! 28 missed: lookup: overloaded [b 28]", "! this line lacks shards [2]",
 	} {
 		if !strings.Contains(windows.String(), want) {
@@ -67,5 +67,14 @@ func TestASumWaitsOnlyBrieflyForALateShard(t *testing.T) {
 	}
 	if due := new(Gathering).Due([]*Window{a, b, c}, start); len(due) != 1 {
 		t.Error("a whole sum had to wait")
+	}
+}
+
+func TestEveryLineAfterAViolationCountsIt(t *testing.T) {
+	r := recorder(0, 1, time.Minute)
+	r.Violate("P3")
+	r.Window(10, start.Add(10*time.Second))
+	if later := r.Window(20, start.Add(20*time.Second)).String(); !strings.Contains(later, "20 s: 1 VIOLATIONS so far") {
+		t.Error(later)
 	}
 }

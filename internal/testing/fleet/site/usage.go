@@ -26,8 +26,8 @@ type Usage struct {
 	Nodes map[string]measure.Node
 
 	last map[string]*deploy.Usage
-	// machine and stolen are the processor time of each node's machine, as that node has seen it.
-	machine, stolen map[string]float64
+	// spent is the processor time of each node's machine, as that node has seen it.
+	spent map[string]measure.Spent
 }
 
 // Watched returns the nodes whose use this generator records. The generators take the machines in turn.
@@ -51,7 +51,7 @@ func hostOf(n *layout.Node) string {
 func (u *Usage) Sample(ctx context.Context) {
 	if u.Nodes == nil {
 		u.Nodes, u.last = map[string]measure.Node{}, map[string]*deploy.Usage{}
-		u.machine, u.stolen = map[string]float64{}, map[string]float64{}
+		u.spent = map[string]measure.Spent{}
 	}
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
@@ -61,14 +61,20 @@ func (u *Usage) Sample(ctx context.Context) {
 			before := cmp.Or(u.last[name], now)
 			addUse(&node, before, now)
 			if before.Started.Equal(now.Started) { // or all that the machine did while the node was dead would count in this second
-				u.machine[name] += now.MachineCPUSeconds - before.MachineCPUSeconds
-				u.stolen[name] += now.MachineStolenSeconds - before.MachineStolenSeconds
+				u.spent[name] = u.spent[name].Plus(spentOf(now.MachineUse), 1).Plus(spentOf(before.MachineUse), -1)
 			}
 			u.last[name] = now
 		}
 		u.Nodes[name] = node
 	}
 }
+
+func spentOf(u deploy.MachineUse) measure.Spent {
+	return measure.Spent{Busy: u.MachineCPUSeconds, Kernel: u.MachineKernelSeconds, Stolen: u.MachineStolenSeconds, DiskWait: u.MachineDiskWaitSeconds, Idle: u.MachineIdleSeconds}
+}
+
+// OwnMachine returns how this machine has spent its time since it booted.
+func OwnMachine() measure.Spent { return spentOf(deploy.ReadMachineUse()) }
 
 func addUse(node *measure.Node, before, now *deploy.Usage) {
 	if !before.Started.Equal(now.Started) {
@@ -100,16 +106,22 @@ func (u *Usage) Troubles() (lines []string) {
 // Total returns what has been used so far.
 func (u *Usage) Total() measure.Use {
 	byHost := func() map[string]float64 { return map[string]float64{} }
-	total := measure.Use{Kinds: measure.CPUByKind(u.Nodes), Machines: byHost(), Stolen: byHost(), Faults: byHost(), Read: byHost(), Available: byHost()}
-	for name, used := range u.machine {
+	total := measure.Use{Kinds: measure.CPUByKind(u.Nodes), Faults: byHost(), Read: byHost(), Available: byHost()}
+	longest := map[string]measure.Spent{} // of the accounts that a machine's nodes give
+	for name, spent := range u.spent {
 		node := u.Nodes[name]
 		host := node.Machine
-		total.Machines[host], total.Stolen[host] = max(total.Machines[host], used), max(total.Stolen[host], u.stolen[name])
+		if spent.Total() >= longest[host].Total() {
+			longest[host] = spent
+		}
 		total.Faults[host] += float64(node.Faults)
 		total.Read[host] += float64(node.Read / 1e6) // whole numbers keep the report small
 		if !node.Down {
 			total.Available[host] = float64(u.last[name].MachineAvailable / 1e6)
 		}
+	}
+	for host, spent := range longest {
+		total.Spend(host, spent)
 	}
 	return total
 }
