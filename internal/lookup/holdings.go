@@ -170,10 +170,6 @@ func (h *holdings) borrowAhead(v *follow.View, q *query.Query, size kt.Size) {
 	}
 }
 
-func (h *holdings) HasWrites(v *follow.View, hash epoch.LabelHash) bool {
-	return storeOf(v).Holds(hash)
-}
-
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {
 	count, _, err := storeOf(v).Outline(hash, size)
 	return err == nil && count == 0

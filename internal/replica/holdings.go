@@ -32,8 +32,6 @@ func (h *holdings) HasLeft(_ context.Context, v *follow.View, q *query.Query, si
 	return sealedOr((*store.Record).Tombstoned, v, h.bits, q.Hash, size)
 }
 
-func (h *holdings) HasWrites(*follow.View, epoch.LabelHash) bool { return true }
-
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {
 	var record store.Record
 	if loadLabel(v, h.bits, hash, size, &record) != nil {

@@ -46,3 +46,17 @@ func (s *Share) Of(e Epoch) Epoch {
 	}
 	return e
 }
+
+// Pulled is an epoch as a server got it, with the share that it had asked for. The server's share may have changed since,
+// so only this one says which writes were left out.
+type Pulled struct {
+	*Epoch
+	Share *Share // nil if none were
+}
+
+// MayWrite returns false only if the whole epoch has no write to a label.
+func (e *Pulled) MayWrite(bits Bits, hash LabelHash) bool {
+	p := bits.OfLabel(hash)
+	return !e.Range.Contains(p) || e.Share != nil && !e.Share.Has(bits, hash) ||
+		slices.ContainsFunc(e.Slices[p-e.Range.First].Writes, func(w Write) bool { return w.Hash == hash })
+}

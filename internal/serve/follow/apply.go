@@ -12,12 +12,12 @@ import (
 
 var errBadFeed = errors.New("bad feed")
 
-// absorb applies as much of a feed as continues the store, an epoch and then its head.
-func (l *life) absorb(feed *epoch.Feed) error {
+// absorb applies as much of a feed as continues the store, an epoch and then its head. The share is the one that the feed was asked for with.
+func (l *life) absorb(feed *epoch.Feed, share *epoch.Share) error {
 	before := l.store.Cursor()
 	var err error
 	for more := true; more && err == nil; {
-		more, err = l.step(feed)
+		more, err = l.step(feed, share)
 	}
 	if l.store.Cursor() != before && (err == nil || isSourcesFault(err)) {
 		return cmp.Or(l.commit(), err) // a failure of the disk must not pass for the source's
@@ -25,7 +25,7 @@ func (l *life) absorb(feed *epoch.Feed) error {
 	return err
 }
 
-func (l *life) step(feed *epoch.Feed) (more bool, err error) {
+func (l *life) step(feed *epoch.Feed, share *epoch.Share) (more bool, err error) {
 	cursor := l.store.Cursor()
 	if cursor.Epochs > cursor.Heads {
 		if len(feed.Heads) == 0 {
@@ -46,7 +46,7 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 	if l.pulled != l.store.FeedRange() { // resharding has begun or ended a step during the pull
 		return false, nil
 	}
-	l.passOn(next)
+	l.passOn(&epoch.Pulled{Epoch: next, Share: share})
 	if l.options.Incoming != nil {
 		l.options.Incoming(next)
 	}

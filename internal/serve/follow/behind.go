@@ -135,11 +135,12 @@ func (p *puller) askJournals(ctx context.Context, donors []*layout.Node, silence
 // catchUpFrom pulls from some replicas until the store has a size, or they bring nothing more.
 func (p *puller) catchUpFrom(ctx context.Context, from source, size kt.Size) error {
 	for before := p.store.Cursor(); before.Heads < size; before = p.store.Cursor() {
-		feed, err := p.pull(ctx, from, p.request())
+		request := p.request()
+		feed, err := p.pull(ctx, from, request)
 		if err != nil {
 			return nil // the usual sources are tried again
 		}
-		if err := p.take(from, feed); err != nil && !isSourcesFault(err) {
+		if err := p.take(from, request, feed); err != nil && !isSourcesFault(err) {
 			return err
 		} else if p.store.Cursor() == before {
 			break

@@ -14,7 +14,7 @@ import (
 // All tiers then apply it at once, and a head is not later by an epoch's work at each.
 
 // passOn offers the cells below an epoch that continues the store.
-func (l *life) passOn(next *epoch.Epoch) {
+func (l *life) passOn(next *epoch.Pulled) {
 	if next.Previous == l.store.Chain() {
 		l.incoming.Store(next)
 		l.changed.Fire()
@@ -22,7 +22,7 @@ func (l *life) passOn(next *epoch.Epoch) {
 }
 
 // incomingAfter returns the last epoch to arrive if it is what follows a cursor, or else nil.
-func (f *Follower) incomingAfter(after epoch.Cursor) *epoch.Epoch {
+func (f *Follower) incomingAfter(after epoch.Cursor) *epoch.Pulled {
 	if e := f.incoming.Load(); e != nil && after.Epochs == after.Heads && e.Position.Size() == after.Epochs+1 {
 		return e
 	}

@@ -68,7 +68,7 @@ type Follower struct {
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
-	incoming atomic.Pointer[epoch.Epoch] // the last to reach the open store, which may not hold it yet
+	incoming atomic.Pointer[epoch.Pulled] // the last to reach the open store, which may not hold it yet
 
 	open    atomic.Pointer[store.Store]   // a replica's; nil while it is being opened or rebuilt
 	salvage atomic.Pointer[store.Salvage] // a replica's, while it is being rebuilt

@@ -80,10 +80,10 @@ func (f *Follower) Incarnation() incarnation.ID {
 }
 
 // Incoming implements lease.Server.
-func (f *Follower) Incoming() *epoch.Epoch { return f.incoming.Load() }
+func (f *Follower) Incoming() *epoch.Pulled { return f.incoming.Load() }
 
 // CatchUpWith implements lease.Server. The pending epoch may have a head that has not come this far.
-func (f *Follower) CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (size kt.Size, pending *epoch.Epoch) {
+func (f *Follower) CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (size kt.Size, pending *epoch.Pulled) {
 	var v *View
 	if f.until(ctx, limit, func() bool {
 		if v = f.view.Load(); v == nil {

@@ -72,11 +72,11 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		}
 		from.cell = p.patch
 	}
-	before := p.store.Cursor()
-	feed, lags, err := p.pullAndJudge(ctx, from, p.request())
+	before, request := p.store.Cursor(), p.request()
+	feed, lags, err := p.pullAndJudge(ctx, from, request)
 	p.hear(p.from.cell, err)
 	if err == nil {
-		if err = p.take(p.from, feed); err != nil && !isSourcesFault(err) {
+		if err = p.take(p.from, request, feed); err != nil && !isSourcesFault(err) {
 			return err
 		}
 	}
@@ -93,11 +93,11 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	return p.giveUp(ctx)
 }
 
-// take applies a source's feed, and notes any progress.
-func (p *puller) take(from source, feed *epoch.Feed) error {
+// take applies a source's answer to a request, and notes any progress.
+func (p *puller) take(from source, request *protocol.PullRequest, feed *epoch.Feed) error {
 	before := p.store.Cursor()
 	p.screen(from, feed)
-	err := p.absorb(feed)
+	err := p.absorb(feed, request.Share)
 	if p.broken = p.broken || errors.Is(err, store.ErrForked); p.store.Cursor() == before || err != nil && !isSourcesFault(err) {
 		return err
 	}
@@ -162,7 +162,7 @@ func (p *puller) borrowHead(ctx context.Context) error {
 	peer := peers[(slices.Index(peers, place.Self)+p.peer)%len(peers)]
 	request := protocol.PullRequest{After: after, Range: peer.Partitions.First.Range()}
 	if feed, err := protocol.Pull.Call(ctx, p.env.Net, peer.Name, &request, pullLimit); err == nil {
-		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !isSourcesFault(err) {
+		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}, request.Share); !isSourcesFault(err) {
 			return err
 		}
 	}

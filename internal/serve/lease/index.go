@@ -23,8 +23,6 @@ const (
 type Label struct {
 	Bytes []byte
 	Hash  epoch.LabelHash
-	// Held, if set, reports whether the server's epochs have the label's writes. They lack those of a label whose record it borrows.
-	Held func() bool
 }
 
 // Indexes returns an Index for each label, from the leader or, if that is lost or slow, from its stand-ins.
@@ -81,7 +79,7 @@ func (k *Keeper) indexesFrom(promise *protocol.Promise, labels []Label) []Index 
 	applying := e != nil && k.server.State().Cursor.Heads < promise.Size && e.Chain() == promise.Chain
 	for i, label := range labels {
 		indexes[i] = Index{Known: true, Size: promise.Size, Fenced: promise.Fenced}
-		if applying && !k.touches(e, label) {
+		if applying && !k.touches(e, label.Hash) {
 			indexes[i].Size--
 		}
 	}

@@ -41,11 +41,11 @@ type Server interface {
 	RequestLease(*protocol.Renewal) (*protocol.Promise, error)
 	// CheckErasures has a sealed log's server withhold every value whose erasure was recorded before the call.
 	CheckErasures(context.Context) error
-	// Incoming returns the last epoch to have arrived, or nil. It has the writes of all the labels that the server holds.
-	Incoming() *epoch.Epoch
+	// Incoming returns the last epoch to have arrived, or nil.
+	Incoming() *epoch.Pulled
 	// CatchUpWith returns the size of a head, and perhaps the epoch after it, that together have every
 	// epoch that some voters hold. The size is zero if the time runs out.
-	CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (kt.Size, *epoch.Epoch)
+	CatchUpWith(ctx context.Context, voters []*protocol.ReplicaState, limit time.Duration) (kt.Size, *epoch.Pulled)
 }
 
 // Keeper holds one server's leases. It is safe for concurrent use.

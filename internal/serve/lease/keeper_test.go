@@ -29,7 +29,7 @@ type distantServer struct {
 func (s *distantServer) Place() *cell.Place         { return s.place }
 func (*distantServer) State() protocol.ReplicaState { return protocol.ReplicaState{} }
 func (*distantServer) Incarnation() incarnation.ID  { return incarnation.ID{} }
-func (*distantServer) Incoming() *epoch.Epoch       { return nil }
+func (*distantServer) Incoming() *epoch.Pulled      { return nil }
 
 func (s *distantServer) RequestLease(*protocol.Renewal) (*protocol.Promise, error) {
 	s.requests.Add(1)

@@ -3,7 +3,6 @@ package lease
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -51,7 +50,7 @@ func (k *Keeper) askStandIns(ctx context.Context, labels []Label, indexes []Inde
 		if err != nil {
 			return
 		}
-		if vacant[place] && (pending == nil || !k.touches(pending, labels[i])) {
+		if vacant[place] && (pending == nil || !k.touches(pending, labels[i].Hash)) {
 			indexes[i] = IndexAt(size)
 		}
 	}
@@ -66,11 +65,9 @@ func (k *Keeper) successor() *layout.Log {
 	return next
 }
 
-// touches reports whether an epoch may take a label out of the log. A server can rule that out only for a label that it holds.
-func (k *Keeper) touches(e *epoch.Epoch, label Label) bool {
-	p := k.server.Place().Log.PartitionBits.OfLabel(label.Hash)
-	return e.Final || !e.Range.Contains(p) || label.Held == nil || !label.Held() ||
-		slices.ContainsFunc(e.Slices[p-e.Range.First].Writes, func(w epoch.Write) bool { return w.Hash == label.Hash })
+// touches reports whether an epoch may take a label out of the log.
+func (k *Keeper) touches(e *epoch.Pulled, hash epoch.LabelHash) bool {
+	return e.Final || e.MayWrite(k.server.Place().Log.PartitionBits, hash)
 }
 
 // askSuccessor reports which labels have no version in the next log. It leaves out those whose callers have gone.

@@ -128,7 +128,7 @@ func (r *Path) step(ctx context.Context, v *follow.View, size kt.Size, queries [
 	// A server that has only now fallen a lease behind gets the same chance to catch up as one that has only now heard so.
 	unindexed := append(by[lease.AskLeader], by[lease.Refuse]...)
 	r.askFence(ctx, by[lease.AskFence])
-	r.askLeader(ctx, v, unindexed)
+	r.askLeader(ctx, unindexed)
 	if least > 0 {
 		later, err := r.follower.Await(ctx, max(least, v.Size()), follow.LagLimit)
 		for i, q := range slices.Concat(by[lease.Recheck], by[lease.Advance]) {
@@ -154,13 +154,13 @@ func (r *Path) askFence(ctx context.Context, queries []*query.Query) {
 	}
 }
 
-func (r *Path) askLeader(ctx context.Context, v *follow.View, queries []*query.Query) {
+func (r *Path) askLeader(ctx context.Context, queries []*query.Query) {
 	if len(queries) == 0 {
 		return
 	}
 	labels := make([]lease.Label, len(queries))
 	for i, q := range queries {
-		labels[i] = lease.Label{Bytes: q.Label, Hash: q.Hash, Held: func() bool { return r.holdings.HasWrites(v, q.Hash) }}
+		labels[i] = lease.Label{Bytes: q.Label, Hash: q.Hash}
 	}
 	indexes, err := r.follower.Leases.Indexes(ctx, labels)
 	for i, q := range queries {

@@ -26,8 +26,6 @@ type Holdings interface {
 	NewSession() Session
 	// HasLeft reports whether, at a size that v has reached, a query's label lives in the next log. It may end the query's turn.
 	HasLeft(ctx context.Context, v *follow.View, q *query.Query, size kt.Size) (bool, error)
-	// HasWrites reports whether the epochs that cover a label's partition come to this server with that label's writes.
-	HasWrites(v *follow.View, hash epoch.LabelHash) bool
 	// IsAbsent reports whether, at such a size, a label has no version. It returns false if it cannot tell.
 	IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool
 	// VRF returns the log's key.
