@@ -35,6 +35,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.IntVar(&s.Shape.Followers, "followers", 0, "own cluster: further cells that follow them")
 	flags.IntVar(&s.Shape.Replicas, "replicas", 2, "own cluster: replicas in each cell")
 	flags.IntVar(&s.Shape.Lookups, "lookup-servers", 3, "own cluster: lookup servers, or 0 for none")
+	flags.IntVar(&s.Shape.LookupCells, "lookup-cells", 0, "own cluster: make those servers the replicas of so many lookup cells, in each log")
 	flags.BoolVar(&s.Shape.Unshared, "unshared", false, "own cluster: give each log that many lookup servers of its own")
 	flags.IntVar(&s.Shape.Movers, "movers", 1, "own cluster: movers")
 	flags.IntVar(&s.Shape.Cores, "cores", min(runtime.NumCPU(), 4), "own cluster: cores for each node")

@@ -95,6 +95,15 @@ func (l *Log) VotingCells() []*Cell {
 // Holder returns the replica that holds a partition.
 func (c *Cell) Holder(p epoch.Partition) *Node { return c.Replicas[c.index(p)] }
 
+// HoldersIn returns a partition's holder in each of some cells.
+func HoldersIn(cells []*Cell, p epoch.Partition) []*Node {
+	holders := make([]*Node, len(cells))
+	for i, cell := range cells {
+		holders[i] = cell.Holder(p)
+	}
+	return holders
+}
+
 // Holders returns the replicas that hold any part of a range that is not empty.
 func (c *Cell) Holders(r epoch.Range) []*Node {
 	return c.Replicas[c.index(r.First) : c.index(r.End-1)+1]

@@ -68,6 +68,8 @@ type Cell struct {
 	// Upstream is the cell that this one follows. A cell with none pulls from the sequencers
 	// and reports its roots to them.
 	Upstream string `json:"upstream,omitempty"`
+	// Lookups makes a follower a lookup cell. See Log.ReadTier.
+	Lookups bool `json:"lookups,omitempty"`
 	// Replicas are in order of partition, with no gap and no overlap.
 	Replicas []*Node `json:"replicas"`
 }

@@ -16,14 +16,6 @@ const (
 	mostShares = 8
 )
 
-// Entrances returns the nodes that phones are sent to: the lookup servers, if there are any.
-func (l *Log) Entrances() []*Node {
-	if len(l.Lookups) > 0 {
-		return l.Lookups
-	}
-	return l.Replicas()
-}
-
 // CellFollowedBy spreads the lookup servers of a region over its cells, or over all if it has none. The log must have a cell.
 func (l *Log) CellFollowedBy(server *Node) *Cell {
 	cells := slices.DeleteFunc(slices.Clone(l.Cells), func(c *Cell) bool { return c.Region() != server.Region })

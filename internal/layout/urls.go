@@ -19,7 +19,7 @@ func (l *Log) PhoneURLs() []string { return l.urlsOr(l.Entrances()) }
 
 // IntroducedURLs returns what the log's predecessor records of it.
 func (l *Log) IntroducedURLs() []string {
-	nodes := AcrossRegions(l.Lookups)
+	nodes := AcrossRegions(l.ReadTier())
 	if len(nodes) == 0 {
 		nodes = ReplicasOf(l.Sample(0, MaxURLs))
 	}

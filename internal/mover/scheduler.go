@@ -46,6 +46,7 @@ func hasOwnMover(env *role.Env) func(*layout.Cell) bool {
 
 // poolOf counts back from the last cell, so that a large log's first pool has no voting cell.
 func poolOf(log *layout.Log, pool int) []*layout.Cell {
+	log = log.WithoutReadTier()
 	last := max(len(log.Cells)-1, 0)
 	return log.Sample(last-pool%(last+1), poolCells)
 }

@@ -76,9 +76,8 @@ func (o Operator) KeepersOfRemoval(ctx context.Context, log *layout.Log, lost bo
 		saving  []*layout.Log
 	)
 	for _, keeper := range o.KeepersOfClaims(log) {
-		voters := *keeper
-		voters.Lookups = nil // which take no part in saving
-		if outage, _ := o.Judge(ctx, &voters, o.Survey(ctx, &voters), patience); outage != "" {
+		voters := keeper.WithoutReadTier() // which takes no part in saving
+		if outage, _ := o.Judge(ctx, voters, o.Survey(ctx, voters), patience); outage != "" {
 			outages = append(outages, InLog(keeper, outage))
 		} else {
 			saving = append(saving, keeper)

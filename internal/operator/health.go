@@ -81,7 +81,7 @@ func (s Survey) Outage(log *layout.Log) string { return s.outage(log, Server.Rea
 func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 	latest, voters := s.Latest(log), log.VotingCells()
 	ready := func(server string) bool { return counts(s[server]) }
-	current := func(n *layout.Node) bool { return ready(n.Name) && s[n.Name].lag(latest) <= mostLag+log.Period }
+	current := func(server string) bool { return ready(server) && s[server].lag(latest) <= mostLag+log.Period }
 	unaudited := func(replica string) bool {
 		state := s[replica].State
 		return state != nil && state.Phase == protocol.Serving && state.Head.Size > 0 && state.Unaudited
@@ -92,8 +92,10 @@ func (s Survey) outage(log *layout.Log, counts func(Server) bool) string {
 		return "its auditor is too far behind for phones to accept any answer"
 	case copies == 0:
 		return "some of its labels have no ready replica"
-	case len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, current):
+	case len(log.Lookups) > 0 && !slices.ContainsFunc(layout.Names(log.Lookups), current):
 		return "none of its lookup servers is ready, and phones are sent to those"
+	case len(log.Lookups) == 0 && len(log.LookupCells()) > 0 && Fewest(log, log.LookupCells(), current) == 0:
+		return "some of its labels have no ready replica in a lookup cell, and phones are sent to those"
 	case hasEnded(log, latest):
 		return ""
 	case Fewest(log, voters, func(replica string) bool { return borrows(replica) || ready(replica) }) <= len(voters)/2:

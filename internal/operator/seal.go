@@ -20,13 +20,9 @@ func (o Operator) Seal(ctx context.Context, log string) (kt.SignedRoot, error) {
 	return o.seal(ctx, log, func(logs Pair) error { return o.awaitHealth(ctx, logs.To) })
 }
 
-// SealNow is Seal, but does not wait for the successor's lookup servers.
+// SealNow is Seal, but does not wait for the successor's read tier.
 func (o Operator) SealNow(ctx context.Context, log string) (kt.SignedRoot, error) {
-	return o.seal(ctx, log, func(logs Pair) error {
-		voters := *logs.To
-		voters.Lookups = nil
-		return o.awaitHealth(ctx, &voters)
-	})
+	return o.seal(ctx, log, func(logs Pair) error { return o.awaitHealth(ctx, logs.To.WithoutReadTier()) })
 }
 
 func (o Operator) seal(ctx context.Context, log string, await func(Pair) error) (kt.SignedRoot, error) {

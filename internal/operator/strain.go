@@ -14,7 +14,7 @@ const leastLag = time.Second
 
 // Strain says why a move should slow down for a log's sake, or is empty. Every server must apply every epoch of a
 // move, so only the fence can give relief. But some machine is always slow, and requests go round it. So the move
-// slows only if most of the lookup servers lag, or for a voter that some partition's majority cannot do without.
+// slows only if most of the lookup servers lag, or all of a partition's holders in lookup cells, or for a voter that some partition's majority cannot do without.
 //
 // A lookup server that keeps up with its log holds nothing, however short of processors it is. Epochs are a small part
 // of its work, and its lookups get cheaper only when the move has ended.
@@ -33,13 +33,13 @@ func (s Survey) Strain(log *layout.Log) string {
 	if slow := slices.DeleteFunc(slices.Clone(lookups), keepsUp); 2*len(slow) > len(lookups) {
 		return slow[0].Name + " cannot keep up with its log, like most lookup servers"
 	}
-	cells := log.VotingCells()
+	cells, lookupCells := log.VotingCells(), log.LookupCells()
 	for all := log.PartitionBits.All(); all.First < all.End; all.First++ {
-		var voters []*layout.Node
-		for _, cell := range cells {
-			voters = append(voters, cell.Holder(all.First))
+		holders := slices.DeleteFunc(layout.HoldersIn(lookupCells, all.First), absent)
+		if len(log.Lookups) == 0 && len(holders) > 0 && !slices.ContainsFunc(holders, keepsUp) {
+			return holders[0].Name + " cannot keep up with its log, and nor can any other lookup cell's holder of its labels"
 		}
-		voters = slices.DeleteFunc(voters, absent)
+		voters := slices.DeleteFunc(layout.HoldersIn(cells, all.First), absent)
 		if slow := slices.DeleteFunc(slices.Clone(voters), fit); len(slow) > 0 && 2*(len(voters)-len(slow)) <= len(cells) {
 			return fmt.Sprintf("%s %s, and heads need its vote", slow[0].Name, trouble(slow[0]))
 		}

@@ -78,9 +78,9 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 // InLog puts a log's name before the description of a trouble.
 func InLog(log *layout.Log, trouble string) string { return "log " + log.Name + ": " + trouble }
 
-// Surveyed returns the nodes of a log that a Survey asks: its voters and lookup servers.
+// Surveyed returns the nodes of a log that a Survey asks: its voters and its read tier.
 func Surveyed(log *layout.Log) []*layout.Node {
-	return slices.Concat(layout.ReplicasOf(log.VotingCells()), log.Lookups)
+	return slices.Concat(layout.ReplicasOf(log.VotingCells()), log.ReadTier())
 }
 
 // Answers reports whether the server is running and has loaded its data.

@@ -50,7 +50,7 @@ type Cluster struct {
 	Authorities string       `json:"authorities"` // as PEM
 }
 
-// Shares says which of a log's servers hold which labels. They are its lookup servers, or its replicas if it has none.
+// Shares says which of a log's servers hold which labels. They are its entrances.
 type Shares struct {
 	Name          string     `json:"name"`
 	Configuration []byte     `json:"configuration"`
@@ -84,12 +84,7 @@ func sharesOf(l *layout.Log) Shares {
 	for _, n := range servers {
 		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
 	}
-	for p, holders := range l.LookupHolders() {
-		if len(l.Lookups) == 0 {
-			for _, cell := range l.Cells {
-				holders = append(holders, cell.Holder(epoch.Partition(p)))
-			}
-		}
+	for _, holders := range l.EntranceHolders() {
 		indexes := make([]int, len(holders))
 		for i, n := range holders {
 			indexes[i] = slices.Index(servers, n)

@@ -49,23 +49,47 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 }
 
 // holders implements route.Options.Holders.
-func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
+func (h *holdings) holders(q *query.Query) (readTier, replicas []string) {
 	place, partition := h.cell.Place(), h.bits.OfLabel(q.Hash)
 	ownFirst := h.cell.HolderNames(partition)
-	if q.Lane != cell.Urgent || q.Writes() || !gathersForPhones(place) || len(place.Cells) > mostSharingCells || h.recent.Repeats(&q.Hash) {
+	if q.Writes() || !place.Log.AnswersPhones(place.Own()) {
 		return nil, ownFirst
 	}
-	// A lookup goes where an edge would send it, whose cache has its trails.
-	names, distant := make([]string, len(place.Log.Cells)), []string(nil)
-	for i, c := range place.Log.Cells {
-		if names[i] = c.Holder(partition).Name; c == place.Own() {
-			names[i] = ownFirst[0]
-		} else if !place.AtHome(c) {
-			distant = append(distant, names[i])
+	entrances := ownFirst[:1]
+	for _, c := range place.Cells[1:] {
+		if name := c.Holder(partition).Name; c.Lookups == place.Own().Lookups {
+			entrances = append(entrances, name)
+		} else {
+			replicas = append(replicas, name)
 		}
 	}
-	preferred := route.AppendPreferred(ownFirst[:0], names, h.bits, &q.Hash, 0)
-	return nil, layout.HomeFirst(preferred, func(name string) bool { return !slices.Contains(distant, name) })
+	if q.Lane == cell.Urgent && gathersForPhones(place) && len(entrances) <= mostSharingCells && !h.recent.Repeats(&q.Hash) {
+		entrances = h.inEdgesOrder(place, &q.Hash, entrances)
+	}
+	if place.Own().Lookups {
+		return entrances, replicas
+	}
+	return nil, entrances
+}
+
+// inEdgesOrder reorders a label's holders, of which the first is in this replica's cell. A lookup then goes where an edge would
+// send it, whose cache has its trails.
+func (h *holdings) inEdgesOrder(place *cell.Place, hash *epoch.LabelHash, ownFirst []string) []string {
+	names, distant := make([]string, 0, len(ownFirst)), []string(nil)
+	for _, c := range place.Log.Cells {
+		name := c.Holder(h.bits.OfLabel(*hash)).Name
+		switch {
+		case c.Lookups != place.Own().Lookups:
+			continue
+		case c == place.Own():
+			name = ownFirst[0]
+		case !place.AtHome(c):
+			distant = append(distant, name)
+		}
+		names = append(names, name)
+	}
+	preferred := route.AppendPreferred(ownFirst[:0], names, h.bits, hash, 0)
+	return layout.HomeFirst(preferred, func(name string) bool { return !slices.Contains(distant, name) })
 }
 
 // mostSharingCells bounds a replica's connections. In a log with more cells, it passes every lookup on within its own.

@@ -28,7 +28,7 @@ const cacheShare = 2
 
 // gathersForPhones reports whether a replica answers the phones' lookups, and lacks most of the paths that they need.
 func gathersForPhones(place *cell.Place) bool {
-	return len(place.Log.Lookups) == 0 && len(place.Own().Replicas) > 1
+	return place.Log.AnswersPhones(place.Own()) && len(place.Own().Replicas) > 1
 }
 
 // followTop does nothing in a replica that started with no use for a top, since its store has that memory.

@@ -111,6 +111,7 @@ func (r *review) cell(at place, l *LogSpec, cell *CellSpec) {
 	r.name(at, l.Name+" log's cell name", cell.Name)
 	n, most := len(cell.Replicas), 1<<min(l.PartitionBits, epoch.MaxBits)
 	r.require(n > 0 && n <= most, at.in("replicas"), "cell %q has %d replicas: it needs from 1 to %d, the number of partitions", cell.Name, n, most)
+	r.require(!cell.Lookups || cell.Upstream != "", at.in("lookups"), "cell %q cannot both vote and be a lookup cell: give it an upstream", cell.Name)
 	for hops, upstream := 0, cell.Upstream; upstream != ""; hops++ {
 		i := slices.IndexFunc(l.Cells, func(c *CellSpec) bool { return c.Name == upstream })
 		if !r.require(i >= 0, at.in("upstream"), "log %q has no cell %q to follow", l.Name, upstream) ||

@@ -40,11 +40,15 @@ type manifest struct {
 }
 
 // The second format has shared lookup servers or regions. Release 0.5.0 would misread the instances of the one, and misplace
-// records among the other, and so must refuse the file.
-const manifestFormat, sharingManifestFormat = "keyferry cluster 1", "keyferry cluster 2"
+// records among the other, and so must refuse the file. The third has lookup cells, for which 0.6.1 would send phones to the voters.
+const manifestFormat, sharingManifestFormat, cellsManifestFormat = "keyferry cluster 1", "keyferry cluster 2", "keyferry cluster 3"
 
 func (m *manifest) format() string {
-	if m.Layout != nil && needsSecondFormat(m.Layout) {
+	switch {
+	case m.Layout == nil:
+	case slices.ContainsFunc(m.Layout.Logs, func(l *layout.Log) bool { return l != nil && len(l.LookupCells()) > 0 }):
+		return cellsManifestFormat
+	case needsSecondFormat(m.Layout):
 		return sharingManifestFormat
 	}
 	return manifestFormat
@@ -52,7 +56,9 @@ func (m *manifest) format() string {
 
 func needsSecondFormat(c *layout.Cluster) bool { return len(c.Lookups) > 0 || len(c.Regions()) > 0 }
 
-func (*manifest) formats() []string { return []string{manifestFormat, sharingManifestFormat} }
+func (*manifest) formats() []string {
+	return []string{manifestFormat, sharingManifestFormat, cellsManifestFormat}
+}
 
 func (m *manifest) tokens() token.Policy {
 	policy := m.Accounts
@@ -161,7 +167,7 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 		for i, n := range replicas {
 			n.Partitions = l.PartitionBits.All().Cut(i, len(replicas))
 		}
-		log.Cells = append(log.Cells, &layout.Cell{Name: cell.Name, Upstream: cell.Upstream, Replicas: replicas})
+		log.Cells = append(log.Cells, &layout.Cell{Name: cell.Name, Upstream: cell.Upstream, Lookups: cell.Lookups, Replicas: replicas})
 	}
 	return log
 }

@@ -92,8 +92,11 @@ func (m *manifest) subjects() []subject {
 }
 
 func logSubject(l *layout.Log, signer string) subject {
-	var voting, following []string
+	var voting, following, answering []string
 	for _, cell := range l.Cells {
+		if cell.Lookups {
+			answering = append(answering, cell.Name)
+		}
 		if cell.Upstream == "" {
 			voting = append(voting, cell.Name)
 		} else {
@@ -103,7 +106,7 @@ func logSubject(l *layout.Log, signer string) subject {
 	urls := strings.Join(l.PhoneURLs(), " ")
 	return subject{"log " + l.Name, fmt.Sprintf("%v, %d partitions, at %s", l.Config().Suite, l.PartitionBits.All().Len(), urls), map[string]string{
 		"period": l.Period.String(), "signer": signer, "URLs for phones": urls, "closing_auditor_key": hex.EncodeToString(l.ClosingAuditor),
-		"voting cells": strings.Join(voting, " "), "other cells": strings.Join(following, ", "),
+		"voting cells": strings.Join(voting, " "), "other cells": strings.Join(following, ", "), "lookup cells": strings.Join(answering, " "),
 	}}
 }
 

@@ -84,8 +84,11 @@ type LogSpec struct {
 
 // CellSpec describes one cell. The partitions are cut evenly over its replicas, in order.
 type CellSpec struct {
-	Name     string      `toml:"name"`
-	Upstream string      `toml:"upstream,omitempty"`
+	Name     string `toml:"name"`
+	Upstream string `toml:"upstream,omitempty"`
+	// Lookups sends phones to this follower and its like, in place of lookup servers, so that no server holds every leaf.
+	// It is off because a log whose leaves fit one machine does without the calls for trails. Set it once they do not. See journal/lookup-cells.md.
+	Lookups  bool        `toml:"lookups,omitempty"`
 	Replicas []*NodeSpec `toml:"replicas,inline,multiline"`
 }
 

@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -21,6 +22,8 @@ type Shape struct {
 	Movers     int // 1 for each log that has a successor
 	Witnesses  int // 1
 	Edges      int // 0, in all
+	// LookupCells, unless it is 0, gives each log that many lookup cells. They have Lookups replicas between them, and there is no lookup server.
+	LookupCells int
 	// Unshared gives each log that many lookup servers of its own. A crash then costs only one log a server.
 	// It is off because each log's processors idle while the other has the load. Set it to run that release. See journal/shared-lookup-servers.md.
 	Unshared bool
@@ -90,7 +93,9 @@ func (s Shape) Spec() *deploy.Spec {
 		if s.Audited && i > 0 {
 			l.Auditor, l.MaxAuditorLag = s.node(l.Name+"-auditor"), deploy.Duration(s.MaxAuditorLag)
 		}
-		if s.Unshared {
+		if s.LookupCells > 0 {
+			l.Cells = append(l.Cells, s.lookupCells(l)...)
+		} else if s.Unshared {
 			l.Lookups = s.lookups(l.Name + "-lookup")
 		}
 		spec.Logs = append(spec.Logs, l)
@@ -98,7 +103,7 @@ func (s Shape) Spec() *deploy.Spec {
 	for range s.Edges {
 		spec.Edges = append(spec.Edges, new(deploy.EdgeSpec))
 	}
-	if !s.Unshared {
+	if !s.Unshared && s.LookupCells == 0 {
 		spec.Lookups = s.lookups("lookup")
 	}
 	if len(s.Regions) > 0 {
@@ -125,6 +130,18 @@ func (s Shape) log(index int) *deploy.LogSpec {
 func (s Shape) lookups(prefix string) []*deploy.NodeSpec {
 	s.Memory = max(s.Memory, s.LookupMemory)
 	return s.nodes(prefix, s.Lookups)
+}
+
+// lookupCells returns cells that follow a log's voting cells in turn.
+func (s Shape) lookupCells(l *deploy.LogSpec) (cells []*deploy.CellSpec) {
+	replicas := s.lookups(l.Name + "-lookup")
+	for i := range s.LookupCells {
+		cells = append(cells, &deploy.CellSpec{
+			Name: cellName(len(l.Cells) + i), Upstream: cellName(i % cmp.Or(s.Cells, 3)), Lookups: true,
+			Replicas: slices.Clip(replicas[i*len(replicas)/s.LookupCells : (i+1)*len(replicas)/s.LookupCells]),
+		})
+	}
+	return cells
 }
 
 func (s Shape) witnesses(log string) []*deploy.NodeSpec {

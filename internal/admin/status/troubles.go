@@ -142,14 +142,14 @@ const (
 	onlyUpdates = "updates"
 )
 
-// failing names what an outage costs phones. They look up at a log's lookup servers if it has any.
+// failing names what an outage costs phones. They look up at a log's read tier if it has one.
 // When a log has no leader its servers stay ready with no lease, and then prove only that labels have moved.
 func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
 	if l.Outage == "" {
 		return ""
 	}
 	ready := func(name string) bool { return nodes[name].State == "ready" }
-	replicas, front := operator.Fewest(of, of.Cells, ready) > 0, of.Lookups
+	replicas, front := operator.Fewest(of, of.Cells, ready) > 0, of.ReadTier()
 	if len(front) == 0 && replicas {
 		front = of.Replicas()
 	}

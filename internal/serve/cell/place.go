@@ -19,7 +19,7 @@ type Place struct {
 	Self    *layout.Node
 	// Cells has the replica's own cell first, and then the others in the order in which it
 	// borrows from them. Each cell starts with its neighbour, which spreads the borrowing.
-	// Those of its own region come before the rest.
+	// Those of its own region come before the rest, and within each part lookup cells and other cells each prefer their like.
 	Cells []*layout.Cell
 }
 
@@ -31,11 +31,7 @@ func (p *Place) AtHome(c *layout.Cell) bool { return c.Region() == p.Self.Region
 
 // Holders returns a partition's holder in each cell, in the order of Cells.
 func (p *Place) Holders(partition epoch.Partition) []*layout.Node {
-	holders := make([]*layout.Node, len(p.Cells))
-	for i, cell := range p.Cells {
-		holders[i] = cell.Holder(partition)
-	}
-	return holders
+	return layout.HoldersIn(p.Cells, partition)
 }
 
 // HolderNames names the nodes that Holders returns.
@@ -108,7 +104,8 @@ func (l *Locator) Place() *Place {
 		return last
 	}
 	place := &Place{cluster, log, self, nil}
-	place.Cells = layout.HomeFirst(slices.Concat(log.Cells[own:], log.Cells[:own]), place.AtHome)
+	alike := func(c *layout.Cell) bool { return c.Lookups == log.Cells[own].Lookups }
+	place.Cells = layout.HomeFirst(layout.HomeFirst(slices.Concat(log.Cells[own:], log.Cells[:own]), alike), place.AtHome)
 	l.last.Store(place)
 	return place
 }

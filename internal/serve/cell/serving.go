@@ -49,7 +49,7 @@ func newServing(place *Place, served map[string]epoch.Range) *serving {
 
 // asServed cuts a cell by who serves each partition. It prefers the layout's holder, which also gets those that nobody serves.
 func asServed(given *layout.Cell, served map[string]epoch.Range) *layout.Cell {
-	cut := &layout.Cell{Name: given.Name, Upstream: given.Upstream}
+	cut := &layout.Cell{Name: given.Name, Upstream: given.Upstream, Lookups: given.Lookups}
 	for _, holder := range given.Replicas {
 		for p := holder.Partitions.First; p < holder.Partitions.End; p++ {
 			server, serves := holder, func(n *layout.Node) bool { return served[n.Name].Contains(p) }

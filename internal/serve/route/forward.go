@@ -85,9 +85,9 @@ func (r *Router) choose(it *item, to placing, tried []string) rpc.Share {
 	switch {
 	case q.Writes():
 		return r.writers.Choose(tried, rpc.Tier{Nodes: cells, Class: &r.classes.writes})
-	case !r.isLookupServer():
+	case !r.isLookupServer() && len(servers) == 0:
 		return r.Peers.Choose(tried, rpc.Tier{Nodes: cells, Class: r.classes.peers.of(q)})
-	case to == replicas:
+	case to == replicas && r.isLookupServer():
 		return r.Peers.Choose(tried, voters)
 	}
 	holders := rpc.Tier{Nodes: servers, Class: r.classes.peers.of(q), Spills: r.mayBorrow(q)}

@@ -33,8 +33,8 @@ type Options struct {
 	Holds func(*follow.View, *query.Query) bool
 	// MirrorsHistory reports whether a lookup server reads earlier trees with no call to a peer.
 	MirrorsHistory func() bool
-	// Holders names the other servers that hold a query's label, the preferred first: the lookup servers, and
-	// a replica in each cell. The caller must not change the lists.
+	// Holders names the other servers that hold a query's label, the preferred first: those of the read tier, if this
+	// server is of that, and a replica in each other cell. The caller must not change the lists.
 	Holders func(*query.Query) (lookupServers, replicas []string)
 	// StandIns names a few other lookup servers, always the same for a label, that can answer its searches when its holders cannot.
 	StandIns func(*query.Query) []string

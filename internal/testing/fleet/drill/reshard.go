@@ -57,6 +57,9 @@ func (d *Drill) stage(name string, take step) step {
 func (d *Drill) reshard(ctx context.Context, edit func([]*deploy.NodeSpec) []*deploy.NodeSpec) error {
 	err := d.Site.Change(func(spec *deploy.Spec) {
 		servers := &spec.Logs[0].Cells[0].Replicas
+		if i := slices.IndexFunc(spec.Logs[0].Cells, func(c *deploy.CellSpec) bool { return c.Lookups }); i >= 0 {
+			servers = &spec.Logs[0].Cells[i].Replicas
+		}
 		for _, lookups := range []*[]*deploy.NodeSpec{&spec.Logs[0].Lookups, &spec.Lookups} {
 			if len(*lookups) > 0 {
 				servers = lookups

@@ -62,7 +62,7 @@ const faultLength = 5 * time.Second
 
 // surviveLookup is survive for a lookup server, which a cluster need not have.
 func (d *Drill) surviveLookup(kind site.FaultKind, target site.Target) step {
-	if slices.ContainsFunc(d.Site.Layout().Logs, func(l *layout.Log) bool { return len(l.Lookups) == 0 }) {
+	if slices.ContainsFunc(d.Site.Layout().Logs, func(l *layout.Log) bool { return len(l.ReadTier()) == 0 }) {
 		return func(context.Context) error { return nil }
 	}
 	return d.survive(kind, target)

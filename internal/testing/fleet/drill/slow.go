@@ -22,11 +22,11 @@ var stallLimits = []time.Duration{30 * time.Millisecond, 300 * time.Millisecond,
 
 func (d *Drill) moveSlowly(ctx context.Context) error {
 	log := d.Site.Layout().Logs[0]
-	if !d.Leads() || len(log.Lookups) == 0 {
+	if !d.Leads() || len(log.ReadTier()) == 0 {
 		return d.Move(ctx)
 	}
-	holders := log.LookupHolders()[d.Site.Partition(0, d.People.Label(0))]
-	slow := layout.HomeFirst(slices.Clone(log.Lookups), func(n *layout.Node) bool { return slices.Contains(holders, n) })[:(len(log.Lookups)-1)/2]
+	holders := log.EntranceHolders()[d.Site.Partition(0, d.People.Label(0))]
+	slow := layout.HomeFirst(slices.Clone(log.ReadTier()), func(n *layout.Node) bool { return slices.Contains(holders, n) })[:(len(log.ReadTier())-1)/2]
 	d.Say("%4.0f s: %v are slow", d.Elapsed().Seconds(), layout.Names(slow))
 	moving, moved := context.WithCancel(ctx)
 	defer moved()

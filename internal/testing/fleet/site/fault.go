@@ -128,9 +128,9 @@ func candidates(log *layout.Log, choice, leading string) []*layout.Node {
 	case leader:
 		return slices.DeleteFunc(slices.Clone(log.Sequencers), func(n *layout.Node) bool { return n.Name != leading })
 	case replica:
-		return log.Replicas()
+		return log.WithoutReadTier().Replicas()
 	case lookup:
-		return slices.Clone(log.Lookups)
+		return slices.Clone(log.ReadTier())
 	case mover:
 		return slices.Clone(log.Movers)
 	}

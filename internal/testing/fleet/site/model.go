@@ -55,14 +55,13 @@ func (s *Spec) Model(scale float64) (*Model, error) {
 		}
 		log, machines := m.spec.Logs[i], l.Replicas.Machines
 		cores := share * float64(l.Replicas.Cores*(machines[1]-machines[0]+1))
-		for _, cell := range log.Cells {
-			for _, n := range cell.Replicas {
-				n.Memory = deploy.Bytes(share * float64(l.Replicas.Memory) * float64(l.Replicas.Count) / modelReplicas)
-				n.Reserves = min(share*float64(l.Replicas.Count)/modelReplicas, 1)
-				m.add(n, machines, cores)
-			}
+		replicas, readTier := serversOf(log)
+		for _, n := range replicas {
+			n.Memory = deploy.Bytes(share * float64(l.Replicas.Memory) * float64(l.Replicas.Count) / modelReplicas)
+			n.Reserves = min(share*float64(l.Replicas.Count)/modelReplicas, 1)
+			m.add(n, machines, cores)
 		}
-		m.addLookups(log.Lookups, l.Lookups, share)
+		m.addLookups(readTier, l.Lookups, share)
 	}
 	return m, nil
 }

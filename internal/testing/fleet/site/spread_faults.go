@@ -132,8 +132,8 @@ func (m *Machine) exposed(target string) []string {
 	switch old := m.measured.Layout().Logs[0]; {
 	case m.ledLog(target) != nil:
 		names = layout.Names(m.ledLog(target).Sequencers)
-	case target == lookupServer && len(old.Lookups) > 0:
-		names = []string{old.Lookups[0].Process()}
+	case target == lookupServer && len(old.ReadTier()) > 0:
+		names = []string{old.ReadTier()[0].Process()}
 	case target == voterMachine && slices.Contains(m.Nodes, old.Replicas()[0].Name):
 		names = slices.Clone(m.Nodes)
 	}

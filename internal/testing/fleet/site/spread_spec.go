@@ -61,8 +61,10 @@ type LogSpec struct {
 	Replicas   Group `toml:"replicas"`
 	Added      Group `toml:"added"`   // replicas that have joined the first cell since the log was built
 	Lookups    Group `toml:"lookups"` // that serve only this log
-	Movers     Group `toml:"movers"`
-	Witnesses  Group `toml:"witnesses"`
+	// LookupCells, unless it is 0, makes Lookups the replicas of so many lookup cells.
+	LookupCells int   `toml:"lookup_cells"`
+	Movers      Group `toml:"movers"`
+	Witnesses   Group `toml:"witnesses"`
 	// Auditor, if it has a count, is the old log's closing auditor, or puts the new log in auditing mode.
 	Auditor Group `toml:"auditor"`
 }
@@ -127,7 +129,7 @@ func (s *Spec) check() error {
 
 func (l *LogSpec) check(name string) error {
 	cells := l.Cells + l.Followers
-	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Added.Count, l.Sequencers.Count, l.Lookups.Count, l.Movers.Count, l.Witnesses.Count} {
+	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Added.Count, l.Sequencers.Count, l.Lookups.Count, l.LookupCells, l.Movers.Count, l.Witnesses.Count} {
 		if n < 0 || n > maxNodes {
 			return fmt.Errorf("%s: a count must be between 0 and %d", name, maxNodes)
 		}
@@ -157,10 +159,7 @@ type placement struct {
 func (s *Spec) place() *placement {
 	p := &placement{s.cluster(), map[string]int{}, map[string]int{}}
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
-		var replicas []*deploy.NodeSpec
-		for _, cell := range p.Logs[i].Cells {
-			replicas = append(replicas, cell.Replicas...)
-		}
+		replicas, _ := serversOf(p.Logs[i])
 		p.deal(s, replicas, l.Replicas, true)
 		p.deal(s, p.Logs[i].Sequencers, l.Sequencers, false)
 		p.deal(s, p.Logs[i].Movers, l.Movers, false)
@@ -168,8 +167,10 @@ func (s *Spec) place() *placement {
 	}
 	p.deal(s, []*deploy.NodeSpec{p.Registrar}, s.Old.Movers, true)
 	// These take their ports last, so that they can be added to a cluster without moving other nodes.
-	p.deal(s, p.Logs[0].Lookups, s.Old.Lookups, true)
-	p.deal(s, p.Logs[1].Lookups, s.New.Lookups, true)
+	for i, l := range []*LogSpec{&s.Old, &s.New} {
+		_, readTier := serversOf(p.Logs[i])
+		p.deal(s, readTier, l.Lookups, true)
+	}
 	p.deal(s, p.Lookups, s.Lookups, true)
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
 		if auditor := p.Logs[i].Auditor; auditor != nil {
@@ -179,6 +180,19 @@ func (s *Spec) place() *placement {
 	p.widen(s, p.Logs[0], s.Old.Added)
 	p.widen(s, p.Logs[1], s.New.Added)
 	return p
+}
+
+// serversOf returns the nodes of a log's groups Replicas and Lookups.
+func serversOf(log *deploy.LogSpec) (replicas, readTier []*deploy.NodeSpec) {
+	readTier = slices.Clone(log.Lookups)
+	for _, cell := range log.Cells {
+		if cell.Lookups {
+			readTier = append(readTier, cell.Replicas...)
+		} else {
+			replicas = append(replicas, cell.Replicas...)
+		}
+	}
+	return replicas, readTier
 }
 
 // widen adds replicas to a log's first cell. It spreads them evenly among the others, so that few partitions change hands.
@@ -231,7 +245,7 @@ func (s *Spec) cluster() *deploy.Spec {
 func (s *Spec) shape(l *LogSpec) local.Shape {
 	return local.Shape{
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
-		Lookups: l.Lookups.Count, Unshared: true, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
+		Lookups: l.Lookups.Count, LookupCells: l.LookupCells, Unshared: true, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
 		ClosingAuditor: s.Old.Auditor.Count > 0, Audited: s.New.Auditor.Count > 0,
 		Suite: s.Suite, NewSuite: s.NewSuite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease),
 	}

@@ -56,7 +56,7 @@ func (u *Usage) Sample(ctx context.Context) {
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
 		self := u.Site.Node(name)
-		node.Machine, node.Log, node.Role, node.Down = hostOf(self), self.Log, string(self.Role), now == nil
+		node.Machine, node.Log, node.Role, node.Down = hostOf(self), self.Log, string(u.Site.kindOf(self)), now == nil
 		if !node.Down {
 			before := cmp.Or(u.last[name], now)
 			addUse(&node, before, now)
@@ -75,6 +75,14 @@ func spentOf(u deploy.MachineUse) measure.Spent {
 
 // OwnMachine returns how this machine has spent its time since it booted.
 func OwnMachine() measure.Spent { return spentOf(deploy.ReadMachineUse()) }
+
+// kindOf returns the role under which a node is reported. A lookup cell's replicas count as lookup servers, whose work they do.
+func (s *Site) kindOf(n *layout.Node) layout.Role {
+	if n.Role == layout.Replica && s.Layout().Log(n.Log).CellOf(n.Name).Lookups {
+		return layout.Lookup
+	}
+	return n.Role
+}
 
 func addUse(node *measure.Node, before, now *deploy.Usage) {
 	if !before.Started.Equal(now.Started) {
