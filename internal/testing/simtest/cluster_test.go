@@ -39,6 +39,7 @@ var (
 type shape struct {
 	logs, sequencers, followers, lookups, movers, witnesses int
 	cells                                                   []int // replicas in each voting cell
+	lookupCells                                             []int // likewise in each lookup cell
 	bits                                                    epoch.Bits
 	window, maxBehind                                       time.Duration
 	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
@@ -176,6 +177,10 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 	}
 	for range s.followers {
 		log.Cells = append(log.Cells, newCell(log, log.Cells[len(log.Cells)-1].Name, 2))
+	}
+	for i, replicas := range s.lookupCells {
+		cell := newCell(log, log.Cells[i%len(s.cells)].Name, replicas)
+		cell.Lookups, log.Cells = true, append(log.Cells, cell)
 	}
 	return log
 }

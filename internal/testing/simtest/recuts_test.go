@@ -27,6 +27,7 @@ func (c *cluster) cutCellAs(index int, numbers []int) {
 
 func recut(l *layout.Log, index int, numbers []int) *layout.Cell {
 	cell := cutCell(l, l.Cells[index].Name, l.Cells[index].Upstream, len(numbers))
+	cell.Lookups = l.Cells[index].Lookups
 	for i, node := range cell.Replicas {
 		node.Name = fmt.Sprintf("old-%s-%d", cell.Name, numbers[i])
 		node.Public = node.Name

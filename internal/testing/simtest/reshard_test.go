@@ -366,8 +366,11 @@ func reshardUnderFaults(c *cluster) {
 	c.finish()
 }
 
-// reshardSomehow changes the first cell, and the lookup servers if there are any. It may take a change back before that has ended.
+// reshardSomehow changes the first cell, and the read tier if there is one. It may take a change back before that has ended.
 func (c *cluster) reshardSomehow() {
+	if i := slices.IndexFunc(c.Layout.Log("old").Cells, func(cell *layout.Cell) bool { return cell.Lookups }); i >= 0 {
+		c.cutCellAs(i, c.grown(c.orderOf(i)))
+	}
 	if servers := layout.Names(c.Layout.Log("old").Lookups); len(servers) > 2 && c.Chance(0.5) {
 		c.decommission(servers[len(servers)-1])
 		c.haveLookups(len(servers) - 1)

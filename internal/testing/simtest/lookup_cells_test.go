@@ -1,0 +1,185 @@
+package simtest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// TestLookupCellSeeds is TestTrailSeeds for logs whose phones call lookup cells, half of the time through an edge.
+func TestLookupCellSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			compared, w := compareTrails(t), sim.New(t, seed)
+			s := drawShape(w)
+			s.followers, s.bits, s.lookupCells = 0, 2, []int{2 + w.Rand.IntN(2), 1 + w.Rand.IntN(2)}
+			c := newCluster(t, w, s)
+			c.replicaBudget = int64(32<<10) << w.Rand.IntN(5)
+			if c.awaitServing(); w.Chance(0.5) {
+				c.startEdge()
+			}
+			c.exerciseTrails(w.Rand.IntN(3) * 5)
+			c.moveUnderFaults()
+			if *compared == 0 {
+				t.Error("no cached path was compared")
+			}
+		})
+	}
+}
+
+// TestLookupCellReshardSeeds widens a lookup cell, and re-cuts the cell that it follows, amid erasures and power cuts.
+func TestLookupCellReshardSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			compared, w := compareTrails(t), sim.New(t, seed)
+			reshardUnderFaults(newCluster(t, w, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{2, 1, 1}, lookupCells: []int{2, 2}, bits: 3}))
+			if *compared == 0 {
+				t.Error("no cached path was compared")
+			}
+		})
+	}
+}
+
+// startLookupCells starts logs whose cells a to c vote, and whose cells d and e answer phones.
+func startLookupCells(t *testing.T, replicas int) *cluster {
+	c := newCluster(t, sim.New(t, 1), shape{logs: 2, sequencers: 1, movers: 1, cells: []int{2, 2, 2}, lookupCells: []int{replicas, replicas}, bits: 3})
+	c.replicaBudget, c.metered = 1<<20, true
+	c.awaitServing()
+	return c
+}
+
+func (c *cluster) inLookupCell(node *sim.Machine) bool {
+	return node.Role == layout.Replica && c.Layout.Log(node.Log).CellOf(node.Name).Lookups
+}
+
+// forbidVotersWorkForPhones fails if a voter is asked for an answer, a path or the top's feed by a phone or a lookup cell.
+func (c *cluster) forbidVotersWorkForPhones() {
+	c.Net.Intercept = func(m sim.Message) bool {
+		reads := slices.ContainsFunc([]string{"ask", "paths", "roots", "changes", "subtrees"}, func(call string) bool { return strings.HasPrefix(m.Method, call) })
+		if reads && !m.Answer && c.inLookupCell(m.From) && m.To.Role == layout.Replica && !c.inLookupCell(m.To) && !c.t.Failed() {
+			c.fail("%s made the call %s on %s", m.From.Name, m.Method, m.To.Name)
+		}
+		return true
+	}
+}
+
+func TestLookupCellsSpareTheVotersThoughOneOfTheirReplicasIsDead(t *testing.T) {
+	c := startLookupCells(t, 4)
+	labels := c.accounts(60)
+	c.Sleep(3 * time.Second)
+	c.Machine("old-e-1").Kill() // the cells after e in the layout are voters
+	c.forbidVotersWorkForPhones()
+	load, writer := &crowd{cluster: c}, c.newPhone("old-d-1")
+	load.every(time.Second/2, func() { c.must(second(c.save(writer, pick(c, labels)))) })
+	load.demandService([]string{"old-d-2", "old-e-2", "old-e-4"}, labels, searchLatest, searchFirst)
+	c.Sleep(10 * time.Second)
+	load.stop()
+	if tops, hits := c.count("old-a", cell.TopBuilds, ""), c.count("old-e", cell.TrailProofs, "cached"); tops > 0 || hits == 0 {
+		t.Errorf("voters built %d tops, and a lookup cell had %d proofs cached", tops, hits)
+	}
+}
+
+// topsLag returns the longest that the top of any of some servers lacks a signed head, in ten seconds.
+func (c *cluster) topsLag(servers []string) (oldest time.Duration) {
+	seen := map[int]time.Duration{} // when the leader first had each size
+	for range 500 {
+		size := int(status(c, protocol.SequencerStatus, "old-seq-1").Head.Size)
+		if _, known := seen[size]; !known {
+			seen[size] = c.Elapsed()
+		}
+		for _, server := range servers {
+			if since, known := seen[c.count(server, cell.TopSize, "")+1]; known {
+				oldest = max(oldest, c.Elapsed()-since)
+			}
+		}
+		c.Sleep(20 * time.Millisecond)
+	}
+	return oldest
+}
+
+func TestHeadsStayFreshInAMoveWithBothHoldersOfAPartitionDead(t *testing.T) {
+	compared := compareTrails(t)
+	c := startLookupCells(t, 4)
+	labels, living := c.accounts(200), []string{"old-d-2", "old-d-3", "old-e-2", "old-e-4"}
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 4}))
+	c.eventually(time.Minute, "labels move", func() bool { return c.progress().Moved > 0 })
+	before, moved := c.topsLag(living), c.progress().Moved
+	c.Machine("old-d-1").Kill()
+	c.Machine("old-e-1").Kill()
+	load := &crowd{cluster: c}
+	load.demandService(living, labels, searchLatest)
+	after := c.topsLag(living)
+	load.stop()
+	t.Logf("a top lacked a signed head for at most %v, and then %v", before, after)
+	if moved = c.progress().Moved - moved; after > before+100*time.Millisecond || moved < 20 || *compared == 0 {
+		t.Errorf("tops were %v behind, and then %v; %d labels moved, and %d paths were compared", before, after, moved, *compared)
+	}
+	if gathered := c.count("old-d", cell.TrailProofs, "gathered"); gathered > 20 {
+		t.Errorf("%d proofs had no top", gathered)
+	}
+}
+
+func TestTheFenceWaitsForAFrozenReplicaOfALookupCell(t *testing.T) {
+	c := start(t, 7, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, lookupCells: []int{1, 2}, bits: 2})
+	labels := c.accounts(170)
+	c.changeOld(func(l *layout.Log) { l.IdleLease = 12 * time.Second })
+	c.Sleep(3 * time.Second)
+	if moved := freezeInAMove(c, labels, "old-d-1", 25*time.Second); moved < 100 {
+		t.Errorf("%d labels moved while it was frozen", moved)
+	}
+}
+
+// A log that has outgrown its mirrors gains lookup cells, and then loses its lookup servers.
+func TestLookupCellsTakeOverFromLookupServersWithTheirTopsBuilt(t *testing.T) {
+	c := newCluster(t, sim.New(t, 1), shape{logs: 1, sequencers: 1, lookups: 2, cells: []int{1, 1, 1}, bits: 2})
+	c.replicaBudget, c.metered = 1<<20, true
+	c.awaitServing()
+	labels := c.accounts(100)
+	c.changeOld(func(l *layout.Log) {
+		for _, upstream := range []string{"a", "b"} {
+			added := newCell(l, upstream, 2)
+			added.Lookups, l.Cells = true, append(l.Cells, added)
+		}
+	})
+	c.awaitResharded()
+	if entrances := c.Layout.Log("old").Entrances(); entrances[0].Role != layout.Lookup {
+		t.Fatalf("phones are sent to %v before the lookup servers have gone", layout.Names(entrances))
+	}
+	c.haveLookups(0)
+	c.forbidVotersWorkForPhones()
+	load := &crowd{cluster: c}
+	load.demandService(layout.Names(c.Layout.Log("old").Entrances()), labels, searchLatest)
+	c.Sleep(3 * time.Second)
+	load.stop()
+	if gathered, fetched := c.count("old", cell.TrailProofs, "gathered"), c.count("old", cell.TrailProofs, "fetched"); gathered > 0 || fetched == 0 {
+		t.Errorf("%d proofs had no top, and %d fetched trails", gathered, fetched)
+	}
+}
+
+func TestFourTimesTheReplicasInLookupCellsAtLeastHalveEachDisk(t *testing.T) {
+	largest := func(replicas int) (bytes int64) {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1}, lookupCells: []int{replicas, replicas}, bits: 5})
+			c.accounts(2000)
+			c.Sleep(3 * time.Second)
+			for _, n := range c.Layout.Log("old").Entrances() {
+				bytes = max(bytes, status(c, protocol.ReplicaStatus, n.Name).DiskBytes)
+			}
+		})
+		return bytes
+	}
+	of16, of64 := largest(8), largest(32)
+	if t.Logf("the fullest of 16 holds %d bytes, and of 64 %d", of16, of64); 2*of64 > of16 {
+		t.Error("that is not half")
+	}
+}
