@@ -40,6 +40,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
 	flags.Uint8Var((*uint8)(&shape.PartitionBits), "partition-bits", 8, "each log has 2 to this power of partitions")
 	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "each of which answers lookups and monitoring for both logs")
+	flags.IntVar(&shape.LookupCells, "lookup-cells", 0, "make those servers the replicas of so many lookup cells, in each log")
 	flags.IntVar(&shape.Edges, "edges", 0, "to which public.json then sends phones")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
 	flags.TextVar(&shape.NewSuite, "new-suite", kt.Ed25519, "the new log's cipher `suite`: "+kt.SuiteNames)
@@ -56,12 +57,14 @@ Later runs start whichever nodes are not running, and take up any change to that
 
 func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 	const most = 1000
-	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses, s.Lookups, s.Edges}
+	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses, s.Lookups, s.LookupCells, s.Edges}
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, s.Sequencers):
 		return usagef("--sequencers must be 1, 3 or 5")
 	case slices.Min(counts) < 0 || min(s.Period, s.IdleLease, s.Window, s.MaxAuditorLag) < 0:
 		return usagef("--cells and --replicas must be at least 1, and nothing may be negative")
+	case s.LookupCells > s.Lookups:
+		return usagef("--lookup-cells needs at least as many --lookup-servers")
 	case s.MaxAuditorLag != 0 && !s.Audited:
 		return usagef("--max-auditor-lag needs --audited")
 	case slices.Max(counts) > most || (s.Cells+s.Followers)*s.Replicas > most:

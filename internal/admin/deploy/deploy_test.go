@@ -117,6 +117,7 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		{`"s:1"`, `"s:1", public = "s:2"`, `c.toml:4: a sequencer serves no phones`},
 		{`"s:1"`, `"0.0.0.0:1"`, `c.toml:4: address "0.0.0.0:1" cannot be dialled`},
 		{`name = "a"`, "name = \"a\"\nupstream = \"z\"", `c.toml:8: log "old" has no cell "z"`},
+		{`name = "a"`, "name = \"a\"\nlookups = true", `c.toml:8: cell "a" cannot both vote and be a lookup cell`},
 		{`name = "a"`, "name = \"a\"\nupstream = \"a\"", `c.toml:8: the upstreams of cell "a" form a loop`},
 		{`, public = "a:4"`, ``, `c.toml:10: replica "a-2" needs public`},
 		{`"1GiB"`, `"1GB"`, `c.toml:10: "1GB" is not an amount of memory`},

@@ -19,6 +19,22 @@ func TestOnlySharedServersNeedTheSecondFormat(t *testing.T) {
 	}
 }
 
+func TestPhonesAreSentToALookupCellInTheThirdFormat(t *testing.T) {
+	const cell = `
+[[log.cell]]
+name = "d"
+upstream = "a"
+lookups = true
+replicas = [{ name = "d-1", address = "d:1", public = "d:2" }]`
+	dir := deployed(t, `public = "b:2"`, `public = "b:2"`+cell)
+	if text := files(dir)[manifestFile]; !strings.Contains(text, "keyferry cluster 3") {
+		t.Errorf("a node of 0.6.1 would accept %s", text)
+	}
+	if urls := start(t, Bundle(dir, "d-1")).Layout().Logs[0].PhoneURLs(); len(urls) != 1 || urls[0] != "https://d:2" {
+		t.Errorf("phones are sent to %v", urls)
+	}
+}
+
 func TestASharedServerTakesUpANewLogOnlyWithItsKeys(t *testing.T) {
 	dir, bundle := deployed(t, sharing...), t.TempDir()
 	first := files(Bundle(dir, "lookup-1"))
