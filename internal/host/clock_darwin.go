@@ -1,5 +1,15 @@
 package host
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
 
-const suspendAwareClock = unix.CLOCK_MONOTONIC_RAW
+	"golang.org/x/sys/unix"
+)
+
+func uptime() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
+		panic(err) // only an unknown clock fails
+	}
+	return time.Duration(now.Nano())
+}

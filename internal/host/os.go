@@ -18,13 +18,7 @@ type OS struct{}
 func (OS) Now() time.Time { return time.Now().Round(0) }
 
 // Uptime implements Host.
-func (OS) Uptime() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClock, &now); err != nil {
-		panic(err) // only an unknown clock fails
-	}
-	return time.Duration(now.Nano())
-}
+func (OS) Uptime() time.Duration { return uptime() }
 
 var processStart = time.Now()
 

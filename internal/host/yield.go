@@ -12,8 +12,7 @@ var wakePipes sync.Pool
 
 // wakePipe lets a task queue among the sockets that are ready to be read.
 type wakePipe struct {
-	in  syscall.RawConn
-	out *os.File
+	in, out syscall.RawConn
 }
 
 // Yield implements Host. runtime.Gosched alone would not do: the runtime polls the network only when a
@@ -35,8 +34,10 @@ func newWakePipe() *wakePipe {
 	if err != nil {
 		return nil
 	}
-	raw, _ := in.SyscallConn() // fails only for a nil file
-	return &wakePipe{raw, out}
+	p := new(wakePipe)
+	p.in, _ = in.SyscallConn() // fails only for a nil file
+	p.out, _ = out.SyscallConn()
+	return p
 }
 
 // cross sends a byte, and reads it once the poller has reported it.
@@ -45,11 +46,13 @@ func (p *wakePipe) cross() error {
 	sent := false
 	return p.in.Read(func(fd uintptr) (done bool) {
 		if sent {
-			_, _ = syscall.Read(int(fd), message[:]) // a byte left behind only ends a later wait sooner
+			_, _ = promptRead(fd, message[:]) // a byte left behind only ends a later wait sooner
 			return true
 		}
-		_, err := p.out.Write(message[:])
-		sent = true
-		return err != nil
+		err := p.out.Control(func(fd uintptr) {
+			n, _ := promptWrite(fd, message[:])
+			sent = n > 0
+		})
+		return err != nil || !sent
 	})
 }

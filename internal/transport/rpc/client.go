@@ -318,7 +318,7 @@ func (c *Client) dial(to destination) (*session, error) {
 	if c.shares {
 		limitUnsent(raw)
 	}
-	conn := tlsconn.Client(raw, config)
+	conn := tlsconn.Client(host.Prompt(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Abort()
 		return nil, describe(err)

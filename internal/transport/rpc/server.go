@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/transport/idlers"
@@ -60,7 +61,7 @@ func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
 func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Set) error {
 	defer unproven.Remove(raw)
 	limitUnsent(raw)
-	conn := tlsconn.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	conn := tlsconn.Server(host.Prompt(raw), &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		_, credentials := s.callee(pki.Dialled(hello.ServerName))
 		config := credentials.Accepting()
 		config.NextProtos = protocols
