@@ -60,12 +60,16 @@ func (a *app) machineCommands() *cobra.Command {
 }
 
 func (a *app) machineFaultsCommand(open func() (*site.Machine, error)) *cobra.Command {
-	var schedule site.Schedule
-	cmd := &cobra.Command{Use: "faults", Short: "Follow the move, and make those faults of a schedule that fall on this machine", Args: cobra.NoArgs}
-	cmd.Flags().Func("schedule", "'story', or a `list` of PERCENT-MOVED:TARGET:LENGTH, such as 30:old-leader:20s,60:voter-machine:20s", func(text string) (err error) {
+	var (
+		schedule site.Schedule
+		started  string
+	)
+	cmd := &cobra.Command{Use: "faults", Short: "Follow the move and the clock, and make those faults of a schedule that fall on this machine", Args: cobra.NoArgs}
+	cmd.Flags().Func("schedule", "'story', or a `list` of WHEN:TARGET:LENGTH, by the percentage moved or by the time, such as 30:old-leader:20s,5m:tier-power:5s", func(text string) (err error) {
 		schedule, err = site.ParseSchedule(text)
 		return err
 	})
+	cmd.Flags().StringVar(&started, "started", "drill.started", "the `file` that will have the time from which a schedule's times count")
 	cobra.CheckErr(cmd.MarkFlagRequired("schedule"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		machine, err := open()
@@ -73,7 +77,7 @@ func (a *app) machineFaultsCommand(open func() (*site.Machine, error)) *cobra.Co
 			return err
 		}
 		defer machine.Close()
-		log, err := machine.Follow(cmd.Context(), schedule, a.log)
+		log, err := machine.Follow(cmd.Context(), schedule, started, a.log)
 		return errors.Join(err, a.print(log))
 	}
 	return cmd

@@ -69,7 +69,7 @@ start_helpers() {
 		helpers+=($!)
 	fi
 	if [[ $faults ]]; then
-		"$fleet" machine faults --schedule "$faults" "${cluster[@]}" --index "$index" --json >"$data/faults-$index.json" 2>"$results/faults.log" &
+		"$fleet" machine faults --schedule "$faults" --started "$results/drill.started" "${cluster[@]}" --index "$index" --json >"$data/faults-$index.json" 2>"$results/faults.log" &
 		helpers+=($!)
 	fi
 }

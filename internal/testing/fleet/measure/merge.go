@@ -42,7 +42,7 @@ type FaultLog struct {
 	Made      []MadeFault `json:"faults_made,omitempty"`
 }
 
-// MadeFault is a fault that a machine has made. Its Span counts from Began.
+// MadeFault is a fault that a machine has made. Its spans count from Began.
 type MadeFault struct {
 	Scheduled string    `json:"scheduled"`
 	Began     time.Time `json:"began"`
@@ -67,7 +67,16 @@ func (m *Merger) placeFaults() (notMade []string) {
 		for _, f := range log.Made {
 			began := f.Began.Sub(m.run.Zero)
 			f.Span = Span{max(began+f.From, 0), began + f.To}
-			m.run.Faults, made = append(m.run.Faults, f.Fault), append(made, f.Scheduled)
+			if f.Restart != (Span{}) {
+				f.Restart = Span{began + f.Restart.From, began + f.Restart.To}
+			}
+			made = append(made, f.Scheduled)
+			if i := slices.IndexFunc(m.run.Faults, func(other Fault) bool { return other.What == f.What }); i >= 0 { // several machines made it
+				same := &m.run.Faults[i]
+				same.Span, same.Restart = same.union(f.Span), same.Restart.union(f.Restart)
+			} else {
+				m.run.Faults = append(m.run.Faults, f.Fault)
+			}
 		}
 	}
 	return slices.DeleteFunc(notMade, func(name string) bool { return slices.Contains(made, name) })

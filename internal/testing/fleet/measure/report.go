@@ -119,6 +119,7 @@ type FaultReport struct {
 	What     string  `json:"what"`
 	At       float64 `json:"at_s"`
 	WriteGap float64 `json:"write_gap_s,omitempty"`
+	WarmUp   *WarmUp `json:"warm_up,omitempty"`
 	Summary
 }
 
@@ -198,7 +199,7 @@ func (r *Run) reportFaults(report *Report) {
 	for _, f := range r.Faults {
 		gap := seconds(r.writeGap(f))
 		report.WriteGap = max(report.WriteGap, gap)
-		report.Faults = append(report.Faults, FaultReport{f.What, seconds(f.From), gap, *r.summary(f.covers)})
+		report.Faults = append(report.Faults, FaultReport{f.What, seconds(f.From), gap, r.warmUp(f), *r.summary(f.covers)})
 	}
 }
 

@@ -29,6 +29,8 @@ type Fault struct {
 	Leader string `json:"leader,omitempty"`
 	// Replica says that one replica or lookup server was lost, and nothing else.
 	Replica bool `json:"replica,omitempty"`
+	// Restart, if it is known, runs from the start of the killed nodes until the last was ready.
+	Restart Span `json:"restart,omitzero"`
 }
 
 // Run is all that one or more generators recorded.

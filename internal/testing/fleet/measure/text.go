@@ -105,6 +105,9 @@ func (r *Report) printEvents(line printLine) {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)
 		f.printMisses(line, mostCauses)
+		if f.WarmUp != nil {
+			line("", "%v", f.WarmUp)
+		}
 	}
 	for _, fault := range r.FaultsNotMade {
 		line("fault", "%s was scheduled, but no machine has reported it", fault)

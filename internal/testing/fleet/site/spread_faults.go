@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// Every machine is given the same schedule of faults before the run. Each follows the move by itself, and kills
+// Every machine is given the same schedule of faults before the run. Each follows the move or the clock by itself, and kills
 // only its own nodes. No machine tells another what to do.
 
 // The targets of a scheduled fault.
@@ -26,9 +27,12 @@ const (
 	newLeader    = "new-leader"
 	voterMachine = "voter-machine" // every node on the machine of the old log's first replica
 	lookupServer = "lookup-server" // the old log's first
+	// These also take the nodes' files out of the system's cache.
+	machinePower = "machine-power" // as voterMachine
+	tierPower    = "tier-power"    // every replica of the old log
 )
 
-var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer}
+var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer, machinePower, tierPower}
 
 // story loses a lookup server last, when the others have the least memory to spare.
 const story = "30:old-leader:20s,45:new-leader:20s,60:voter-machine:20s,75:lookup-server:20s"
@@ -42,21 +46,30 @@ const (
 	longestOutage = measure.LongestFault - inFlight - aftermath
 )
 
-// ScheduledFault kills a target once some percentage of the labels has moved, and restarts it after a while.
+// ScheduledFault kills a target once some percentage of the labels has moved, or else some time after
+// the load has begun, and restarts it after a while.
 type ScheduledFault struct {
 	Percent float64
+	After   time.Duration
 	Target  string
 	Length  time.Duration
 }
 
 func (f ScheduledFault) String() string {
-	return fmt.Sprintf("%g:%s:%v", f.Percent, f.Target, f.Length)
+	return fmt.Sprintf("%s:%s:%v", strings.TrimSuffix(f.when(), "%"), f.Target, f.Length)
+}
+
+func (f ScheduledFault) when() string {
+	if f.After > 0 {
+		return f.After.String()
+	}
+	return fmt.Sprintf("%g%%", f.Percent)
 }
 
 // Schedule is the faults of one run.
 type Schedule []ScheduledFault
 
-// ParseSchedule reads "story", or a list of PERCENT:TARGET:LENGTH with commas between.
+// ParseSchedule reads "story", or a list of WHEN:TARGET:LENGTH with commas between. WHEN is a percentage, such as 30, or a time, such as 5m.
 func ParseSchedule(text string) (schedule Schedule, _ error) {
 	if text == "story" {
 		text = story
@@ -64,26 +77,28 @@ func ParseSchedule(text string) (schedule Schedule, _ error) {
 	for entry := range strings.SplitSeq(text, ",") {
 		parts := strings.Split(entry, ":")
 		if len(parts) != 3 {
-			return nil, fmt.Errorf("a fault is PERCENT:TARGET:LENGTH, not %q", entry)
+			return nil, fmt.Errorf("a fault is WHEN:TARGET:LENGTH, not %q", entry)
 		}
-		percent, errPercent := strconv.ParseFloat(parts[0], 64)
-		length, errLength := time.ParseDuration(parts[2])
+		percent, _ := strconv.ParseFloat(parts[0], 64) // these are all zero after an error
+		after, _ := time.ParseDuration(parts[0])
+		length, _ := time.ParseDuration(parts[2])
 		switch {
-		case errPercent != nil || !(0 < percent && percent < 100):
-			return nil, fmt.Errorf("%s: the percentage moved is between 0 and 100", entry)
+		case after <= 0 && !(0 < percent && percent < 100):
+			return nil, fmt.Errorf("%s: it starts with a percentage moved between 0 and 100, or a time such as 5m", entry)
 		case !slices.Contains(scheduledTargets, parts[1]):
 			return nil, fmt.Errorf("%s: the target is one of %v", entry, scheduledTargets)
-		case errLength != nil || length <= 0 || length > longestOutage:
-			return nil, fmt.Errorf("%s: the length is such as 20s, and at most %v", entry, longestOutage)
+		case length <= 0 || after == 0 && length > longestOutage:
+			return nil, fmt.Errorf("%s: the length is such as 20s, and in a move at most %v", entry, longestOutage)
 		}
-		schedule = append(schedule, ScheduledFault{percent, parts[1], length})
+		schedule = append(schedule, ScheduledFault{percent, after, parts[1], length})
 	}
 	return schedule, nil
 }
 
 // Follow makes the faults that fall on this machine, and returns once it has mended the last.
 // When ctx ends it restarts at once whatever it has killed. It returns the log even beside an error.
-func (m *Machine) Follow(ctx context.Context, schedule Schedule, progress io.Writer) (*measure.FaultLog, error) {
+// The file named by started has the time at which the load began, once that is known.
+func (m *Machine) Follow(ctx context.Context, schedule Schedule, started string, progress io.Writer) (*measure.FaultLog, error) {
 	var (
 		watch   Watch
 		mu      sync.Mutex
@@ -98,7 +113,10 @@ func (m *Machine) Follow(ctx context.Context, schedule Schedule, progress io.Wri
 			continue
 		}
 		faults.Go(func() {
-			made, err := m.make(ctx, &watch, f, progress)
+			if f.After > 0 && !awaitTime(ctx, started, f.After) || f.After == 0 && !awaitShare(ctx, &watch, f.Percent) {
+				return
+			}
+			made, err := m.make(ctx, f, progress)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -134,21 +152,36 @@ func (m *Machine) exposed(target string) []string {
 		names = layout.Names(m.ledLog(target).Sequencers)
 	case target == lookupServer && len(old.ReadTier()) > 0:
 		names = []string{old.ReadTier()[0].Process()}
-	case target == voterMachine && slices.Contains(m.Nodes, old.Replicas()[0].Name):
+	case target == tierPower:
+		names = layout.Names(old.Replicas())
+	case (target == voterMachine || target == machinePower) && slices.Contains(m.Nodes, old.Replicas()[0].Name):
 		names = slices.Clone(m.Nodes)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(m.Nodes, name) })
 }
 
-// make waits until a fault is due, and makes it. It returns nil if it has killed nothing.
-func (m *Machine) make(ctx context.Context, watch *Watch, f ScheduledFault, progress io.Writer) (*measure.MadeFault, error) {
+// awaitShare reports whether a percentage of the labels has come to be moved. A move that an earlier run has taken past it never does.
+func awaitShare(ctx context.Context, watch *Watch, percent float64) bool {
+	begun := func(state *protocol.ReplicaState) bool { return state.Census.Labels > 0 }
 	due := func(state *protocol.ReplicaState) bool {
-		return state.Census.Labels > 0 && 100*float64(state.Census.Labels-state.Census.Live) >= f.Percent*float64(state.Census.Labels)
+		return begun(state) && 100*float64(state.Census.Labels-state.Census.Live) >= percent*float64(state.Census.Labels)
 	}
-	// A move that an earlier run has taken past the fault's share never gets the fault.
-	if watch.Until(ctx, host.Forever, func(state *protocol.ReplicaState) bool { return state.Census.Labels > 0 }) != nil || due(watch.State()) || watch.Until(ctx, host.Forever, due) != nil {
-		return nil, nil
+	return watch.Until(ctx, host.Forever, begun) == nil && !due(watch.State()) && watch.Until(ctx, host.Forever, due) == nil
+}
+
+// awaitTime waits until a file has a time, and then until a while after that. It reports false if ctx ends first.
+func awaitTime(ctx context.Context, file string, after time.Duration) bool {
+	for host.Sleep(ctx, host.OS{}, time.Second/10) == nil {
+		text, _ := os.ReadFile(file) // it is not there yet
+		if began, err := time.Parse(time.RFC3339, strings.TrimSpace(string(text))); err == nil {
+			return host.Sleep(ctx, host.OS{}, max(time.Until(began.Add(after)), 0)) == nil
+		}
 	}
+	return false
+}
+
+// make makes a fault that is due. It returns nil if it has killed nothing.
+func (m *Machine) make(ctx context.Context, f ScheduledFault, progress io.Writer) (*measure.MadeFault, error) {
 	names, period := m.exposed(f.Target), measure.Fault{}
 	if log := m.ledLog(f.Target); log != nil {
 		leader := m.leaderOfWholeLog(ctx, log)
@@ -157,11 +190,17 @@ func (m *Machine) make(ctx context.Context, watch *Watch, f ScheduledFault, prog
 		}
 		names, period.Leader = []string{leader}, log.Name
 	}
-	period.What, period.Replica = fmt.Sprintf("kill %s %v at %g%%", f.Target, names, f.Percent), period.Leader == ""
+	period.What, period.Replica = fmt.Sprintf("kill %s %v at %s", f.Target, names, f.when()), period.Leader == ""
+	if f.Target == tierPower { // every machine's account has the same name, so the report joins them
+		period.What, period.Replica = fmt.Sprintf("kill %s at %s", f.Target, f.when()), false
+	}
 	began := time.Now()
 	fmt.Fprintf(progress, "%s %s, for %v\n", began.UTC().Format(time.TimeOnly), period.What, f.Length)
-	err := m.outage(ctx, names, f.Length)
-	period.Span = measure.Span{From: -inFlight, To: min(time.Since(began), longestOutage) + aftermath}
+	restarted, err := m.outage(ctx, names, f)
+	period.Restart = measure.Span{From: restarted.Sub(began), To: time.Since(began)}
+	if period.Span = (measure.Span{From: -inFlight, To: period.Restart.To + aftermath}); f.After == 0 {
+		period.To = min(period.To, longestOutage+aftermath)
+	}
 	fmt.Fprintf(progress, "%s %v: the fault has ended, after %.1f s\n", time.Now().UTC().Format(time.TimeOnly), names, time.Since(began).Seconds())
 	return &measure.MadeFault{Scheduled: f.String(), Began: began, Fault: period}, err
 }
@@ -179,11 +218,21 @@ func (m *Machine) leaderOfWholeLog(ctx context.Context, log *layout.Log) string 
 }
 
 // outage kills some nodes at once, restarts them after a while, and waits until they are ready.
-func (m *Machine) outage(ctx context.Context, names []string, length time.Duration) error {
-	err := host.Each(host.OS{}, len(names), len(names), func(i int) error { return m.Kill(names[i]) })
-	_ = host.Sleep(ctx, host.OS{}, length) // the end of ctx only shortens the outage
+func (m *Machine) outage(ctx context.Context, names []string, f ScheduledFault) (restarted time.Time, _ error) {
+	end := time.Now().Add(f.Length)
+	err := host.Each(host.OS{}, len(names), len(names), func(i int) error {
+		if err := m.Kill(names[i]); err != nil || f.Target != machinePower && f.Target != tierPower {
+			return err
+		}
+		if overflow := m.Resources(names[i]).Overflow; overflow != "" {
+			return errors.Join(evict(m.Data(names[i])), evict(overflow))
+		}
+		return evict(m.Data(names[i]))
+	})
+	_ = host.Sleep(ctx, host.OS{}, max(time.Until(end), 0)) // the end of ctx only shortens the outage
+	restarted = time.Now()
 	if err := errors.Join(err, m.Cluster.Start(context.WithoutCancel(ctx), names...)); err != nil {
-		return err
+		return restarted, err
 	}
-	return m.WaitReady(ctx, names...)
+	return restarted, m.WaitReady(ctx, names...)
 }
