@@ -91,7 +91,7 @@ func TestTheHeapsLimitStaysWithinTheNodesMemory(t *testing.T) {
 func TestAFullLookupServerHasRoomUnderItsCeiling(t *testing.T) {
 	for memory := int64(64 << 20); memory <= 1<<40; memory *= 2 {
 		plan := memoryPlan{Memory: memory}
-		alive := plan.lookupBudget() + plan.lookupGateway() + plan.tokens()
+		alive := plan.lookupBudget() + plan.gateway() + plan.tokens()
 		if room := plan.heapCeiling()/100*97 - alive; room < plan.collectorsRoom()/4 {
 			t.Errorf("%d MiB leave the collector %d MiB", memory>>20, room>>20)
 		}
@@ -102,7 +102,7 @@ func TestAModelServerDividesItsMemoryAsTheRealOneDoes(t *testing.T) {
 	const factor = 32
 	full, model := memoryPlan{Memory: 32 << 30}, memoryPlan{Memory: 1 << 30, Reserves: 1.0 / factor}
 	for name, part := range map[string]func(memoryPlan) int64{
-		"data": memoryPlan.lookupBudget, "cache": memoryPlan.lookupCache, "phones": memoryPlan.lookupGateway,
+		"data": memoryPlan.lookupBudget, "cache": memoryPlan.lookupCache, "phones": memoryPlan.gateway,
 		"tokens": memoryPlan.tokens, "garbage": memoryPlan.collectorsRoom, "heap": memoryPlan.heapLimit,
 	} {
 		if got, want := part(model)>>20, part(full)/factor>>20; got != want {

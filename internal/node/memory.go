@@ -28,8 +28,16 @@ func (p memoryPlan) collectorsRoom() int64 { return p.reserve(8, 768<<20) }
 // tokens is the share for verified tokens.
 func (p memoryPlan) tokens() int64 { return p.reserve(32, token.MostMemory) }
 
-// lookupGateway is a lookup server's share for phones' connections and requests.
-func (p memoryPlan) lookupGateway() int64 { return p.reserve(4, 512<<20) }
+// gateway is the share for phones' connections and requests, in a lookup server or a replica that caches trails.
+func (p memoryPlan) gateway() int64 { return p.reserve(4, 512<<20) }
+
+// spare is what that leaves of the quarter which other replicas give to phones.
+func (p memoryPlan) spare() int64 { return p.Memory/4 - p.gateway() }
+
+// fileCache is how much of a replica's files a machine or container with some memory is thought to keep cached.
+func (p memoryPlan) fileCache(usable int64) int64 {
+	return min(max(usable-p.Memory, usable/4), usable/2)
+}
 
 // lookupCache is the most of a lookup server's budget that may go to popular labels.
 func (p memoryPlan) lookupCache() int64 { return p.reserve(1, lookup.MostCacheBytes) }
@@ -38,13 +46,13 @@ func (p memoryPlan) lookupCache() int64 { return p.reserve(1, lookup.MostCacheBy
 func (p memoryPlan) lookupBudget() int64 {
 	// The runtime collects 3% short of its limit. With every budget used up, a quarter of the usual room must remain below that.
 	alive := min(p.heapLimit()-p.collectorsRoom(), p.heapCeiling()/100*97-p.collectorsRoom()/4)
-	return alive - p.lookupGateway() - p.tokens()
+	return alive - p.gateway() - p.tokens()
 }
 
 // mostLookupHeap is about what a busy lookup server's heap takes, garbage included, with its budget in so many parts.
 func (p memoryPlan) mostLookupHeap(shares int64) int64 {
 	log := lookup.Options{Budget: p.lookupBudget() / shares, MostCache: p.lookupCache()}
-	return shares*log.MostHeap() + p.lookupGateway() + p.tokens() + p.collectorsRoom()
+	return shares*log.MostHeap() + p.gateway() + p.tokens() + p.collectorsRoom()
 }
 
 // memoryShares returns into how many equal parts a lookup server divides that budget. A shared server keeps

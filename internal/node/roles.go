@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/auditor"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/model/tokenkey"
@@ -143,9 +144,10 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
+	plan := memoryPlan(folder.Resources(env.Self.Name))
 	r, err := replica.New(env, replica.Options{
 		VRFSeed: keys.VRF, Placement: keys.PlacementKey(),
-		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0),
+		Budget: folder.Budget(env.Self.Name), Spare: plan.spare(), FileCache: plan.fileCache(host.UsableMemory()), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return nil, err

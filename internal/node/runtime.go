@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/replica"
 )
 
 // limitRuntime fits the Go runtime to a node's resources, where the environment does not say otherwise.
@@ -43,15 +44,15 @@ func limitHeap(role layout.Role, r deploy.Resources) {
 }
 
 // gatewayMemory is the share for phones' connections and requests. A replica needs the rest for its
-// data, and a lookup server nearly all. The registrar needs little, and each phone stays connected
-// until a log has its statement.
+// data, and one that caches trails or a lookup server nearly all. The registrar needs little,
+// and each phone stays connected until a log has its statement.
 func (n *node) gatewayMemory() int64 {
 	plan := memoryPlan(n.folder.Resources(n.self.Name))
-	switch n.self.Role {
-	case layout.Registrar:
+	switch {
+	case n.self.Role == layout.Registrar:
 		return plan.Memory / 4 * 3
-	case layout.Lookup:
-		return plan.lookupGateway()
+	case n.self.Role == layout.Lookup, replica.CachesTrails(n.folder.Layout(), n.self):
+		return plan.gateway()
 	}
 	return plan.Memory / 4
 }

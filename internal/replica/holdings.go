@@ -63,7 +63,7 @@ func (h *holdings) holders(q *query.Query) (readTier, replicas []string) {
 			replicas = append(replicas, name)
 		}
 	}
-	if q.Lane == cell.Urgent && gathersForPhones(place) && len(entrances) <= mostSharingCells && !h.recent.Repeats(&q.Hash) {
+	if q.Lane == cell.Urgent && gathersForPhones(place) && len(entrances) <= cell.MostSharingCells && !h.recent.Repeats(&q.Hash) {
 		entrances = h.inEdgesOrder(place, &q.Hash, entrances)
 	}
 	if place.Own().Lookups {
@@ -92,9 +92,6 @@ func (h *holdings) inEdgesOrder(place *cell.Place, hash *epoch.LabelHash, ownFir
 	return layout.HomeFirst(preferred, func(name string) bool { return !slices.Contains(distant, name) })
 }
 
-// mostSharingCells bounds a replica's connections. In a log with more cells, it passes every lookup on within its own.
-const mostSharingCells = 8
-
 type session struct {
 	*holdings
 	query  *query.Query
@@ -114,7 +111,9 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		err = s.openLevels(&readers, &q.Top, size)
 	case q.NeedsHolder():
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
-		readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
+		if err = v.Disk().AwaitLabel(q.Hash, &q.Turn); err == nil {
+			readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
+		}
 	case q.Labelled:
 		readers.Label, err = s.openReserved(ctx, q.Label, size)
 	}

@@ -40,7 +40,11 @@ type Options struct {
 	VRFSeed   [32]byte
 	Placement epoch.PlacementKey
 	Budget    int64 // bytes of memory for the store and caches
-	Workers   int   // cores
+	// Spare is memory beyond the Budget that a replica which caches trails gives to those.
+	Spare int64
+	// FileCache is how many bytes of its files the system is thought to keep in memory. See store.Config.Cache.
+	FileCache int64
+	Workers   int // cores
 	// MostVersions, if set, replaces the limit on a partition, which no test could reach.
 	MostVersions uint64
 }
@@ -87,15 +91,18 @@ func New(env *role.Env, options Options) (*Replica, error) {
 // assemble makes the parts that share the budget and the cores.
 func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Options) (err error) {
 	tops, proofs := o.Budget/topShare, o.Budget/proofShare
-	r.cache = cell.Following{Window: config.Window, Await: r.awaitTip, Wanted: gathersForPhones}
+	r.cache = cell.Following{Window: config.Window, Await: r.awaitTip, Wanted: gathersForPhones, Beside: deepTopsBytes}
+	stored := o.Budget - tops - proofs
 	if gathersForPhones(locator.Place()) {
-		r.cache.Budget = o.Budget / cacheShare
+		r.cache.Budget, stored = o.Budget/cacheShare+o.Spare, stored-o.Budget/cacheShare
 	}
 	r.cell = cell.New(r.env, locator, r.ownPartitions, nil, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Incoming: r.cell.Expect, Confirmed: r.cell.Remember, ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
-		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs - r.cache.Budget, Workers: (o.Workers + 1) / 2, Window: config.Window},
+		Storage: follow.Files{
+			Env: r.env, Locator: locator, Budget: stored, Cache: o.FileCache, Striped: r.cache.Budget > 0, Workers: (o.Workers + 1) / 2, Window: config.Window,
+		},
 	})
 	if r.cache.Budget > 0 {
 		r.cell.KeepTrails(&r.cache, r.follower.Ready)

@@ -4,13 +4,27 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/serve/read"
+	"keyferry.example/keyferry/internal/serve/top"
 	"keyferry.example/keyferry/kt"
 )
 
-// TopDepth implements read.Holdings. It is small, since each two nodes of a top cost a path from disk or from a peer.
-func (h *holdings) TopDepth() int { return 9 }
+// shallowTops is the depth of the tops that a replica gives without the top of the whole tree. It is small, since each two
+// nodes then cost a path from disk or from a peer.
+const shallowTops = 9
+
+// TopDepth implements read.Holdings.
+func (h *holdings) TopDepth() int { return shallowTops }
+
+// deepTopsBytes returns the most that holdings.deepTops takes for the tops and branches that edges read from a view.
+func deepTopsBytes(v *top.View) int64 {
+	if v.FullDepth() < shallowTops {
+		return 0
+	}
+	return int64(len(v.Entries())+2) * 64 << min(v.FullDepth(), kt.WholeTopDepth)
+}
 
 // openLevels has a kt.Top read from the top of the whole tree, if that gives a deeper one than paths do.
 func (s *session) openLevels(readers *read.Readers, q *kt.TopRequest, size kt.Size) error {
@@ -29,6 +43,15 @@ const cacheShare = 2
 // gathersForPhones reports whether a replica answers the phones' lookups, and lacks most of the paths that they need.
 func gathersForPhones(place *cell.Place) bool {
 	return place.Log.AnswersPhones(place.Own()) && len(place.Own().Replicas) > 1
+}
+
+// CachesTrails reports whether a node is a replica that keeps the top and the trails, if it starts in a layout.
+func CachesTrails(cluster *layout.Cluster, self *layout.Node) bool {
+	log := cluster.Log(self.Log)
+	if log == nil || log.CellOf(self.Name) == nil {
+		return false
+	}
+	return gathersForPhones(&cell.Place{Cluster: cluster, Log: log, Self: self, Cells: []*layout.Cell{log.CellOf(self.Name)}})
 }
 
 // followTop does nothing in a replica that started with no use for a top, since its store has that memory.

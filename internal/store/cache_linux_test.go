@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -94,5 +95,56 @@ func TestScansOfAFileThatIsNotCachedReadAhead(t *testing.T) {
 	pages := (e.DiskBytes - e.FrontBytes - e.HistoryBytes) / int64(os.Getpagesize())
 	if leaves != 100_000 || after-before > pages/4 {
 		t.Errorf("%d leaves in %d pages took %d waits for the disk", leaves, pages, after-before)
+	}
+}
+
+// bytesRead returns how much the process has had read from disks.
+func bytesRead(t testing.TB) int64 {
+	var usage unix.Rusage
+	must(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return usage.Inblock * 512
+}
+
+func TestAReplicaThatHasOutgrownItsCacheReadsInItsStripe(t *testing.T) {
+	disk := evicted(t, newWorkload(), 100_000)
+	file, err := os.Stat(string(disk) + "/tree-0000.0.hot")
+	must(t, err)
+	c, pages := openIn(t, disk, file.Size()/2), int(file.Size())/os.Getpagesize()
+	s := serving(c, benchSize)
+	if cachedPages(t, disk, file.Name(), pages) == pages {
+		t.Skip("this file system keeps every page in memory")
+	}
+	stripe, before := epoch.Stripe{Index: 1, Count: 3}, bytesRead(t)
+	must(t, c.tree.Warm(stripe, checked.Unpaced))
+	warmed := bytesRead(t)
+	for i := range 1 << 12 {
+		if key := (kt.SearchKey{0, byte(i >> 4), byte(i << 4)}); benchBits.StripeOf(&key, stripe.Count) == stripe.Index {
+			must(t, s.Paths(&key, quickEntries(benchSize), make([]kt.Path, len(quickEntries(benchSize)))))
+		}
+	}
+	if later := bytesRead(t) - warmed; !s.Outgrown() || warmed-before > file.Size()*2/5 || later > file.Size()/50 {
+		t.Errorf("of %d bytes, warming read %d, and the stripe's paths then read %d", file.Size(), warmed-before, later)
+	}
+}
+
+// asideCount is a turn that counts its waits.
+type asideCount int
+
+func (n *asideCount) Aside(wait func() error) error {
+	*n++
+	return wait()
+}
+
+func TestOnlyAFrontOnDiskSetsItsTurnAside(t *testing.T) {
+	disk := evicted(t, newWorkload(), 100_000)
+	if cachedPages(t, disk, "tree-0000.0.hot", 100) == 100 {
+		t.Skip("this file system keeps every page in memory")
+	}
+	c, waits := openIn(t, disk, 1), asideCount(0)
+	for range 2 {
+		must(t, c.tree.AwaitFront(epoch.LabelHash{0, 100}, &waits))
+	}
+	if waits != 1 {
+		t.Errorf("two reads of one front waited %d times", waits)
 	}
 }

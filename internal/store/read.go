@@ -54,6 +54,26 @@ func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path)
 	return s.readEntries(s.config.Bits.OfKey(key), entries, func(c *content) error { return c.tree.Paths(key, entries, paths) })
 }
 
+// PrefetchPaths has the disk start to read what Paths will need. It ignores a key that the store does not hold.
+func (s *Store) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
+	if c, err := s.partition(s.config.Bits.OfKey(key), 0); err == nil {
+		c.tree.PrefetchPaths(key, entries)
+	}
+}
+
+// PrefetchRoots is PrefetchPaths for Roots.
+func (s *Store) PrefetchRoots(p epoch.Partition, entries []kt.Position) {
+	if c, err := s.partition(p, 0); err == nil {
+		c.tree.PrefetchRoots(entries)
+	}
+}
+
+// Outgrown reports whether the files that lookups read are larger than Config.Cache. Partitions are all about as large, so it looks at one.
+func (s *Store) Outgrown() bool {
+	attached := s.holding.Load().attached
+	return len(attached) > 0 && attached[0].tree.Outgrown()
+}
+
 // Roots shows visit a partition's root at the first of some entries, which must ascend, and at
 // each of the others by which it has changed.
 func (s *Store) Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error {

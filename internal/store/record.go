@@ -1,9 +1,11 @@
 package store
 
 import (
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/record"
+	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -25,6 +27,14 @@ func (s *Store) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
 		r.Release()
 	}
 	return err
+}
+
+// AwaitLabel lets others have a turn while the disk reads what Label will need. It fails only if the turn cannot begin again.
+func (s *Store) AwaitLabel(hash epoch.LabelHash, turn tree.Turn) error {
+	if c, err := s.partition(s.config.Bits.OfLabel(hash), 0); err == nil && host.Missing() {
+		return c.tree.AwaitFront(hash, turn)
+	}
+	return nil
 }
 
 func (r *Record) load(s *Store, c *content, hash epoch.LabelHash, size kt.Size) error {

@@ -29,7 +29,7 @@ const warmRest = 10 * time.Millisecond
 func (s *Store) warm(ctx context.Context) error {
 	unrested := 0
 	for _, c := range s.holding.Load().attached {
-		err := c.tree.Warm(func(bytes int) error {
+		err := c.tree.Warm(s.config.Stripe, func(bytes int) error {
 			if unrested += bytes; unrested < checked.Stretch {
 				return nil
 			}

@@ -52,9 +52,10 @@ type Config struct {
 	// Budget is the memory, in bytes, for changes that no sweep has reached. One epoch may exceed it,
 	// and each sweep holds one shard's nodes besides. Zero means 256 MiB.
 	Budget int64
-	// Cache is how many bytes of partitions the system's cache is thought to have room for. Beyond that,
-	// a read asks the disk for its pages before it touches any. Zero means half of host.UsableMemory.
+	// Cache is how many bytes of partitions the system's cache is thought to have room for. Zero means half of host.UsableMemory.
 	Cache int64
+	// Stripe, if it is set, has the leaves that Run reads in once the partitions have outgrown the cache.
+	Stripe epoch.Stripe
 	// Window is the log's monitoring window. Unless it is zero, Run keeps tables of the distinguished entries,
 	// which make an owner's paths twenty times cheaper.
 	Window time.Duration

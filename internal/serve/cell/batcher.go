@@ -96,7 +96,9 @@ func (c *Cell) batcher(to route) *batcher {
 const (
 	intervalPerPeer = time.Millisecond
 	longestInterval = 8 * time.Millisecond
-	// Work that reads the past takes long anyway, so its calls wait this many intervals for company.
+	// Only misses go to other cells' stripes, and a longer wait spares the hits the cost of their calls.
+	longestStripedInterval = 16 * time.Millisecond
+	// Work that reads the past takes long anyway, so its calls wait this many of a cell's intervals for company.
 	pastIntervals = 4
 )
 
@@ -107,6 +109,9 @@ func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 	interval := min(time.Duration(peers)*intervalPerPeer, longestInterval)
 	if lane.ReadsPast() {
 		interval *= pastIntervals
+	}
+	if cells := c.stripe().Count; cells > 1 {
+		interval = max(interval, min(time.Duration(cells*c.width()-1)*intervalPerPeer, longestStripedInterval))
 	}
 	left := c.env.Host.Uptime() - took
 	return interval - left%interval - took

@@ -14,7 +14,7 @@ import (
 // fetch finishes the searches that other replicas hold. That takes no task but the caller's.
 func (r *Reader) fetch(bits epoch.Bits) error {
 	c, limits := r.cell, patience[r.lane]
-	s := Scatter{Partition: func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }, class: &c.classes[r.lane]}
+	s := Scatter{Partition: func(i int) epoch.Partition { return bits.OfKey(r.keyOf(i)) }, class: &c.classes[r.lane], stripe: c.stripe(), key: r.keyOf}
 	slow := func(peer string) bool { return c.peers.Slower(peer, limits[0]/2) }
 	avoid := func(n *layout.Node) bool {
 		if !slow(n.Name) {

@@ -108,8 +108,8 @@ func codeEnd(c *wire.Codec, path, before *kt.Path) {
 
 // workbench is the memory in which a peer's searches are answered, one after another.
 type workbench struct {
-	searches [searchesPerPrefetch]search
-	held     [searchesPerPrefetch]Holdings
+	searches [searchesPerTask]search
+	held     [searchesPerTask]Holdings
 	bottom   bottom
 	buffer   []kt.Path
 	encoded  []byte
@@ -117,19 +117,12 @@ type workbench struct {
 
 var workbenches = sync.Pool{New: func() any { return new(workbench) }}
 
-// A search may wait for the disk. If a long call's searches took turns at that, the next call
-// would be longer still, so they are shared among a few tasks. A lookup server's task prefetches, and so takes more.
-const (
-	searchesPerTask, searchesPerPrefetch = 6, 24
-	tasksPerCall                         = 4
-)
+// A search may wait for the disk. If a long call's searches took turns at that, the next call would be longer still.
+// So they are shared among a few tasks, each of which asks the disk for all of its searches before it reads any.
+const searchesPerTask, tasksPerCall = 24, 4
 
 func (c *Cell) servePaths(ctx context.Context, lane Lane, searches *blobs) (*blobs, error) {
-	perTask := searchesPerTask
-	if c.sharing != nil {
-		perTask = searchesPerPrefetch
-	}
-	shares := slices.Collect(slices.Chunk(*searches, perTask))
+	shares := slices.Collect(slices.Chunk(*searches, searchesPerTask))
 	return searches, c.each(ctx, lane, len(shares), tasksPerCall, func(i int, turn *admission.Turn) error {
 		return c.replaceByBottoms(ctx, shares[i], turn)
 	})

@@ -119,11 +119,13 @@ func (r *Reader) finishSearches() error {
 	return nil
 }
 
-// pickRemote sets r.remote to the searches in r.local whose partitions the server lacks, and takes them out of r.local.
+// pickRemote sets r.remote to the searches in r.local whose partitions the server lacks, or that are in another cell's stripe.
+// It takes them out of r.local.
 func (r *Reader) pickRemote(bits epoch.Bits) {
 	r.remote = r.remote[:0]
+	stripe := r.cell.stripe()
 	r.local = slices.DeleteFunc(r.local, func(i int) bool {
-		lacked := !r.cell.holds(bits.OfKey(&r.searches[i].key))
+		lacked := bits.StripeOf(r.keyOf(i), stripe.Count) != stripe.Index || !r.cell.holds(bits.OfKey(r.keyOf(i)))
 		if lacked {
 			r.remote = append(r.remote, i)
 		}

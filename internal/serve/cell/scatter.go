@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 // Scatter is a job in pieces, each of which needs a holder of one partition.
@@ -21,6 +22,9 @@ type Scatter struct {
 	Do func(g Group, limit time.Duration) error
 
 	class *rpc.Class
+	// These are set for a job whose pieces are searches.
+	stripe epoch.Stripe
+	key    func(piece int) *kt.SearchKey
 }
 
 // Group is the pieces that one replica holds.

@@ -51,6 +51,9 @@ func (c *Cell) width() int {
 
 // share implements rpc.Job.Split. A replica passes over the peers that it is told to avoid.
 func (c *Cell) share(s *Scatter, pieces []int, tried []string, avoid func(*layout.Node) bool) (shares []rpc.Share) {
+	if s.stripe.Count > 1 {
+		return s.shareStripes(c.servingCells(), c.Place().Log.PartitionBits, pieces, tried, avoid)
+	}
 	if c.sharing == nil {
 		return s.share(c.servingCells(), pieces, tried, avoid)
 	}

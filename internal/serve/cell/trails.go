@@ -22,6 +22,7 @@ import (
 type trails struct {
 	*trail.Cache
 	budget  int64 // of the top and the trails together
+	beside  func(*top.View) int64
 	window  time.Duration
 	ready   func() bool // the server can answer
 	latest  atomic.Pointer[followed]
@@ -48,7 +49,7 @@ var CompareTrails func(server string, queries []kt.PathQuery, cached, gathered [
 // KeepTrails gives the cell a cache of trails, which follows the top and has whatever that leaves of their budget. It must come
 // before FollowTop and any Reader's use. Ready reports whether the server can answer. The server must then run FetchTrails.
 func (c *Cell) KeepTrails(f *Following, ready func() bool) {
-	c.trails = &trails{Cache: trail.New(f.Budget), budget: f.Budget, window: f.Window, ready: ready}
+	c.trails = &trails{Cache: trail.New(f.Budget), budget: f.Budget, beside: f.Beside, window: f.Window, ready: ready}
 	f.Stepped = c.followTrails
 	c.trails.measure(c.env.Metrics)
 	hotTrailsCall.Handle(c.env.Mux, c.serveHotTrails)
@@ -71,8 +72,11 @@ func (c *Cell) followTrails(step *top.Step) {
 		return
 	}
 	// The top's size changes with each entry. A budget in coarse steps spares the cache most of that.
-	grain := max(t.budget/16, 1)
-	t.SetBudget((t.budget - step.View.Bytes()) / grain * grain)
+	grain, left := max(t.budget/16, 1), t.budget-step.View.Bytes()
+	if t.beside != nil {
+		left -= t.beside(step.View)
+	}
+	t.SetBudget(left / grain * grain)
 	now := &followed{step.View, trail.Kept{Entries: step.Kept, Starts: t.countStarts(step)}}
 	epoch := trail.Epoch{Entry: step.View.Size().Last(), Depth: step.View.Depth(), Changes: step.Changes, Kept: &now.kept}
 	wants := t.Follow(&t.work, &epoch, c.pause)

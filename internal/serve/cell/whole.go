@@ -39,6 +39,8 @@ type Following struct {
 	Await func(ctx context.Context, size kt.Size) (Tip, error)
 	// Wanted reports whether the server should have a top in a layout.
 	Wanted func(*Place) bool
+	// Beside returns the memory that the server's copies of a view take from the budget. It may be nil.
+	Beside func(*top.View) int64
 	// Stepped is shown each view after its root has been checked, and before any reader sees it. It may be nil.
 	Stepped func(*top.Step)
 }

@@ -55,6 +55,8 @@ type Files struct {
 	Env     *role.Env
 	Locator *cell.Locator
 	Budget  int64
+	Cache   int64 // see store.Config
+	Striped bool  // its cell serves one stripe of the keys to the others: see cell.Place.Stripe
 	Workers int
 	Window  time.Duration // the log's, for monitoring
 }
@@ -63,10 +65,14 @@ func (f Files) config() store.Config { return f.configAt(f.Locator.Place()) }
 
 func (f Files) configAt(place *cell.Place) store.Config {
 	step := f.Env.Scheduler.Steps(func() bool { return false })
-	return store.Config{
-		Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers, Window: f.Window,
+	config := store.Config{
+		Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Cache: f.Cache, Workers: f.Workers, Window: f.Window,
 		Pace: func(int) error { step(); return nil },
 	}
+	if f.Striped {
+		config.Stripe = place.Stripe()
+	}
+	return config
 }
 
 // Open implements Storage.

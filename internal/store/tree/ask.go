@@ -78,22 +78,59 @@ func (s *shard) askBlocks(tile, first int) {
 	a.flush()
 }
 
-// Warm has the disk read the hot files, unless they outgrow the cache. It tells pace of each stretch.
-// It holds no file open, since advice about one that has been closed does no harm.
-func (s *Single) Warm(pace checked.Pace) error {
-	var views [][]byte
-	for shard := range s.partition.parts {
-		views = append(views, shard.hotView())
+// askLevel has the disk start to read the stored values of one level of a branch, which has so many nodes.
+// For a level below the pages it reads nothing.
+func (b *branch) askLevel(nodes int) {
+	for s := range b.shards {
+		first := nodes >> (s.depth() - depthOf(b.node))
+		a := asking{file: s.mapped, offsets: s.offsets}
+		for node := first; node < 2*first && first <= s.pages(); node++ {
+			a.add(s.pages()+s.ordinal(node), 1)
+		}
+		a.flush()
 	}
-	for i := 0; i < len(views) && s.tree.hotBytes.Load() <= s.tree.config.Cache; i++ {
-		for stretch := range slices.Chunk(views[i], checked.Stretch) {
-			host.Prefetch(stretch)
-			if err := pace(len(stretch)); err != nil {
-				return err
+}
+
+// Warm has the disk read the hot files, or if they outgrow the cache the leaves of one stripe, if those fit. It tells pace of each stretch.
+// It holds no file open, since advice about one that has been closed does no harm.
+func (s *Single) Warm(stripe epoch.Stripe, pace checked.Pace) error {
+	views, _ := s.tree.viewsOf(s.partition.index, func(root *branch) (views [][]byte) { // the next read will meet any failure again
+		if !s.Outgrown() {
+			for shard := range s.partition.parts {
+				views = append(views, shard.hotView())
 			}
+			return views
+		}
+		leaves := 0
+		for shard := range root.shards {
+			leaves += len(shard.mapped)
+		}
+		for shard := range root.shards {
+			if int64(leaves) <= s.tree.config.Cache*int64(stripe.Count) {
+				views = append(views, shard.stripeViews(stripe, depthOf(root.node))...)
+			}
+		}
+		return views
+	})
+	for stretch := range stretches(views) {
+		host.Prefetch(stretch)
+		if err := pace(len(stretch)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// stripeViews returns the shard's pages in a stripe, and the groups above them. Its partition's root is at some depth.
+func (h *hot) stripeViews(stripe epoch.Stripe, rootDepth int) [][]byte {
+	first, end := stripe.Span(1 << (h.pageDepth() - rootDepth))
+	before := h.node & (1<<(h.depth()-rootDepth) - 1) << h.levels
+	if first, end = max(first-before, 0), min(end-before, h.pages()); first >= end {
+		return nil
+	}
+	below := h.levels - h.groupDepth()
+	group := func(page int) int { return h.pages() + h.ordinal((h.pages()+page)>>below) }
+	return [][]byte{h.unfetched(first, end-first), h.unfetched(group(first), group(end-1)-group(first)+2<<below-1)}
 }
 
 // Warm reads the hot files in long stretches, while pace returns nil. Like Single.Warm, it holds no file open meanwhile.

@@ -334,11 +334,18 @@ func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) 
 	extend(paths[ended:], whole, s.pageDepth())
 }
 
-// PrefetchPaths has the disk start to read what Reader.Paths will need of history, if that is not cached.
+// PrefetchPaths has the disk start to read what Reader.Paths will need of a partition with history, if that is not cached.
 func (t *Tree) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
 	t.prefetch(t.config.Bits.OfKey(key), entries, func(root *branch, entries []stamp) {
 		s := root.find(nodeOf(key, deepestPage)).shard
 		page, _ := s.place(key)
+		earlier := slices.DeleteFunc(entries, t.view.Load().horizon.keeps)
+		if len(earlier) < len(entries) {
+			s.ask(page)
+		}
+		if entries = earlier; len(entries) == 0 {
+			return
+		}
 		s.askWay(page, entries)
 		if root.shard == nil { // the way down to the shard has the other shards' roots
 			root.askRoots(entries)

@@ -56,6 +56,7 @@ func (r *Reader) Subtrees(p epoch.Partition, entry kt.Position, nodes []epoch.Ro
 	if kept() {
 		read := false
 		err := t.read(p, func(root *branch) {
+			root.askLevel(len(values))
 			for done := 0; done < len(values); {
 				done += r.readRun(root, at, first+done, values[done:])
 			}

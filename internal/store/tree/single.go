@@ -115,6 +115,9 @@ func (s *Single) isUnsaved() bool {
 // Extent returns what the partition now holds.
 func (s *Single) Extent() Extent { return s.tree.Extent(s.partition.index) }
 
+// Outgrown reports whether the hot files are larger than Config.Cache.
+func (s *Single) Outgrown() bool { return s.tree.hotBytes.Load() > s.tree.config.Cache }
+
 // Memory returns the heap that sweeps would free.
 func (s *Single) Memory() int64 { return s.tree.freshBytes.Load() }
 
@@ -163,6 +166,16 @@ func (s *Single) withReader(read func(*Reader) error) error {
 // Paths is Reader.Paths.
 func (s *Single) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
 	return s.withReader(func(r *Reader) error { return r.Paths(key, entries, paths) })
+}
+
+// PrefetchPaths is Tree.PrefetchPaths.
+func (s *Single) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
+	s.tree.PrefetchPaths(key, entries)
+}
+
+// PrefetchRoots is Tree.PrefetchRoots.
+func (s *Single) PrefetchRoots(entries []kt.Position) {
+	s.tree.PrefetchRoots(s.partition.index, entries)
 }
 
 // Roots is Reader.Roots.

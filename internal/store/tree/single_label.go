@@ -25,6 +25,24 @@ type Label struct {
 	asked    *frontShard // whose whole file of versions the disk has been asked for
 }
 
+// AwaitFront brings a label's front in from the disk, and sets a turn aside if it must wait for that.
+func (s *Single) AwaitFront(hash epoch.LabelHash, turn Turn) (refusal error) {
+	_ = s.tree.read(s.partition.index, func(*branch) { // Label will meet any failure again
+		if page := s.partition.frontsOf(hash).storedPageOf(hash); !host.Cached(page) {
+			refusal = turn.Aside(func() error { host.Resident(page); return nil })
+		}
+	})
+	return refusal
+}
+
+// storedPageOf returns the page that has a label's latest front, unread, or nil if that front is fresh.
+func (s *frontShard) storedPageOf(hash epoch.LabelHash) []byte {
+	for range s.freshOf(hash) {
+		return nil
+	}
+	return s.unfetched(s.pageOf(hash), 1)
+}
+
 // Label readies l for a label, which must be the partition's. The caller must close l, even after an error.
 func (s *Single) Label(hash epoch.LabelHash, l *Label) (err error) {
 	t := &s.tree

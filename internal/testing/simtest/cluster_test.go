@@ -79,6 +79,7 @@ type cluster struct {
 	lastLookup   *lookup.Server    // the latest to start
 
 	replicaBudget int64   // of the replicas that start from now on, if not the usual
+	fileCache     int64   // likewise
 	metered       bool    // those have metrics
 	meters        []meter // one for each that has started
 }
@@ -253,7 +254,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	c.meter(env)
 	// The usual budget is so small that the store merges all the time.
 	r, err := replica.New(env, replica.Options{
-		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: cmp.Or(c.replicaBudget, 32<<10), Workers: 2, MostVersions: c.mostVersions[env.Self.Log],
+		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: cmp.Or(c.replicaBudget, 32<<10), FileCache: c.fileCache, Workers: 2, MostVersions: c.mostVersions[env.Self.Log],
 	})
 	if err != nil {
 		return err
