@@ -11,6 +11,7 @@ type consumer struct {
 
 	keys   keyring
 	ledger ledger
+	caches *nodeCaches
 	err    error
 
 	// The PrefixProof being consumed, if there are lookups.
@@ -104,7 +105,9 @@ func (c *consumer) endProof() {
 	if len(c.lookups) == 0 || c.err != nil {
 		return
 	}
-	root, err := c.proofs[0].Root(c.lookups)
+	var root Hash
+	var err error
+	c.caches.lend(func(nodes nodeCache) { root, err = c.proofs[0].root(c.lookups, nodes) })
 	c.proofs, c.lookups = c.proofs[1:], c.lookups[:0]
 	c.note(err)
 	switch entry := c.logEntry(c.entry); {

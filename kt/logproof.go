@@ -3,6 +3,7 @@ package kt
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -77,38 +78,17 @@ type LogClaim struct {
 // CheckLog returns the frontier of the one log for which proof establishes claim.
 // The caller must still compare its root with a signed one.
 func CheckLog(proof InclusionProof, claim LogClaim) (LogFrontier, error) {
-	return checkLog(proof, claim, nil, nil)
+	return checkLog(proof, claim, nil, nil, nil)
 }
 
-// earlierLogRoots returns the roots that the log which CheckLog finds had at earlier sizes. Each
-// size must end at one of the claim's leaves or retained subtrees.
-func earlierLogRoots(proof InclusionProof, claim LogClaim, audited *AuditorHead, sizes []Size) ([]Hash, error) {
-	seen := make(map[subtree]Hash)
-	if _, err := checkLog(proof, claim, audited, seen); err != nil {
-		return nil, err
-	}
-	roots := make([]Hash, len(sizes))
-	for i, size := range sizes {
-		f := LogFrontier{Size: size}
-		for s := range fullSubtrees(size) {
-			head, ok := seen[s]
-			if !ok {
-				return nil, badProof("log proof does not cover an earlier size")
-			}
-			f.Heads = append(f.Heads, head)
-		}
-		roots[i] = f.Root()
-	}
-	return roots, nil
-}
-
-// checkLog also fills in the root of the auditor's head, unless that is nil.
-func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, seen map[subtree]Hash) (LogFrontier, error) {
+// checkLog also fills in the root of the auditor's head, unless that is nil, and the heads of the log at each earlier
+// size. Such a size must end at one of the claim's leaves or retained subtrees.
+func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, earlier []LogFrontier, nodes nodeCache) (LogFrontier, error) {
 	retained := claim.Retained
 	if claim.Size == 0 || claim.Size < retained.Size || len(retained.Heads) != countFullSubtrees(retained.Size) {
 		return LogFrontier{}, badProof("log cannot extend the retained one")
 	}
-	c := logChecker{elements: proof, retained: retained, leaves: claim.Leaves, seen: seen}
+	c := logChecker{elements: proof, retained: retained, leaves: claim.Leaves, earlier: earlier, nodes: nodes}
 	if audited != nil {
 		c.audited.Size = audited.Size
 	}
@@ -125,6 +105,8 @@ func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, seen m
 		return LogFrontier{}, badProof("log proof has surplus elements")
 	case c.audited.Size > claim.Size:
 		return LogFrontier{}, badProof("the auditor's head is larger than the log's")
+	case slices.ContainsFunc(earlier, func(f LogFrontier) bool { return len(f.Heads) != countFullSubtrees(f.Size) }):
+		return LogFrontier{}, badProof("log proof does not cover an earlier size")
 	case audited != nil:
 		audited.Root = c.audited.Root()
 	}
@@ -134,9 +116,10 @@ func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, seen m
 type logChecker struct {
 	elements []byte
 	retained LogFrontier
-	audited  LogFrontier      // collects its heads
-	leaves   []LogLeaf        // those not yet passed
-	seen     map[subtree]Hash // if not nil, collects every head
+	audited  LogFrontier   // collects its heads
+	earlier  []LogFrontier // and so does each of these
+	leaves   []LogLeaf     // those not yet passed
+	nodes    nodeCache
 	err      error
 }
 
@@ -152,7 +135,7 @@ func (c *logChecker) visit(s subtree) (head Hash) {
 		head, c.leaves = c.leaves[0].Value, c.leaves[1:]
 	case hasLeaf || s.cutBy(c.retained.Size) || s.cutBy(c.audited.Size):
 		left, right := c.visit(s.left()), c.visit(s.right())
-		head = LogParent(s.level-1, &left, &right)
+		head = c.nodes.logParent(s, &left, &right)
 	case s.fullIn(c.retained.Size):
 		head = c.retainedHead(s)
 	case len(c.elements) < hashSize:
@@ -165,13 +148,18 @@ func (c *logChecker) visit(s subtree) (head Hash) {
 	if c.err == nil && s.fullIn(c.retained.Size) && head != c.retainedHead(s) {
 		c.err = badProof("log differs from the retained one")
 	}
-	if s.fullIn(c.audited.Size) {
-		c.audited.Heads = append(c.audited.Heads, head)
-	}
-	if c.seen != nil {
-		c.seen[s] = head
+	c.audited.collect(s, &head)
+	for i := range c.earlier {
+		c.earlier[i].collect(s, &head)
 	}
 	return head
+}
+
+// collect keeps the head of a subtree if that is one of the frontier's. It must be shown those from left to right.
+func (f *LogFrontier) collect(s subtree, head *Hash) {
+	if s.fullIn(f.Size) {
+		f.Heads = append(f.Heads, *head)
+	}
 }
 
 func (c *logChecker) retainedHead(s subtree) Hash {

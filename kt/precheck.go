@@ -48,7 +48,7 @@ func (v *Verifier) Precheck(claims []VRFClaim) *Verifier {
 	}
 	if v.memo == nil {
 		own := *v
-		own.memo = NewMemo(len(memoBucket{}) * len(claims)) // a bucket for each, so that few overflow
+		own.memo = newProofMemo(len(memoBucket{}) * len(claims)) // a bucket for each, so that few overflow
 		v = &own
 	}
 	var (

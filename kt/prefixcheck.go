@@ -76,7 +76,9 @@ type PrefixLookup struct {
 
 // Root returns the root of the one prefix tree in which the proof establishes the lookups,
 // which are in the order of its results.
-func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) {
+func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) { return p.root(lookups, nil) }
+
+func (p PrefixProof) root(lookups []PrefixLookup, nodes nodeCache) (Hash, error) {
 	if p.count == 0 || p.count != len(lookups) {
 		return Hash{}, badProof("prefix proof has the wrong number of results")
 	}
@@ -89,7 +91,7 @@ func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) {
 		ends = append(ends, end)
 	}
 	slices.SortFunc(ends, func(a, b searchEnd) int { return bytes.Compare(a.key[:], b.key[:]) })
-	c := prefixChecker{elements: p.elements}
+	c := prefixChecker{elements: p.elements, nodes: nodes}
 	root := c.visit(ends, 0)
 	if c.err != nil {
 		return Hash{}, c.err
@@ -136,6 +138,7 @@ func SharedBits(a, b *SearchKey) int {
 
 type prefixChecker struct {
 	elements []byte
+	nodes    nodeCache
 	err      error
 }
 
@@ -155,7 +158,7 @@ func (c *prefixChecker) visit(ends []searchEnd, depth int) Hash {
 		onLeft += 1 - ends[i].key.Bit(depth)
 	}
 	left, right := c.visit(ends[:onLeft], depth+1), c.visit(ends[onLeft:], depth+1)
-	return PrefixParent(&left, &right)
+	return c.nodes.prefixParent(left.word(0)^right.word(0), &left, &right)
 }
 
 // sharedEnd returns the value of a node where one search ends, so that all which reach it must.
@@ -181,9 +184,11 @@ func (c *prefixChecker) climb(end *searchEnd, depth int) Hash {
 	value, left, right := end.value, siblings[:middle], siblings[middle:]
 	for d := end.depth - 1; d >= depth; d-- {
 		if end.key.Bit(d) == 1 {
-			value, left = PrefixParent((*Hash)(left[len(left)-hashSize:]), &value), left[:len(left)-hashSize]
+			sibling := (*Hash)(left[len(left)-hashSize:])
+			value, left = c.nodes.prefixParent(sibling.word(0), sibling, &value), left[:len(left)-hashSize]
 		} else {
-			value, right = PrefixParent(&value, (*Hash)(right)), right[hashSize:]
+			sibling := (*Hash)(right)
+			value, right = c.nodes.prefixParent(sibling.word(0), &value, sibling), right[hashSize:]
 		}
 	}
 	return value

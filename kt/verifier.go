@@ -58,9 +58,10 @@ type exchange struct {
 	verifier *Verifier
 	basis    Basis
 	in       reader
-	head     TreeHead     // zero if the response keeps the view's
-	audited  *AuditorHead // came with head, or nil
-	subtrees LogFrontier  // what the log must extend
+	head     TreeHead      // zero if the response keeps the view's
+	audited  *AuditorHead  // came with head, or nil
+	subtrees LogFrontier   // what the log must extend
+	earlier  []LogFrontier // see checkLog
 	steps    []ladderStep
 }
 
@@ -71,6 +72,7 @@ func (v *Verifier) open(b Basis, response []byte) *exchange {
 	x, _ := exchanges.Get().(*exchange)
 	x.verifier, x.basis, x.in = v, b, reader{rest: response}
 	x.head, x.audited, x.subtrees, x.steps = TreeHead{}, nil, b.View.logFrontier(), x.steps[:0]
+	x.earlier, x.caches = nil, v.memo.nodeCaches()
 	x.reset(b.View)
 	if kind := readNumber[uint8](&x.in); kind == headUpdated {
 		x.head = readTreeHead(&x.in)
@@ -112,7 +114,11 @@ func (x *exchange) finish() (*View, error) {
 		return nil, x.err
 	}
 	leaves := x.provenLeaves()
-	log, err := checkLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves}, x.audited, nil)
+	var log LogFrontier
+	var err error
+	x.caches.lend(func(nodes nodeCache) {
+		log, err = checkLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves}, x.audited, x.earlier, nodes)
+	})
 	x.note(err)
 	if x.err != nil {
 		return nil, x.err

@@ -52,21 +52,16 @@ func (v *Verifier) Distinguished(b Basis, q DistinguishedRequest, response []byt
 	if err := x.start(false); err != nil {
 		return nil, nil, err
 	}
-	var sizes []Size
 	for _, p := range slices.Backward(x.recentHeads(nil, x.size.root(), q.Stop)) {
-		sizes = append(sizes, p.Size())
+		x.earlier = append(x.earlier, LogFrontier{p.Size(), make([]Hash, 0, countFullSubtrees(p.Size()))})
 	}
 	view, err := x.finish()
 	if err != nil {
 		return nil, nil, err
 	}
-	roots, err := earlierLogRoots(x.inclusion, LogClaim{x.subtrees, x.size, x.leaves}, x.audited, sizes)
-	if err != nil {
-		return nil, nil, err
-	}
-	heads := make([]DistinguishedHead, len(sizes))
-	for i, size := range sizes {
-		heads[i] = DistinguishedHead{size.Last(), x.timestamp(size.Last()), roots[i]}
+	heads := make([]DistinguishedHead, len(x.earlier))
+	for i, log := range x.earlier {
+		heads[i] = DistinguishedHead{log.Size.Last(), x.timestamp(log.Size.Last()), log.Root()}
 	}
 	return view, heads, nil
 }
