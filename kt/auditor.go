@@ -33,7 +33,7 @@ func (a Audit) Next(update []byte) (Audit, error) {
 			return a, badProof("the added leaves are repeated or out of order")
 		}
 	}
-	g := growth{prefixChecker{elements: u.proof.elements}, u.added, u.proof.results}
+	g := growth{elementReader{elements: u.proof.elements}, u.added, u.proof.results}
 	before, after := g.visit(0, u.added.len(), 0)
 	switch {
 	case g.err != nil:
@@ -50,7 +50,7 @@ func (a Audit) Next(update []byte) (Audit, error) {
 
 // growth computes a prefix tree's root with and without some leaves, in one pass over the proof of their absence.
 type growth struct {
-	prefixChecker
+	elementReader
 	added   leafList
 	results PrefixResults // of the leaves not yet passed
 }
@@ -61,7 +61,7 @@ func (g *growth) visit(from, to, depth int) (before, after Hash) {
 	case g.err != nil:
 		return before, after
 	case from == to:
-		before = g.element()
+		before = *g.element()
 		return before, before
 	}
 	// A search that claims to end above its neighbours' fork is met here too, and fails in end.

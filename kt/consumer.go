@@ -11,7 +11,7 @@ type consumer struct {
 
 	keys   keyring
 	ledger ledger
-	caches *nodeCaches
+	caches *hashCaches
 	err    error
 
 	// The PrefixProof being consumed, if there are lookups.
@@ -105,9 +105,9 @@ func (c *consumer) endProof() {
 	if len(c.lookups) == 0 || c.err != nil {
 		return
 	}
-	var root Hash
-	var err error
-	c.caches.lend(func(nodes nodeCache) { root, err = c.proofs[0].root(c.lookups, nodes) })
+	cache := c.caches.borrow()
+	root, err := cache.prefixRoot(c.proofs[0], c.lookups)
+	c.caches.giveBack(cache)
 	c.proofs, c.lookups = c.proofs[1:], c.lookups[:0]
 	c.note(err)
 	switch entry := c.logEntry(c.entry); {

@@ -32,7 +32,7 @@ type PrefixBatch struct {
 func (b *PrefixBatch) Leaf(sum *Hash, l *Leaf) { b.add(0, sum, (*Hash)(&l.Key), &l.Commitment) }
 
 // Parent has Run set sum to a parent's value. Its height must be positive, and greater than that of
-// any child which the batch computes. A leaf's is zero.
+// any child which the batch computes. A leaf's is zero. The sum may take the place of a child that no other node has.
 func (b *PrefixBatch) Parent(height int, sum, left, right *Hash) { b.add(height, sum, left, right) }
 
 func (b *PrefixBatch) add(height int, sum, left, right *Hash) {

@@ -83,12 +83,12 @@ func CheckLog(proof InclusionProof, claim LogClaim) (LogFrontier, error) {
 
 // checkLog also fills in the root of the auditor's head, unless that is nil, and the heads of the log at each earlier
 // size. Such a size must end at one of the claim's leaves or retained subtrees.
-func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, earlier []LogFrontier, nodes nodeCache) (LogFrontier, error) {
+func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, earlier []LogFrontier, cache *hashCache) (LogFrontier, error) {
 	retained := claim.Retained
 	if claim.Size == 0 || claim.Size < retained.Size || len(retained.Heads) != countFullSubtrees(retained.Size) {
 		return LogFrontier{}, badProof("log cannot extend the retained one")
 	}
-	c := logChecker{elements: proof, retained: retained, leaves: claim.Leaves, earlier: earlier, nodes: nodes}
+	c := logChecker{elements: proof, retained: retained, leaves: claim.Leaves, earlier: earlier, cache: cache}
 	if audited != nil {
 		c.audited.Size = audited.Size
 	}
@@ -119,7 +119,7 @@ type logChecker struct {
 	audited  LogFrontier   // collects its heads
 	earlier  []LogFrontier // and so does each of these
 	leaves   []LogLeaf     // those not yet passed
-	nodes    nodeCache
+	cache    *hashCache
 	err      error
 }
 
@@ -135,7 +135,7 @@ func (c *logChecker) visit(s subtree) (head Hash) {
 		head, c.leaves = c.leaves[0].Value, c.leaves[1:]
 	case hasLeaf || s.cutBy(c.retained.Size) || s.cutBy(c.audited.Size):
 		left, right := c.visit(s.left()), c.visit(s.right())
-		head = c.nodes.logParent(s, &left, &right)
+		head = c.cache.logParent(s, &left, &right)
 	case s.fullIn(c.retained.Size):
 		head = c.retainedHead(s)
 	case len(c.elements) < hashSize:

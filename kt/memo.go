@@ -9,11 +9,11 @@ import (
 )
 
 // Memo remembers the VRF proofs and head signatures that have passed, so that the same bytes are not
-// checked twice, and the trees' nodes that it has lately hashed. It is safe for concurrent use, and several logs' verifiers may share one.
+// checked twice, and what the most common parts of proofs hash to. It is safe for concurrent use, and several logs' verifiers may share one.
 type Memo struct {
 	buckets []memoBucket
 	locks   [256]sync.Mutex
-	nodes   *nodeCaches                          // may be nil
+	caches  *hashCaches                          // may be nil
 	gather  func(*Verifier, []vrf.Claim, []Hash) // if set, it stands in for Verifier.learn
 }
 
@@ -23,25 +23,25 @@ type memoBucket [4]struct {
 	key    SearchKey
 }
 
-// NewMemo returns a Memo for about the given number of entries, of 64 bytes each. Its nodes take up to 2 MiB more for each processor.
+// NewMemo returns a Memo for about the given number of entries, of 64 bytes each. Its hashes take up to 11 MiB more for each processor.
 func NewMemo(entries int) *Memo {
 	m := newProofMemo(entries)
-	m.nodes = newNodeCaches(entries)
+	m.caches = newHashCaches(entries)
 	return m
 }
 
-// newProofMemo returns a Memo that keeps no nodes.
+// newProofMemo returns a Memo that keeps no hashes.
 func newProofMemo(entries int) *Memo {
 	m := &Memo{buckets: make([]memoBucket, 1+max(entries, 0)/len(memoBucket{}))}
 	clear(m.buckets) // or each page would be faulted in by a lookup, with a lock held
 	return m
 }
 
-func (m *Memo) nodeCaches() *nodeCaches {
+func (m *Memo) hashCaches() *hashCaches {
 	if m == nil {
 		return nil
 	}
-	return m.nodes
+	return m.caches
 }
 
 // do returns what check returned when it last passed for this subject, or else calls it.

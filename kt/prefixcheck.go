@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -76,30 +77,30 @@ type PrefixLookup struct {
 
 // Root returns the root of the one prefix tree in which the proof establishes the lookups,
 // which are in the order of its results.
-func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) { return p.root(lookups, nil) }
-
-func (p PrefixProof) root(lookups []PrefixLookup, nodes nodeCache) (Hash, error) {
+func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) {
 	if p.count == 0 || p.count != len(lookups) {
 		return Hash{}, badProof("prefix proof has the wrong number of results")
 	}
-	ends := make([]searchEnd, 0, 8)
+	c, _ := prefixCheckers.Get().(*prefixChecker)
+	defer prefixCheckers.Put(c)
+	c.elementReader, c.ends, c.deepest = elementReader{elements: p.elements}, c.ends[:0], 0
 	for i := range lookups {
 		end, err := newSearchEnd(&lookups[i], p.results.take())
 		if err != nil {
 			return Hash{}, err
 		}
-		ends = append(ends, end)
+		c.ends, c.deepest = append(c.ends, end), max(c.deepest, end.depth)
 	}
-	slices.SortFunc(ends, func(a, b searchEnd) int { return bytes.Compare(a.key[:], b.key[:]) })
-	c := prefixChecker{elements: p.elements, nodes: nodes}
-	root := c.visit(ends, 0)
+	slices.SortFunc(c.ends, func(a, b searchEnd) int { return bytes.Compare(a.key[:], b.key[:]) })
+	root := c.visit(c.ends, 0)
+	c.batch.Run() // after a failure too, which empties it
 	if c.err != nil {
 		return Hash{}, c.err
 	}
 	if len(c.elements) > 0 {
 		return Hash{}, badProof("prefix proof has surplus elements")
 	}
-	return root, nil
+	return *root, nil
 }
 
 // searchEnd is the node where a search is said to end.
@@ -136,74 +137,84 @@ func SharedBits(a, b *SearchKey) int {
 	return 8 * len(a)
 }
 
+// prefixChecker plans all of a proof's hashing before it does any, so that the searches are hashed side by side.
+// A node's value takes the place of that of the first search under it, which only the node itself still needed.
 type prefixChecker struct {
-	elements []byte
-	nodes    nodeCache
-	err      error
+	elementReader
+	ends    []searchEnd
+	deepest int // of those
+	batch   PrefixBatch
 }
 
-// visit returns the value of the node, at the given depth, that all the sorted searches reach.
-func (c *prefixChecker) visit(ends []searchEnd, depth int) Hash {
+var prefixCheckers = sync.Pool{New: func() any { return new(prefixChecker) }}
+
+// visit returns where the batch will put the value of the node, at the given depth, that all the sorted searches reach.
+func (c *prefixChecker) visit(ends []searchEnd, depth int) *Hash {
 	if len(ends) == 0 {
 		return c.element()
 	}
+	value := &ends[0].value
 	if len(ends) == 1 {
-		return c.climb(&ends[0], depth)
+		c.climb(&ends[0], depth)
+		return value
 	}
 	onLeft := 0
 	for i := range ends {
 		if ends[i].depth == depth {
-			return c.sharedEnd(ends)
+			c.shareEnd(ends)
+			return value
 		}
 		onLeft += 1 - ends[i].key.Bit(depth)
 	}
 	left, right := c.visit(ends[:onLeft], depth+1), c.visit(ends[onLeft:], depth+1)
-	return c.nodes.prefixParent(left.word(0)^right.word(0), &left, &right)
+	c.batch.Parent(c.deepest-depth, value, left, right)
+	return value
 }
 
-// sharedEnd returns the value of a node where one search ends, so that all which reach it must.
-func (c *prefixChecker) sharedEnd(ends []searchEnd) Hash {
+// shareEnd checks a node where one search ends, so that all which reach it must.
+func (c *prefixChecker) shareEnd(ends []searchEnd) {
 	for i := 1; i < len(ends); i++ {
 		if a, b := &ends[i-1], &ends[i]; a.key == b.key || a.depth != b.depth || a.value != b.value {
 			c.err = badProof("prefix proof has repeated or conflicting results")
 		}
 	}
-	return ends[0].value
 }
 
-// climb hashes from the end of a lone search up to the given depth. Its siblings lie together, with
+// climb plans the way from the end of a lone search up to the given depth. Its siblings lie together, with
 // the deepest in the middle, between those on its left and those on its right.
-func (c *prefixChecker) climb(end *searchEnd, depth int) Hash {
-	siblings, middle := c.take(end.depth-depth), 0
+func (c *prefixChecker) climb(end *searchEnd, depth int) {
+	siblings := c.take(end.depth - depth)
 	if c.err != nil {
-		return Hash{}
+		return
 	}
-	for d := depth; d < end.depth; d++ {
-		middle += end.key.Bit(d) * hashSize
+	for low, high := 0, len(siblings)-hashSize; depth < end.depth; depth++ {
+		bit := end.key.Bit(depth) // which is random, so it selects by arithmetic: a branch would be mispredicted half the time
+		var children [2]*Hash
+		children[bit], children[1-bit] = &end.value, (*Hash)(siblings[low*bit+high*(1-bit):])
+		low, high = low+hashSize*bit, high-hashSize*(1-bit)
+		c.batch.Parent(c.deepest-depth, &end.value, children[0], children[1])
 	}
-	value, left, right := end.value, siblings[:middle], siblings[middle:]
-	for d := end.depth - 1; d >= depth; d-- {
-		if end.key.Bit(d) == 1 {
-			sibling := (*Hash)(left[len(left)-hashSize:])
-			value, left = c.nodes.prefixParent(sibling.word(0), sibling, &value), left[:len(left)-hashSize]
-		} else {
-			sibling := (*Hash)(right)
-			value, right = c.nodes.prefixParent(sibling.word(0), &value, sibling), right[hashSize:]
-		}
-	}
-	return value
 }
 
-func (c *prefixChecker) element() (value Hash) {
-	copy(value[:], c.take(1))
-	return value
+// elementReader hands out the elements of a PrefixProof.
+type elementReader struct {
+	elements []byte
+	err      error
 }
 
-func (c *prefixChecker) take(count int) (elements []byte) {
-	if size := count * hashSize; size <= len(c.elements) {
-		elements, c.elements = c.elements[:size], c.elements[size:]
+// element returns the next, which must not be changed.
+func (r *elementReader) element() *Hash {
+	if element := r.take(1); element != nil {
+		return (*Hash)(element)
+	}
+	return new(Hash)
+}
+
+func (r *elementReader) take(count int) (elements []byte) {
+	if size := count * hashSize; size <= len(r.elements) {
+		elements, r.elements = r.elements[:size], r.elements[size:]
 	} else {
-		c.err = badProof("prefix proof lacks elements")
+		r.err = badProof("prefix proof lacks elements")
 	}
 	return elements
 }

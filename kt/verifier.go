@@ -72,7 +72,7 @@ func (v *Verifier) open(b Basis, response []byte) *exchange {
 	x, _ := exchanges.Get().(*exchange)
 	x.verifier, x.basis, x.in = v, b, reader{rest: response}
 	x.head, x.audited, x.subtrees, x.steps = TreeHead{}, nil, b.View.logFrontier(), x.steps[:0]
-	x.earlier, x.caches = nil, v.memo.nodeCaches()
+	x.earlier, x.caches = nil, v.memo.hashCaches()
 	x.reset(b.View)
 	if kind := readNumber[uint8](&x.in); kind == headUpdated {
 		x.head = readTreeHead(&x.in)
@@ -113,12 +113,9 @@ func (x *exchange) finish() (*View, error) {
 	if x.err != nil {
 		return nil, x.err
 	}
-	leaves := x.provenLeaves()
-	var log LogFrontier
-	var err error
-	x.caches.lend(func(nodes nodeCache) {
-		log, err = checkLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves}, x.audited, x.earlier, nodes)
-	})
+	leaves, cache := x.provenLeaves(), x.caches.borrow()
+	log, err := checkLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves}, x.audited, x.earlier, cache)
+	x.caches.giveBack(cache)
 	x.note(err)
 	if x.err != nil {
 		return nil, x.err

@@ -26,7 +26,7 @@ var lastBlocks = sync.OnceValue(func() *[256][16][4]uint32 {
 	return table
 })
 
-// Prefixes computes each job's Sum. None may depend on another's.
+// Prefixes computes each job's Sum. None may depend on another's, but a job's may overwrite its own A or B.
 func Prefixes(tag byte, jobs []Job) {
 	if Vector() {
 		for table := lastBlocks(); len(jobs) >= 2; jobs = jobs[2:] {
