@@ -45,7 +45,7 @@ func ParseBatch(body []byte) ([]Request, error) {
 	if len(body) == 0 {
 		return nil, Errorf(Invalid, "a batch needs at least one request")
 	}
-	var requests []Request
+	requests := make([]Request, 0, countRequests(body))
 	for in := cryptobyte.String(body); !in.Empty(); {
 		var (
 			op, flags uint8
@@ -62,6 +62,14 @@ func ParseBatch(body []byte) ([]Request, error) {
 		requests = append(requests, Request{Op: batchOps[op-1], Body: item, Closing: flags == flagClosing})
 	}
 	return requests, nil
+}
+
+// countRequests returns how many requests a well-formed batch has, up to the most that it may.
+func countRequests(in cryptobyte.String) (count int) {
+	for item := []byte(nil); count < MaxBatch && in.Skip(2) && readBody(&in, &item); {
+		count++
+	}
+	return count
 }
 
 // BatchMonitors reports whether a batch holds any monitoring, which makes all of it work that can wait.

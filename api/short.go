@@ -82,7 +82,12 @@ func AppendShortBatch(out []byte, tops [][]byte, results []BatchResult) []byte {
 
 // ExpandBatch restores the plain answer to a batch, given the landmarks that its request listed. It returns those that it names.
 func (r *Reply) ExpandBatch(landmarks []*kt.Top) (named []kt.TopName, err error) {
-	r.Body, err = expandBatch(r.Body, MaxReply, landmarks, &named)
+	return r.ExpandBatchIn(nil, landmarks)
+}
+
+// ExpandBatchIn is ExpandBatch, and puts the body in room if it fits.
+func (r *Reply) ExpandBatchIn(room []byte, landmarks []*kt.Top) (named []kt.TopName, err error) {
+	r.Body, err = expandBatch(room[:0], r.Body, MaxReply, landmarks, &named)
 	r.Short = false
 	return named, err
 }
@@ -91,7 +96,9 @@ func (r *Reply) ExpandBatch(landmarks []*kt.Top) (named []kt.TopName, err error)
 func (r *Reply) BatchRefusals() (refusals []*Error, err error) {
 	body := r.Body
 	if r.Short {
-		if _, body, err = splitShortBatch(body, MaxReply); err != nil {
+		room := borrow(0)
+		defer giveBack(room)
+		if _, body, err = splitShortBatch(room, body, MaxReply); err != nil {
 			return nil, err
 		}
 	}
@@ -102,12 +109,13 @@ func (r *Reply) BatchRefusals() (refusals []*Error, err error) {
 	return refusals, err
 }
 
-// splitShortBatch returns the encoded tops and results that AppendShortBatch joined.
-func splitShortBatch(short []byte, limit int) (tops [][]byte, results []byte, _ error) {
-	body, err := Expand(short, limit)
+// splitShortBatch returns the encoded tops and results that AppendShortBatch joined. They are in room, which it may replace by a larger one.
+func splitShortBatch(room *[]byte, short []byte, limit int) (tops [][]byte, results []byte, _ error) {
+	body, err := expandIn(*room, short, limit)
 	if err != nil {
 		return nil, nil, err
 	}
+	*room = body
 	in, count := cryptobyte.String(body), uint8(0)
 	if !in.ReadUint8(&count) {
 		return nil, nil, errMalformedShort
@@ -121,8 +129,11 @@ func splitShortBatch(short []byte, limit int) (tops [][]byte, results []byte, _ 
 	return tops, in, nil
 }
 
-func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopName) ([]byte, error) {
-	encodedTops, in, err := splitShortBatch(short, limit)
+func expandBatch(out, short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopName) ([]byte, error) {
+	sent, expanded := borrow(0), borrow(0)
+	defer giveBack(expanded)
+	defer giveBack(sent)
+	encodedTops, in, err := splitShortBatch(sent, short, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +146,7 @@ func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopNa
 		return nil, err
 	}
 	if !slices.ContainsFunc(results, func(r BatchResult) bool { return r.Short }) {
-		return in, nil
+		return append(out, in...), nil
 	}
 	for i := range results {
 		r := &results[i]
@@ -144,15 +155,16 @@ func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopNa
 			if *named = kt.LandmarkNames(*named, r.Body); len(*named) > before {
 				held = landmarks
 			}
-			r.Short = false
-			r.Body, err = kt.ExpandSearch(r.Body, held, limit)
+			start := len(*expanded)
+			*expanded, err = kt.AppendExpanded(*expanded, r.Body, held, start+limit)
+			r.Body, r.Short = (*expanded)[start:], false
 		}
 		limit -= len(r.Body)
 		if err != nil || limit < 0 {
 			return nil, errMalformedShort
 		}
 	}
-	return AppendBatchResults(nil, results), nil
+	return AppendBatchResults(out, results), nil
 }
 
 func parseTops(encoded [][]byte) (tops []*kt.Top, err error) {

@@ -51,7 +51,7 @@ func FuzzShortBatch(f *testing.F) {
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, in []byte) {
 		const limit = 8 << 10
-		if out, _ := expandBatch(AppendCompact(nil, in), limit, nil, new([]kt.TopName)); len(out) > limit+len(in) {
+		if out, _ := expandBatch(nil, AppendCompact(nil, in), limit, nil, new([]kt.TopName)); len(out) > limit+len(in) {
 			t.Errorf("%d bytes became %d", len(in), len(out))
 		}
 	})

@@ -47,6 +47,24 @@ var expanders = sync.Pool{New: func() any { return new(expander) }}
 func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 	x, _ := expanders.Get().(*expander)
 	defer x.release()
+	if err := x.expand(short, held, limit); err != nil {
+		return nil, err
+	}
+	return bytes.Clone(x.out), nil
+}
+
+// AppendExpanded is ExpandSearch for a caller that has a buffer. The limit includes what that already holds.
+func AppendExpanded(out, short []byte, held []*Top, limit int) ([]byte, error) {
+	x, _ := expanders.Get().(*expander)
+	defer x.release()
+	own := x.out
+	x.out = out
+	err := x.expand(short, held, limit)
+	out, x.out = x.out, own
+	return out, err
+}
+
+func (x *expander) expand(short []byte, held []*Top, limit int) error {
 	x.in = reader{rest: short}
 	closing := skipClosingForm(&x.in)
 	if !closing {
@@ -69,10 +87,7 @@ func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 		x.expandRest(closing)
 	}
 	x.in.require(len(x.out) <= limit)
-	if err := x.in.end(); err != nil {
-		return nil, err
-	}
-	return bytes.Clone(x.out), nil
+	return x.in.end()
 }
 
 // TopNames appends the names of the frontier's tops, from a short response that expands.

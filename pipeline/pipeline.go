@@ -232,7 +232,7 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	}
 	reply.Short = false
 	if request.Op == api.OpBatch {
-		named, err := reply.ExpandBatch(held.held)
+		named, err := reply.ExpandBatchIn(request.Room, held.held)
 		for _, wanted := range t.landmarks.use(named) {
 			q := kt.TopRequest{Name: wanted.name, TopShape: landmarkShape}
 			go func() { t.landmarks.keep(wanted, t.fetch(replica, request.Token, q, true)) }()

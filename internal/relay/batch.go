@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/serve/query"
@@ -28,7 +30,7 @@ func (c *call) answerBatch(ctx context.Context) (*api.Reply, error) {
 	for i, part := range parts {
 		part.MinSize = c.request.MinSize
 		if q = (query.Query{}); c.parse(&q, &part) == nil {
-			if reply := c.kept.recall(c.log, &q, leased); reply != nil {
+			if reply, _ := c.kept.peek(c.log, &q, leased); reply != nil {
 				own[i] = reply
 				continue
 			}
@@ -42,7 +44,9 @@ func (c *call) answerBatch(ctx context.Context) (*api.Reply, error) {
 	if len(own)+len(shared) == 0 {
 		return c.forward(ctx)
 	}
-	answers, err := c.forwardAtFinalHead(ctx, rest)
+	room, _ := rooms.Get().(*[]byte)
+	out := c.request.Room[:0]
+	answers, err := c.forwardAtFinalHead(ctx, rest, room)
 	if err != nil {
 		return nil, err
 	}
@@ -56,19 +60,27 @@ func (c *call) answerBatch(ctx context.Context) (*api.Reply, error) {
 			c.kept.remember(c.log, shared[i], &results[i].Reply)
 		}
 	}
-	return &api.Reply{Body: api.AppendBatchResults(nil, results), Sealed: true}, nil
+	defer rooms.Put(room)
+	return &api.Reply{Body: api.AppendBatchResults(out, results), Sealed: true}, nil
 }
 
-func (c *call) forwardAtFinalHead(ctx context.Context, parts []api.Request) ([]api.BatchResult, error) {
+// rooms has the buffers for answers that are then joined with the edge's own. None grows past largestRoom.
+var rooms = sync.Pool{New: func() any { return new([]byte) }}
+
+const largestRoom = 1 << 20
+
+// forwardAtFinalHead returns results that may be in room.
+func (c *call) forwardAtFinalHead(ctx context.Context, parts []api.Request, room *[]byte) ([]api.BatchResult, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}
-	c.request.Body, c.request.Short = api.EncodeBatch(parts), false
+	c.request.Body, c.request.Short, c.request.Room = api.EncodeBatch(parts), false, *room
 	c.request.MinSize = max(c.request.MinSize, kt.Size(c.kept.final.Load()))
 	reply, err := c.forward(ctx)
 	if err != nil {
 		return nil, err
 	}
+	*room = slices.Grow(*room, min(len(reply.Body), largestRoom)) // for the next answer
 	results, err := api.ParseBatchResults(reply.Body)
 	if err != nil || len(results) != len(parts) || !reply.Sealed {
 		return nil, errResults

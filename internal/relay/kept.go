@@ -100,14 +100,23 @@ func (f *fetched[T]) fetch(ctx context.Context, l *log, url, purpose string, req
 
 // recall returns the reply that a server would give, or nil if the edge may not give it.
 func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
+	reply, isKept := k.peek(l, q, leased)
+	if isKept {
+		reply.Body = bytes.Clone(reply.Body)
+	}
+	return reply
+}
+
+// peek is recall with no copy. If the body is one that the edge keeps, the caller must neither change it nor pass it on.
+func (k *kept) peek(l *log, q *query.Query, leased bool) (_ *api.Reply, isKept bool) {
 	if !leased || k.final.Load() == 0 {
-		return nil
+		return nil, false
 	}
 	if source := k.source.Load(); source != nil && k.wantsSeal(q, k.shown.Load() || seal.AnswersLookups(source.Timestamp, l.Host.Now())) {
 		if source.Covers(q.Search.Last) && q.Least <= source.Final {
 			if body, err := source.Prove(q.Search.Last, q.Short); err == nil {
 				l.metrics.seals.hits.Inc()
-				return &api.Reply{Body: body, Sealed: true, Short: q.Short}
+				return &api.Reply{Body: body, Sealed: true, Short: q.Short}, false
 			}
 		}
 		l.metrics.seals.misses.Inc()
@@ -115,18 +124,18 @@ func (k *kept) recall(l *log, q *query.Query, leased bool) *api.Reply {
 	if k.isClosing(q) {
 		if held, _ := k.closings.Get(string(q.Body)); l.Host.Uptime() < held.until {
 			l.metrics.closings.hits.Inc()
-			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
+			return &api.Reply{Body: held.body, Sealed: true}, true
 		}
 		l.metrics.closings.misses.Inc()
 	}
 	if k.isComparison(q) {
 		if held := k.heads.Load(); held != nil && l.Host.Uptime() < held.until {
 			l.metrics.heads.hits.Inc()
-			return &api.Reply{Body: bytes.Clone(held.body), Sealed: true}
+			return &api.Reply{Body: held.body, Sealed: true}, true
 		}
 		l.metrics.heads.misses.Inc()
 	}
-	return nil
+	return nil, false
 }
 
 // wantsSeal reports whether a sealed log answers a query with the search for its seal. A crossing phone gets that for any user's label.
