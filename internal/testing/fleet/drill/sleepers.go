@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/gob"
 	"log"
+	"os"
+	"runtime/pprof"
 	"sync"
 	"time"
 
@@ -30,6 +32,7 @@ type bedroom struct {
 	States   [][]byte
 	InFlight int
 	Patience time.Duration
+	Profile  string // if set, the file for a CPU profile of the wave
 }
 
 // outcome says that a sleeper has proved its head, has closed, or has failed.
@@ -59,6 +62,17 @@ func runSleepers(shard site.Talk) error {
 	}
 	if err := shard.Ask(true, &m.final); err != nil {
 		return err
+	}
+	if m.Profile != "" {
+		file, err := os.Create(m.Profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
 	}
 	go collectEarly(context.Background())
 	go m.wake(context.Background())

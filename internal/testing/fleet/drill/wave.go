@@ -28,6 +28,8 @@ const (
 	shortestSleep, longestSleep = 14 * 24 * time.Hour, 274 * 24 * time.Hour
 	waveProgressPeriod          = 5 * time.Second
 	longestCalm                 = 6 * time.Second // after the wave
+	// sleepersProofWait fills the vector code's lanes at a tenth of a full-size shard's rate. Half-empty ones take as long.
+	sleepersProofWait = 25 * time.Millisecond
 )
 
 // WaveOptions describe a wave.
@@ -95,6 +97,10 @@ func (w *wave) bedroom() *bedroom {
 	inFlight := cmp.Or(int(w.InFlight), max(len(w.devices)/120, 32*runtime.GOMAXPROCS(0)))
 	room := &bedroom{Dir: w.Dir, Access: w.Access, InFlight: inFlight, Patience: w.Patience}
 	room.Access.MemoEntries = min(w.Access.MemoEntries, 1<<16+16*len(w.devices))
+	room.Access.ProofWait = sleepersProofWait
+	if w.Profile != "" {
+		room.Profile = w.Profile + ".sleepers"
+	}
 	for i := range w.devices {
 		room.States, w.devices[i].State = append(room.States, w.devices[i].State), nil
 	}

@@ -34,6 +34,8 @@ type Access struct {
 	OwnToken bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
+	// ProofWait is how long a new VRF proof may wait to be checked with others, if that is over a millisecond.
+	ProofWait time.Duration
 	// This generator is number Index of Count.
 	Index, Count int
 	// RegionTrip, unless it is zero, is the round trip between the cluster's regions. Region may then name the phones' own.
@@ -129,7 +131,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s.options.Moved, s.options.Runtime = s.Moves.Likely, &s.workers
 	s.options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Replicas()) }
 	if access.MemoEntries > 0 {
-		s.options.Memo = kt.NewGatheringMemo(access.MemoEntries, proofWait)
+		s.options.Memo = kt.NewGatheringMemo(access.MemoEntries, max(access.ProofWait, proofWait))
 	}
 	s.options.Tokens = newTokens(cluster.Minter(), access.lookupLife()).token
 	return s, s.connect()
