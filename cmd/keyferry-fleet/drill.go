@@ -190,7 +190,7 @@ func (f *drillFlags) readSpec() error {
 	if f.handIn && len(spec.Generators()) > 0 {
 		f.setting.HandIn = handInWindows(spec)
 	}
-	f.Mirror = spec.MirrorDir(f.setting.Dir)
+	f.Mirror, f.Rolls = spec.MirrorDir(f.setting.Dir), spec.RollAddresses()
 	machine, err := spec.Prepare(f.setting.Dir, site.NoMachine)
 	if err == nil {
 		machine.Close()

@@ -50,6 +50,8 @@ type Config struct {
 	Devices
 	// CheckShare is the share of the labels that nobody wrote which is checked after a move.
 	CheckShare float64
+	// Rolls has the address at which each shard shares out its sleepers. With none, a shard keeps to its own.
+	Rolls []string
 	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
 	Calm time.Duration
 }

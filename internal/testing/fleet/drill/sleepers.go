@@ -2,11 +2,13 @@ package drill
 
 import (
 	"context"
-	"encoding/gob"
 	"log"
+	"math/rand/v2"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -18,34 +20,47 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// A shard's sleepers wake in a process of their own, which yields the processors to the shard's load.
-// So neither their work nor their garbage delays a lookup in the generator. The process reads a
-// bedroom and then the final head, and writes an outcome for each step of each sleeper. The shard
-// judges those, since it alone knows what was written.
+// Sleepers wake in a process of their own, which yields the processors to its shard's load. So neither their work nor
+// their garbage delays a lookup in the generator. The process reads a bedroom and then the final head. It then takes errands from
+// its own shard's roll, and from the others' when that has none. A sleeper's own shard judges it, since that alone knows what was written.
 
-const sleepersRole = "sleepers"
+const (
+	sleepersRole = "sleepers"
+	// Each of the feeders holds one loan, so together they hold half as many errands as are in flight.
+	feeders, loansInFlight = 4, 8
+	// tellingPause lets outcomes share a call. A feeder that finds no work waits idlePause for each shard.
+	tellingPause, idlePause = 10 * time.Millisecond, 20 * time.Millisecond
+	// These bound the calls to other shards. One that gives no loan in time is left alone for lenderRest.
+	borrowLimit, tellingLimit, lenderRest = 3 * time.Second, 20 * time.Second, 10 * time.Second
+)
 
 // bedroom is all that the process is told beforehand.
 type bedroom struct {
 	Dir      string
 	Access   site.Access
-	States   [][]byte
+	Rolls    []string // the addresses of the shards that share their sleepers
+	Own      int      // an index into Rolls
 	InFlight int
 	Patience time.Duration
 	Profile  string // if set, the file for a CPU profile of the wave
 }
 
-// outcome says that a sleeper has proved its head, has closed, or has failed.
+// outcome says that an errand was done, has failed, or was refused and goes on.
 type outcome struct {
 	Sleeper int
+	Step    sleeperStep
+	Bytes   uint64         // so far
+	State   []byte         // once it has proved its head
 	Report  *client.Report // once it has closed
 	Failure string
-	After   time.Duration // the return
-	Bytes   uint64        // so far
-	// Refusals counts the calls that it had to repeat, and Refusal is why the last one was.
-	Refusals int
-	Refusal  string
-	CPU      time.Duration // of the process, since the return
+	Refusal string
+}
+
+// outcomes is what one process tells one shard at a time.
+type outcomes struct {
+	Shard int // that tells
+	All   []outcome
+	CPU   time.Duration // that the process has used since it last told any shard
 }
 
 // RunIfSleepers is to be called early in main. In the process that a wave starts for its sleepers,
@@ -53,7 +68,7 @@ type outcome struct {
 func RunIfSleepers() { site.RunIfChild(sleepersRole, runSleepers) }
 
 func runSleepers(shard site.Talk) error {
-	m := &morning{outcomes: shard.Encoder}
+	m := new(morning)
 	if err := shard.Decode(&m.bedroom); err != nil {
 		return err
 	}
@@ -74,8 +89,9 @@ func runSleepers(shard site.Talk) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	m.began = time.Now()
 	go collectEarly(context.Background())
-	go m.wake(context.Background())
+	go m.work(context.Background(), m.run)
 	return shard.Decode(new(bool)) // which ends when the shard hangs up
 }
 
@@ -85,15 +101,30 @@ type morning struct {
 	template *client.Client
 	final    kt.SignedRoot
 	began    time.Time
-	idle     time.Duration // the processor time used before
-
-	mu       sync.Mutex
-	outcomes *gob.Encoder
+	toldCPU  atomic.Int64 // the processor time that has been accounted for
 }
 
-type sleeper struct {
-	outcome
-	phone *client.Client
+// lender is one shard's roll, as the process sees it.
+type lender struct {
+	address    string
+	own        bool
+	restsUntil atomic.Int64 // in Unix nanoseconds
+	untold     chan outcome
+	done       atomic.Bool
+}
+
+// call fails only for another shard, which lends again whatever is lost.
+func (l *lender) call(ctx context.Context, path string, limit time.Duration, question, answer any) (ok bool) {
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if !l.own {
+		return callGob(limited, l.address, path, question, answer) == nil
+	}
+	err := callGob(ctx, l.address, path, question, answer)
+	if err != nil && ctx.Err() == nil {
+		log.Fatal("the sleepers' process: ", err)
+	}
+	return err == nil
 }
 
 func (m *morning) connect() error {
@@ -107,78 +138,126 @@ func (m *morning) connect() error {
 	return err
 }
 
-// wake brings every sleeper back now. Each asks first for the final head and then catches up, so
-// an edge that serves them in order makes all the first requests before any of the second.
-func (m *morning) wake(ctx context.Context) {
-	m.began, m.idle = time.Now(), site.OwnCPU()
-	awake := make([]sleeper, len(m.States))
-	for _, step := range []func(context.Context, *sleeper) error{m.prove, m.close} {
-		_ = host.Each(host.OS{}, len(awake), m.InFlight, func(i int) error { // each failure is in an outcome
-			if s := &awake[i]; s.Failure == "" {
-				s.Sleeper = i
-				m.tell(s, step(ctx, s))
+// work has run do errands, InFlight at a time, until ctx ends.
+func (m *morning) work(ctx context.Context, run func(_ context.Context, _ errand, tell func(outcome))) {
+	m.toldCPU.Store(int64(site.OwnCPU()))
+	var running sync.WaitGroup
+	defer running.Wait()
+	lenders, tasks := make([]*lender, len(m.Rolls)), make(chan func())
+	for i, address := range m.Rolls {
+		lenders[i] = &lender{address: address, own: i == m.Own, untold: make(chan outcome, 2*m.InFlight)}
+		running.Go(func() { m.tell(ctx, lenders[i]) })
+	}
+	for range m.InFlight {
+		running.Go(func() {
+			for task := range tasks {
+				task()
 			}
-			return nil
 		})
 	}
-}
-
-func (m *morning) tell(s *sleeper, failure error) {
-	if failure != nil {
-		s.Failure, s.phone = failure.Error(), nil
-	}
-	s.After, s.CPU = time.Since(m.began), site.OwnCPU()-m.idle
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if err := m.outcomes.Encode(&s.outcome); err != nil {
-		log.Fatal("the sleepers' process: ", err)
-	}
-	s.Report, s.Refusals, s.Refusal = nil, 0, ""
-}
-
-// ask makes one of a sleeper's calls until it is not refused, and counts its bytes.
-func (m *morning) ask(ctx context.Context, s *sleeper, call func(context.Context) error) error {
-	meter := &phone.Meter{LastMile: true}
-	defer func() { s.Bytes += meter.Bytes.Load() }()
-	return phone.Persist(ctx, m.began.Add(m.Patience), func() error {
-		err := call(meter.On(ctx))
-		if err != nil {
-			s.Refusals, s.Refusal = s.Refusals+1, err.Error()
-		}
-		return err
+	defer close(tasks)
+	_ = host.Each(host.OS{}, feeders, feeders, func(int) error { // none fails
+		m.feed(ctx, lenders, func(l *lender, e errand) {
+			tasks <- func() { run(ctx, e, func(o outcome) { l.untold <- o }) }
+		})
+		return nil
 	})
+}
+
+// feed starts errands until every roll has finished. Each sleeper asks first for the final head and then catches up, so an
+// edge that serves them in order makes all the first requests before any of the second.
+func (m *morning) feed(ctx context.Context, all []*lender, start func(*lender, errand)) {
+	borrow := func(l *lender, latest sleeperStep) (found bool) {
+		var lent loan
+		if l.done.Load() || time.Now().UnixNano() < l.restsUntil.Load() {
+			return false
+		}
+		if !l.call(ctx, lendPath, borrowLimit, request{m.Own, latest, 1 + m.InFlight/loansInFlight}, &lent) {
+			l.restsUntil.Store(time.Now().Add(lenderRest).UnixNano())
+			return false
+		}
+		l.done.Store(lent.Last)
+		for _, e := range lent.Errands {
+			start(l, e)
+		}
+		return len(lent.Errands) > 0
+	}
+	own, others := all[m.Own], slices.Delete(slices.Clone(all), m.Own, m.Own+1)
+	for latest := proving; slices.ContainsFunc(all, func(l *lender) bool { return !l.done.Load() }); latest = closing {
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		for borrow(own, latest) {
+		}
+		for _, other := range others {
+			for borrow(other, latest) {
+				for borrow(own, latest) {
+				}
+			}
+		}
+		if latest == closing && host.Sleep(ctx, host.OS{}, idlePause*time.Duration(len(all))) != nil {
+			return
+		}
+	}
+}
+
+// tell passes outcomes on to their shard.
+func (m *morning) tell(ctx context.Context, l *lender) {
+	for {
+		told := outcomes{Shard: m.Own}
+		select {
+		case o := <-l.untold:
+			told.All = append(told.All, o)
+		case <-ctx.Done():
+			return
+		}
+		for range len(l.untold) {
+			told.All = append(told.All, <-l.untold)
+		}
+		used := site.OwnCPU()
+		told.CPU = used - time.Duration(m.toldCPU.Swap(int64(used)))
+		l.call(ctx, settlePath, tellingLimit, &told, new(bool))
+		_ = host.Sleep(ctx, host.OS{}, tellingPause) // if ctx has ended, so does the loop
+	}
 }
 
 // errEarlyHead is what a server gives that has yet to hear of the seal.
 var errEarlyHead = &client.RefusedError{Err: api.Errorf(api.Behind, "the head is not yet the final one")}
 
-func (m *morning) prove(ctx context.Context, s *sleeper) (err error) {
-	s.phone, err = m.template.Restore(m.States[s.Sleeper])
-	if err != nil {
-		return err
-	}
-	m.States[s.Sleeper] = nil
-	return m.ask(ctx, s, func(ctx context.Context) error {
-		head, err := s.phone.Refresh(ctx, 0)
-		switch {
-		case err != nil:
+// run does an errand, and repeats its call until that is not refused.
+func (m *morning) run(ctx context.Context, e errand, tell func(outcome)) {
+	o, meter := outcome{Sleeper: e.Sleeper, Step: e.Step}, &phone.Meter{LastMile: true}
+	sleeper, err := m.template.Restore(e.State)
+	if err == nil {
+		err = phone.Persist(ctx, m.began.Add(m.Patience), func() error {
+			err := m.take(meter.On(ctx), sleeper, &o)
+			if err != nil {
+				tell(outcome{Sleeper: e.Sleeper, Step: e.Step, Refusal: err.Error()})
+			}
 			return err
-		case head.Size < m.final.Size && !head.Sealed:
-			return errEarlyHead
-		}
-		return dormant.CheckFinal(&head, m.final)
-	})
+		})
+	}
+	if o.Bytes = e.Bytes + meter.Bytes.Load(); err != nil {
+		o.Failure = err.Error()
+	}
+	tell(o)
 }
 
-func (m *morning) close(ctx context.Context, s *sleeper) error {
-	var report client.Report
-	err := m.ask(ctx, s, func(ctx context.Context) (err error) {
-		report, err = s.phone.Monitor(ctx)
+// take tries a sleeper's step, and notes in o what comes of it.
+func (m *morning) take(ctx context.Context, sleeper *client.Client, o *outcome) error {
+	if o.Step == closing {
+		report, err := sleeper.Monitor(ctx)
+		for i := range report.Logs {
+			report.Logs[i].Uncompared = nil // an error cannot be encoded
+		}
+		o.Report = &report
 		return err
-	})
-	for i := range report.Logs {
-		report.Logs[i].Uncompared = nil // an error cannot be encoded
 	}
-	s.Report, s.phone = &report, nil
-	return err
+	head, err := sleeper.Refresh(ctx, 0)
+	switch {
+	case err != nil:
+		return err
+	case head.Size < m.final.Size && !head.Sealed:
+		return errEarlyHead
+	}
+	o.State = sleeper.Export()
+	return dormant.CheckFinal(&head, m.final)
 }

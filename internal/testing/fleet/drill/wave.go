@@ -6,9 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
+	"net/http"
 	"runtime"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
@@ -55,10 +60,19 @@ type wave struct {
 	*Drill
 	devices []dormant.Device
 	process *site.Child
+	roll    *roll
+	// returned is set once the sleepers are back. Until then the roll lends nothing.
+	returned atomic.Pointer[comeback]
 
 	// These change only while the recorder is held.
-	closed, failed int
-	refusal        string // the last
+	failed  int
+	refusal string // the last
+}
+
+// comeback is the moment of the sleepers' return.
+type comeback struct {
+	final kt.SignedRoot
+	at    time.Time
 }
 
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
@@ -77,12 +91,16 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 			return err
 		}
 	}
+	room, err := w.openRoll()
+	if err != nil {
+		return err
+	}
 	w.process, err = site.StartChild(ctx, sleepersRole, startIdle)
 	if err != nil {
 		return err
 	}
 	d.later(w.process.Stop)
-	if err := w.process.Ask(w.bedroom(), new(bool)); err != nil {
+	if err := w.process.Ask(room, new(bool)); err != nil {
 		return fmt.Errorf("starting the sleepers' process: %w", err)
 	}
 	d.Record.Note(func(run *measure.Run) {
@@ -91,8 +109,8 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 	return nil
 }
 
-// bedroom takes the sleepers' states from them.
-func (w *wave) bedroom() *bedroom {
+// openRoll moves the sleepers' states to a roll, which it serves until the run ends, and returns what their process must know.
+func (w *wave) openRoll() (*bedroom, error) {
 	// One in 120 can each take a second, and all will still have closed in two minutes.
 	inFlight := cmp.Or(int(w.InFlight), max(len(w.devices)/120, 32*runtime.GOMAXPROCS(0)))
 	room := &bedroom{Dir: w.Dir, Access: w.Access, InFlight: inFlight, Patience: w.Patience}
@@ -101,10 +119,46 @@ func (w *wave) bedroom() *bedroom {
 	if w.Profile != "" {
 		room.Profile = w.Profile + ".sleepers"
 	}
+	states := make([][]byte, len(w.devices))
 	for i := range w.devices {
-		room.States, w.devices[i].State = append(room.States, w.devices[i].State), nil
+		states[i], w.devices[i].State = w.devices[i].State, nil
 	}
-	return room
+	w.roll, room.Rolls = newRoll(states), []string{"127.0.0.1:0"}
+	if len(w.Rolls) == w.Shard.Count {
+		room.Rolls, room.Own = slices.Clone(w.Rolls), w.Shard.Index
+	}
+	listener, err := net.Listen("tcp", room.Rolls[room.Own])
+	if err != nil {
+		return nil, fmt.Errorf("serving the sleepers' roll: %w", err)
+	}
+	room.Rolls[room.Own] = listener.Addr().String()
+	calls := http.NewServeMux()
+	calls.Handle("POST "+lendPath, serveGob(w.lend))
+	calls.Handle("POST "+settlePath, serveGob(func(told *outcomes) (bool, error) { return true, w.settle(told, told.Shard != room.Own) }))
+	server := &http.Server{Handler: calls, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // which ends only when it is closed
+	w.later(server.Close)
+	return room, nil
+}
+
+func (w *wave) lend(q *request) (loan, error) {
+	if w.returned.Load() == nil {
+		return loan{}, nil
+	}
+	return w.roll.lend(*q, time.Now()), nil
+}
+
+// settle judges what a process has done for this shard's sleepers.
+func (w *wave) settle(told *outcomes, elsewhere bool) error {
+	returned := w.returned.Load()
+	if returned == nil || slices.ContainsFunc(told.All, func(o outcome) bool { return o.Sleeper < 0 || o.Sleeper >= len(w.devices) }) {
+		return errors.New("no such sleeper has returned")
+	}
+	w.Record.Note(func(run *measure.Run) { run.Wave.OwnCPU += told.CPU })
+	for i := range told.All {
+		w.take(&told.All[i], returned, elsewhere)
+	}
+	return nil
 }
 
 func (w *wave) play(ctx context.Context, d *Drill) error {
@@ -161,8 +215,11 @@ func (w *wave) hurryMove(ctx context.Context) error {
 func (w *wave) describe(last *measure.Wave) (text string) {
 	w.Record.Note(func(run *measure.Run) {
 		now, period := &run.Wave, waveProgressPeriod.Seconds()
-		text = fmt.Sprintf("%d proved, %d closed (%.0f/s), %d failed; their process uses %.1f cores",
+		text = fmt.Sprintf("%d proved, %d closed (%.0f/s), %d failed; they use %.1f cores",
 			now.Proved, now.Closed, float64(now.Closed-last.Closed)/period, w.failed, (now.OwnCPU-last.OwnCPU).Seconds()/period)
+		if now.Elsewhere > 0 {
+			text += fmt.Sprintf("; other shards closed %d", now.Elsewhere)
+		}
 		if now.Repeats > last.Repeats {
 			text += fmt.Sprintf("; %d calls repeated, the last after: %s", now.Repeats-last.Repeats, w.refusal)
 		}
@@ -175,6 +232,7 @@ func (w *wave) describe(last *measure.Wave) (text string) {
 func (w *wave) wake(ctx context.Context) error {
 	final, began, last := w.Watch.State().Head, w.Elapsed(), new(measure.Wave)
 	w.Say("%4.0f s: %d sleepers return", began.Seconds(), len(w.devices))
+	w.returned.Store(&comeback{final, time.Now()})
 	if err := w.process.Encode(final); err != nil {
 		return err
 	}
@@ -184,21 +242,23 @@ func (w *wave) wake(ctx context.Context) error {
 	defer func() {
 		w.Record.Note(func(run *measure.Run) { run.Waving = measure.Span{From: began, To: w.Elapsed()} })
 	}()
-	for w.closed+w.failed < len(w.devices) {
-		var o outcome
-		if err := w.process.Decode(&o); err != nil {
-			return cmp.Or(ctx.Err(), fmt.Errorf("the sleepers' process has ended: %w", err))
-		}
-		w.take(&o, final)
+	ended := make(chan error, 1)
+	go func() { ended <- w.process.Decode(new(bool)) }() // it sends nothing more
+	select {
+	case err := <-ended:
+		return cmp.Or(ctx.Err(), fmt.Errorf("the sleepers' process has ended: %w", err))
+	case <-w.roll.finished:
 	}
-	w.Say("%4.0f s: %d sleepers closed and %d failed in %.1f s", w.Elapsed().Seconds(), w.closed, w.failed, (w.Elapsed() - began).Seconds())
+	var closed, failed int
+	w.Record.Note(func(run *measure.Run) { closed, failed = int(run.Wave.Closed), w.failed })
+	w.Say("%4.0f s: %d sleepers closed and %d failed in %.1f s", w.Elapsed().Seconds(), closed, failed, (w.Elapsed() - began).Seconds())
 	return nil
 }
 
-// take turns a sleeper's failure into a violation, so that the others go on.
-func (w *wave) take(o *outcome, final kt.SignedRoot) {
-	if o.Failure == "" && o.Report != nil {
-		if err := w.daily.Judge.CheckClosed(&w.devices[o.Sleeper], o.Report, final); err != nil {
+// take turns a sleeper's failure into a violation, so that the others go on. A step that was lent twice is judged twice, and counted once.
+func (w *wave) take(o *outcome, returned *comeback, elsewhere bool) {
+	if o.Failure == "" && o.Refusal == "" && o.Step == closing {
+		if err := w.daily.Judge.CheckClosed(&w.devices[o.Sleeper], cmp.Or(o.Report, new(client.Report)), returned.final); err != nil {
 			o.Failure = err.Error()
 		}
 	}
@@ -206,16 +266,20 @@ func (w *wave) take(o *outcome, final kt.SignedRoot) {
 		w.Record.Violate("P4: a sleeper, %v: %s", &w.devices[o.Sleeper], o.Failure)
 	}
 	w.Record.Note(func(run *measure.Run) {
-		run.Wave.FinalSize, run.Wave.OwnCPU = uint64(final.Size), max(run.Wave.OwnCPU, o.CPU)
-		run.Wave.Repeats, w.refusal = run.Wave.Repeats+uint64(o.Refusals), cmp.Or(o.Refusal, w.refusal)
-		switch {
+		now := time.Now()
+		run.Wave.FinalSize = uint64(returned.final.Size)
+		switch first := w.roll.settle(o, now); {
+		case o.Refusal != "":
+			run.Wave.Repeats, w.refusal = run.Wave.Repeats+1, o.Refusal
+		case !first:
+			run.Wave.Twice++
 		case o.Failure != "":
 			w.failed++
-		case o.Report == nil:
-			run.Wave.Proved, run.WaveProof = run.Wave.Proved+1, max(run.WaveProof, o.After)
+		case o.Step == proving:
+			run.Wave.Proved, run.WaveProof = run.Wave.Proved+1, now.Sub(returned.at)
 		default:
-			w.closed, run.WaveClosed = w.closed+1, max(run.WaveClosed, o.After)
-			run.Wave.Close(o.Bytes, len(o.Report.Changes))
+			run.WaveClosed = now.Sub(returned.at)
+			run.Wave.Close(o.Bytes, len(o.Report.Changes), elsewhere)
 		}
 	})
 }

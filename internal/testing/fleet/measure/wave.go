@@ -20,6 +20,9 @@ type Wave struct {
 	// OwnCPU is what the sleepers themselves used, and Repeats how many of their calls were refused.
 	OwnCPU  time.Duration `json:"own_cpu"`
 	Repeats uint64        `json:"repeats"`
+	// Elsewhere counts the sleepers that another shard's process closed, and Twice the steps that a second process did too.
+	Elsewhere uint64 `json:"elsewhere"`
+	Twice     uint64 `json:"twice"`
 	// FinalSize is that of the old log.
 	FinalSize uint64 `json:"final_size"`
 	// Sizes counts the sleepers by their bytes, each byte standing for a microsecond.
@@ -30,8 +33,11 @@ type Wave struct {
 const sleeperBudget = 500_000
 
 // Close counts a sleeper that has closed the old log's history.
-func (w *Wave) Close(bytes uint64, changes int) {
+func (w *Wave) Close(bytes uint64, changes int, elsewhere bool) {
 	w.Closed++
+	if elsewhere {
+		w.Elsewhere++
+	}
 	w.Changes += uint64(changes)
 	w.Bytes += bytes
 	w.Sizes.Add(time.Duration(bytes) * time.Microsecond)
@@ -50,6 +56,8 @@ func (w *Wave) merge(other *Wave) {
 	w.Heavy += other.Heavy
 	w.OwnCPU += other.OwnCPU
 	w.Repeats += other.Repeats
+	w.Elsewhere += other.Elsewhere
+	w.Twice += other.Twice
 	w.FinalSize = max(w.FinalSize, other.FinalSize)
 	w.Sizes.Merge(other.Sizes)
 }
@@ -71,6 +79,8 @@ type WaveReport struct {
 	PhoneCPU          float64 `json:"phone_cpu_ms"` // for each sleeper
 	PhoneCores        float64 `json:"phone_cores"`
 	Repeats           uint64  `json:"calls_repeated"`
+	Elsewhere         uint64  `json:"closed_by_other_shards"`
+	Twice             uint64  `json:"steps_done_twice"`
 	FinalFrontier     int     `json:"final_frontier"` // how many entries it has
 }
 
@@ -81,8 +91,8 @@ func (w *Wave) report(length time.Duration) *WaveReport {
 	}
 	return &WaveReport{
 		Sleepers: w.Sleepers, Proved: w.Proved, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
-		FinalFrontier: bits.OnesCount64(w.FinalSize),
-		PhoneCPU:      ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
+		FinalFrontier: bits.OnesCount64(w.FinalSize), Elsewhere: w.Elsewhere, Twice: w.Twice,
+		PhoneCPU: ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
 		P50:               w.Sizes.Millis(0.5), P99: w.Sizes.Millis(0.99), Max: w.Sizes.Millis(1),

@@ -34,3 +34,11 @@ func (s *Spec) Machines() []int {
 func (s *Spec) BarrierAddress() string {
 	return net.JoinHostPort(s.host(s.Generators()[0]), strconv.Itoa(s.FirstPort-2))
 }
+
+// RollAddresses returns where each generator shares out its sleepers, at the ports before the barrier's.
+func (s *Spec) RollAddresses() (addresses []string) {
+	for shard, machine := range s.Generators() {
+		addresses = append(addresses, net.JoinHostPort(s.host(machine), strconv.Itoa(s.FirstPort-3-shard)))
+	}
+	return addresses
+}
