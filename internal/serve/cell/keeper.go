@@ -54,27 +54,29 @@ func (q *keeperRequest) Code(c *wire.Codec) {
 }
 
 // eachKept answers a request with what encode makes of each of its partitions. Peers' lookups wait for
-// the answer or are dear without it, so it takes no turn, and yields the processor between partitions.
+// the answer or are dear without it, so it takes no turn, and shares the partitions among a few tasks.
 func (c *Cell) eachKept(ctx context.Context, q *keeperRequest, encode func(Keeper, top.Shape, epoch.Partition) ([]byte, error)) (*blobs, error) {
 	shape := top.Shape{Bits: c.Place().Log.PartitionBits, Depth: q.depth}
 	if q.depth < int(shape.Bits) {
 		return nil, api.Errorf(api.Invalid, "a top must reach the partitions")
 	}
-	answers := make(blobs, len(q.partitions))
+	answers, keepers := make(blobs, len(q.partitions)), make([]Keeper, len(q.partitions))
 	for i, p := range q.partitions {
 		held, err := c.local(ctx, p.Range(), q.entries[len(q.entries)-1].Size())
 		if err != nil {
 			return nil, err
 		}
-		keeper, ok := held.(Keeper)
-		if !ok {
+		if keepers[i], _ = held.(Keeper); keepers[i] == nil {
 			return nil, api.NotHeld.Refusal("")
 		}
-		if answers[i], err = encode(keeper, shape, p); err != nil {
-			return nil, err
-		}
 	}
-	return &answers, nil
+	err := host.Each(c.env.Host, len(answers), tasksPerCall, func(i int) (err error) {
+		if err = ctx.Err(); err == nil {
+			answers[i], err = encode(keepers[i], shape, q.partitions[i])
+		}
+		return err
+	})
+	return &answers, err
 }
 
 func (c *Cell) serveSubtrees(ctx context.Context, q *keeperRequest) (*blobs, error) {

@@ -70,7 +70,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if r.cell.trails == nil {
 		return r.gatherPaths(queries, paths)
 	}
-	view, err := r.topFor(queries)
+	view, err := r.topFor(queries, TopPatience)
 	if err != nil {
 		return err
 	}

@@ -17,8 +17,10 @@ import (
 const (
 	// keptViews is at how many of the latest heads a search can use the top.
 	keptViews = 3
-	// topPatience is how long a reader waits for the top to reach an entry, since gathering costs many times as much.
-	topPatience = 150 * time.Millisecond
+	// TopPatience is how long a search waits for the top to reach an entry, before it gathers. Few need an entry so new.
+	TopPatience = 20 * time.Millisecond
+	// levelsPatience is the same for an edge that wants the upper levels, since shallow ones would lengthen all its answers.
+	levelsPatience = 400 * time.Millisecond
 )
 
 // views is the top at the latest heads, as readers see it.
@@ -33,6 +35,14 @@ func (v *views) all() []*top.View {
 		return *all
 	}
 	return nil
+}
+
+// TopSize returns the size that the top has reached, or zero if there is none.
+func (c *Cell) TopSize() kt.Size {
+	if all := c.views.all(); len(all) > 0 {
+		return all[0].Size()
+	}
+	return 0
 }
 
 // with returns a view that has the entries of some queries, or nil.
@@ -52,8 +62,8 @@ func (v *views) isDue(entry kt.Position) bool {
 }
 
 // topFor returns a view of the top that has the entries of some queries, or nil if they must be gathered.
-// It waits briefly for an entry that is on its way.
-func (r *Reader) topFor(queries []kt.PathQuery) (*top.View, error) {
+// It has some patience for an entry that is on its way.
+func (r *Reader) topFor(queries []kt.PathQuery, patience time.Duration) (*top.View, error) {
 	views := &r.cell.views
 	if view := views.with(queries); view != nil || len(queries) == 0 || len(views.all()) == 0 {
 		return view, nil
@@ -61,7 +71,7 @@ func (r *Reader) topFor(queries []kt.PathQuery) (*top.View, error) {
 	last := slices.MaxFunc(queries, func(a, b kt.PathQuery) int { return cmp.Compare(a.Entry, b.Entry) }).Entry
 	if !r.lane.ReadsPast() && views.isDue(last) {
 		err := r.aside(func() error {
-			_ = views.changed.Until(r.ctx, r.cell.env.Host, topPatience, func() bool { return !views.isDue(last) }) // or else it gathers
+			_ = views.changed.Until(r.ctx, r.cell.env.Host, patience, func() bool { return !views.isDue(last) }) // or else it gathers
 			return r.ctx.Err()
 		})
 		if err != nil {
@@ -74,7 +84,7 @@ func (r *Reader) topFor(queries []kt.PathQuery) (*top.View, error) {
 // Levels returns a reader that is also a kt.LevelReader for the entries that searches read at a size, and
 // down to which depth. That is zero if the server has no top at that size.
 func (r *Reader) Levels(size kt.Size) (_ kt.PrefixReader, depth int, err error) {
-	if _, err := r.topFor([]kt.PathQuery{{Entry: size.Last()}}); err != nil {
+	if _, err := r.topFor([]kt.PathQuery{{Entry: size.Last()}}, levelsPatience); err != nil {
 		return nil, 0, err
 	}
 	for _, view := range r.cell.views.all() {
@@ -90,8 +100,8 @@ type levelReader struct {
 	kt.LevelReader
 }
 
-// measureTop adds the metrics of the top, and returns the counter of its builds.
-func (c *Cell) measureTop(registry prometheus.Registerer) prometheus.Counter {
+// measureTop adds the metrics of the top, and returns those that its task must feed.
+func (c *Cell) measureTop(registry prometheus.Registerer) (builds prometheus.Counter, steps prometheus.ObserverVec) {
 	gauge := func(name, help string, read func(*top.View) int64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			if all := c.views.all(); len(all) > 0 {
@@ -102,7 +112,11 @@ func (c *Cell) measureTop(registry prometheus.Registerer) prometheus.Counter {
 	}
 	gauge(TopSize, "Size of the log that the top of the prefix tree has reached, or 0 if there is no top.", func(v *top.View) int64 { return int64(v.Size()) })
 	gauge("keyferry_top_bytes", "Memory that the top of the prefix tree holds.", (*top.View).Bytes)
-	return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: TopBuilds, Help: "Times that the top of the prefix tree was built afresh."})
+	builds = promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: TopBuilds, Help: "Times that the top of the prefix tree was built afresh."})
+	return builds, promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "keyferry_top_step_seconds", Buckets: prometheus.ExponentialBuckets(0.004, 2, 10),
+		Help: "Time that each stage of adding an entry to the top took: asking the keepers, hashing, and patching the trails.",
+	}, []string{"stage"})
 }
 
 // TopSize and TopBuilds are the names of two of the top's metrics.

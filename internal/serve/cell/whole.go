@@ -61,7 +61,7 @@ const (
 )
 
 var (
-	changesPatience  = rpc.Patience{250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second}
+	changesPatience  = rpc.Patience{500 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second}
 	subtreesPatience = rpc.Patience{2 * time.Second, 5 * time.Second, 15 * time.Second}
 )
 
@@ -74,11 +74,13 @@ type topFollower struct {
 	// keepers is apart from Cell.peers, since a keeper that lacks these calls or is late for one may serve paths well.
 	keepers rpc.Peers
 	builds  prometheus.Counter
+	steps   prometheus.ObserverVec
 }
 
 // FollowTop keeps the top of the whole tree until ctx ends.
 func (c *Cell) FollowTop(ctx context.Context, options Following) error {
-	f := &topFollower{Cell: c, Following: options, keepers: c.env.Peers(), builds: c.measureTop(c.env.Metrics)}
+	f := &topFollower{Cell: c, Following: options, keepers: c.env.Peers()}
+	f.builds, f.steps = c.measureTop(c.env.Metrics)
 	for rest := leastRest; ctx.Err() == nil; {
 		err := f.advance(ctx)
 		if c.views.stalled.Store(err != nil); err == nil {
@@ -174,6 +176,12 @@ func (f *topFollower) step(ctx context.Context, tip Tip) error {
 	shape, entry := top.Shape{Bits: f.Place().Log.PartitionBits, Depth: f.view.Depth()}, kt.Position(f.view.Size())
 	partitions := shape.Bits.All().Len()
 	leaves, deltas := make([][]top.Change, partitions), make([]top.Delta, partitions)
+	began := f.env.Host.Uptime()
+	end := func(stage string) {
+		now := f.env.Host.Uptime()
+		f.steps.WithLabelValues(stage).Observe((now - began).Seconds())
+		began = now
+	}
 	err := f.askKeepers(ctx, keeperJob{
 		call: changesCall, serve: f.serveChanges, patience: changesPatience, perCall: partitions,
 		request:    keeperRequest{depth: shape.Depth, entries: []kt.Position{entry}, mostLeaves: max(int(f.Budget/8/top.ChangeBytes)/partitions, leastChanges)},
@@ -187,13 +195,16 @@ func (f *topFollower) step(ctx context.Context, tip Tip) error {
 	if err != nil {
 		return err
 	}
+	end("ask")
 	entries := kt.SearchEntries(tip.Log, entry.Size(), f.Window)
 	view := f.view.Next(entries, deltas, f.pause)
 	if err := checkRoot(view, tip); err != nil {
 		f.giveUp() // since the fault may be in its own memory
 		return err
 	}
+	end("hash")
 	f.publish(&top.Step{View: view, Log: tip.Log, Continues: true, Changes: slices.Concat(leaves...)})
+	end("patch")
 	return nil
 }
 

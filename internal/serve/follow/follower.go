@@ -39,6 +39,8 @@ type Options struct {
 	// Confirmed is shown each head that the store agrees with, before any reader sees it.
 	// It may be nil.
 	Confirmed func(*epoch.Head)
+	// TopSize returns the size that the top of the whole tree has reached, or zero if there is none. It may be nil.
+	TopSize func() kt.Size
 	// ReadErasures is for lease.Keeper.KeepSealed, and CheckErasures for lease.Server.
 	ReadErasures, CheckErasures func(context.Context) error
 	// ForwardBytes is the memory for the epochs that a lookup server keeps for others, beyond the last two.

@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -19,7 +20,7 @@ type View struct {
 	Head  *epoch.Head
 
 	since    time.Duration // the uptime at which the head arrived
-	previous *View         // has no previous of its own
+	previous *View         // the chain has mostPrevious views at most
 }
 
 // Disk returns the store of a replica's view.
@@ -31,7 +32,7 @@ func (v *View) Held() epoch.Range { return v.Store.Range() }
 // Size returns the size of the view's head.
 func (v *View) Size() kt.Size { return v.Head.Size() }
 
-// Signature returns that of the view's head or of the one before, given its size. For any other size it returns nil.
+// Signature returns that of the view's head or of one just before, given its size. For any other size it returns nil.
 func (v *View) Signature(size kt.Size) []byte {
 	for ; v != nil; v = v.previous {
 		if v.Size() == size {
@@ -69,14 +70,37 @@ func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration)
 // spread is how long a new head may take to reach a replica's peers.
 const spread = 200 * time.Millisecond
 
-// Settled returns the view before v if that is large enough and v is so new that a proof at it
-// might have to wait for a peer. Otherwise it returns v, as it does to a client with no head yet.
+// mostPrevious is by how many heads an answer may be behind its server. An edge passes over a server whose answers lack more.
+const mostPrevious = 2
+
+// Settled returns the view at which to answer a client that holds a head of some size. That is an earlier view than v if the top
+// has reached only that, or if v is so new that a proof at it might have to wait for a peer.
+// A client with no head yet may have just learnt of an update elsewhere, so it gets v unless the top is slow to reach that.
 func (f *Follower) Settled(v *View, size kt.Size) *View {
-	whole := v.Held().Len() == len(v.Head.States)
-	if !whole && size > 0 && v.previous != nil && v.previous.Size() >= size && f.env.Host.Uptime()-v.since < spread {
-		return v.previous
+	wanted, age := v.Size(), f.env.Host.Uptime()-v.since
+	if whole := v.Held().Len() == len(v.Head.States); whole || size == 0 && age < cell.TopPatience {
+		return v
+	}
+	if size > 0 && age < spread {
+		wanted--
+	}
+	if f.options.TopSize != nil && age < mostPrevious*f.Place().Log.Period { // or a top that is stuck would hide the log's last head
+		if top := f.options.TopSize(); top > 0 && top+mostPrevious >= v.Size() {
+			wanted = min(wanted, top)
+		}
+	}
+	for v.previous != nil && v.Size() > max(wanted, size) {
+		v = v.previous
 	}
 	return v
+}
+
+// recalled returns a copy of v for a later view's chain, which is so many views long at most.
+func (v *View) recalled(views int) *View {
+	if v == nil || views == 0 {
+		return nil
+	}
+	return &View{Store: v.Store, Head: v.Head, previous: v.previous.recalled(views - 1)}
 }
 
 // advance returns the view of the store's latest head, which is nil if it has none.
@@ -87,7 +111,7 @@ func (l *life) advance() *View {
 	}
 	v := &View{Store: l.store, Head: head, since: l.env.Host.Uptime()}
 	if before != nil && before.Size()+1 == v.Size() {
-		v.previous = &View{Store: l.store, Head: before.Head}
+		v.previous = before.recalled(mostPrevious)
 	}
 	l.latest.Store(v)
 	return v

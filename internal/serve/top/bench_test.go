@@ -60,13 +60,15 @@ func BenchmarkStartPaths(b *testing.B) {
 	b.ReportMetric(float64(v.Bytes())/1e6, "MB")
 }
 
-// BenchmarkNext is one epoch of 3,000 leaves, with its share of the merges.
+var benchLeaves = flag.Int("leaves", 3000, "in each of BenchmarkNext's epochs; a move at full pace has 33,000")
+
+// BenchmarkNext is one epoch, with its share of the merges.
 func BenchmarkNext(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 2))
 	v := busyView(r)
 	for b.Loop() {
 		b.StopTimer()
-		deltas := changed(r, 3000)
+		deltas := changed(r, *benchLeaves)
 		b.StartTimer()
 		v = v.Next(kt.Frontier(v.Size()+1), deltas, func() {})
 	}

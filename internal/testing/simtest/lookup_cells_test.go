@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // TestLookupCellSeeds is TestTrailSeeds for logs whose phones call lookup cells, half of the time through an edge.
@@ -181,5 +183,36 @@ func TestFourTimesTheReplicasInLookupCellsAtLeastHalveEachDisk(t *testing.T) {
 	of16, of64 := largest(8), largest(32)
 	if t.Logf("the fullest of 16 holds %d bytes, and of 64 %d", of16, of64); 2*of64 > of16 {
 		t.Error("that is not half")
+	}
+}
+
+// In a move at full pace the keepers' hashes take a good part of a period, and some take longer than one.
+func TestLookupsAreAnsweredAtTheHeadThatTheTopHasReached(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			c, labels := startWide(t)
+			writer, load, slowed := c.newPhone(), &crowd{cluster: c}, map[string]time.Duration{}
+			c.Net.Delay = func(m sim.Message) time.Duration {
+				if now := c.Elapsed(); m.Method == "changes-1" && m.Answer && now-slowed[m.To.Name] > 5*time.Second {
+					c.After(delay, func() { slowed[m.To.Name] = now })
+					return delay
+				}
+				return 0
+			}
+			load.every(time.Second/4, func() { c.must(second(c.save(writer, fmt.Sprint("other-", c.Rand.IntN(1000))))) })
+			var slowest, oldest time.Duration
+			for i := range 600 {
+				search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: kt.Size(i % 2), Label: []byte(pick(c, labels))}.Encode()}
+				began := c.Elapsed()
+				reply, err := c.RoundTrip(ctx, "old-a-1", &search)
+				c.must(err)
+				slowest = max(slowest, c.Elapsed()-began)
+				oldest = max(oldest, time.Duration(status(c, protocol.ReplicaStatus, "old-a-1").Head.Size-kt.UnverifiedSize(reply.Body))*time.Second)
+				c.Sleep(20 * time.Millisecond)
+			}
+			if load.stop(); slowest > 45*time.Millisecond || oldest > 2*time.Second {
+				t.Errorf("a lookup took %v, and one's head was %v behind its server's", slowest, oldest)
+			}
+		})
 	}
 }
