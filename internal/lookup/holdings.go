@@ -27,11 +27,10 @@ type holdings struct {
 	vrf     *kt.VRFKey
 	// reserved has the labels about this log and those before it. Every phone asks for them, so
 	// every server holds them, with the one step that shows each to be absent.
-	reserved    map[epoch.LabelHash]kt.Step
-	commonPaths *pathCache
-	shares      atomic.Pointer[shares]
-	placing     sync.Mutex    // held while shares is worked out for a new layout
-	surveyed    chan struct{} // closed once the other servers have been asked for their shares
+	reserved map[epoch.LabelHash]kt.Step
+	shares   atomic.Pointer[shares]
+	placing  sync.Mutex    // held while shares is worked out for a new layout
+	surveyed chan struct{} // closed once the other servers have been asked for their shares
 
 	follower *follow.Follower
 	cell     *cell.Cell
@@ -44,7 +43,7 @@ type holdings struct {
 }
 
 func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {
-	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}, commonPaths: newPathCache(), surveyed: make(chan struct{})}
+	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}, surveyed: make(chan struct{})}
 	h.shares.Store(new(shares))
 	place := locator.Place()
 	for _, log := range place.Cluster.Logs[:slices.Index(place.Cluster.Logs, place.Log)+1] {

@@ -3,7 +3,6 @@ package lookup
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/cell"
@@ -20,7 +19,7 @@ type anyTree struct {
 	present *paged.Reader
 	store   *paged.Store
 	history cell.Reader
-	common  *pathCache // nil unless the query is about a reserved label
+	common  bool // the query is about a reserved label
 
 	earlier []bool // by query
 	queries []kt.PathQuery
@@ -30,9 +29,7 @@ type anyTree struct {
 func (t *anyTree) open(ctx context.Context, h *holdings, store *paged.Store, present *paged.Reader, q *query.Query) {
 	t.present, t.store, t.history.Size = present, store, store.Head().Size()
 	t.history.Reset(ctx, h.cell, store.Log(), store, max(q.Lane, cell.Owner), &q.Turn) // history may have to come from the disk
-	if t.common = nil; q.Labelled && !q.NeedsHolder() {
-		t.common = h.commonPaths
-	}
+	t.common = q.Labelled && !q.NeedsHolder()
 }
 
 // close drops what t holds of the store, and reports whether the request has needed a peer.
@@ -52,8 +49,8 @@ func (t *anyTree) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if errors.Is(err, paged.ErrPassed) { // one of those entries has just become an earlier one
 		return t.ReadPaths(queries, paths)
 	}
-	if err == nil && t.common != nil {
-		err = t.readSome(commonPaths{t.common, t.store.Log(), &t.history}, true, queries, paths)
+	if err == nil && t.common {
+		err = t.readSome(t.history.Common(), true, queries, paths)
 	} else if err == nil {
 		err = t.readSome(&t.history, true, queries, paths)
 	}
@@ -65,7 +62,7 @@ func (t *anyTree) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 
 // ReadLevel implements kt.LevelReader, for a landmark.
 func (t *anyTree) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
-	return under == 1 && t.history.Level(entry, nodes) == nil && !slices.Contains(nodes, kt.Hash{})
+	return cell.Landmarks{Reader: &t.history}.ReadLevel(entry, under, nodes)
 }
 
 // readSome has a reader answer the queries about earlier entries, or else the others.

@@ -102,6 +102,7 @@ type session struct {
 func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (readers read.Readers, err error) {
 	s.query = q
 	s.prefix.Reset(ctx, s.cell, v.Store.Log(), v.Disk(), q.Lane, &q.Turn)
+	s.prefix.Size = v.Size()
 	if err := s.awaitErasures(ctx, q, v, size); err != nil {
 		return readers, err
 	}
@@ -109,13 +110,17 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	switch {
 	case q.Op == api.OpTop && !q.Closing:
 		err = s.openLevels(&readers, &q.Top, size)
+	case q.Op == api.OpTop && s.cell.Place().Own().Lookups: // another cell's peers may be of 0.6.1, which gives no levels
+		readers.Prefix, readers.Tops = cell.Landmarks{Reader: &s.prefix}, s.deepTops
 	case q.NeedsHolder():
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
 		if err = v.Disk().AwaitLabel(q.Hash, &q.Turn); err == nil {
 			readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 		}
 	case q.Labelled:
-		readers.Label, err = s.openReserved(ctx, q.Label, size)
+		if readers.Label, err = s.openReserved(ctx, q.Label, size); q.Lane.ReadsPast() {
+			readers.Prefix = s.prefix.Common()
+		}
 	}
 	return readers, err
 }

@@ -65,6 +65,7 @@ type Replica struct {
 	holdings *holdings
 	writer   *writer
 	cache    cell.Following
+	dropTops func()
 }
 
 // New returns a replica and registers its calls. They are refused until Run has caught up.
@@ -97,6 +98,9 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		r.cache.Budget, stored = o.Budget/cacheShare+o.Spare, stored-o.Budget/cacheShare
 	}
 	r.cell = cell.New(r.env, locator, r.ownPartitions, nil, tops)
+	if r.dropTops = func() {}; locator.Place().Own().Lookups {
+		r.dropTops = r.cell.KeepTops(r.env.Disk)
+	}
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Incoming: r.cell.Expect, Confirmed: r.cell.Remember, TopSize: r.cell.TopSize,
@@ -157,6 +161,7 @@ func (r *Replica) Router() *route.Router { return r.router }
 
 // Run follows the log until ctx ends or the disk fails.
 func (r *Replica) Run(ctx context.Context) error {
+	defer r.dropTops()
 	keepErasures, err := r.erasureKeeper()
 	if err == nil {
 		err = host.All(ctx, r.env.Host, r.follower.Run, r.cell.Watch, r.followTop, r.cell.FetchTrails, r.writer.watchPredecessor, keepErasures)

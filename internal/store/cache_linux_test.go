@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -146,5 +147,21 @@ func TestOnlyAFrontOnDiskSetsItsTurnAside(t *testing.T) {
 	}
 	if waits != 1 {
 		t.Errorf("two reads of one front waited %d times", waits)
+	}
+}
+
+func TestAReplicaThatAnswersPhonesReadsItsHistoryInAtTheSeal(t *testing.T) {
+	for stripes, wanted := range []bool{false, true} {
+		disk := evicted(t, newWorkload(), 100_000)
+		if cachedPages(t, disk, "tree-0000.0.cold", 100) == 100 {
+			t.Skip("this file system keeps every page in memory")
+		}
+		s := serving(openIn(t, disk, 1<<40), benchSize)
+		s.host, s.config.Stripe.Count = host.OS{}, stripes
+		s.Head().Final, s.Head().Timestamp = true, kt.Timestamp(time.Now().UnixMilli())
+		must(t, s.warmAtSeal(t.Context()))
+		if cached := cachedPages(t, disk, "tree-0000.0.cold", 100); (cached == 100) != wanted {
+			t.Errorf("with %d stripes, %d pages of history are cached", stripes, cached)
+		}
 	}
 }

@@ -85,6 +85,16 @@ func (s *Store) Subtrees(p epoch.Partition, entry kt.Position, nodes []epoch.Roo
 	return s.readEntries(p, []kt.Position{entry}, func(c *content) error { return c.tree.Subtrees(entry, nodes) })
 }
 
+// Level is Subtrees for the hashes alone.
+func (s *Store) Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) error {
+	subtrees := make([]epoch.Root, len(nodes))
+	err := s.Subtrees(p, entry, subtrees)
+	for i := range nodes {
+		nodes[i] = subtrees[i].Hash
+	}
+	return err
+}
+
 // Added returns, in order, the keys of the leaves that an entry added to a partition.
 func (s *Store) Added(p epoch.Partition, entry kt.Position) (keys []kt.SearchKey, err error) {
 	err = s.readEntries(p, []kt.Position{entry}, func(c *content) error {

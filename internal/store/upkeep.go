@@ -28,7 +28,7 @@ const (
 // Run sweeps, trims the journal, purges erased values and scrubs. It
 // returns when ctx ends, or with the store's failure, which is ErrDamaged once anything has met damage.
 func (s *Store) Run(ctx context.Context) error {
-	return host.All(ctx, s.host, s.watch, s.keepUp, s.keepScrubbing)
+	return host.All(ctx, s.host, s.watch, s.keepUp, s.keepScrubbing, s.warmAtSeal)
 }
 
 func (s *Store) watch(ctx context.Context) error {

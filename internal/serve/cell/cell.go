@@ -32,6 +32,7 @@ type Cell struct {
 	peers    *rpc.Peers
 	classes  [lanes]rpc.Class // of the proofs that wait for peers
 	tops     *topCache
+	common   *pathCache
 	topFile  *topFile                // nil unless KeepTops was called
 	serving  atomic.Pointer[serving] // nil until Watch has begun
 	batchers sync.Map                // a route to its *batcher
@@ -50,7 +51,7 @@ type Cell struct {
 // New returns a server's Cell, and starts answering its peers. It caches about budget bytes of tops.
 // Only a lookup server has a sharing.
 func New(env *role.Env, locator *Locator, local Local, sharing Sharing, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, sharing: sharing, peers: new(env.Peers())}
+	c := &Cell{Locator: locator, env: env, local: local, sharing: sharing, peers: new(env.Peers()), common: newPathCache()}
 	c.pause = env.Scheduler.Steps(func() bool { return true })
 	c.tops = newTopCache(budget, locator.Place().Log.PartitionBits.All().Len())
 	for lane := range lanes {

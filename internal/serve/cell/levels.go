@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -15,12 +16,12 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// A landmark is a whole level of an earlier tree. By paths that takes 8,192 searches in 32 rounds, so lookup servers read it directly.
+// A landmark is a whole level of an earlier tree. By paths that takes 8,192 searches in 32 rounds, so a read tier reads it directly.
 
 // levelsCall takes encoded levelRequests, and returns the hashes for each.
-var levelsCall = rpc.Method[blobs, blobs]{Name: "levels", Callers: []layout.Role{layout.Lookup}}
+var levelsCall = rpc.Method[blobs, blobs]{Name: "levels", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 
-// LevelHoldings is the Holdings of a lookup server.
+// LevelHoldings is Holdings that landmarks can be read from.
 type LevelHoldings interface {
 	// Level sets nodes to the level of a partition that has so many. Each node with no leaf is zero.
 	Level(p epoch.Partition, entry kt.Position, nodes []kt.Hash) error
@@ -69,8 +70,16 @@ func (c *Cell) serveLevels(ctx context.Context, lane Lane, requests *blobs) (*bl
 	})
 }
 
-// Level sets nodes to the level of an entry's tree that has so many, with one call to each lookup server that it needs.
-func (r *Reader) Level(entry kt.Position, nodes []kt.Hash) error {
+// Landmarks is a Reader that is also a kt.LevelReader, for whole levels of any entry's tree.
+type Landmarks struct{ *Reader }
+
+// ReadLevel implements kt.LevelReader.
+func (l Landmarks) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
+	return under == 1 && l.level(entry, nodes) == nil && !slices.Contains(nodes, kt.Hash{})
+}
+
+// level sets nodes to the level of an entry's tree that has so many, with one call to each keeper that it needs.
+func (r *Reader) level(entry kt.Position, nodes []kt.Hash) error {
 	c, partitions := r.cell, r.cell.Place().Log.PartitionBits.All().Len()
 	each := len(nodes) / partitions
 	if each == 0 {

@@ -35,7 +35,6 @@ type search struct {
 	entries []kt.Position
 	paths   []kt.Path
 	// known is empty, or has for each entry the number of siblings, from the partition's root down, that the asker has no use for.
-	// Only lookup servers set it, since a replica of 0.5.0 would refuse it.
 	known []uint8
 }
 

@@ -151,7 +151,7 @@ func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
 			from = i + 1
 		} else if i+1 == len(queries) || queries[i+1].Key != q.Key {
 			s := search{key: q.Key, entries: r.entries[from : i+1], paths: paths[from : i+1]}
-			if known := r.known[from : i+1]; r.cell.sharing != nil && slices.Max(known) > 0 {
+			if known := r.known[from : i+1]; slices.Max(known) > 0 {
 				s.known = known
 			}
 			r.searches, from = append(r.searches, s), i+1

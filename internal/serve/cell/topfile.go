@@ -12,7 +12,7 @@ import (
 )
 
 // An owner who has missed a few versions needs the tops of dozens of entries that few others want, and joining one
-// reads every partition. So a lookup server joins a whole run of entries at once, and keeps their tops in a file.
+// reads every partition. So a server of the read tier joins a whole run of entries at once, and keeps their tops in a file.
 //
 // The file is only a cache. It has no name, and is a ring of records that are numbered as they are written. A top shares
 // each unchanged subtree with the top before it. A record's number seeds its checksum, so one that has been written

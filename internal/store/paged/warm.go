@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
 )
 
 // warmLimit is the longest that a store counts as warming. All of a log's servers may have rebooted together.
@@ -30,17 +31,14 @@ func (s *Store) warm() {
 	})
 }
 
-// waveLife is how long after its seal a log expects phones to close it in crowds.
-const waveLife = 24 * time.Hour
-
 // warmAtSeal reads history into memory once the log is sealed. The crowd that then closes the log reads nearly all of it, and
 // by single pages that would take most of a minute. Until the seal the memory is the searches'. See journal/warming-for-the-wave.md.
 func (s *Store) warmAtSeal() error {
 	if err := s.changed.Until(s.life, s.host, host.Forever, func() bool { return s.Head().Final }); err != nil {
 		return err
 	}
-	if s.host.Now().Sub(time.UnixMilli(int64(s.Head().Timestamp))) < waveLife {
-		s.warmHistory(host.AvailableMemory() / 2) // the rest is for labels' records, and for any other log
+	if room := store.WaveRoom(s.host, s.Head()); room > 0 {
+		s.warmHistory(room)
 	}
 	return nil
 }

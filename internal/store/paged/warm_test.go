@@ -70,7 +70,7 @@ func TestASealedLogReadsItsHistoryIntoMemory(t *testing.T) {
 		}
 		return s
 	}
-	for age, want := range map[time.Duration]string{time.Second: "01", waveLife: ""} {
+	for age, want := range map[time.Duration]string{time.Second: "01", 24 * time.Hour: ""} {
 		s := open(age)
 		if err := s.warmAtSeal(); err != nil || disk.cached() != want {
 			t.Errorf("%v after the seal it read the partitions %q, and not %q: %v", age, disk.cached(), want, err)

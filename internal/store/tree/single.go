@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
@@ -110,6 +111,11 @@ func (s *Single) Files() (names []string) {
 func (s *Single) isUnsaved() bool {
 	_, unsaved := s.partition.disk.(memoryDisk)
 	return unsaved
+}
+
+// WarmHistory is Tree.WarmHistory.
+func (s *Single) WarmHistory(pace checked.Pace) error {
+	return s.tree.WarmHistory([]epoch.Partition{s.partition.index}, pace)
 }
 
 // Extent returns what the partition now holds.

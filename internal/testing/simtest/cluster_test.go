@@ -78,10 +78,11 @@ type cluster struct {
 	mostVersions map[string]uint64 // likewise in a partition of each log
 	lastLookup   *lookup.Server    // the latest to start
 
-	replicaBudget int64   // of the replicas that start from now on, if not the usual
-	fileCache     int64   // likewise
-	metered       bool    // those have metrics
-	meters        []meter // one for each that has started
+	replicaBudget int64                       // of the replicas that start from now on, if not the usual
+	fileCache     int64                       // likewise
+	metered       bool                        // those have metrics
+	meters        []meter                     // one for each that has started
+	lastReplica   map[string]*replica.Replica // by log, the latest to start
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -94,6 +95,7 @@ var memo = kt.NewMemo(1 << 14)
 
 func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
 	c := &cluster{World: w, t: t, memo: memo, ready: map[string]func() bool{}, secrets: map[string][32]byte{}, audited: map[headID]kt.Hash{}}
+	c.lastReplica = map[string]*replica.Replica{}
 	if *showLogs {
 		w.Logs = os.Stdout
 	}
@@ -259,7 +261,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	if err != nil {
 		return err
 	}
-	c.ready[env.Self.Name] = r.Ready
+	c.ready[env.Self.Name], c.lastReplica[env.Self.Log] = r.Ready, r
 	serveCrossing(env.Mux, r.Router())
 	serveRoutes(env, r.Router(), r.Ready)
 	return r.Run(ctx)

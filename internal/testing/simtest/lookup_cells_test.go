@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // TestLookupCellSeeds is TestTrailSeeds for logs whose phones call lookup cells, half of the time through an edge.
@@ -214,5 +215,42 @@ func TestLookupsAreAnsweredAtTheHeadThatTheTopHasReached(t *testing.T) {
 				t.Errorf("a lookup took %v, and one's head was %v behind its server's", slowest, oldest)
 			}
 		})
+	}
+}
+
+func TestALookupCellGivesTheWaveAVotersAnswers(t *testing.T) {
+	const window = 8 * time.Second
+	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, lookupCells: []int{3, 2}, bits: 2, window: window})
+	labels := c.accounts(300)[:6]
+	for _, label := range labels {
+		c.addVersions(label, 1, []byte("\x00key"))
+		c.Sleep(window / 2)
+	}
+	c.migrate("old", operator.Pace{})
+	c.Sleep(3 * time.Second)
+	gathered := func(method string, request api.Request) int {
+		want, err := c.RoundTrip(ctx, "old-a-1", new(request))
+		c.must(err)
+		return c.gatheredBytes(method, func() {
+			if got, err := c.RoundTrip(ctx, "old-b-1", new(request)); err != nil || !slices.Equal(got.Body, want.Body) {
+				t.Errorf("an answer to %s differs, or gave %v", request.Op, err)
+			}
+		})
+	}
+	closing := func(label []byte) api.Request {
+		return api.Request{Op: api.OpOwnerClose, Closing: true, Body: kt.OwnerCloseRequest{Label: label}.Encode()}
+	}
+	for _, label := range labels {
+		gathered("paths", closing([]byte(label)))
+	}
+	reserved := closing(chain.Topics[0].Label(c.Layout.Log("old").ID()))
+	if first, again := gathered("paths", reserved), gathered("paths", reserved); again > 0 {
+		t.Errorf("closing a record of the log gathered %d bytes, and then %d", first, again)
+	}
+	v, err := c.lastReplica["old"].Router().Follower.Await(ctx, 0, 0)
+	c.must(err)
+	last := v.Store.Log().Entry(v.Head.Position).Value()
+	if gathered("levels", api.Request{Op: api.OpTop, Closing: true, Body: kt.TopRequest{Name: kt.TopName(last[:])}.Encode()}) == 0 {
+		t.Error("a landmark was read by its paths")
 	}
 }

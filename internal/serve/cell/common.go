@@ -1,4 +1,4 @@
-package lookup
+package cell
 
 import (
 	"slices"
@@ -20,6 +20,9 @@ func newPathCache() *pathCache {
 	cache, _ := lru.New2Q[kt.PathQuery, kt.Path](mostCommonPaths) // which fails only for a size below 1
 	return cache
 }
+
+// Common returns a reader of the same paths as r, for a request about one of the log's own records in earlier trees.
+func (r *Reader) Common() kt.PrefixReader { return commonPaths{r.cell.common, r.log, r} }
 
 // commonPaths is a kt.PrefixReader that asks another only if its cache lacks a path.
 type commonPaths struct {
