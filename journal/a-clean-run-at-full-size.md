@@ -82,7 +82,7 @@ With the stalls it missed 11,472 lookups and 21,194 updates. In the progress, th
 ### A wrong answer
 
 The generators reported **one violation of P3** in 323 million lookups. At 323 s a lookup gave a label's old value as current, after that generator had seen it in the new log.
-The progress does not show violations, so we learnt of it from the report, half an hour later.
+We learnt of it only from the report, half an hour later. We thought that the progress had not shown it. It prints each violation once, so our own filter had probably hidden it, and every later line now counts them.
 
 We found a cause by reading. A server that is still applying the latest epoch may answer at the head before, if that epoch does not write the label. But a lookup server's epochs have only the writes of its own share.
 For a [borrowed record](any-lookup-server-answers-any-search.md) it therefore saw no write, even in the epoch of the tombstone. A comment on that very function stated the assumption that borrowing broke.
@@ -107,7 +107,7 @@ Our first guess was a slow disk, since a leader had handed over for that reason.
 
 - **A slow leader is worse than a dead one.** One that signs nothing takes over ten seconds to stand down, and nothing keeps the two logs' leaders on different machines.
 - **A stalled log gets lookups refused.** We suspect that searches which wait for a head fill the edges' windows.
-- **The progress should show violations,** and the run should go on to its end when a generator's machine is lost.
+- The run should go on to its end when a generator's machine is lost.
 - The wave was slower than in run 1, at about 11,000 sleepers a second against 17,000, on these processors and with the new scheduler. The old log's servers had half of their cores idle. We have not found the limit.
 
 ## The question for run 3
@@ -118,3 +118,29 @@ The fixes for run 2's wrong answer and for its resent writes have run only on on
 2. In each phase, how much of each machine's time goes to computing, sending, its disk and waiting? Which machines finish last, and why?
 
 Every machine samples its kernel's counters once a second. We take profiles of each role before the move, in it and in the wave.
+
+## Run 3: nearly no misses, and a move that collapses
+
+The seed was 90010313, and every node and generator ran 6a3b3bcd. It took 32 minutes and 284 core-hours. **We stopped it at 25% moved,** since at its pace it would have used up the budget for the next run.
+The hosts took about a sixth of all time, and over 40% of that of three old lookup servers, two new ones, two voters and two generators.
+
+| Of 31 shards, outside stalls | Lookups missed | Their p99, ms | Updates missed |
+| --- | ---: | ---: | ---: |
+| Before the move | 0 of 11.1 million | 96 | 0 |
+| The move | 40 of 101 million | 114 | 126 of 1.5 million |
+
+Both are within a clean run's limits, on machines as slow as those that cost run 1 a hundredth of its lookups. With the stalls it missed 248,564 lookups, of which the generators never sent 246,796.
+There was no violation in 117 million lookups, or in the 38.9 million labels that were checked. The planned faults begin at 30%, so none was made.
+
+The move ran at 32,000 labels a second for two minutes, and then fell to between 8,000 and 20,000. [Most machines were then waiting.](where-the-time-goes.md) We tried three things by hand, and they are in the figures above.
+
+| At | Guess | Step | The pace |
+| --- | --- | --- | --- |
+| 290 s | The new log's leader is too slow, since its machine loses 60%. | Restarted it | 35,000 for 40 s, and then 10,000 again |
+| 410 s | Each pass waits for the slowest voter. | Stopped the six slowest voters' machines | No change. No lookup or update was missed for it that we could tell. |
+| 505 s | The old log's leader is too slow, since its machine loses 64%. | Restarted it, and those voters | 22,000 |
+
+The cause was a stable collapse. One head in six was late, and each late head cut the sequencers' share for bulk writes. After a refusal the replicas sent their small batches one at a time, and movers timed out and sent the same writes again.
+So the last part's fix for resent writes had traded lost updates for the move's pace. A new leader starts with a whole share, which is why a restart helped briefly.
+
+Neither slow leader handed over, since their heads were late by under two seconds. Four of the six restarted voters' machines still had a replica that was not ready after a minute.
