@@ -58,10 +58,10 @@ func Classify(op api.Op, closing bool) Class {
 		return Lookup
 	case op == api.OpUpdate:
 		return Update
+	case op == api.OpTop: // a landmark too, which is wanted just when monitoring is full, and makes that several times smaller
+		return Top
 	case op.Monitors(), closing:
 		return Monitor
-	case op == api.OpTop:
-		return Top
 	case op == api.OpBatch:
 		return Sync
 	default:

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -92,5 +93,16 @@ func TestATopHasMemoryBesideBacklogsOfEveryOtherKind(t *testing.T) {
 		} else {
 			top.Close()
 		}
+	}
+}
+
+func TestALandmarkFindsRoomWhileClosingsAreRefused(t *testing.T) {
+	const memory, landmark = 256 << 20, 512 << 10
+	s := admission.New(host.OS{}, 8, memory)
+	for s.Open(admission.Classify(api.OpBatch, true), nil).Hold(admission.RequestCost) == nil {
+	}
+	top := s.Open(admission.Classify(api.OpTop, true), nil)
+	if err := cmp.Or(top.Hold(admission.RequestCost), top.Grow(landmark)); err != nil {
+		t.Fatal(err)
 	}
 }
