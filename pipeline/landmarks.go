@@ -13,8 +13,9 @@ import (
 const (
 	// A top is fetched once landmarkUses answers have named it, which is about how many it takes to save its bytes.
 	landmarkUses = 512
-	// The first answers to a crowd name dozens together, and a top is as long as five of them. So landmarkGap answers come between two fetches.
-	landmarkGap = 64
+	// The first answers to a crowd name dozens together, and a top is as long as five of them. So landmarkGap answers come between
+	// two fetches. Several may be under way, since a server that is busy with a crowd is slow to read them.
+	landmarkGap, landmarksAtOnce = 16, 4
 	// The list of so many goes with every batch, in under 2 kB.
 	mostLandmarks = 160
 	landmarkBytes = nodeBytes << kt.LandmarkDepth
@@ -31,7 +32,7 @@ type landmarks struct {
 	mu       sync.Mutex
 	byName   map[kt.TopName]*namedTop
 	offered  *frontier
-	fetching bool
+	fetching []*namedTop
 	answers  int // that have named any since the last fetch began
 	used     time.Time
 }
@@ -67,15 +68,15 @@ func (l *landmarks) use(names []kt.TopName) (wanted []*namedTop) {
 			n = &namedTop{name: name}
 			l.byName[name] = n
 		}
-		if n.uses++; n.top == nil && n.uses >= landmarkUses && (best == nil || n.uses > best.uses) {
+		if n.uses++; n.top == nil && n.uses >= landmarkUses && (best == nil || n.uses > best.uses) && !slices.Contains(l.fetching, n) {
 			best = n
 		}
 		l.used = time.Now()
 	}
-	if l.answers += min(len(names), 1); best == nil || l.fetching || l.answers < landmarkGap {
+	if l.answers += min(len(names), 1); best == nil || len(l.fetching) == landmarksAtOnce || l.answers < landmarkGap {
 		return nil
 	}
-	l.fetching, l.answers = true, 0
+	l.fetching, l.answers = append(l.fetching, best), 0
 	return []*namedTop{best}
 }
 
@@ -86,7 +87,8 @@ func (l *landmarks) keep(n *namedTop, reply *api.Reply) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.fetching, n.uses = false, 0 // so that one which cannot be had keeps no other waiting
+	l.fetching = slices.DeleteFunc(l.fetching, func(other *namedTop) bool { return other == n })
+	n.uses = 0 // so that one which cannot be had keeps no other waiting
 	if top != nil && top.Name() == n.name && top.Shape().Depth > 0 {
 		n.top = top
 		l.offered = newOffer(slices.Collect(maps.Values(l.byName)))

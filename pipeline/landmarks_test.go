@@ -9,12 +9,12 @@ import (
 )
 
 // The first answers to a crowd name all its landmarks together, when the server can least afford to read their tops.
-func TestLandmarksAreFetchedOneByOneAndTheMostUsedFirst(t *testing.T) {
+func TestLandmarksAreFetchedSomeAnswersApartAndTheMostUsedFirst(t *testing.T) {
 	marks := &landmarks{most: mostLandmarks}
 	marks.offer()
 	rare, usual, always := kt.TopName{1}, kt.TopName{2}, kt.TopName{3}
 	var fetched []kt.TopName
-	for answer := range landmarkUses + 2*landmarkGap - 1 {
+	for answer := range landmarkUses * 5 / 4 {
 		names := []kt.TopName{rare, usual, always}
 		if answer%10 == 1 {
 			names = names[2:]
@@ -28,6 +28,27 @@ func TestLandmarksAreFetchedOneByOneAndTheMostUsedFirst(t *testing.T) {
 	}
 	if want := []kt.TopName{always, usual}; !slices.Equal(fetched, want) {
 		t.Errorf("it fetched %v, want %v", fetched, want)
+	}
+}
+
+func TestOnlyAFewSlowFetchesOfLandmarksOverlap(t *testing.T) {
+	marks := &landmarks{most: mostLandmarks}
+	marks.offer()
+	names := make([]kt.TopName, 2*landmarksAtOnce)
+	for i := range names {
+		names[i][0] = byte(i)
+	}
+	var fetched []kt.TopName
+	for answer := range 2 * landmarkUses {
+		for _, n := range marks.use(names) {
+			if due := landmarkUses - 1 + len(fetched)*landmarkGap; answer != due {
+				t.Errorf("a fetch began at answer %d, not %d", answer, due)
+			}
+			fetched = append(fetched, n.name)
+		}
+	}
+	if !slices.Equal(fetched, names[:landmarksAtOnce]) {
+		t.Errorf("it fetched %v", fetched)
 	}
 }
 
