@@ -40,6 +40,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.IntVar(&s.Shape.Movers, "movers", 1, "own cluster: movers")
 	flags.IntVar(&s.Shape.Cores, "cores", min(runtime.NumCPU(), 4), "own cluster: cores for each node")
 	flags.DurationVar(&s.Shape.Period, "period", time.Second, "own cluster: time between heads")
+	flags.DurationVar(&s.Shape.IdleLease, "idle-lease", 3*time.Second, "own cluster: how long a lease lasts, which is also how long a move waits to begin")
 	flags.BoolVar(&s.Shape.Audited, "audited", false, "own cluster: put the new log in third-party auditing mode, and run its auditor")
 	flags.StringVar(&s.Shape.Program, "program", "", "own cluster: run the nodes with this keyferry `program`, such as another release's")
 	suiteFlag(flags, &s.Shape.Suite)

@@ -42,6 +42,18 @@ var Failover = &Scenario{Name: "failover", Play: func(ctx context.Context, d *Dr
 	)
 }}
 
+// Starved takes nearly all processor time from one node after another, in a move. It then leaves each log with no sequencers for a while.
+var Starved = &Scenario{Name: "starved", Play: func(ctx context.Context, d *Drill) error {
+	steps := []step{d.StartMove, d.calm}
+	for _, target := range []site.Target{"old-leader", "new-leader", "old-follower", "new-follower", "old-replica", "new-replica"} {
+		steps = append(steps, d.surviveFor(site.Starve, target, starvedLength))
+	}
+	return inTurn(ctx, append(steps, d.rest, d.surviveFor(site.Pause, "old-sequencers", starvedLength), d.surviveFor(site.Pause, "new-sequencers", starvedLength))...)
+}}
+
+// starvedLength is long enough for a starved node to fall several heads behind.
+const starvedLength = 12 * time.Second
+
 type step func(context.Context) error
 
 func inTurn(ctx context.Context, steps ...step) error {
@@ -70,11 +82,15 @@ func (d *Drill) surviveLookup(kind site.FaultKind, target site.Target) step {
 
 // survive injects a fault, and waits until its nodes have recovered.
 func (d *Drill) survive(kind site.FaultKind, target site.Target) step {
+	return d.surviveFor(kind, target, faultLength)
+}
+
+func (d *Drill) surviveFor(kind site.FaultKind, target site.Target, length time.Duration) step {
 	return func(ctx context.Context) error {
 		if !d.Leads() {
 			return nil
 		}
-		names, err := d.Inject(ctx, site.Fault{Kind: kind, Target: target}, faultLength)
+		names, err := d.Inject(ctx, site.Fault{Kind: kind, Target: target}, length)
 		if err != nil {
 			return err
 		}

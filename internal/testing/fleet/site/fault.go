@@ -26,6 +26,8 @@ const (
 	Pause FaultKind = "pause"
 	Cut   FaultKind = "cut"  // from other nodes, while phones still reach it
 	Wipe  FaultKind = "wipe" // killed, and back with an empty disk
+	// Starve pauses a node for most of the time, but never for long enough to seem dead.
+	Starve FaultKind = "starve"
 )
 
 // Target is "old" or "new", a hyphen, and one of the choices below.
@@ -33,18 +35,20 @@ type Target string
 
 // The choices.
 const (
-	leader  = "leader"
-	replica = "replica" // one, at random
-	lookup  = "lookup"  // likewise
-	mover   = "mover"   // likewise
-	anyNode = "any"     // one sequencer, replica or lookup server, at random
-	all     = "all"     // every one of those
+	leader     = "leader"
+	follower   = "follower"   // one of the other sequencers, at random
+	replica    = "replica"    // one, at random
+	lookup     = "lookup"     // likewise
+	mover      = "mover"      // likewise
+	anyNode    = "any"        // one sequencer, replica or lookup server, at random
+	sequencers = "sequencers" // every one
+	all        = "all"        // every sequencer, replica and lookup server
 )
 
 var (
-	kinds   = []FaultKind{Kill, Pause, Cut, Wipe}
+	kinds   = []FaultKind{Kill, Pause, Cut, Wipe, Starve}
 	logs    = []string{"old", "new"}
-	choices = []string{leader, replica, lookup, mover, anyNode, all}
+	choices = []string{leader, follower, replica, lookup, mover, anyNode, sequencers, all}
 )
 
 func (t Target) parts() (log int, choice string) {
@@ -86,6 +90,8 @@ type Hit struct {
 	Nodes []*layout.Node
 	// Leader is the log whose leader is among the nodes, if one is.
 	Leader string
+
+	feed []func() error // each ends the starving of a node
 }
 
 // Apply breaks the target. Mend must follow, even after an error.
@@ -96,14 +102,14 @@ func (in *Injector) Apply(ctx context.Context, f Fault) (*Hit, error) {
 		return hit, fmt.Errorf("%v: the cluster has only one log", f)
 	}
 	log := in.Cluster.Layout().Logs[index]
-	leading := leaderOf(ctx, in.Cluster, log, choice == leader)
-	hit.Nodes = in.hold(candidates(log, choice, leading), choice == all)
+	leading := leaderOf(ctx, in.Cluster, log, choice == leader || choice == follower)
+	hit.Nodes = in.hold(candidates(log, choice, leading), choice == all || choice == sequencers)
 	var err error
 	for _, node := range hit.Nodes {
 		if node.Name == leading {
 			hit.Leader = log.Name
 		}
-		err = errors.Join(err, in.strike(kindFor(f.Kind, node), node.Name))
+		err = errors.Join(err, in.strike(hit, kindFor(f.Kind, node), node.Name))
 	}
 	return hit, err
 }
@@ -127,6 +133,10 @@ func candidates(log *layout.Log, choice, leading string) []*layout.Node {
 	switch choice {
 	case leader:
 		return slices.DeleteFunc(slices.Clone(log.Sequencers), func(n *layout.Node) bool { return n.Name != leading })
+	case follower:
+		return slices.DeleteFunc(slices.Clone(log.Sequencers), func(n *layout.Node) bool { return n.Name == leading })
+	case sequencers:
+		return slices.Clone(log.Sequencers)
 	case replica:
 		return log.WithoutReadTier().Replicas()
 	case lookup:
@@ -163,7 +173,7 @@ func kindFor(kind FaultKind, node *layout.Node) FaultKind {
 	return kind
 }
 
-func (in *Injector) strike(kind FaultKind, node string) error {
+func (in *Injector) strike(hit *Hit, kind FaultKind, node string) error {
 	if in.Cluster.PID(node) == 0 {
 		return fmt.Errorf("cannot %s %s, which is not running on this machine", kind, node)
 	}
@@ -174,14 +184,44 @@ func (in *Injector) strike(kind FaultKind, node string) error {
 		return in.Cluster.Cut(node, local.Cut{Deaf: true, Mute: true})
 	case Wipe:
 		return in.Cluster.Wipe(node)
+	case Starve:
+		hit.feed = append(hit.feed, in.starve(node))
+		return nil
 	}
 	return in.Cluster.Kill(node)
 }
 
+// A starved node is paused for spells of up to longestSpell, which is less than an election's timeout. It runs for starvedRun between them.
+const longestSpell, starvedRun = 300 * time.Millisecond, 2 * time.Millisecond
+
+// starve pauses a node again and again, until feed is called.
+func (in *Injector) starve(node string) (feed func() error) {
+	in.mu.Lock()
+	random := rand.New(rand.NewPCG(in.Random.Uint64(), 0))
+	in.mu.Unlock()
+	ctx, stop := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() {
+		var err error
+		for err == nil && ctx.Err() == nil {
+			err = in.Cluster.Pause(node)
+			_ = host.Sleep(ctx, host.OS{}, time.Duration(random.Int64N(int64(longestSpell)))) // the loop sees ctx end
+			err = errors.Join(err, in.Cluster.Resume(node))
+			time.Sleep(starvedRun)
+		}
+		ended <- err
+	}()
+	return func() error { stop(); return <-ended }
+}
+
 // Mend undoes a fault. It does not wait for the nodes to be ready.
 func (in *Injector) Mend(ctx context.Context, hit *Hit) (err error) {
+	for _, feed := range hit.feed {
+		err = errors.Join(err, feed())
+	}
 	for _, node := range hit.Nodes {
 		switch kindFor(hit.Kind, node) {
+		case Starve:
 		case Pause:
 			err = errors.Join(err, in.Cluster.Resume(node.Name))
 		case Cut:
