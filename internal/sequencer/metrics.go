@@ -62,6 +62,7 @@ func (s *sequencer) gauges() []gauge {
 	return []gauge{
 		{"leading", "1 while this sequencer leads.", flag(func() bool { return s.leading.Load() != nil })},
 		{"recovering", "1 until it has recovered from its peers.", flag(func() bool { return s.node.Status().Recovering })},
+		{"starved", "1 while its tasks wait long for a processor.", flag(func() bool { return s.node.Starved() })},
 		{"waiting", "1 while it leads, and has yet to rule out a later head, or waits in vain for the witnesses.", flag(func() bool { return s.status().Waiting != "" })},
 		{"signer_trouble", "1 while its signer is slow, absent or wrong.", flag(func() bool { return s.signerState(view()).Troubled() })},
 		{"reserving", "1 once the log asks its witnesses before it signs.", flag(func() bool { return view().Panel.Reserving })},

@@ -18,6 +18,9 @@ func (s *sequencer) pull(ctx context.Context, q *protocol.PullRequest) (answer *
 	if s.node.Status().Recovering {
 		return nil, api.Errorf(api.Unavailable, "%s is recovering", s.env.Self.Name)
 	}
+	if s.leading.Load() == nil && s.node.Outpaced() { // the caller turns to the next sequencer, and probes this one
+		return nil, api.Errorf(api.Unavailable, "%s is short of processor time", s.env.Self.Name)
+	}
 	waited := s.machine.feed.grown.Until(ctx, s.env.Host, protocol.PullWait, func() bool {
 		answer, err = s.machine.feed.read(q, s.env.Host.Yield)
 		return err != nil || !answer.empty()

@@ -51,6 +51,8 @@ type Node[Result any] struct {
 	// regions that saves a commit which closely follows another up to a round trip. It is off because it makes more calls, and
 	// the limits of a log with a key in a file were measured without it. A log with a signer sets it. See journal/signing-outside-the-process.md.
 	OverlapsNotices bool
+	// Replaceable, if it is set before Run, reports whether a starved leader would lose nothing by handing over. It must not block.
+	Replaceable func() bool
 
 	env     *role.Env
 	machine Machine[Result]
@@ -71,6 +73,7 @@ type Node[Result any] struct {
 	saved       atomic.Uint64                 // the term on disk
 	writing     atomic.Pointer[time.Duration] // the uptime at which the present write began
 	wroteSlowly atomic.Pointer[time.Duration] // and at which the last slow one ended
+	condition   atomic.Uint32
 
 	mu sync.Mutex
 	// storage holds what the disk holds. It is nil while a node with no log recovers.
@@ -142,7 +145,7 @@ func (n *Node[Result]) Run(ctx context.Context, lead func(context.Context, *Reig
 	if err := n.recover(ctx); err != nil {
 		return err
 	}
-	tasks := []func(context.Context) error{n.keepTime, n.keepWriting, n.keepApplying, n.watchRoster, func(ctx context.Context) error {
+	tasks := []func(context.Context) error{n.keepTime, n.watchDelays, n.keepWriting, n.keepApplying, n.watchRoster, func(ctx context.Context) error {
 		return n.keepLeading(ctx, lead)
 	}}
 	for _, p := range n.peers {

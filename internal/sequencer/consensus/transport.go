@@ -45,9 +45,10 @@ type peer struct {
 	entries queue[*pb.Message]
 	told    atomic.Uint64 // a version of this node's roster that the peer has received whole
 
-	// Its wall clock read clock when this node's uptime was heard. The node's mutex guards both.
-	clock time.Time
-	heard time.Duration
+	// Its wall clock read clock when this node's uptime was heard. The node's mutex guards these.
+	clock     time.Time
+	heard     time.Duration
+	condition condition
 }
 
 // envelope is Raft's messages from one node to another, and the time by the sender's wall clock.
@@ -64,7 +65,8 @@ type envelope struct {
 	stamp incarnation.Stamp
 	// guarded takes the place of messages once the receiver is known to check stamps. A superseded process of
 	// release 0.5.0, at the end of an old connection, then sees nothing that is meant for its successor.
-	guarded []byte
+	guarded   []byte
+	condition condition
 }
 
 func (e *envelope) Code(c *wire.Codec) {
@@ -75,6 +77,9 @@ func (e *envelope) Code(c *wire.Codec) {
 	if !c.Reading() || c.Unread() > 0 {
 		e.stamp.Code(c)
 		c.Bytes(&e.guarded)
+	}
+	if !c.Reading() || c.Unread() > 0 {
+		wire.Uint(c, &e.condition)
 	}
 }
 
@@ -155,7 +160,7 @@ func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, 
 		return err
 	}
 	version := n.roster.Version()
-	e := &envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0), stamp: n.roster.Stamp()}
+	e := &envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0), stamp: n.roster.Stamp(), condition: condition(n.condition.Load())}
 	if p.told.Load() == version {
 		e.stamp.Known = n.ofSequencers(e.stamp.Known)
 	}
@@ -198,7 +203,9 @@ func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *e
 			return
 		}
 		for _, m := range all.GetResponses() {
-			n.peer(m.GetFrom()).noteClock(time.UnixMilli(e.unixMilli), n.env.Host.Uptime())
+			from := n.peer(m.GetFrom())
+			from.noteClock(time.UnixMilli(e.unixMilli), n.env.Host.Uptime())
+			from.condition = e.condition
 			n.step(m)
 		}
 	})
