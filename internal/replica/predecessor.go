@@ -24,6 +24,8 @@ import (
 const (
 	leftLimit = 1500 * time.Millisecond
 	sealPoll  = 2 * time.Second
+	// mostLeftCalls may wait for one of the old log's replicas. It is more than the updates that a replica usually holds.
+	mostLeftCalls = 4096
 )
 
 // gated reports whether a change needs that word. A label with two versions has had it, unless they are a recovery's copy and its erasure.
@@ -45,7 +47,7 @@ func (w *writer) gate(ctx context.Context, changes []*change) error {
 	for _, c := range changes {
 		labels.Each = append(labels.Each, c.label)
 	}
-	left, err := protocol.Left.CallBest(ctx, w.env.Net, w.cell.Peers(), w.predecessorReplicas(), &labels, leftLimit)
+	left, err := protocol.Left.CallHedged(ctx, w.env.Net, &w.gatePeers, rpc.Tier{Nodes: w.predecessorReplicas(), Class: &w.gateCalls}, &labels, leftLimit)
 	if err != nil || len(*left) != len(changes) {
 		return api.Errorf(api.Unavailable, "the previous log did not say where the label lives")
 	}

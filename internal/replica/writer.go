@@ -32,10 +32,13 @@ type writer struct {
 	predecessorSealed atomic.Bool
 	predecessorSilent atomic.Bool // at the last poll for its seal
 	sealers           rpc.Peers   // the previous log's replicas, as takeOver finds them
+	gatePeers         rpc.Peers   // and as gate does
+	gateCalls         rpc.Class
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
 	w = &writer{node: n, reads: reads, mostVersions: cmp.Or(o.MostVersions, protocol.MostVersions), sealers: n.env.Peers()}
+	w.gatePeers, w.gateCalls = n.env.Peers(), rpc.Class{Calls: mostLeftCalls, Timed: true}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
 	period := n.cell.Place().Log.Period
 	w.bulk = newBackoff(n.env.Host, period)

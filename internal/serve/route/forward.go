@@ -18,7 +18,7 @@ var (
 	lonePatience    = rpc.Patience{400 * time.Millisecond, 400 * time.Millisecond, time.Second}
 	syncPatience    = rpc.Patience{600 * time.Millisecond, 2 * time.Second, 4 * time.Second}
 	monitorPatience = rpc.Patience{2 * time.Second, 4 * time.Second}
-	// Only the client may repeat an update, since only it can tell its own values from another's.
+	// An update gets one attempt, which outlasts an election. See forwardUpdate.
 	updatePatience = rpc.Patience{protocol.WriteLimit + time.Second}
 )
 
@@ -49,13 +49,13 @@ func (x *request) forward(ctx context.Context, away []int) {
 		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
 			x.Read.Pin(ctx, x.view, &x.question, &first.Query)
 		}
-		job.Call, job.Hedge = x.passOn(first), first.IsLoneSearch() && !first.Search.Version.Set
+		job.Call, job.Hedge = x.passOn(first, x.question), first.IsLoneSearch() && !first.Search.Version.Set
 	}
-	peers := x.Peers
 	if first.Remote = true; first.Writes() {
-		peers = &x.writers
+		x.forwardUpdate(ctx, first, job)
+		return
 	}
-	_ = peers.Scatter(ctx, job) // x.fail has given each item its own error
+	_ = x.Peers.Scatter(ctx, job) // x.fail has given each item its own error
 }
 
 // split implements rpc.Job.Split. Neighbouring items about one label stay together, so that one disk reads its versions.
@@ -111,9 +111,8 @@ func (x *request) fail(pieces []int, err error) {
 }
 
 // passOn returns the rpc.Job.Call for a lone item. Of two calls at once, the first to be answered counts.
-func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Duration) error {
+func (x *request) passOn(it *item, question protocol.Question) func(context.Context, *rpc.Share, time.Duration) error {
 	var answered atomic.Bool
-	question := x.question
 	question.Here = true
 	return func(ctx context.Context, s *rpc.Share, limit time.Duration) error {
 		answer, err := x.ask(ctx, s.Node, question, limit)

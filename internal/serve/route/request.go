@@ -189,7 +189,7 @@ func (r *Router) mayBorrow(q *query.Query) bool { return r.isLookupServer() && q
 
 // meetsObstacle notes any obstacle that showed when this server tried an item.
 func (x *request) meetsObstacle(it *item) bool {
-	if it.err != nil && !it.Writes() { // only the client may repeat an update
+	if it.err != nil && !it.Writes() { // an update that failed here may yet be saved
 		it.obstacle = obstacleIn(it.err, x.Holds(x.view, &it.Query), !x.isBatch() && it.AsksCurrent())
 	}
 	return it.obstacle != none

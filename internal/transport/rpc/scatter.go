@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -43,6 +44,8 @@ type Job struct {
 	// Hedge also sends a share to a second node of the same Class, if the first is late.
 	// Call may then run twice at once for the same pieces.
 	Hedge bool
+	// LeastHedge is the least wait before that, for a call that takes longer than a lookup.
+	LeastHedge time.Duration
 	// HedgeAbroad hedges a hedge in turn while that is in the caller's own region, whose nodes may have fallen silent together.
 	// It needs Peers.Distant.
 	HedgeAbroad bool
@@ -106,7 +109,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	case a.wait != nil:
 		s.end(ctx, a, a.wait(max(a.began+limit-s.Host.Monotonic(), 0)))
 	case s.Hedge:
-		s.callHedged(ctx, a, peer.LeastHedge, limit, tried)
+		s.callHedged(ctx, a, max(s.LeastHedge, peer.LeastHedge), limit, tried)
 	default:
 		s.call(ctx, a, limit)
 	}
@@ -261,10 +264,12 @@ func (s *scatter) hedgeFor(first *attempt, pieces []int, tried []string) (_ Shar
 		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Monotonic())
 }
 
+var errNoNode = api.Errorf(api.Unavailable, "the layout has no node to ask")
+
 // Any calls one node after another, each at most once, until one answers or a refusal stands.
 func (p *Peers) Any(ctx context.Context, nodes []string, call func(node string) error) error {
 	if len(nodes) == 0 {
-		return api.Errorf(api.Unavailable, "the layout has no node to ask")
+		return errNoNode
 	}
 	return p.Scatter(ctx, Job{
 		Patience: slices.Repeat(Patience{host.Forever}, len(nodes)), // call has a limit of its own
@@ -280,4 +285,24 @@ func (m Method[Q, A]) CallBest(ctx context.Context, net Network, peers *Peers, n
 		return err
 	})
 	return a, err
+}
+
+// CallHedged is CallBest for a read that somebody waits for. It also asks a second node if the first is late.
+func (m Method[Q, A]) CallHedged(ctx context.Context, net Network, peers *Peers, from Tier, q *Q, limit time.Duration) (*A, error) {
+	if len(from.Nodes) == 0 {
+		return nil, errNoNode
+	}
+	var first atomic.Pointer[A]
+	err := peers.Scatter(ctx, Job{
+		Patience: slices.Repeat(Patience{limit}, len(from.Nodes)), Hedge: true,
+		Split: func(_ []int, tried []string) []Share { return []Share{peers.Choose(tried, from)} },
+		Call: func(ctx context.Context, s *Share, limit time.Duration) error {
+			a, err := m.Call(ctx, net, s.Node, q, limit)
+			if err == nil {
+				first.CompareAndSwap(nil, a)
+			}
+			return err
+		},
+	})
+	return first.Load(), err
 }

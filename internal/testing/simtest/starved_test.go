@@ -1,0 +1,198 @@
+package simtest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// starve lets a machine run for 2 ms after each spell of 150 to 300 ms, until feed is called. That is too short for an election.
+func (c *cluster) starve(m *sim.Machine) (feed func()) {
+	spells := &crowd{cluster: c}
+	spells.every(time.Millisecond, func() {
+		m.Pause()
+		c.Sleep(c.Between(150*time.Millisecond, 300*time.Millisecond))
+		m.Resume()
+	})
+	return spells.stop
+}
+
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { test(t, seed) })
+	}
+}
+
+var servedLog = shape{logs: 1, sequencers: 3, lookups: 2, cells: []int{1, 1, 1}, bits: 2}
+
+func (c *cluster) term(log string) (term uint64) {
+	for _, n := range c.Layout.Log(log).Sequencers {
+		term = max(term, status(c, protocol.SequencerStatus, n.Name).Term)
+	}
+	return term
+}
+
+func TestAStarvedLeaderHandsOverOnce(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		c := start(t, seed, servedLog)
+		c.Sleep(c.Between(3*time.Second, 4*time.Second))
+		starved, term := c.leader("old"), c.term("old")
+		follower := c.Layout.Log("old").Sequencers[0].Name
+		if follower == starved.Name {
+			follower = c.Layout.Log("old").Sequencers[1].Name
+		}
+		feed := c.starve(starved)
+		c.eventually(3*time.Second, "another leads", func() bool {
+			return !slices.Contains([]string{"", starved.Name}, status(c, protocol.SequencerStatus, follower).Leader)
+		})
+		c.Sleep(30 * time.Second)
+		feed()
+		if changes := c.term("old") - term; changes != 1 {
+			t.Errorf("there were %d elections", changes)
+		}
+	})
+}
+
+func TestALeaderStaysIfEverySequencerIsStarvedOrItPausesOnlyNowAndThen(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		c := start(t, seed, servedLog)
+		c.Sleep(3 * time.Second)
+		leader, term := c.leader("old"), c.term("old")
+		for range 10 {
+			leader.Pause()
+			c.Sleep(400 * time.Millisecond)
+			leader.Resume()
+			c.Sleep(c.Between(time.Second, 2*time.Second))
+		}
+		sequencers, spells := c.machines(c.Layout.Log("old").Sequencers), &crowd{cluster: c}
+		spells.every(time.Millisecond, func() { // as on one host
+			for _, m := range sequencers {
+				m.Pause()
+			}
+			c.Sleep(250 * time.Millisecond)
+			for _, m := range sequencers {
+				m.Resume()
+			}
+		})
+		signed := c.oracle.last["old"]
+		c.Sleep(20 * time.Second)
+		if changes, heads := c.term("old")-term, c.oracle.last["old"]-signed; changes != 0 || heads < 3 {
+			t.Errorf("there were %d elections and %d heads", changes, heads)
+		}
+		spells.stop()
+	})
+}
+
+func TestStarvationThatFollowsTheLeadKeepsToTheBudget(t *testing.T) {
+	c := start(t, 1, servedLog)
+	term, sequencers := c.term("old"), c.machines(c.Layout.Log("old").Sequencers)
+	var leader *sim.Machine
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == "raft-replicate" && !m.Answer {
+			leader = sequencers[slices.IndexFunc(sequencers, func(s *sim.Machine) bool { return s.Name == m.From.Name })]
+		}
+		return true
+	}
+	c.Sleep(2 * time.Second)
+	for until := c.Elapsed() + 3*time.Minute; c.Elapsed() < until; c.Sleep(2 * time.Millisecond) {
+		starved := leader
+		starved.Pause()
+		c.Sleep(200 * time.Millisecond)
+		starved.Resume()
+	}
+	if changes := c.term("old") - term; changes < 2 || changes > 9 {
+		t.Errorf("there were %d elections in three minutes", changes)
+	}
+}
+
+func TestServersLeaveAStarvedFollowerAndReturn(t *testing.T) {
+	c := start(t, 1, servedLog)
+	c.Sleep(5 * time.Second)
+	starved := c.feeders()["old-lookup-1"]
+	feed := c.starve(c.Machine(starved))
+	c.Sleep(4 * time.Second)
+	fed := 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Pull.Name && m.Answer && m.From.Name == starved && len(m.Body) > 100 {
+			fed++
+		}
+		return true
+	}
+	if c.Sleep(10 * time.Second); fed > 0 {
+		t.Errorf("the starved sequencer sent %d epochs and heads", fed)
+	}
+	feed()
+	c.Sleep(8 * time.Second)
+	if from := c.feeders()["old-lookup-1"]; from != starved {
+		t.Errorf("the lookup server pulls from %s, and not again from %s", from, starved)
+	}
+}
+
+// slowestUpdate has each label's owner save it before a strike, and again some seconds after. It returns the longest that the second took.
+func (c *cluster) slowestUpdate(labels []string, strike func()) (slowest time.Duration) {
+	owners := make([]*client.Client, len(labels))
+	each := func(do func(i int) error) { c.must(host.Each(c.Operator.Host, len(labels), len(labels), do)) }
+	each(func(i int) (err error) {
+		owners[i] = c.newPhone()
+		_, err = c.save(owners[i], labels[i])
+		return err
+	})
+	strike()
+	each(func(i int) error {
+		c.Sleep(c.Between(2*time.Second, 10*time.Second))
+		began := c.Elapsed()
+		_, err := c.save(owners[i], labels[i])
+		slowest = max(slowest, c.Elapsed()-began)
+		return err
+	})
+	return slowest
+}
+
+func TestNoUpdateWaitsForOneSlowVoter(t *testing.T) {
+	for name, slow := range map[string]struct {
+		strike func(*cluster, *sim.Machine)
+		limit  time.Duration
+	}{
+		"behind": {func(c *cluster, slow *sim.Machine) {
+			c.Net.Delay = func(m sim.Message) time.Duration {
+				if m.Method == protocol.Pull.Name && m.Answer && m.To.Name == slow.Name {
+					return 1500 * time.Millisecond
+				}
+				return 0
+			}
+		}, 1600 * time.Millisecond},
+		"paused": {func(_ *cluster, slow *sim.Machine) { slow.Pause() }, 2600 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, servedLog)
+			labels := c.accounts(20)
+			c.Sleep(3 * time.Second)
+			strike := func() { slow.strike(c, c.Machine("old-b-1")) }
+			atMost(c, "the slowest update", c.slowestUpdate(labels, strike), slow.limit)
+		})
+	}
+}
+
+func TestALabelsFirstUpdateInTheNewLogWaitsForNoSlowVoterOfTheOld(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, lookups: 2, cells: []int{1, 1, 1}, bits: 2})
+	labels := c.accounts(20)
+	c.moveAll("old")
+	c.Sleep(3 * time.Second)
+	c.Machine("old-b-1").Pause()
+	var slowest time.Duration
+	c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error {
+		c.Sleep(c.Between(0, 5*time.Second))
+		began := c.Elapsed()
+		_, err := c.save(c.newPhone(), labels[i])
+		slowest = max(slowest, c.Elapsed()-began)
+		return err
+	}))
+	atMost(c, "the slowest update", slowest, 1600*time.Millisecond)
+}
