@@ -49,7 +49,7 @@ func (x *request) forward(ctx context.Context, away []int) {
 		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
 			x.Read.Pin(ctx, x.view, &x.question, &first.Query)
 		}
-		job.Call, job.Hedge = x.passOn(first, x.question), first.IsLoneSearch() && !first.Search.Version.Set
+		job.Call, job.Hedge = x.passOn(first), first.IsLoneSearch() && !first.Search.Version.Set
 	}
 	if first.Remote = true; first.Writes() {
 		x.forwardUpdate(ctx, first, job)
@@ -111,8 +111,9 @@ func (x *request) fail(pieces []int, err error) {
 }
 
 // passOn returns the rpc.Job.Call for a lone item. Of two calls at once, the first to be answered counts.
-func (x *request) passOn(it *item, question protocol.Question) func(context.Context, *rpc.Share, time.Duration) error {
+func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Duration) error {
 	var answered atomic.Bool
+	question := x.question
 	question.Here = true
 	return func(ctx context.Context, s *rpc.Share, limit time.Duration) error {
 		answer, err := x.ask(ctx, s.Node, question, limit)

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -16,21 +15,11 @@ import (
 // headRoom is the usual time from the end of an epoch until every healthy replica has its head, with room to spare.
 const headRoom = 400 * time.Millisecond
 
-// forwardUpdate has a replica take an update, and keeps it from waiting for one that is slow.
-//
-// A replica that lacks this server's head refuses before it writes anything, and another is asked. An update that has a nonce
-// also goes to a second replica if its answer is overdue. Both then know the values by their openings, so only one version is saved.
+// forwardUpdate has a replica take an update. One that has a nonce also goes to a second replica if its answer is overdue.
+// Both know the values by their openings, so only one version is saved, and either reports it.
 func (x *request) forwardUpdate(ctx context.Context, it *item, job rpc.Job) {
 	job.Hedge = it.Update.Nonce != kt.Hash{} || it.Nonce != ""
 	job.LeastHedge = x.Follower.Place().Log.Period + headRoom + 2*x.Follower.Leases.RoundTrip()
-	if x.view != nil {
-		demanding, current := job, x.question
-		current.Request.MinSize = max(current.Request.MinSize, x.view.Size())
-		demanding.Call = x.notingOvertakes(x.passOn(it, current))
-		if err := x.writers.Scatter(ctx, demanding); !api.Is(err, api.Behind) {
-			return
-		}
-	}
 	job.Call = x.notingOvertakes(job.Call)
 	_ = x.writers.Scatter(ctx, job) // x.fail has given the item its error
 }
