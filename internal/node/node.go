@@ -157,6 +157,7 @@ func (n *node) assemble(held *closers) (err error) {
 	n.service, err = n.newService(&role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: disk, Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Connect: n.folder.Net().Connect, Mux: n.mux,
 		Layout: n.folder.Layout, Revision: n.folder.Revision, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
+		Stolen: deploy.StolenTime,
 	})
 	if err != nil {
 		return err

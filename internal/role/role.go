@@ -3,6 +3,7 @@ package role
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,6 +26,8 @@ type Env struct {
 	CheckFolders func() error
 	// Witnessed, if it is not nil, is told the size of the latest head that a witness has synced.
 	Witnessed func(kt.Size)
+	// Stolen, if it is not nil, returns for how long the host has withheld the average processor of this machine since it booted.
+	Stolen func() time.Duration
 	// Connect, if it is not nil, starts to open the connection that Net would use for a call. It does not wait.
 	Connect   func(node, method string)
 	Net       rpc.Network

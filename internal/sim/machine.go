@@ -21,6 +21,8 @@ type Machine struct {
 	Disk *Disk
 	// Skew is how far ahead its wall clock is. Changing it makes the clock jump.
 	Skew time.Duration
+	// Stolen is what its process reads as role.Env.Stolen. It slows nothing.
+	Stolen time.Duration
 	// Layout, if it is set, is what it reports in place of the world's, as when a revision has yet to reach it.
 	Layout *layout.Cluster
 	// OnExit, if it is set, is told what the program returned. It is not called for a kill.
@@ -83,7 +85,7 @@ func (m *Machine) boot() *process {
 	p.env = &role.Env{
 		Self: m.Identity, Host: p, Disk: p.mount, Net: p, Mux: &rpc.Mux{Log: m.Log},
 		Layout: func() *layout.Cluster { return cmp.Or(m.Layout, w.Layout) }, Logger: w.Logger(m.Name),
-		Scheduler: admission.New(p, cores, admission.Unlimited), Revision: m.revision,
+		Scheduler: admission.New(p, cores, admission.Unlimited), Revision: m.revision, Stolen: func() time.Duration { return m.Stolen },
 	}
 	m.process, m.dark = p, false
 	return p

@@ -1,6 +1,10 @@
 package deploy
 
-import "github.com/prometheus/procfs"
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
 
 // MachineUse describes a whole machine. Its seconds count from boot, for all processors together.
 type MachineUse struct {
@@ -31,4 +35,14 @@ func ReadMachineUse() (u MachineUse) {
 		u.MachineAvailable = int64(*memory.MemAvailableBytes)
 	}
 	return u
+}
+
+// StolenTime returns for how long a virtual machine's host has withheld its average processor. It is zero where that cannot be read.
+func StolenTime() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return time.Duration(stat.CPUTotal.Steal / float64(max(len(stat.CPU), 1)) * float64(time.Second))
 }

@@ -51,7 +51,7 @@ type Node[Result any] struct {
 	// regions that saves a commit which closely follows another up to a round trip. It is off because it makes more calls, and
 	// the limits of a log with a key in a file were measured without it. A log with a signer sets it. See journal/signing-outside-the-process.md.
 	OverlapsNotices bool
-	// Replaceable, if it is set before Run, reports whether a starved leader would lose nothing by handing over. It must not block.
+	// Replaceable, if it is set before Run, reports whether the leader would lose nothing by handing over to a quicker machine. It must not block.
 	Replaceable func() bool
 
 	env     *role.Env
@@ -73,6 +73,7 @@ type Node[Result any] struct {
 	saved       atomic.Uint64                 // the term on disk
 	writing     atomic.Pointer[time.Duration] // the uptime at which the present write began
 	wroteSlowly atomic.Pointer[time.Duration] // and at which the last slow one ended
+	starved     atomic.Bool
 	condition   atomic.Uint32
 
 	mu sync.Mutex

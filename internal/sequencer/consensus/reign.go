@@ -26,6 +26,7 @@ type Reign[Result any] struct {
 
 	lag     lag
 	diskLag diskLag
+	yielded time.Duration // when it last tried to hand over to a better machine, or zero
 }
 
 // waiter is a proposal or a read that Raft has yet to answer.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"keyferry.example/keyferry/internal/host"
 )
 
@@ -21,58 +23,90 @@ const (
 	starvedDebt, mostDebt = 6 * tick, 15 * tick
 	// A node that owes no more than promptDebt is fit to relieve one that is starved.
 	promptDebt = starvedDebt / 4
+
+	// A leader that is not starved still slows a move, if its host takes hinderedShare of its processors' time, or its tasks wait
+	// hinderedDelay on average. Both are means over about meanTime. An heir must have less than half of each.
+	hinderedShare, hinderedDelay = 0.3, 20 * time.Millisecond
+	meanTime                     = 5 * time.Second
+	// stealPause is the time between readings of what the host has taken.
+	stealPause = time.Second
+	// yieldPause is the least time between one leader's attempts, since it takes no writes during each.
+	yieldPause = 3 * time.Second
 )
 
-// condition is what a node tells its peers of its machine.
+// condition is what a node tells its peers of its machine. A greater one is better.
 type condition uint8
 
 const (
-	middling condition = iota // or the node runs release 0.6.1, which does not say
-	prompt
-	starved
+	unfit      condition = iota // or the node runs release 0.6.1, which does not say
+	prompt                      // it may relieve a leader that is starved
+	unhindered                  // or one that is hindered
 )
 
 // delays is a node's record of how long its tasks have lately waited to run.
 type delays struct {
 	debt    time.Duration
 	starved bool
+	mean    time.Duration
+	stolen  float64 // the mean share
 }
 
 func (d *delays) add(delay time.Duration) {
 	d.debt = min(max(d.debt+min(delay, longestDelay)-bearableDelay, 0), mostDebt)
 	d.starved = d.debt >= starvedDebt || d.starved && d.debt > 0
+	d.mean += (min(delay, tick) - d.mean) / (meanTime / tick)
+}
+
+// addStolen notes what the host took in some time.
+func (d *delays) addStolen(stolen, elapsed time.Duration) {
+	share := min(max(stolen.Seconds()/elapsed.Seconds(), 0), 1)
+	d.stolen += (share - d.stolen) * stealPause.Seconds() / meanTime.Seconds()
+}
+
+// hindrance is one or more for a leader that should look for a better machine.
+func (d *delays) hindrance() float64 {
+	return max(d.stolen/hinderedShare, d.mean.Seconds()/hinderedDelay.Seconds())
 }
 
 func (d *delays) condition(slowDisk bool) condition {
 	switch {
-	case d.starved:
-		return starved
-	case d.debt <= promptDebt && !slowDisk:
-		return prompt
+	case d.starved || d.debt > promptDebt || slowDisk:
+		return unfit
+	case d.hindrance() < 0.5:
+		return unhindered
 	}
-	return middling
+	return prompt
 }
 
-// watchDelays keeps the node's condition up to date, and has a starved leader hand over.
+// watchDelays keeps the node's condition up to date, and has a leader hand over to a much better machine.
 func (n *Node[Result]) watchDelays(ctx context.Context) error {
 	var d delays
-	for h := n.env.Host; ; {
+	h, stolenTime := n.env.Host, n.env.Stolen
+	if stolenTime == nil {
+		stolenTime = func() time.Duration { return 0 }
+	}
+	for stolen, readAt := stolenTime(), h.Monotonic(); ; {
 		due := h.Monotonic() + tick
 		if err := host.Sleep(ctx, h, tick); err != nil {
 			return err
 		}
 		h.Yield() // a timer's task jumps the queue in which calls wait
-		delay := h.Monotonic() - due
-		d.add(delay)
+		now := h.Monotonic()
+		if d.add(now - due); now-readAt >= stealPause {
+			total := stolenTime()
+			d.addStolen(total-stolen, now-readAt)
+			stolen, readAt = total, now
+		}
 		n.condition.Store(uint32(d.condition(n.diskIsSlow())))
-		if d.starved {
-			n.drive(func() { n.yieldIfStarved(delay) })
+		n.starved.Store(d.starved)
+		if d.starved || d.hindrance() >= 1 {
+			n.drive(func() { n.yieldToBetterMachine(&d, now-due) })
 		}
 	}
 }
 
 // Starved reports whether this node's tasks have lately waited long to run.
-func (n *Node[Result]) Starved() bool { return condition(n.condition.Load()) == starved }
+func (n *Node[Result]) Starved() bool { return n.starved.Load() }
 
 // Outpaced reports whether this node is starved, and has lately heard from a peer that is prompt.
 func (n *Node[Result]) Outpaced() bool {
@@ -81,27 +115,35 @@ func (n *Node[Result]) Outpaced() bool {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return len(n.promptPeers()) > 0
+	return len(n.peersIn(prompt)) > 0
 }
 
-// promptPeers returns the peers that have lately said that they are prompt. The caller holds mu.
-func (n *Node[Result]) promptPeers() []*peer {
+// peersIn returns the peers that have lately said that they are in some condition, or a better one. The caller holds mu.
+func (n *Node[Result]) peersIn(least condition) []*peer {
 	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
 		_, lately := n.clockOf(p)
-		return !lately || p.condition != prompt
+		return !lately || p.condition < least
 	})
 }
 
-// yieldIfStarved is called after each delay of a starved node. It keeps to the budget, since load that follows the lead
-// starves every leader in turn. The caller holds mu.
-func (n *Node[Result]) yieldIfStarved(delay time.Duration) {
+// yieldToBetterMachine is called after each delay of a node that is starved or hindered. It keeps to the budget, since load that
+// follows the lead starves every leader in turn. Only starvation may spend more than a little of that. The caller holds mu.
+func (n *Node[Result]) yieldToBetterMachine(d *delays, delay time.Duration) {
 	n.tenure.ticks += int(min(delay, longestDelay) / tick) // the ticks that it has missed
-	if n.reign == nil || !n.tenure.served() || n.Replaceable != nil && !n.Replaceable() || n.raft.BasicStatus().LeadTransferee != 0 {
+	if n.reign == nil || !n.tenure.served() || !d.starved && !n.tenure.ample() {
 		return
 	}
-	if heirs := n.promptPeers(); len(heirs) > 0 {
+	if n.Replaceable != nil && !n.Replaceable() || n.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	heirs := n.peersIn(unhindered)
+	if len(heirs) == 0 && d.starved {
+		heirs = n.peersIn(prompt)
+	}
+	if now := n.env.Host.Monotonic(); len(heirs) > 0 && (n.reign.yielded == 0 || now-n.reign.yielded > yieldPause) {
+		n.reign.yielded = now
 		heir := n.bestFollower(heirs)
-		n.env.Logger.Warn("handing over, since this machine is short of processor time", "peer", heir.name)
+		n.env.Logger.Warn("handing over, since this machine is short of processor time", "peer", heir.name, "stolen", d.stolen, "delay", d.mean)
 		n.raft.TransferLeader(heir.id)
 	}
 }

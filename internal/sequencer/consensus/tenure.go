@@ -40,6 +40,9 @@ func (t *tenure) required() int {
 
 func (t *tenure) served() bool { return t.ticks >= t.required() }
 
+// ample reports whether one more change would leave the next leader bound for only a few seconds.
+func (t *tenure) ample() bool { return t.changes <= freeChanges+1 }
+
 // MayHandOver reports whether the budget allows a change of leader that is meant to cure slowness.
 func (n *Node[Result]) MayHandOver() bool {
 	n.mu.Lock()

@@ -196,3 +196,62 @@ func TestALabelsFirstUpdateInTheNewLogWaitsForNoSlowVoterOfTheOld(t *testing.T) 
 	}))
 	atMost(c, "the slowest update", slowest, 1600*time.Millisecond)
 }
+
+// steal has each sequencer's host take a share of its time from now on, without any effect but on what it reads.
+func (c *cluster) steal(shareOf func(*sim.Machine) float64) {
+	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+		(&crowd{cluster: c}).every(0, func() {
+			c.Sleep(100 * time.Millisecond)
+			m.Stolen += time.Duration(shareOf(m) * float64(100*time.Millisecond))
+		})
+	}
+}
+
+func TestALeaderWhoseHostTakesMuchOfItsTimeHandsOverOnlyToAQuietMachine(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 5, cells: []int{1, 1, 1}, bits: 2})
+	first, term, quiet := c.leader("old"), c.term("old"), ""
+	c.steal(func(m *sim.Machine) float64 {
+		switch m.Name {
+		case first.Name:
+			return 0.6
+		case quiet:
+			return 0.05
+		}
+		return 0.35
+	})
+	if c.Sleep(30 * time.Second); c.term("old") != term {
+		t.Fatal("the lead went to a machine that is little better")
+	}
+	for _, n := range c.Layout.Log("old").Sequencers {
+		if n.Name != first.Name {
+			quiet = n.Name
+		}
+	}
+	if c.Sleep(30 * time.Second); c.leader("old").Name != quiet || c.term("old") != term+1 {
+		t.Errorf("%s leads after %d elections, and %s is the quiet one", c.leader("old").Name, c.term("old")-term, quiet)
+	}
+}
+
+func TestStealThatFollowsTheLeadLeavesBudgetForAStarvedLeader(t *testing.T) {
+	c := start(t, 1, servedLog)
+	term, leader := c.term("old"), c.leader("old")
+	c.steal(func(m *sim.Machine) float64 {
+		if m == leader {
+			return 0.6
+		}
+		return 0
+	})
+	for range 100 {
+		c.Sleep(time.Second)
+		leader = c.leader("old")
+	}
+	if changes := c.term("old") - term; changes != 3 {
+		t.Errorf("there were %d elections", changes)
+	}
+	term = c.term("old")
+	feed := c.starve(leader)
+	c.Sleep(3 * time.Second)
+	if feed(); c.term("old") != term+1 {
+		t.Error("the starved leader stayed")
+	}
+}
