@@ -104,6 +104,8 @@ func newGroup(t *testing.T) *group {
 			})
 		})
 	}
+	// A node that is killed in a slow write would wait for that write's lock as it closes its log.
+	t.Cleanup(func() { g.slow = nil; g.Sleep(3 * time.Second) })
 	recovering := func(n *Node[[]byte]) bool { return n.Status().Recovering }
 	if !g.Until(3*tick, func() bool {
 		return len(g.nodes) == 3 && !slices.ContainsFunc(slices.Collect(maps.Values(g.nodes)), recovering)
