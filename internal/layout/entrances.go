@@ -10,6 +10,16 @@ func (l *Log) LookupCells() []*Cell {
 	return slices.DeleteFunc(slices.Clone(l.Cells), func(c *Cell) bool { return !c.Lookups })
 }
 
+// directCells is how many lookup cells pull from the sequencers. Each takes one whole copy of the feed.
+const directCells = 4
+
+// PullsDirectly reports whether a follower is one of the first few lookup cells, and is in a region that has a sequencer.
+// It then pulls from its upstream only if the sequencers fail it, since no head waits for one voter and so that may be late.
+func (l *Log) PullsDirectly(c *Cell) bool {
+	i := slices.Index(l.LookupCells(), c)
+	return 0 <= i && i < directCells && len(In(c.Region(), l.Sequencers)) > 0
+}
+
 // ReadTier returns the log's lookup servers, or else the replicas of its lookup cells. It is empty if the log has neither.
 func (l *Log) ReadTier() []*Node {
 	if len(l.Lookups) > 0 {

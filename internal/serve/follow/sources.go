@@ -38,7 +38,7 @@ func (l *life) sources() []source {
 	return sources
 }
 
-// upstreams lists the sequencers for a voting replica, and for a lookup server that has no parents to list. Then it lists the cells,
+// upstreams lists the sequencers for a voting replica, for a lookup server that has no parents to list, and for a few lookup cells. Then it lists the cells,
 // which keep a longer feed and outlive the sequencers once the log is sealed. Through a cell, each head waits for the slowest of its replicas.
 //
 // Raft has already brought each write to a region's sequencer, so the sources of the server's own region come first.
@@ -49,7 +49,7 @@ func (f *Follower) upstreams() (sources []source) {
 	for _, parent := range parents {
 		sources = append(sources, source{server: parent})
 	}
-	if place.Votes() || place.Self.Role == layout.Lookup && len(parents) == 0 {
+	if place.Votes() || place.Self.Role == layout.Lookup && len(parents) == 0 || place.Self.Role == layout.Replica && place.Log.PullsDirectly(place.Own()) {
 		for _, sequencer := range f.sequencers() {
 			sources = append(sources, source{sequencer: sequencer})
 		}
@@ -68,7 +68,7 @@ func (f *Follower) upstreams() (sources []source) {
 
 // sequencers orders them so that they share out the sending. Each voting cell has one of its own, so
 // no head waits for any one of them. The leader also sends every write to its followers, so it
-// gets a cell only if they are too few, and no lookup server.
+// gets a cell only if they are too few, and none of the read tier.
 func (f *Follower) sequencers() []*layout.Node {
 	place := f.Place()
 	all := place.Log.Sequencers
@@ -80,6 +80,8 @@ func (f *Follower) sequencers() []*layout.Node {
 	turn := slices.Index(layout.In(place.Self.Region, place.Log.Lookups), place.Self)
 	if place.Votes() {
 		turn = slices.Index(place.Log.VotingCells(), place.Own()) % len(all)
+	} else if turn < 0 {
+		turn = max(slices.Index(layout.ReplicasOf(place.Log.LookupCells()), place.Self), 0)
 	}
 	if len(followers) == 0 || place.Votes() && turn == len(followers) {
 		return append([]*layout.Node{leader}, followers...)

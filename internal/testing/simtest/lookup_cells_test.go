@@ -254,3 +254,21 @@ func TestALookupCellGivesTheWaveAVotersAnswers(t *testing.T) {
 		t.Error("a landmark was read by its paths")
 	}
 }
+
+// A head needs only most of the voters, so any of them may be late to pass it on.
+func TestLateVotersDelayNoLookupCell(t *testing.T) {
+	c := startLookupCells(t, 2)
+	labels, writer, load := c.accounts(20), c.newPhone(), &crowd{cluster: c}
+	load.every(time.Second/4, func() { c.must(second(c.save(writer, pick(c, labels)))) })
+	c.Net.Delay = func(m sim.Message) (d time.Duration) {
+		if m.Method == protocol.Pull.Name && m.Answer && m.From.Role == layout.Replica {
+			d = 150 * time.Millisecond
+		}
+		return d
+	}
+	c.Sleep(5 * time.Second)
+	if lag := c.topsLag([]string{"old-d-1", "old-d-2"}); lag > 100*time.Millisecond {
+		t.Errorf("a top lacked a signed head for %v", lag)
+	}
+	load.stop()
+}
