@@ -27,6 +27,8 @@ const (
 	// precomputationsPerTurn labels take two or three milliseconds. A tombstone needs no proof or several, so the last
 	// of a turn's vector lanes are idle, and with fewer labels that would be much of the turn.
 	precomputationsPerTurn = 64
+	// precomputationLag is how long a call gives way to syncs, which phones wait for.
+	precomputationLag = time.Second
 )
 
 // precompute implements protocol.Precompute. It goes after the writes to labels that are already frozen.
@@ -36,10 +38,10 @@ func (w *writer) precompute(ctx context.Context, items []protocol.Item) (*protoc
 		return nil, err
 	}
 	results := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
-	chunks := slices.Collect(slices.Chunk(items, precomputationsPerTurn))
+	chunks, due := slices.Collect(slices.Chunk(items, precomputationsPerTurn)), w.env.Host.Monotonic()+precomputationLag
 	return results, w.env.Scheduler.Each(ctx, admission.Background, len(chunks), func(i int, turn *admission.Turn) error {
-		if !w.precomputations.haveRoom(w.env.Host.Uptime()) {
-			return nil
+		if err := turn.StandBack(admission.Sync, due); err != nil || !w.precomputations.haveRoom(w.env.Host.Uptime()) {
+			return err
 		}
 		return w.precomputeTogether(v, chunks[i], results.Each[i*precomputationsPerTurn:], turn.Yield)
 	})
