@@ -109,6 +109,29 @@ func TestPrecomputationsAreSpreadOverThePeriod(t *testing.T) {
 	}
 }
 
+func TestAPrecomputationGivesWayToSyncsButEnds(t *testing.T) {
+	c := start(t, 5, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
+	precompute := func() time.Duration {
+		began, puts := c.Elapsed(), protocol.Puts{Intent: protocol.Precompute, Items: slices.Repeat([]protocol.Item{{Label: []byte("label")}}, 160)}
+		_, err := protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", &puts, time.Second)
+		c.must(err)
+		return c.Elapsed() - began
+	}
+	calm := precompute()
+	// Syncs keep coming for 400 ms. Only the first of them are there before the precomputation.
+	busy := c.Machine("old-a-1").Env()
+	for range 16 {
+		busy.Host.Go(func() {
+			for until := c.Elapsed() + 400*time.Millisecond; c.Elapsed() < until; {
+				_ = busy.Scheduler.Each(ctx, admission.Sync, 1, func(int, *admission.Turn) error { return host.Sleep(ctx, busy.Host, time.Millisecond) })
+			}
+		})
+	}
+	if crowded := precompute(); crowded < calm+300*time.Millisecond {
+		t.Errorf("it took %v with syncs queueing, and %v without", crowded, calm)
+	}
+}
+
 func TestAPrecomputationIsBackgroundWorkAndEnds(t *testing.T) {
 	c := start(t, 5, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
 	precompute := func() time.Duration {
