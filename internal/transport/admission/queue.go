@@ -47,6 +47,7 @@ type queue struct {
 	window       window
 
 	shedUntil, screenedUntil time.Duration
+	taken                    time.Duration // when a waiter last left it for a core
 }
 
 // line is waiters in order of arrival.
@@ -75,6 +76,9 @@ func (q *queue) add(w *waiter, now time.Duration) {
 		at, _ = slices.BinarySearchFunc(*l, w, byArrival)
 	}
 	*l = slices.Insert(*l, at, w)
+	if q.waiting == 0 && now-q.taken > standingQueue { // its caller has let it drain, so what is screened from now on could be answered
+		q.shedUntil, q.screenedUntil = 0, 0
+	}
 	for ; q != nil; q = q.parent {
 		if q.waiting++; q.waiting == 1 && q.parent != nil {
 			q.since, q.served, q.used, q.spent = now, 0, 0, max(q.spent, q.parent.clock)
@@ -126,6 +130,7 @@ func (q *queue) overdue(now, patience time.Duration) *queue {
 // time sheds: Screen refuses its excess. Its jobs have a tenth of their patience while it is that long, or Screen is refusing.
 func (q *queue) take(now, patience time.Duration) *waiter {
 	const refusalsAtOnce, leastSample = 256, 64
+	q.taken = now
 	if q.served++; q.served > leastSample && q.used/float64(q.served)*float64(len(q.fresh)) > patience.Seconds() {
 		q.shedUntil, patience = now+shedMemory, patience/10
 	} else if now < q.screenedUntil {
