@@ -26,7 +26,8 @@ const (
 	WrittenSince kt.Version = math.MaxUint32 - 3
 	// ErasedSince says that the label has been erased since its last row. It stands in for the other marks, which never replace it.
 	ErasedSince kt.Version = math.MaxUint32 - 2
-	// Recovered says that a recovery may have lost the label's later rows, and that no phone wrote the copied value.
+	// Recovered says that a recovery may have lost the label's later rows, and that a row would replace no phone's value. Either
+	// no phone wrote the copied value, or a row beyond the recovered head had replaced it, or the copy is only a mark of erasure.
 	Recovered kt.Version = math.MaxUint32 - 1
 	// Doubted says too that phones flag that version, so a row must add another even for the same value.
 	Doubted kt.Version = math.MaxUint32
@@ -41,7 +42,7 @@ func (p *Publication) Code(c *wire.Codec) {
 // IsZero reports whether nothing was published.
 func (p Publication) IsZero() bool { return p == Publication{} }
 
-// Marked reports whether a recovery has marked a value that no phone wrote.
+// Marked reports whether a recovery has marked a value that does not count as a phone's.
 func (p Publication) Marked() bool { return p.Versions >= Recovered }
 
 // Version returns the version in this log that holds the revision's value, if there is one.
