@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -77,6 +78,30 @@ func TestReseedingSignsALostHeadAgain(t *testing.T) {
 	c.reseedAll("old")
 	_, err = c.save(phone, "writer")
 	c.must(err)
+	c.finish()
+}
+
+// The other cells hold the head's epoch, so nothing but the signature is missing.
+func TestAReseedSignsAgainAHeadThatOnlyAWitnessStillHas(t *testing.T) {
+	knownbug.Expect(t, "holds another head")
+	c := start(t, 1, shape{logs: 1, sequencers: 1, witnesses: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.accounts(3)
+	votes, feed := false, true
+	c.Net.Intercept = func(m sim.Message) bool {
+		return (votes || m.Method != protocol.Vote.Name) && (feed || m.Method != protocol.Pull.Name || m.To.Name == "old-a-1")
+	}
+	c.Sleep(2 * time.Second)
+	last := status(c, protocol.ReplicaStatus, "old-b-1").Cursor.Epochs
+	votes, feed = true, false
+	witness := c.Layout.Log("old").Witnesses[0].Name
+	c.eventually(time.Minute, "the witness has the head", func() bool { return status(c, protocol.WitnessStatus, witness).Head.Size == last })
+	c.loseSequencers("old")
+	c.decommission("old-a-1")
+	c.Sleep(2 * time.Second)
+	c.Net.Intercept = nil
+	c.revive(c.Machine("old-a-1"))
+	c.reseedAll("old")
+	c.eventually(time.Minute, "a write is saved", func() bool { return second(c.save(c.newPhone("old-c-1"), "afterwards")) == nil })
 	c.finish()
 }
 
