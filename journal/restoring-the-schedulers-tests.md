@@ -36,3 +36,19 @@ Each keeps its own account, so memory and shares are as they were. A phone's own
 - **Refusals in a class whose turns are stuck** looked only at the neediest queue. One that is never served stays the neediest, so callers over HTTP kept a pipeline's expired jobs from their refusals. Every queue is now looked at.
 - **The log tree's view** held, by reading. Only the task that grows it writes the mapping, a mapping made during a close is unmapped by that close, and every failure falls back to the file. A mapping that keeps failing costs each read two more system calls.
 - We found nothing in the limit on a top's depth, the mark of late peers, or the test that no core is lost.
+
+## A further reading
+
+A model that wrote none of them read 3b807118, e5400162, 107d03c0, f2e1a6e4 and 666c7ac8. These figures are simulated, on one core.
+
+**Shedding could outlast its flood for good.** Each refusal by `Screen` renewed it. A pipeline that ignores its window sent 60 ms of work every 75 ms, and lost none of it when calm.
+After a flood of 0.6 s it lost two thirds in each of the next ten seconds, with the core mostly idle. Bursts of 40 ms recovered by themselves. Shedding now ends once the queue has stood empty for 20 ms, and that caller loses nothing after the first second.
+Ending it whenever the queue empties was not built, since a screened flood's short queue may empty between two reads. A caller whose gaps are under 20 ms is not helped.
+
+**The test of precomputation** had been replaced by one that shows only its class. As it was in 0.6.1, it failed: the call took 2 ms behind syncs, where it must take 300.
+That was a real loss. With syncs that need 95% of the core, background work kept its weight, and 34 of 380 syncs were refused. A precomputation now stands back while syncs wait, for up to a second a call.
+None is refused then, their longest wait falls from 345 to 24 ms, and the background work gets a third as much done.
+It does not stand back for updates, as it did behind the gate. Those queue at busy voters throughout a move, and a proof that is not precomputed is made later in a class of greater weight.
+
+We left two things. A loan of a record has no ticket, so it goes ahead of a replica's fresh lookups, but it is one read for a lookup that has begun elsewhere.
+A parked request at the head of a queue hides the expired jobs behind it, until its own patience ends. We found nothing in the other three commits.
