@@ -39,5 +39,5 @@ We read each user of an epoch's writes, and each decision that follows a read of
 ## Trials
 
 `TestChangingShareSeeds` reshards lookup servers and a cell throughout a move, with a late feed, stalls and restarts. It asks every server by itself from the instant of each tombstone.
-Seeds 90,100,000 to 90,100,017 passed. With the share ignored, the first fails, so the seeds would now have found the wrong answer. They do not reach the two races.
+Seeds 90,100,000 to 90,100,017 and three more passed. With the share ignored, the first fails, so the seeds would now have found the wrong answer. They do not reach the two races.
 [Real processes](trying-the-last-fixes-on-real-processes.md) gave the same results.
