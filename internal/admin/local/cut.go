@@ -113,7 +113,7 @@ type cutConn struct {
 
 func (w *wiring) conn(conn net.Conn, phone bool) net.Conn {
 	open, cancel := context.WithCancel(context.Background())
-	return &cutConn{conn, w, phone, open, cancel}
+	return &cutConn{host.Prompt(conn), w, phone, open, cancel}
 }
 
 // await waits while the cut stops traffic in one direction.

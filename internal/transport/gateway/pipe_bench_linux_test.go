@@ -34,14 +34,14 @@ func proveFor(work time.Duration) Backend {
 	}
 }
 
-// mixed is proveFor, except that one search in 40 also waits for a lease, and an update for its head.
+// mixed is proveFor, except that one search in eight also waits to hear of the fence, as in a move, and an update for its head.
 func mixed(work time.Duration) Backend {
 	prove := proveFor(work)
 	return func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		if q.Op == api.OpUpdate {
-			time.Sleep(rand.N(time.Second))
-		} else if rand.N(40) == 0 {
-			time.Sleep(4 * time.Millisecond)
+			_ = host.Sleep(ctx, host.OS{}, rand.N(time.Second)) // only the benchmark's end stops it
+		} else if rand.N(8) == 0 {
+			_ = host.Sleep(ctx, host.OS{}, 3*time.Millisecond)
 		}
 		return prove(ctx, q, pass, out)
 	}
@@ -92,14 +92,14 @@ func delay(from, to net.Conn, by time.Duration) {
 	}
 }
 
-// BenchmarkPipelinePackets sends searches at random times to a server 2 ms away, with an update for every 25.
+// BenchmarkPipelinePackets sends searches at random times to a server about a millisecond away, with an update for every 25.
 // It reports the packets of both directions for each search, and its wait.
 func BenchmarkPipelinePackets(b *testing.B) {
 	for _, rate := range []float64{550, 1100, 5000}[:benchsize.Of(3, 1)] {
 		for _, gather := range []time.Duration{time.Nanosecond, 4 * time.Millisecond, 8 * time.Millisecond} {
 			b.Run(fmt.Sprintf("rate=%v/gather=%v", rate, gather), func(b *testing.B) {
 				r := newRig(b, 1<<30, mixed(60*time.Microsecond))
-				segments := r.distance(time.Millisecond)
+				segments := r.distance(100 * time.Microsecond)
 				transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Gather: gather})
 				defer transport.Close()
 				r.transport = transport
