@@ -9,8 +9,8 @@ const (
 	// periodCalls is how many calls make a period. A pace remembers extremes for one period or two.
 	periodCalls = 256
 	// roundTrips is the space between packets, in the quickest round trips, up to three quarters of the longest.
-	// Between machines, where a packet costs more than a proof, that is milliseconds. On one machine it is a fraction of one.
-	roundTrips = 3
+	// Between machines, where a packet costs more than a proof, that is milliseconds. On one machine it is about one.
+	roundTrips = 6
 	// slowHold is how many times as long as a quick call a slow one may wait for company.
 	slowHold = 4
 )

@@ -10,7 +10,7 @@ import (
 func TestOnlyACallSoonAfterAnotherWaitsForCompany(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct{ quickest, usual, want time.Duration }{
-		{ms, ms, 3 * ms}, {5 * ms, 6 * ms, 6 * ms}, {ms / 2, 2 * ms, 3 * ms / 2}, {ms / 2, 10 * ms, 5 * ms}, {ms, time.Second, 8 * ms},
+		{ms / 2, ms / 2, 3 * ms}, {5 * ms, 6 * ms, 6 * ms}, {ms / 4, 2 * ms, 3 * ms / 2}, {ms / 2, 10 * ms, 5 * ms}, {ms, time.Second, 8 * ms},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := newPace(8 * ms)
