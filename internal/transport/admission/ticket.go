@@ -102,6 +102,9 @@ func (t *Ticket) Leave() {
 	}
 }
 
+// HasLeft reports whether a request that was started has since left its core.
+func (t *Ticket) HasLeft() bool { return t.step.Load() == nil }
+
 // Context returns a context that carries the ticket. Code that is about to wait asks
 // its context for Done, so that makes the request leave its core.
 func (t *Ticket) Context(ctx context.Context) context.Context { return &ticketContext{ctx, t} }

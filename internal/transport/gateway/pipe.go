@@ -399,6 +399,9 @@ func (p *piped) answer(ctx context.Context, call rpc.Call) {
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
 	lead := append(p.appendGrant(p.lead[:0]), flags|cut)
 	p.metersOf(p.mount).byOp[p.op].count(p.class, len(lead)+len(body), took)
+	if p.ticket.HasLeft() {
+		call = call.Waited()
+	}
 	call.Answer(lead, body)
 }
 

@@ -20,6 +20,7 @@ type conversation struct {
 	inline   atomic.Pointer[inlineStep] // the latest
 	watched  atomic.Bool                // it is on the watchdog's list
 	inFlight atomic.Int64
+	nextBy   atomic.Int64                   // the time since firstHeartbeat by which another packet should come, if they have been frequent
 	refusal  atomic.Pointer[encodedRefusal] // the last
 	answered atomic.Bool                    // since the last heartbeat
 	quiet    time.Duration                  // the heartbeats since the caller was last heard
@@ -27,7 +28,10 @@ type conversation struct {
 
 // packet counts the quick calls that arrived together and are not yet answered, and one more while it is being
 // read. Their answers leave when it falls to zero. So one packet answers another, and acknowledges it too.
-type packet struct{ open atomic.Int64 }
+type packet struct {
+	open     atomic.Int64
+	answered atomic.Bool // one of its calls has been
+}
 
 // Call is the server's end of one call.
 type Call struct {
@@ -36,6 +40,7 @@ type Call struct {
 	method string      // on a shared connection, that whose turn a long answer takes
 	packet *packet     // nil for a slow call
 	inline *inlineStep // nil unless the reader began the work
+	waited bool        // see Waited
 }
 
 type job struct {
@@ -79,6 +84,13 @@ func (c *conversation) settle(p *packet) {
 // Unsent returns the bytes of replies that the caller has yet to take from the call's connection.
 func (call Call) Unsent() int64 { return call.on.unsent.Load() }
 
+// Waited returns the call, for an answer that has had to wait for something but a core. The other answers to its packet have
+// then left. On a busy connection this one leaves with those to the next, since a packet of its own would cost as much as the call.
+func (call Call) Waited() Call {
+	call.waited = true
+	return call
+}
+
 // Start gives the call's work a goroutine.
 func (call Call) Start(work Work) { call.on.dispatcher.assign(job{call, work}) }
 
@@ -111,9 +123,16 @@ func (call Call) end(f frame) {
 	c := call.on
 	f.call, f.method = call.number, call.method
 	c.answered.Store(true) // before the write, whose stir brings the tick that clears it
+	var ride time.Duration
+	if call.packet != nil && call.packet.answered.Swap(true) && call.waited {
+		ride = time.Duration(c.nextBy.Load()) - time.Since(firstHeartbeat)
+	}
 	switch others := c.inFlight.Add(-1); {
 	case call.inline.keepsReader():
 		c.enqueue(f, 0)
+		call.packet.open.Add(-1)
+	case ride > 0:
+		c.send(f, ride)
 		call.packet.open.Add(-1)
 	case call.packet != nil:
 		c.send(f, c.dispatcher.Linger)

@@ -40,7 +40,7 @@ type Work interface {
 // and answers each when it is ready. Its zero value suits callers that are trusted.
 type Dispatcher struct {
 	// Linger is how long an answer may wait for those to the other requests of its packet.
-	// That of a slow call may wait slowLinger times as long, for any other.
+	// That of a slow call, or of one that has Waited, may wait slowLinger times as long, for any other.
 	// It is also how long a connection's reader may spend on answering quick calls itself.
 	Linger time.Duration
 	// Limits, if set, makes the dispatcher fit for strangers.

@@ -25,8 +25,9 @@ type reader struct {
 	*conversation
 	end context.CancelFunc
 
-	admitted  bool          // some call has been
-	busySince time.Duration // the time since firstHeartbeat at which it last waited for the network
+	admitted   bool          // some call has been
+	busySince  time.Duration // the time since firstHeartbeat at which it last waited for the network
+	lastPacket time.Duration // the time since firstHeartbeat at which the last with a quick call arrived
 
 	// These describe the packet that is being read.
 	packet    *packet // nil until one of its quick calls leaves the reader
@@ -133,9 +134,19 @@ func (r *reader) joinPacket() *packet {
 	if r.packet == nil {
 		r.packet = new(packet)
 		r.packet.open.Store(1)
+		r.expectNext()
 	}
 	r.packet.open.Add(1)
 	return r.packet
+}
+
+// expectNext is told of each packet with a quick call. One that has come soon after the last will probably be followed as soon.
+func (r *reader) expectNext() {
+	arrived, soon := time.Duration(r.lastRead.Load()), slowLinger*r.dispatcher.Linger
+	if r.lastPacket > 0 && arrived-r.lastPacket < soon {
+		r.nextBy.Store(int64(arrived + soon))
+	}
+	r.lastPacket = arrived
 }
 
 // endPacket sends the answers that the reader has queued. They wait for those of the packet's workers, but not for a call that is itself waiting.

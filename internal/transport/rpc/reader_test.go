@@ -97,7 +97,9 @@ func (w echoWork) Ready(call Call) bool {
 }
 
 func (w echoWork) Do(ctx context.Context, call Call) {
-	w.step(ctx, w.request)
+	if w.step(ctx, w.request); w.request == "straggles" {
+		call = call.Waited()
+	}
 	call.Answer(nil, []byte(w.request))
 }
 
@@ -140,6 +142,36 @@ func TestACallThatWaitsOrStallsHoldsUpNoOther(t *testing.T) {
 			release <- struct{}{}
 			c.expect(how)
 		}
+	}
+}
+
+func TestAnAnswerThatWaitedTakesTheNextPacketOnlyIfThatIsLikely(t *testing.T) {
+	release, d := make(chan struct{}), &Dispatcher{Linger: time.Hour}
+	c := newRig(t).converse(d, echoAfter(func(ctx context.Context, request string) {
+		if request == "straggles" {
+			ctx.Done()
+			<-release
+		}
+	}))
+	straggle := func(company ...string) {
+		c.ask(append(company, "straggles")...)
+		c.expect(company...)
+		release <- struct{}{}
+	}
+	straggle("first") // on a connection that has been quiet
+	c.expect("straggles")
+	straggle() // its caller may send nothing more until it has this answer
+	c.expect("straggles")
+
+	c.writes.Store(0)
+	straggle("company")
+	for d.inFlight.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(20 * time.Millisecond) // in which a write of its own would begin
+	c.ask("next")
+	if c.expect("straggles", "next"); c.writes.Load() != 2 {
+		t.Errorf("two packets were answered in %d", c.writes.Load())
 	}
 }
 
