@@ -19,8 +19,9 @@ import (
 // they have voted on an epoch whose fence is past it. The leader can tell it too, and is asked if they are slow.
 
 const (
-	// leastFenceGap is the shortest time between one server's rounds to the voters.
-	leastFenceGap = 2 * time.Millisecond
+	// leastFenceGap is the shortest time between one server's rounds to the voters. A round costs each end as much as
+	// a few searches, and the answers that it releases mostly wait for an edge's next packet anyway.
+	leastFenceGap = 4 * time.Millisecond
 	// voterGap is the least mean time between the calls that all servers' rounds make to one voter.
 	voterGap = 200 * time.Microsecond
 	// leaderAfter is how long the voters have before the leader is asked too. It allows for a round trip between regions.
