@@ -93,7 +93,10 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 	if flags&flagOperation != 0 {
 		var op, nonce []byte
 		ok = ok && readBody(&rest, &op) && readBody(&rest, &nonce)
-		q.Op, q.Nonce, known = Op(op), string(nonce), known|flagOperation|flagClosing|flagThenSearch|flagOutcome
+		if string(op) != string(OpSearch) { // which then needs no copy
+			q.Op = Op(op)
+		}
+		q.Nonce, known = string(nonce), known|flagOperation|flagClosing|flagThenSearch|flagOutcome
 		q.WantsOutcome = flags&flagOutcome != 0
 	}
 	if flags&flagPath != 0 {

@@ -18,6 +18,7 @@ type Ticket struct {
 	caller    *Account // see Assign
 	class     Class
 	step      atomic.Pointer[waiter] // its hold on the core that it was started on, until it leaves that
+	submitted waiter                 // see Submit
 	expired   error
 	window    int
 	arrived   atomic.Int64 // the time of its first turn, as of which all its turns queue
@@ -49,6 +50,9 @@ func (s *Scheduler) OpenForPeer(class Class, role string) *Ticket {
 // Assign moves the request and its memory to a token's account, before its work begins.
 // Unless that token is heavy, the request still queues under the account that opened the ticket.
 func (t *Ticket) Assign(account *Account) {
+	if account == t.account {
+		return
+	}
 	held := t.held.Load()
 	t.add(-held)
 	t.account = account
@@ -69,10 +73,11 @@ type Job interface {
 	Run()
 }
 
-// Submit queues a job. If a core is free it reports true instead, and the caller must run the job and then call Leave.
+// Submit queues the ticket's one job. If a core is free it reports true instead, and the caller must run the job and then call Leave.
 func (t *Ticket) Submit(job Job) (started bool) {
 	now := t.scheduler.host.Monotonic()
-	return t.scheduler.join(&waiter{class: t.class, ticket: t, account: t.account, arrived: now, job: job}, now)
+	t.submitted = waiter{class: t.class, ticket: t, account: t.account, arrived: now, job: job}
+	return t.scheduler.join(&t.submitted, now)
 }
 
 // Expired returns the refusal for a job that has waited too long, or nil.
@@ -185,6 +190,9 @@ func (t *Ticket) Held() int { return int(t.held.Load()) }
 func (t *Ticket) Close() { t.add(-t.held.Load()) }
 
 func (t *Ticket) add(n int64) {
+	if n == 0 { // every core writes to these counts
+		return
+	}
 	t.held.Add(n)
 	for a := t.account; a != nil; a = a.parent {
 		a.held[t.class.pool()].Add(n)

@@ -63,7 +63,8 @@ type stream struct {
 	writeLimit time.Duration // zero for none
 	paced      bool          // its senders say when a packet is complete
 
-	writing sync.Mutex // held from taking the queue until it is written, so that frames leave whole and in order
+	writing  sync.Mutex // held from taking the queue until it is written, so that frames leave whole and in order
+	deadline time.Time  // for writes; writing guards it
 
 	mu    sync.Mutex
 	queue *[]byte   // nil while it is empty
@@ -245,8 +246,9 @@ func (s *stream) flushAll(last bool) (backlogged bool) {
 
 func (s *stream) flush(batch *[]byte) {
 	defer giveBack(batch)
-	if s.writeLimit > 0 {
-		_ = s.conn.SetWriteDeadline(time.Now().Add(s.writeLimit)) // if this fails, so does the write
+	if s.writeLimit > 0 && time.Until(s.deadline) < s.writeLimit { // moving it for each write would take a timer's lock
+		s.deadline = time.Now().Add(s.writeLimit + s.writeLimit/16)
+		_ = s.conn.SetWriteDeadline(s.deadline) // if this fails, so does the write
 	}
 	if _, err := s.conn.Write(*batch); err != nil {
 		s.close(err)
