@@ -21,6 +21,9 @@ import (
 // handOver is how long connections that trust earlier authorities are kept for the calls that they carry.
 const handOver = 30 * time.Second
 
+// leastHedge outlasts a lookup that waits for its packet to leave, and whose answer then waits for the next.
+const leastHedge = 15 * time.Millisecond
+
 type interceptor = func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error)
 
 // upstream is an edge's connections to servers.

@@ -135,7 +135,9 @@ func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
 	hedge := c.isHedged()
 	for {
-		err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, HedgeAbroad: hedge && c.Region != ""})
+		err := c.peers().Scatter(ctx, rpc.Job{
+			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: c.LeastHedge, HedgeAbroad: hedge && c.Region != "",
+		})
 		c.outcome.CompareAndSwap(nil, c.partial)
 		first := c.outcome.Load()
 		if first == nil || !api.Is(first.err, api.Unauthenticated) || len(c.refusers)+1 >= min(mostRefusers, len(c.table.Load().servers)) {

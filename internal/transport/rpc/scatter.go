@@ -44,7 +44,7 @@ type Job struct {
 	// Hedge also sends a share to a second node of the same Class, if the first is late.
 	// Call may then run twice at once for the same pieces.
 	Hedge bool
-	// LeastHedge is the least wait before that, for a call that takes longer than a lookup.
+	// LeastHedge is the least wait before that, for a call that takes longer than a lookup between servers.
 	LeastHedge time.Duration
 	// HedgeAbroad hedges a hedge in turn while that is in the caller's own region, whose nodes may have fallen silent together.
 	// It needs Peers.Distant.
