@@ -43,23 +43,28 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change, 
 		size, _, err := w.updates.Join(ctx, new(*due[0]), protocol.WriteLimit)
 		return size, err
 	default:
-		return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-			return w.submitBatch(ctx, &protocol.Submission{Writes: *chunk, Class: changes[0].class}, deadline)
-		})
+		return submitAll(due, func(chunk protocol.Writes) (kt.Size, error) { return w.submitBatch(ctx, chunk, changes[0].class, deadline) })
 	}
 }
 
-func (w *writer) submitBatch(ctx context.Context, batch *protocol.Submission, deadline time.Duration) (verdicts *protocol.Verdicts, err error) {
-	send := func() (err error) {
-		verdicts, err = follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, batch, bulkSubmitLimit)
-		return err
+func (w *writer) submitBatch(ctx context.Context, writes protocol.Writes, class protocol.WriteClass, deadline time.Duration) (kt.Size, error) {
+	send := func(writes protocol.Writes) (kt.Size, error) {
+		return shownAt(follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, &protocol.Submission{Writes: writes, Class: class}, bulkSubmitLimit))
 	}
-	if batch.Class == protocol.BulkWrites {
-		err = w.bulk.do(ctx, deadline, send)
-	} else {
-		err = send()
+	if class == protocol.BulkWrites {
+		return w.bulk.submit(ctx, writes, deadline, send)
 	}
-	return verdicts, err
+	return send(writes)
+}
+
+// sender makes one call to the leader, and returns the size of the first head that shows the fate of each write.
+type sender func(protocol.Writes) (kt.Size, error)
+
+func shownAt(verdicts *protocol.Verdicts, err error) (kt.Size, error) {
+	if err != nil {
+		return 0, err
+	}
+	return verdicts.Position.Size(), nil
 }
 
 // submitRound outlives any one update's context, since they share it. Its limits end it.
@@ -72,8 +77,8 @@ func (w *writer) submitRound(due []*proposal) (kt.Size, error) {
 			keys = append(keys, p.tokenKey)
 		}
 	}
-	return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-		verdicts, err := w.follower.Submit(context.Background(), &protocol.Submission{Writes: *chunk, TokenKeys: keys, Class: protocol.UserUpdates}, updateSubmitLimit)
+	return submitAll(due, func(chunk protocol.Writes) (kt.Size, error) {
+		verdicts, err := w.follower.Submit(context.Background(), &protocol.Submission{Writes: chunk, TokenKeys: keys, Class: protocol.UserUpdates}, updateSubmitLimit)
 		if api.Is(err, api.Unauthenticated) { // a new lease says which key was dropped, so that the other updates pass in the next round
 			_, _ = w.follower.ReadIndex(context.Background())
 		}
@@ -81,39 +86,40 @@ func (w *writer) submitRound(due []*proposal) (kt.Size, error) {
 		if err == nil && slices.Contains(verdicts.Each, protocol.Stale) {
 			w.hurriedUntil.Store(int64(w.env.Host.Uptime() + protocol.WriteLimit))
 		}
-		return verdicts, err
+		return shownAt(verdicts, err)
 	})
 }
 
 // submitAll sends prepared proposals, and returns the size of the first head that shows the fate of each.
-func submitAll(due []*proposal, send func(*protocol.Writes) (*protocol.Verdicts, error)) (size kt.Size, err error) {
+func submitAll(due []*proposal, send sender) (size kt.Size, err error) {
 	writes := make(protocol.Writes, len(due))
 	for i, p := range due {
 		writes[i] = *p.prepared
 		writes[i].Checked = p.checked
 	}
 	for len(writes) > 0 {
-		chunk := writes[:fitting(writes)]
-		verdicts, err := send(&chunk)
+		count, _ := fitting(writes)
+		shown, err := send(writes[:count])
 		if err != nil {
 			return 0, err
 		}
-		size, writes = max(size, verdicts.Position.Size()), writes[len(chunk):]
+		size, writes = max(size, shown), writes[count:]
 	}
 	return size, nil
 }
 
-// fitting returns how many of the writes go in the next call, at least one.
-func fitting(writes []epoch.Write) int {
-	const countBytes = 8
+// maxBatchBytes leaves a call room for the count of its writes.
+const maxBatchBytes = protocol.MaxSubmit - 8
+
+// fitting returns how many of the writes go in the next call, and their bytes. It never leaves out the first.
+func fitting(writes []epoch.Write) (count, bytes int) {
 	var scratch []byte
-	total := countBytes
 	for i := range writes {
 		scratch = wire.Append(scratch[:0], &writes[i])
-		total += len(scratch)
-		if total > protocol.MaxSubmit && i > 0 {
-			return i
+		if bytes+len(scratch) > maxBatchBytes && i > 0 {
+			return i, bytes
 		}
+		bytes += len(scratch)
 	}
-	return len(writes)
+	return len(writes), bytes
 }

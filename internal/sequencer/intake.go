@@ -47,6 +47,7 @@ type intake struct {
 	proposed int // bytes on their way through Raft
 	withheld int // of maxBulkBytes
 	pending  int // bytes in the epoch that awaits its head
+	borne    int // the most bytes that have lately had their head on time
 }
 
 func newIntake(env *role.Env) *intake {
@@ -85,14 +86,16 @@ func (in *intake) ended(bytes int) {
 	in.pending = bytes
 }
 
+// headed sets the share of bulk writes. A head is often late because some machine has stalled, which no smaller epoch
+// would mend. So the share stays above what the cells have lately borne, and only further late heads take it below that.
 func (in *intake) headed(late bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	share := in.maxBulkBytes() - in.withheld
 	if !late {
-		share += share / 8
+		share, in.borne = share+share/8, max(in.pending, in.borne-in.borne/16)
 	} else if in.pending > minBulkBytes { // a small epoch was late for some other reason
-		share = min(share, in.pending*3/4)
+		share, in.borne = min(share, max(in.pending*3/4, in.borne)), in.borne*3/4
 	}
 	in.withheld = in.maxBulkBytes() - min(max(share, minBulkBytes), in.maxBulkBytes())
 }

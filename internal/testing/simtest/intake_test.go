@@ -103,3 +103,50 @@ func someCopies(prefix string) *protocol.Puts {
 	}
 	return puts
 }
+
+// putCopies makes some batches of copies at once, each so many times, while the replica is far from its leader.
+func putCopies(c *cluster, batches, times int) {
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.Method == protocol.Submit.Name {
+			return 50 * time.Millisecond
+		}
+		return 0
+	}
+	c.must(host.Each(c.Operator.Host, batches*times, batches*times, func(i int) error {
+		return second(protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", someCopies(fmt.Sprint("copy-", i%batches, "-")), time.Minute))
+	}))
+}
+
+// A wide cell cuts a move into small batches. If those went one to a round trip after a refusal, the backlog would never shrink.
+func TestABacklogOfSmallBatchesDrainsOnceThereIsRoom(t *testing.T) {
+	c := startWithBulkShareFull(t)
+	const stall = time.Second
+	began, last := c.Elapsed(), time.Duration(0)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Submit.Name {
+			last = c.Elapsed() - began
+		}
+		return m.Method != protocol.Vote.Name || c.Elapsed()-began > stall
+	}
+	if putCopies(c, 100, 1); last > stall+2*time.Second {
+		t.Errorf("the last batch went %v after the stall", last-stall)
+	}
+}
+
+// A mover repeats a slow call, which goes on meanwhile. The repeats must not fill the epochs that the first is waiting for.
+func TestRepeatedCopiesReachTheLeaderOnce(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 2})
+	c.accounts(1)
+	sent := 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		var batch protocol.Submission
+		if m.Method == protocol.Submit.Name && !m.Answer && wire.Parse(m.Body, &batch) == nil {
+			sent += len(batch.Writes)
+		}
+		return true
+	}
+	const batches = 10
+	if putCopies(c, batches, 3); sent != batches*len(someCopies("").Items) {
+		t.Errorf("%d batches took %d writes", batches, sent)
+	}
+}
