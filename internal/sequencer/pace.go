@@ -32,9 +32,6 @@ const (
 	fadeEpochs = 600
 	// gain is how much faster than that the fence goes, to find out whether they can do more.
 	gain = 1.25
-	// A span shows a faster fence so late that slow passes would take minutes to reach their pace. So while passes take no more than
-	// frozenIntervals, the movers are also taken to manage creep times what they did in the last creepIntervals, if that was no burst.
-	creep, creepIntervals = 1.15, 3
 
 	// No more labels are frozen than the movers manage in frozenIntervals, and spareLabels more.
 	frozenIntervals = 5
@@ -83,7 +80,7 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 		p.notes = p.notes[1:]
 	}
 	p.notes = append(p.notes, t.note)
-	p.best = max(p.best-p.best/fadeEpochs, t.movedBy(0, spanIntervals))
+	p.best = max(p.best-p.best/fadeEpochs, t.movedBy(0))
 }
 
 func noteOf(now time.Duration, s *state.Snapshot) note {
@@ -165,38 +162,20 @@ func (t *turn) managed() (pace float64) {
 	case t.swept == t.fenced && t.ago(restIntervals).fenced == t.fenced:
 		pace = openingRate
 	case t.drained() >= t.ago(passIntervals).fenced:
-		pace = t.fencedBy(1, 1)
+		pace = t.between(t.ago(2), t.ago(1), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
 	}
 	if t.drained() >= t.ago(frozenIntervals).fenced {
-		pace = max(pace, t.past.best/gain, t.creeping())
+		pace = max(pace, t.past.best/gain)
 	}
 	for intervals := range memoryIntervals {
-		pace = max(pace, t.movedBy(intervals, spanIntervals))
+		pace = max(pace, t.movedBy(intervals))
 	}
 	return pace
 }
 
-// creeping returns the pace that slow passes are tried at, or zero if the fence has just gained more than they could yet show.
-func (t *turn) creeping() float64 {
-	for back := range spanIntervals {
-		if then := t.ago(back); float64(then.moved)*t.ranksPerLabel < float64(t.ago(back+frozenIntervals).fenced) {
-			return 0
-		}
-	}
-	if t.drained() >= t.ago(passIntervals).fenced || t.fencedBy(1, passIntervals) > gain*t.movedBy(0, creepIntervals) {
-		return 0
-	}
-	return creep * min(t.movedBy(0, creepIntervals), t.fencedBy(frozenIntervals-1, creepIntervals))
-}
-
-// movedBy returns the movers' pace in a span that ended so many intervals ago.
-func (t *turn) movedBy(intervals, span int) float64 {
-	return t.between(t.ago(intervals+span), t.ago(intervals), func(n note) float64 { return float64(n.moved) })
-}
-
-// fencedBy is movedBy for the fence.
-func (t *turn) fencedBy(intervals, span int) float64 {
-	return t.between(t.ago(intervals+span), t.ago(intervals), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
+// movedBy returns the movers' pace in the span that ended so many intervals ago.
+func (t *turn) movedBy(intervals int) float64 {
+	return t.between(t.ago(intervals+spanIntervals), t.ago(intervals), func(n note) float64 { return float64(n.moved) })
 }
 
 // between returns how fast a count rose. Epochs that were applied in a rush, as after a restart,

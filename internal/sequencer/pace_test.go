@@ -20,8 +20,6 @@ type movers struct {
 	capacity float64
 	// In every tenth pass, a hundredth of the labels take straggle longer.
 	straggle time.Duration
-	// If slower is set, that share of every pass takes a second longer, in place of those.
-	slower float64
 	// Once a minute, nothing gets done for outage.
 	outage time.Duration
 	// From the fifth minute, the movers hold the fence to 200 labels a second for slump.
@@ -61,11 +59,7 @@ func (p *passes) start(now time.Duration, labels float64, from, to epoch.Rank) {
 	if len(p.all)%20 == 18 {
 		late = p.straggle
 	}
-	share := 0.01
-	if p.slower > 0 {
-		share, late = p.slower, time.Second
-	}
-	p.all = append(p.all, batch{labels * (1 - share), from, now, done}, batch{labels * share, to, now, done + late})
+	p.all = append(p.all, batch{labels * 0.99, from, now, done}, batch{labels * 0.01, to, now, done + late})
 }
 
 // show puts what is done by now in the state.
@@ -137,10 +131,6 @@ func TestThePaceOfAMove(t *testing.T) {
 		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, outage: 4 * s}, 19 * time.Minute, 8 * s},
 		{40e6, 40_000, movers{pass: 3 * s, capacity: 60_000, outage: 20 * s}, 27 * time.Minute, 23 * s},
 		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, slump: 60 * s}, 19 * time.Minute, 4 * s},
-		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, slower: 0.5}, 18 * time.Minute, 5 * s},
-		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, slower: 0.9}, 18 * time.Minute, 5 * s},
-		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, slower: 0.5, outage: 4 * s}, 20 * time.Minute, 9 * s},
-		{40e6, 40_000, movers{pass: 4 * s, capacity: 30_000, slower: 0.5}, 24 * time.Minute, 7 * s},
 	} {
 		t.Run(fmt.Sprint(c.labels, c.rate, c.movers), func(t *testing.T) {
 			got := c.movers.move(c.labels, c.rate)
