@@ -32,12 +32,12 @@ type lane struct {
 	copying, tombstoning window // the only fields that passes use
 }
 
-// extend cuts the lane into pieces up to a rank, and returns the new ones.
-func (l *lane) extend(log *layout.Log, state *protocol.Move, to epoch.Rank) []*piece {
+// extend cuts the lane into pieces of some size up to a rank, and returns the new ones.
+func (l *lane) extend(log *layout.Log, state *protocol.Move, to epoch.Rank, size int) []*piece {
 	if to <= l.cut {
 		return nil
 	}
-	added := cutScan(protocol.Scan{Range: l.partitions, From: l.cut, To: to}, log, state.Census.Labels)
+	added := cutScan(protocol.Scan{Range: l.partitions, From: l.cut, To: to}, log, state.Census.Labels, size)
 	l.cut, l.pieces = to, append(l.pieces, added...)
 	return added
 }

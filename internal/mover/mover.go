@@ -124,9 +124,10 @@ func (m *mover) isSetAside(state *protocol.Move) bool {
 
 // work precomputes what has been announced in the mover's own lane, and moves what is frozen in any.
 func (m *mover) work(ctx context.Context, l *lane, log *layout.Log, state *protocol.Move) {
-	l.extend(log, state, state.Marks.Fenced)
+	size := pieceSize(m.Layout().Successor(log.Name), m.weigher.mean())
+	l.extend(log, state, state.Marks.Fenced, size)
 	if l.distance == 0 && l.cut < state.Marks.Announced {
-		m.startPrecomputations(ctx, l.extend(log, state, state.Marks.Announced), state, log.Period)
+		m.startPrecomputations(ctx, l.extend(log, state, state.Marks.Announced, size), state, log.Period)
 	}
 	if l.started < state.Marks.Fenced && l.underWay() < maxPasses {
 		frozen := slices.DeleteFunc(slices.Clone(l.pieces), func(p *piece) bool { return p.From >= state.Marks.Fenced })

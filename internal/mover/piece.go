@@ -16,8 +16,11 @@ import (
 const (
 	// stripeLabels is the most labels of the whole log that a piece's ranks are expected to have.
 	stripeLabels = 8192
-	// pieceLabels is how many of those the piece is expected to have.
-	pieceLabels = 384
+	// pieceLabels is how many of those the piece is expected to have. It gets more if the next log's cells are so wide
+	// that each of their replicas would have under holderLabels, since a piece costs three calls to every one of them.
+	pieceLabels, holderLabels = 384, 96
+	// pieceBytes bounds that growth, since a piece that needs a second page takes twice as long.
+	pieceBytes = 768 << 10
 
 	// precomputationAttempts is how often a precomputation is tried. The move does not need it to succeed.
 	precomputationAttempts = 2
@@ -43,24 +46,33 @@ func (p *piece) take() route {
 	return *p.route.Load()
 }
 
-// cutScan returns the pieces of a scan, in order of rank.
-func cutScan(whole protocol.Scan, log *layout.Log, labels uint64) (pieces []*piece) {
+// pieceSize returns how many labels a piece should have, given the log that they go to and their mean size.
+func pieceSize(to *layout.Log, labelBytes float64) int {
+	if to == nil || len(to.VotingCells()) == 0 { // as when the cluster file has lost that log, or a recovery has abandoned it
+		return pieceLabels
+	}
+	wide := min(holderLabels*len(to.VotingCells()[0].Replicas), int(pieceBytes/max(labelBytes, 1)), protocol.MaxPuts/2)
+	return max(pieceLabels, wide)
+}
+
+// cutScan returns the pieces of a scan, in order of rank. Each has about size labels at most.
+func cutScan(whole protocol.Scan, log *layout.Log, labels uint64, size int) (pieces []*piece) {
 	span := whole.To - whole.From
 	expected := float64(labels) * float64(span) / float64(epoch.EndRank)
 	stripes := epoch.Rank(expected/stripeLabels) + 1
 	perPartition := expected / float64(stripes) / float64(log.PartitionBits.All().Len())
 	for i := range stripes {
 		stripe := protocol.Scan{Range: whole.Range, From: whole.From + span*i/stripes, To: whole.From + span*(i+1)/stripes}
-		pieces = appendPieces(pieces, stripe, log.VotingCells()[0], perPartition)
+		pieces = appendPieces(pieces, stripe, log.VotingCells()[0], perPartition/float64(size))
 	}
 	return pieces
 }
 
 // appendPieces cuts a stripe by partition, since a scan of one costs much the same for any ranks.
-func appendPieces(pieces []*piece, stripe protocol.Scan, cell *layout.Cell, perPartition float64) []*piece {
+func appendPieces(pieces []*piece, stripe protocol.Scan, cell *layout.Cell, piecesPerPartition float64) []*piece {
 	for _, holder := range cell.Holders(stripe.Range) {
 		held := holder.Partitions.Overlap(stripe.Range)
-		n := min(int(perPartition*float64(held.Len())/pieceLabels)+1, held.Len())
+		n := min(int(piecesPerPartition*float64(held.Len()))+1, held.Len())
 		for i := range n {
 			pieces = append(pieces, &piece{Scan: protocol.Scan{Range: held.Cut(i, n), From: stripe.From, To: stripe.To}})
 		}

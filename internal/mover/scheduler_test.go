@@ -66,7 +66,7 @@ func TestPiecesCoverAScanOnceAndAreSmall(t *testing.T) {
 	const labels = 40e6
 	whole := protocol.Scan{Range: epoch.Range{First: 51, End: 102}, From: 12345, To: epoch.EndRank / 1000}
 	reached := map[epoch.Partition]epoch.Rank{}
-	for _, p := range cutScan(whole, logOf(3, 11), labels) {
+	for _, p := range cutScan(whole, logOf(3, 11), labels, pieceLabels) {
 		if size := labels * float64(p.To-p.From) / float64(epoch.EndRank) * float64(p.Range.Len()) / 256; size > 1.1*pieceLabels {
 			t.Errorf("%+v has %.0f labels", p.Scan, size)
 		}
@@ -80,6 +80,14 @@ func TestPiecesCoverAScanOnceAndAreSmall(t *testing.T) {
 	for part := range epoch.Partition(256) {
 		if (reached[part] == whole.To) != whole.Range.Contains(part) {
 			t.Errorf("partition %d is covered up to %d", part, reached[part])
+		}
+	}
+}
+
+func TestPiecesGrowWithTheNextLogsCellsWhileTheyFitAPage(t *testing.T) {
+	for _, c := range []struct{ replicas, bytes, want int }{{2, 100, 384}, {10, 100, 960}, {10, 1536, 512}, {10, 64 << 10, 384}, {100, 100, 2048}} {
+		if got := pieceSize(logOf(3, c.replicas), float64(c.bytes)); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
 		}
 	}
 }

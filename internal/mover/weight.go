@@ -42,6 +42,13 @@ func (w *weigher) sample(items []protocol.Item) {
 	}
 }
 
+// mean returns the bytes of a label and its value, or zero before the first sample.
+func (w *weigher) mean() float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.bytes / max(w.labels, 1)
+}
+
 // limit returns the rank that the fence may reach. The guard calls it once in each look.
 // Before the first sample, only the sequencers' trial batch bounds what is frozen.
 func (w *weigher) limit(state *protocol.Move, period time.Duration) epoch.Rank {

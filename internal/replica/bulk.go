@@ -16,12 +16,12 @@ import (
 
 var errHeldBack = &api.Error{Code: api.Overloaded, Message: "the sequencers have no room for bulk writes", RetryAfter: resubmit}
 
-// backoff takes a replica's bulk batches to the leader, in order of arrival and with one call under way. A call carries
+// bulkQueue takes a replica's bulk batches to the leader, in order of arrival and with one call under way. A call carries
 // all the batches that are waiting, so a slow or distant leader gets larger calls, and as many writes a second.
 //
 // After a refusal, the next call waits for the time that the leader has named, and has one batch. Each call
 // that succeeds lets the next be twice as large. So a leader that has no room spends little on saying so.
-type backoff struct {
+type bulkQueue struct {
 	host host.Host
 	turn *host.Slots // its holder makes the call
 
@@ -42,8 +42,8 @@ type bulkBatch struct {
 	sent   bool // only the holder of the turn uses it
 }
 
-func newBackoff(h host.Host, _ time.Duration) *backoff {
-	return &backoff{host: h, turn: host.NewSlots(h, 1, math.MaxInt), room: maxBatchBytes, labels: map[epoch.LabelHash]bool{}}
+func newBulkQueue(h host.Host) *bulkQueue {
+	return &bulkQueue{host: h, turn: host.NewSlots(h, 1, math.MaxInt), room: maxBatchBytes, labels: map[epoch.LabelHash]bool{}}
 }
 
 // submit returns the size of a head at which to look at the writes' labels again. It gives up if its turn has not come by
@@ -51,7 +51,7 @@ func newBackoff(h host.Host, _ time.Duration) *backoff {
 //
 // It leaves out a write to a label that is waiting already, as when a mover repeats a slow call. The leader would admit only
 // one of the two, but both would take room in the epoch. If that head shows that the write is still needed, the caller repeats it.
-func (q *backoff) submit(ctx context.Context, writes protocol.Writes, deadline time.Duration, send sender) (kt.Size, error) {
+func (q *bulkQueue) submit(ctx context.Context, writes protocol.Writes, deadline time.Duration, send sender) (kt.Size, error) {
 	next := writes[0].Checked + 1
 	own := q.enter(writes)
 	defer q.leave(own)
@@ -71,7 +71,7 @@ func (q *backoff) submit(ctx context.Context, writes protocol.Writes, deadline t
 }
 
 // call sends a batch, and those that fit beside it. If that fails, the others keep their places.
-func (q *backoff) call(ctx context.Context, own *bulkBatch, send sender) error {
+func (q *bulkQueue) call(ctx context.Context, own *bulkBatch, send sender) error {
 	if wait := q.retryAt - q.host.Uptime(); wait > 0 && host.Sleep(ctx, q.host, wait) != nil {
 		return errHeldBack
 	}
@@ -94,7 +94,7 @@ func (q *backoff) call(ctx context.Context, own *bulkBatch, send sender) error {
 	return nil
 }
 
-func (q *backoff) gather(own *bulkBatch) (batches []*bulkBatch, bytes int) {
+func (q *bulkQueue) gather(own *bulkBatch) (batches []*bulkBatch, bytes int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	batches, bytes = []*bulkBatch{own}, own.bytes
@@ -111,7 +111,7 @@ func (q *backoff) gather(own *bulkBatch) (batches []*bulkBatch, bytes int) {
 }
 
 // enter queues a batch of the writes whose labels are not yet waiting. It may write over the list.
-func (q *backoff) enter(writes protocol.Writes) *bulkBatch {
+func (q *bulkQueue) enter(writes protocol.Writes) *bulkBatch {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	b := &bulkBatch{writes: writes[:0]}
@@ -125,7 +125,7 @@ func (q *backoff) enter(writes protocol.Writes) *bulkBatch {
 	return b
 }
 
-func (q *backoff) leave(b *bulkBatch) {
+func (q *bulkQueue) leave(b *bulkBatch) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = slices.DeleteFunc(q.waiting, func(other *bulkBatch) bool { return other == b })

@@ -43,7 +43,9 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change, 
 		size, _, err := w.updates.Join(ctx, new(*due[0]), protocol.WriteLimit)
 		return size, err
 	default:
-		return submitAll(due, func(chunk protocol.Writes) (kt.Size, error) { return w.submitBatch(ctx, chunk, changes[0].class, deadline) })
+		return submitAll(due, func(chunk protocol.Writes) (kt.Size, error) {
+			return w.submitBatch(ctx, chunk, changes[0].class, deadline)
+		})
 	}
 }
 

@@ -23,7 +23,7 @@ type writer struct {
 	fullAt       atomic.Uint64 // a size at which the log was full, or zero
 
 	updates         *host.Rounds[*proposal, kt.Size]
-	bulk            *backoff
+	bulk            *bulkQueue
 	precomputations precomputations
 
 	// hurriedUntil is the uptime until which rounds of updates take no rest. See submitRound.
@@ -41,7 +41,7 @@ func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
 	w.gatePeers, w.gateCalls = n.env.Peers(), rpc.Class{Calls: mostLeftCalls, Timed: true}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
 	period := n.cell.Place().Log.Period
-	w.bulk = newBackoff(n.env.Host, period)
+	w.bulk = newBulkQueue(n.env.Host)
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)
 	w.updates.Rest = func(took time.Duration) time.Duration {
 		if n.env.Host.Uptime() < time.Duration(w.hurriedUntil.Load()) {
