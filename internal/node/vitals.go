@@ -51,6 +51,8 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 	if n.self.Role == layout.Lookup {
 		u.MirrorInMemory, u.UsableMemory = u.HasMirrorData && host.Dir(n.mirror).InMemory(), host.UsableMemory()
 		u.MostHeap = memoryPlan(n.folder.Resources(n.self.Name)).mostLookupHeap(memoryShares(n.folder.Layout(), n.self.Name))
+	} else if n.self.Role == layout.Replica {
+		u.UsableMemory, u.MostHeap = host.UsableMemory(), memoryPlan(n.folder.Resources(n.self.Name)).heapLimit()
 	}
 	for _, log := range n.folder.Layout().Logs {
 		u.Logs = append(u.Logs, log.Name)

@@ -33,7 +33,7 @@ type Usage struct {
 	HasMirrorData bool `json:"has_mirror_data,omitempty"`
 	// MirrorInMemory says that the second folder is on tmpfs.
 	MirrorInMemory bool `json:"mirror_in_memory,omitempty"`
-	// UsableMemory is that of a lookup server's machine, or its container's limit if that is less. MostHeap is about
+	// UsableMemory is that of a lookup server's or a replica's machine, or its container's limit if that is less. MostHeap is about
 	// what its heap takes of that in a move, garbage included. Release 0.6.1 says neither.
 	UsableMemory int64 `json:"usable_memory,omitempty"`
 	MostHeap     int64 `json:"most_heap,omitempty"`

@@ -30,7 +30,7 @@ type Forecast struct {
 	// Least is the time that the leases and the rate impose. Busy replicas make it longer.
 	Least time.Duration `json:"least_ns"`
 	Disks []Disk        `json:"disks"` // of the replicas and lookup servers that answered
-	// Memory has the lookup servers that answered.
+	// Memory has those of the read tiers that answered.
 	Memory []Memory `json:"memory"`
 	// Silent are the replicas and lookup servers that did not.
 	Silent []string `json:"silent"`
@@ -62,7 +62,7 @@ func (f *Forecast) Err() error {
 	for _, m := range f.Memory {
 		if !m.fits() {
 			return api.Errorf(api.Unfinished, "%s would lack %s of memory by the end of the move, since it would need %s and has %s: "+
-				"give its machine more, lower its setting memory, give each log its own lookup servers, or move a smaller share or more slowly", m.Node, Gigabytes(m.Lacks()), Gigabytes(m.Needs()), Gigabytes(m.Has))
+				"give its machine more, lower its setting memory, %s, or move a smaller share or more slowly", m.Node, Gigabytes(m.Lacks()), Gigabytes(m.Needs()), Gigabytes(m.Has), m.remedy())
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ const (
 	mostDiskReads = 2000
 )
 
-// Memory is an estimate of what one lookup server's process needs of its machine at the end of a move, for all its logs.
+// Memory is an estimate of what one process of a read tier needs of its machine at the end of a move, for all its logs.
 type Memory struct {
 	Node string `json:"node"`
 	// Has is the machine's memory, or the container's limit if that is less.
@@ -31,6 +31,16 @@ type Memory struct {
 	lacksNow, filesNow int64
 	// pace is the searches and the moved labels in a second. Each reads about one page of Files.
 	pace float64
+	// inCell says that the server is a replica of a lookup cell.
+	inCell bool
+}
+
+// remedy says how a server that does not fit could be given less to hold.
+func (m Memory) remedy() string {
+	if m.inCell {
+		return "add replicas to its cell"
+	}
+	return "give each log its own lookup servers, replace them by lookup cells"
 }
 
 // Needs returns the memory in which no search would wait for the disk.
@@ -49,30 +59,54 @@ func (m Memory) fits() bool {
 	return m.pace*uncached <= mostDiskReads || uncached <= 3*uncachedNow
 }
 
-// addMemory gives each lookup server of a log a leaf for every label that moves, and a record of some bytes for those in its share.
+// holding is what one server of a read tier holds of a log.
+type holding struct {
+	leaves, recordBytes int64
+	// These are the parts of all labels whose leaves it holds, and whose records.
+	leafShare, recordShare float64
+}
+
+// holdingOf returns false for a server that has not said what it holds. A replica's records are taken to have some bytes each.
+func holdingOf(log *layout.Log, server *layout.Node, said *Node, record int64) (_ holding, known bool) {
+	if server.Role == layout.Replica && said.Replica != nil {
+		census, part := said.Replica.Census, share(log, server)
+		return holding{int64(part * float64(census.Versions)), int64(part * float64(census.Labels) * float64(record)), part, part}, true
+	}
+	if room := said.Memory; room != nil {
+		return holding{room.Leaves, room.RecordBytes, 1, float64(room.Share) / float64(room.Partitions)}, true
+	}
+	return holding{}, false
+}
+
+// addMemory gives each server of a log's read tier its share of a leaf and of a record of some bytes, for every label that moves.
 // It passes over a server of 0.6.1, which does not say what it has.
 func (f *Forecast) addMemory(r *Report, log *layout.Log, record int64, limit uint64) {
-	nodes, labels := r.byName(), int64(f.Labels)
-	for _, server := range log.Lookups {
-		room, usage := nodes[server.Name].Memory, nodes[server.Name].Usage
-		if room == nil || usage == nil || usage.UsableMemory == 0 {
+	nodes, labels := r.byName(), float64(f.Labels)
+	heldRecord := meanRecord(log, nodes)
+	for _, server := range log.ReadTier() {
+		held, known := holdingOf(log, server, nodes[server.Name], heldRecord)
+		usage := nodes[server.Name].Usage
+		if !known || usage == nil || usage.UsableMemory == 0 {
 			continue
 		}
 		i := slices.IndexFunc(f.Memory, func(m Memory) bool { return m.Node == server.Process() })
 		if i < 0 {
 			i = len(f.Memory)
-			f.Memory = append(f.Memory, Memory{Node: server.Process(), Has: usage.UsableMemory, Heap: usage.Heap, lacksNow: usage.Heap - usage.UsableMemory, pace: float64(limit)})
+			f.Memory = append(f.Memory, Memory{
+				Node: server.Process(), Has: usage.UsableMemory, Heap: usage.Heap, lacksNow: usage.Heap - usage.UsableMemory,
+				pace: float64(limit) * held.leafShare, inCell: server.Role == layout.Replica,
+			})
 		}
 		m := &f.Memory[i]
-		inShare := func(bytes int64) int64 { return bytes * int64(room.Share) / int64(room.Partitions) }
-		leaves, leavesNow := (room.Leaves+labels)*cachedLeafBytes, room.Leaves*cachedLeafBytes
-		m.lacksNow += leavesNow + room.RecordBytes
+		inShare := func(bytes int64) int64 { return int64(float64(bytes) * held.recordShare) }
+		leaves, leavesNow := (held.leaves+int64(labels*held.leafShare))*cachedLeafBytes, held.leaves*cachedLeafBytes
+		m.lacksNow += leavesNow + held.recordBytes
 		if usage.MirrorInMemory {
 			m.Mirror, leaves, leavesNow = m.Mirror+leaves-inShare(leaves), inShare(leaves), inShare(leavesNow)
 		}
-		m.Files += leaves + room.RecordBytes + inShare(labels*record)
-		m.Heap = min(m.Heap+labels*freshLabelBytes, max(usage.MostHeap, usage.Heap))
-		m.filesNow += leavesNow + room.RecordBytes
+		m.Files += leaves + held.recordBytes + inShare(int64(labels)*record)
+		m.Heap = min(m.Heap+int64(labels)*freshLabelBytes, max(usage.MostHeap, usage.Heap))
+		m.filesNow += leavesNow + held.recordBytes
 		m.pace += float64(usage.Traffic.Searches) / max(r.Time.Sub(usage.Started).Seconds(), 1)
 	}
 }

@@ -1,12 +1,14 @@
 package status
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -64,6 +66,30 @@ func TestAMoveMustFitTheLookupServersMemory(t *testing.T) {
 			t.Errorf("%s: got %v, from %+v", name, err, f.Memory)
 		} else if name == "as it was" && !strings.Contains(err.Error(), "lookup would lack 2.18 GB of memory") {
 			t.Errorf("the refusal is %q", err)
+		}
+	}
+}
+
+// The machines have a third of the memory in which a mirror of this log ran short.
+func TestAWiderLookupCellFitsAMoveThatANarrowOneDoesNot(t *testing.T) {
+	for width, fits := range map[int]bool{4: false, 8: true} {
+		var names []string
+		report := &Report{Time: time.Unix(60, 0), Nodes: []*Node{{Name: "new"}}}
+		for i := range width {
+			names = append(names, fmt.Sprint("d-", i))
+			report.Nodes = append(report.Nodes, &Node{
+				Name: names[i], Replica: &protocol.ReplicaState{Census: epoch.Census{Labels: 40e6, Live: 40e6, Versions: 200e6}},
+				Usage: &deploy.Usage{Started: time.Unix(0, 0), DiskFree: 1 << 40, UsableMemory: 11.6e9, Heap: 1e9, MostHeap: 4e9},
+			})
+		}
+		from := logOfOneCell("old", names...)
+		from.Cells[0].Lookups = true
+		for _, n := range from.Replicas() {
+			n.Role = layout.Replica
+		}
+		f := report.Forecast(from, logOfOneCell("new", "new"), operator.Progress{Total: 40e6, Until: 100, Limit: 2 * operator.DefaultRate})
+		if err := f.Err(); len(f.Memory) != width || (err == nil) != fits || !fits && !strings.Contains(err.Error(), "add replicas to its cell") {
+			t.Errorf("with %d replicas: got %v, from %+v", width, err, f.Memory)
 		}
 	}
 }
