@@ -48,7 +48,7 @@ seeds of every simulation. Only the tests that read earlier releases' files fail
 
 ## Sending it once
 
-Unaided, a 1,550-byte lookup would be 3,970 (calculated). There were three designs for a pipeline. Only the last was built.
+Unaided, a 1,550-byte lookup would be 3,970 (calculated). There were three designs for a pipeline. The last was built first.
 
 1. **The server remembers what each connection was sent.** That is exact, but replies must then be decoded in order, abandoned ones too, and a lost one spoils the rest.
    An edge with four connections to each of 60 servers would get 240 copies a second.
@@ -65,8 +65,13 @@ Names are hashes. With a signature's first bytes as its name, one server's damag
 | `drill move` into that suite, one run | 1,768 | 1,735 |
 | The same with an auditor, starved of processors (median wait over a second) | 2,119 | 2,466 |
 
-The floor is no growth, and we are a little under it, since the Ed25519 half is left out too. With the request's 72 bytes, the growth is at most 2%. **The 5% is missed when lookups queue:**
-by calculation from about 55 ms of latency at a one-second period, or half of that with an auditor. The last row shows it. If that matters, add the first design on top.
+The floor is no growth, and we are a little under it, since the Ed25519 half is left out too. With the request's 72 bytes, the growth is at most 2%. **With names alone, the 5% was missed when lookups queue:**
+by calculation from about 55 ms of latency at a one-second period, or half of that with an auditor. The last row shows it.
+
+So we added the first design on top, as notes before an answer. It knows nothing of replies: the server looks for the bytes of the few signatures that it has lately named, and the connection's reader puts them back
+before any caller sees the answer. That settles the order of decoding, and an answer cannot be lost without its connection. In the test, 40 searches that wait across a head now take one copy, where they took 40.
+The growth is then at most one signature for each head and connection, whatever the latency. That is 0.5% at full size, with 350 searches a second on a connection, and it passes 5% only below 32 a second (calculated).
+We did not repeat the starved move. Names stay, since without them every connection would get every signature.
 
 A batch has each signature once, by the same cut. Snappy alone would leave about 120 bytes of copy instructions in each result. A monitoring device still gets one for each batch, so its bytes rose from 12 kB to 15-17 kB.
 A phone that calls a server over HTTP gets the whole signature with each new head, as it must.

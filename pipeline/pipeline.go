@@ -93,6 +93,7 @@ func (t *Transport) newPipes() *rpc.Client {
 	pipes.Gather, pipes.MaxAnswer = cmp.Or(t.options.Gather, 8*time.Millisecond), api.MaxReply
 	pipes.Connections, pipes.Lifetime = mostConnections, lifetime
 	pipes.Hello = t.hello
+	pipes.Decoder = func() func([]byte) []byte { return new(api.Repeats).Restore }
 	return pipes
 }
 
@@ -164,7 +165,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}
-	answer, err := t.call(ctx, server, request.Token, encoded, manner, q.Op == api.OpSearch && !manner.Slow)
+	answer, sent, err := t.call(ctx, server, request.Token, encoded, manner, q.Op == api.OpSearch && !manner.Slow)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -174,10 +175,10 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 		return nil, cmp.Or(ctx.Err(), err) // as over HTTP, the network's failure is no refusal
 	}
 	if t.options.Received != nil {
-		t.options.Received(ctx, len(answer))
+		t.options.Received(ctx, sent)
 	}
 	if request.Received != nil {
-		request.Received(len(answer))
+		request.Received(sent)
 	}
 	reply, err := api.ParsePipedReply(answer, signatures)
 	if err == nil && sparing {
@@ -192,22 +193,22 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	return reply, nil
 }
 
-// call sends a request, within the server's window if it is a search, and returns the answer without its grant.
-func (t *Transport) call(ctx context.Context, server, token string, request []byte, m rpc.Manner, search bool) ([]byte, error) {
+// call sends a request, within the server's window if it is a search, and returns the reply in its answer. That may have been sent shorter.
+func (t *Transport) call(ctx context.Context, server, token string, request []byte, m rpc.Manner, search bool) (reply []byte, sent int, err error) {
 	var p place
 	if search {
-		var err error
 		if p, err = t.windowOf(server).enter(ctx, token, min(longestHold, m.Limit/2)); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		m.Limit -= p.held
 	}
 	answer, err := t.pipes.Load().CallAs(ctx, server, method, request, m)
-	grant, answer := api.CutGrant(answer)
+	omitted, granted := api.CutNotes(answer)
+	grant, reply := api.CutGrant(granted)
 	if search {
 		p.leave(err == nil, grant)
 	}
-	return answer, err
+	return reply, len(answer) - omitted, err
 }
 
 // splitURL cuts a log's URL before its path. Logs whose URLs differ only in the path share their connections.

@@ -54,6 +54,7 @@ func (g *Gateway) converse(conn net.Conn) error {
 	defer context.AfterFunc(g.drained, cancel)()
 	pipe := conn.(*connection)
 	pipe.ctx, pipe.named = ctx, pipe.ConnectionState().NegotiatedProtocol == api.NamedPipelineProtocol
+	pipe.repeats = new(api.Repeats)
 	pipe.used.Store(true)
 	g.connections.widen(pipe)
 	secure := pipe.channel.(*tlsconn.Conn)
@@ -398,6 +399,11 @@ func (p *piped) answer(ctx context.Context, call rpc.Call) {
 	reply, cut := p.signatures.Cut(&buffers.cut, reply, p.held)
 	flags, body := api.PipedReply(&buffers.compact, reply, p.terse)
 	lead := append(p.appendGrant(p.lead[:0]), flags|cut)
+	if len(p.held) > 0 && p.pipe.named {
+		p.pipe.answering.Lock() // until the answer has its place on the connection
+		defer p.pipe.answering.Unlock()
+		lead, body = p.pipe.repeats.Omit(lead, body, p.signatures.Held())
+	}
 	p.metersOf(p.mount).byOp[p.op].count(p.class, len(lead)+len(body), took)
 	if p.ticket.HasLeft() {
 		call = call.Waited()

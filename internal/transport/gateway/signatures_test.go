@@ -3,10 +3,15 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/kttest"
 	"keyferry.example/keyferry/pipeline"
@@ -30,6 +35,49 @@ func TestAPipelineCarriesAHybridSignatureOnceForEachHead(t *testing.T) {
 			if !bytes.Equal(got, want) || (sent > kt.MaxSignatureSize) != (i == 0) {
 				t.Fatalf("search %d at size %d took %d bytes, or is not the draft's", i, log.Size(), sent)
 			}
+		}
+	}
+}
+
+func TestSearchesThatQueueShareTheNextHeadsSignature(t *testing.T) {
+	const searches = 40
+	log := kttest.New(kt.Ed25519MLDSA44, 1, time.Hour)
+	log.Put([]byte("alice"), []byte("value"))
+	var (
+		queued  sync.WaitGroup
+		proving sync.Mutex
+		long    atomic.Int64
+	)
+	prove := proveFrom(log)
+	r := newRig(t, 1<<30, func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		if q.Op != api.OpSearch {
+			return api.Reply{}, api.Errorf(api.Unavailable, "no tops")
+		}
+		ctx.Done()
+		queued.Done()
+		queued.Wait()
+		proving.Lock()
+		defer proving.Unlock()
+		return prove(ctx, q, pass, out)
+	})
+	transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Timeout: time.Minute, Received: func(_ context.Context, bytes int) {
+		long.Add(int64(bytes / kt.MaxSignatureSize))
+	}})
+	defer transport.Close()
+	r.transport = transport
+	q := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("alice")}.Encode(), Token: r.minter.Lookup(time.Hour, 0)}
+	for _, together := range append([]int{1}, slices.Repeat([]int{searches}, 12)...) {
+		log.Commit(time.Second)
+		want, _, _ := log.Answer("search", q.Body, false)
+		queued.Add(together)
+		_ = host.Each(host.OS{}, together, together, func(int) error {
+			if got, err := r.send(q); err != nil || !bytes.Equal(got.Body, want) {
+				t.Errorf("an answer at size %d is not the draft's: %v", log.Size(), err)
+			}
+			return nil
+		})
+		if copies := long.Swap(0); copies != 1 {
+			t.Fatalf("%d searches at size %d took %d copies of its signature", together, log.Size(), copies)
 		}
 	}
 }

@@ -59,6 +59,9 @@ type Client struct {
 	MaxAnswer uint32
 	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.
 	Hello func(protocol string) string
+	// Decoder, if it is set likewise, returns a function for each connection. Every answer passes through that in the order of
+	// arrival, even one to a call that was given up.
+	Decoder func() func(answer []byte) []byte
 	// AwaitNames, if it is set likewise, starts the limit of the first calls to a node only once its name has been looked up.
 	// A node's next call would find the name known, but a command may make only one.
 	AwaitNames bool
@@ -334,6 +337,9 @@ func (c *Client) dial(to destination) (*session, error) {
 	}
 	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}}
 	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
+	if c.Decoder != nil {
+		s.decode = c.Decoder()
+	}
 	hello := to.lane
 	if s.shared = shared; shared {
 		hello = ""

@@ -31,6 +31,7 @@ func (e slowDialError) Error() string { return string(e) }
 type session struct {
 	*stream
 	client *Client
+	decode func([]byte) []byte // see Client.Decoder
 
 	answers     atomic.Int64 // including those to calls that were given up
 	quick, slow *pace        // nil if every call leaves at once
@@ -76,6 +77,8 @@ func (s *session) deliver() error {
 			continue
 		case f.kind != kindAnswer && f.kind != kindRefusal:
 			return errFrame
+		case f.kind == kindAnswer && s.decode != nil:
+			f.payload = s.decode(f.payload)
 		}
 		s.answers.Add(1)
 		if w := s.claim(f.call); w != nil {
