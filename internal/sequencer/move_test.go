@@ -13,8 +13,20 @@ import (
 
 var successor = kt.Hash{2}
 
-// populate saves some labels, and returns them.
-func (c *cluster) populate(n int) (labels protocol.Writes) {
+// populate saves some labels, and returns them. It starts a mover that asks for no hold.
+func (c *cluster) populate(n int) protocol.Writes {
+	c.Operator.Host.Go(func() { c.attend(func() bool { return true }) })
+	return c.populateUnattended(n)
+}
+
+// attend reports as often as a real mover does, while it is alive.
+func (c *cluster) attend(alive func() bool) {
+	for ; alive(); c.Sleep(c.log.Period / 8) {
+		call(c, protocol.Sweep, &protocol.Swept{Partitions: []epoch.Partition{3}, Hold: new(epoch.EndRank)})
+	}
+}
+
+func (c *cluster) populateUnattended(n int) (labels protocol.Writes) {
 	for range n {
 		labels = append(labels, c.newWrite(nil))
 	}
