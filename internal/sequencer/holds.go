@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ const (
 )
 
 // holds are the ranks at which movers want the fence to wait until they are ready for more.
-// They only spare labels some time frozen, so they are not replicated, and a dead mover's lapses.
+// They only spare labels some time frozen, so they are not replicated. A dead mover's lapses, since another takes over its labels.
 type holds struct {
 	mu   sync.Mutex
 	each []hold
@@ -70,13 +71,13 @@ func (h *holds) trouble(now time.Duration) string {
 	return each[0].trouble
 }
 
-// lowest returns how far the fence may go.
+// lowest returns how far the fence may go. With no live mover that is nowhere, since nobody would move what it froze.
 func (h *holds) lowest(now time.Duration) epoch.Rank {
-	limit := epoch.EndRank
-	for _, held := range h.inForce(now) {
-		limit = min(limit, held.rank)
+	each := h.inForce(now)
+	if len(each) == 0 {
+		return 0
 	}
-	return limit
+	return slices.MinFunc(each, func(a, b hold) int { return cmp.Compare(a.rank, b.rank) }).rank
 }
 
 // lanes returns those whose movers' holds count.

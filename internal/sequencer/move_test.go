@@ -182,6 +182,27 @@ func TestTheFenceWaitsForAMoverOnlyWhileItAsks(t *testing.T) {
 	c.await("the end of the hold", 5*time.Second, func() bool { return c.head().Marks.Fenced > hold })
 }
 
+func TestTheFenceStandsWhileNoMoverLives(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.populateUnattended(200)
+	alive := true
+	attend := func() { c.attend(func() bool { return alive }) }
+	c.Operator.Host.Go(attend)
+	c.steer(protocol.Plan{Rate: 2, Until: epoch.EndRank})
+	c.await("the fence", time.Minute, func() bool { return c.head().Marks.Fenced > 0 })
+	alive = false
+	c.awaitHeads(4)
+	stood := c.head().Marks.Fenced
+	c.awaitHeads(5)
+	c.leader().Kill() // its heir has never heard from a mover
+	if c.awaitHeads(5); c.head().Marks.Fenced != stood {
+		t.Fatalf("the fence ran on from %d to %d", stood, c.head().Marks.Fenced)
+	}
+	alive = true
+	c.Operator.Host.Go(attend)
+	c.await("the fence to go on", 5*time.Second, func() bool { return c.head().Marks.Fenced > stood })
+}
+
 func TestANewLeaderNeedNotWaitOutALease(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.populate(200)
