@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -130,7 +131,14 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.run(0, "migrate", "start", "--rate=5")
 	d.kill("old-mover")
-	d.eventually("frozen until they are copied, held up (no mover", func() string { return d.run(0, "status") })
+	f, err := deploy.Open(d.dir)
+	d.must(err)
+	defer f.Close()
+	d.eventually("frozen until they are copied, held up (no mover", func() string {
+		idle := &protocol.Swept{Partitions: []epoch.Partition{0}, Hold: new(epoch.EndRank)} // as of a mover's last moments
+		protocol.Sweep.Call(t.Context(), f.Net(), "old-seq-1", idle, time.Second)
+		return d.run(0, "status")
+	})
 	d.says(0, "paused, and held up", "migrate", "pause")
 	d.run(0, "up")
 	d.eventually(`"frozen":0`, func() string { return d.run(0, "status", "--json") })

@@ -352,7 +352,7 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 	label, mover := c.confide(1)[0], c.Machine("old-mover-1")
 	mover.Kill()
 	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
-	c.eventually(time.Minute, "the label is frozen", func() bool { return c.progress().Fenced == 100 })
+	c.freezeAll()
 	copied := protocol.Item{Label: []byte(label), Value: []byte("\x00" + secretOf(label) + " Again.")}
 	c.must(second(c.operator.Put(ctx, "new", protocol.Copy, []protocol.Item{copied}))) // as a mover that then died
 	if erasure, err := c.erase(label); err == nil || erasure.Logs[0].Failure == "" {
@@ -371,7 +371,7 @@ func TestErasingAFrozenLabelAgainWaitsUntilItCanAddAVersion(t *testing.T) {
 	c.mustErase(label)
 	mover.Kill()
 	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
-	c.eventually(time.Minute, "the label is frozen", func() bool { return c.progress().Fenced == 100 })
+	c.freezeAll()
 	if _, err := c.erase(label); err == nil {
 		t.Error("the erasure succeeded while no log could give the label a version")
 	}

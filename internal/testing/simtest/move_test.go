@@ -12,8 +12,11 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/testing/apptest"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func (c *cluster) progress() operator.Progress {
@@ -101,6 +104,15 @@ func TestTheLastMoverOutlivesItsRemovalFromTheLayout(t *testing.T) {
 	c.Machine("old-mover-1").OnExit = func(err error) { c.fail("the mover ended: %v", err) }
 	c.Layout.Log("old").Movers = nil
 	c.Sleep(2 * time.Second)
+}
+
+// freezeAll stands in for a mover that reports and moves nothing, until the fence has passed every label.
+func (c *cluster) freezeAll() {
+	c.eventually(time.Minute, "every label is frozen", func() bool {
+		idle := &protocol.Swept{Partitions: []epoch.Partition{0}, Hold: new(epoch.EndRank)}
+		protocol.Sweep.CallAny(ctx, c.Operator.Net, new(rpc.Rotation), layout.Names(c.Layout.Log("old").Sequencers), idle, time.Second)
+		return c.progress().Fenced == 100
+	})
 }
 
 func TestAnotherMoverFinishesADeadOnesShare(t *testing.T) {

@@ -251,7 +251,7 @@ func TestAFrozenLabelHoldsUpNoOtherRow(t *testing.T) {
 	mover := r.Machine("old-mover-1")
 	mover.Kill()
 	r.need(r.operator.Start(ctx, "old", operator.Pace{}))
-	r.eventually(time.Minute, "all is frozen", func() bool { return r.progress().Fenced == 100 })
+	r.freezeAll()
 	r.expectRows("alice A 2 = retry", "bob A 1 = saved new:0")
 	results, err := newPublisher(r.operator).Compare(ctx, []publish.Row{
 		{Label: []byte("alice"), Value: []byte("A")}, {Label: []byte("bob"), Value: []byte("A")}, {Label: []byte("bob")}, {Label: []byte("carol")},

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/operator"
@@ -125,7 +124,7 @@ func TestTheErasureOfAFrozenLabelSaysWhatItWaitsFor(t *testing.T) {
 	r.set("alice", secretOf("alice"))
 	r.Machine("old-mover-1").Kill()
 	r.need(r.operator.Start(ctx, "old", operator.Pace{}))
-	r.eventually(time.Minute, "the label is frozen", func() bool { return r.progress().Fenced == 100 })
+	r.freezeAll()
 	id, err := r.eraseOver(r.operator.Net, r.folder, "alice")
 	r.failsWith(err, "until a mover has moved it")
 
