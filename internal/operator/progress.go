@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -26,6 +27,9 @@ type Progress struct {
 	// Obstacle is why the move cannot go on. It does so by itself once that is mended. Only package
 	// status looks for one.
 	Obstacle string `json:"obstacle,omitempty"`
+	// AwaitsLeases says that the fence stands until leases have run out, as it does when a move starts or goes on after a trial.
+	// Only package status sets it.
+	AwaitsLeases bool `json:"awaits_leases,omitempty"`
 	// Frozen estimates the labels that take no update until their tombstones are written.
 	Frozen uint64 `json:"frozen"`
 
@@ -36,7 +40,7 @@ type Progress struct {
 
 	Rate  float64       `json:"rate"`    // labels a second, lately
 	Limit uint64        `json:"limit"`   // on that rate
-	Left  time.Duration `json:"left_ns"` // an estimate, or zero if there is none
+	Left  time.Duration `json:"left_ns"` // an estimate, or zero until the move has had a steady pace
 }
 
 // Progress reports on the move out of the named log.
@@ -81,10 +85,17 @@ func Describe(state *protocol.Move, replica *protocol.ReplicaState) Progress {
 	}
 	if !p.Resting && replica.MoveRate >= 1 {
 		p.Rate = replica.MoveRate
-		remaining := max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)
-		p.Left = time.Duration(remaining / p.Rate * float64(time.Second))
+	}
+	if !p.Resting && !p.Paused && state.Pace >= 1 {
+		p.Left = p.TimeAt(min(state.Pace, float64(cmp.Or(p.Limit, protocol.MaxRate))))
 	}
 	return p
+}
+
+// TimeAt returns how long the move would take to go as far as it was told, at so many labels a second.
+func (p *Progress) TimeAt(rate float64) time.Duration {
+	remaining := max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)
+	return time.Duration(remaining / rate * float64(time.Second))
 }
 
 func percent(r epoch.Rank) float64 { return 100 * float64(r) / float64(epoch.EndRank) }

@@ -39,6 +39,7 @@ type view struct {
 	// warm says that a leader has ended an epoch since this node started. That leader had been
 	// cleared by the witnesses, or by a majority that was warm already.
 	warm bool
+	pace float64 // of the move, before the last epoch; see pacer.steady
 }
 
 // refusal returns the answer of a halted log, or nil.
@@ -92,11 +93,12 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		return state.Outcome{}, err
 	}
 	outcome, before := m.state.Apply(command), m.view()
-	after := &view{m.state.Snapshot, m.state.Halted, m.state.Decided, before.openBytes + len(encoded), before.warm}
+	after := &view{m.state.Snapshot, m.state.Halted, m.state.Decided, before.openBytes + len(encoded), before.warm, before.pace}
 	// The view goes out before the feed, so that no replica knows more than a lease would tell it.
 	switch {
 	case outcome.Epoch != nil:
 		after.openBytes, after.warm = 0, before.warm || at.Fresh
+		after.pace = m.pacer.steady(&after.Snapshot, m.env.Log().Period)
 		m.latest.Store(after)
 		ended := m.encoder.finish(outcome.Epoch)
 		m.feed.addEpoch(ended, before.openBytes, &checkpoint{at.ID, after.Snapshot})

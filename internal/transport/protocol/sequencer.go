@@ -222,6 +222,8 @@ type Move struct {
 	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
 	// Attended has the first partition of each mover that has lately sent a Hold that counts. Only Sweep sets it.
 	Attended []epoch.Partition `json:"attended,omitempty"`
+	// Pace is the labels that have lately moved in a second. It is zero until the fence has risen for long enough to tell.
+	Pace float64 `json:"pace,omitempty"`
 }
 
 // Resting reports whether the plan keeps the fence of a move where it is, short of the end.
