@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -13,6 +14,8 @@ import (
 // "closing" or "heads", and its label "kept" is "true" for those that reached no server.
 const SharedAnswers = "keyferry_edge_shared_answers_total"
 
+const slowRead = 100 * time.Millisecond
+
 type metrics struct{ seals, closings, heads hitRate }
 
 type hitRate struct{ hits, misses prometheus.Counter }
@@ -20,7 +23,8 @@ type hitRate struct{ hits, misses prometheus.Counter }
 var (
 	routesAge = prometheus.NewDesc("keyferry_edge_routes_age_seconds",
 		"Time since a ready server of the log gave routes. Past 30 s the edge passes every token and request on.", []string{"log"}, nil)
-	serverUp = prometheus.NewDesc("keyferry_edge_server_up", "0 if the edge's last read from the server failed.", []string{"log", "server"}, nil)
+	serverSlow = prometheus.NewDesc("keyferry_edge_server_slow", "1 if the edge's latest reads from the server took over 100 ms, or were given up.", []string{"log", "server"}, nil)
+	serverUp   = prometheus.NewDesc("keyferry_edge_server_up", "0 if the edge's last read from the server failed.", []string{"log", "server"}, nil)
 )
 
 func newMetrics(r *Relay) *metrics {
@@ -50,10 +54,14 @@ func (r *Relay) collectLogs(metrics chan<- prometheus.Metric) {
 	for _, l := range r.view.Load().logs {
 		metrics <- prometheus.MustNewConstMetric(routesAge, prometheus.GaugeValue, l.age().Seconds(), l.name)
 		for _, url := range l.table.Load().servers {
-			up := 1.0
+			up, slow := 1.0, 0.0
 			if l.readers.Slower(url, rpc.AnyWait) {
 				up = 0
 			}
+			if l.readers.Lags(url, slowRead) {
+				slow = 1
+			}
+			metrics <- prometheus.MustNewConstMetric(serverSlow, prometheus.GaugeValue, slow, l.name, url)
 			metrics <- prometheus.MustNewConstMetric(serverUp, prometheus.GaugeValue, up, l.name, url)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -24,7 +25,9 @@ func (f *Follower) measure(registry prometheus.Registerer) {
 	gauge("head_age_seconds", "Age of the latest head.", func(s state) float64 {
 		return f.env.Host.Now().Sub(time.UnixMilli(int64(s.Timestamp))).Seconds()
 	})
-	gauge("disk_bytes", "Size of the store.", func(s state) float64 { return float64(s.DiskBytes) })
+	if f.env.Self.Role == layout.Replica { // a lookup server's files are in keyferry_lookup_held_bytes
+		gauge("disk_bytes", "Size of the store.", func(s state) float64 { return float64(s.DiskBytes) })
+	}
 	gauge("rebuilds", "Rebuilds after damage or a root mismatch.", func(s state) float64 { return float64(s.Rebuilds) })
 	gauge("labels", "Users' labels in the log.", func(s state) float64 { return float64(s.Census.Labels) })
 	gauge("live_labels", "Users' labels without a tombstone.", func(s state) float64 { return float64(s.Census.Live) })

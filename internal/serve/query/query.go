@@ -34,6 +34,8 @@ type Query struct {
 	TokenKey tokenkey.Use
 	// Remote is set by whatever calls another server on the query's behalf. The router then counts the search as such, and does not reuse its memory.
 	Remote bool
+	// Settled says that this server has proved a user's current value, or lack of one, and that the phone need ask no other log.
+	Settled bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
 	Unlisted bool
 	// Guesser has the token's labels, if the query is about another and its commitment is all that allows it.

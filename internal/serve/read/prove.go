@@ -100,8 +100,11 @@ func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follo
 	p.short = false
 	reply.Body, reply.Absent, err = p.write(q, own, out)
 	reply.Short = reply.Short || p.short
+	current := err == nil && q.NeedsLease()
+	moved := current && !reply.Absent && (reply.Sealed || v.Head.Marks.Fenced > 0) && isTombstoned(p.label)
+	q.Settled = current && !moved && !reply.Sealed
 	// Its tombstone leads the phone on. The hint would have every phone search for the seal too, within seal.RecordTime.
-	if reply.Sealed && err == nil && q.Crossing && q.NeedsLease() && !reply.Absent && isTombstoned(p.label) {
+	if moved && q.Crossing {
 		reply.Sealed = false
 	}
 	if err = cmp.Or(v.Store.Err(), p.session.Judge(err)); err != nil {

@@ -3,6 +3,7 @@
 package route
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,12 +57,17 @@ type Router struct {
 	self    []string // this server's name
 
 	local, remote prometheus.Counter // searches
+	lookups       prometheus.Counter
 	updates       prometheus.Counter
 }
 
 // Searches is the name of the metric that counts the single searches that clients sent to a server.
 // Its label "local" is "true" for those that were answered with no call to another.
 const Searches = "keyferry_searches_total"
+
+// Lookups is the name of the metric that counts phones' lookups, each at the server that proved its result. A lookup may
+// take several searches, as for a tombstone or a seal, and an owner searches for its own label around an update. Those do not count.
+const Lookups = "keyferry_lookups_total"
 
 // Updates and Questions are the names of the metrics that count the phones' writes and monitoring that a
 // server took itself, whoever passed them on.
@@ -79,6 +85,7 @@ func New(env *role.Env, o Options) *Router {
 		writers: env.Peers(),
 		self:    []string{env.Self.Name},
 		links:   linksOf(o.Follower.Place()),
+		lookups: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Lookups, Help: "Single lookups whose results were proved here."}),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
 	}
@@ -137,6 +144,9 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 		return x.writeThenSearch(ctx, it, out)
 	}
 	reply, err := x.answerLone(ctx, out)
+	if err == nil && it.Settled && !it.ThenSearch && (grant == nil || !grant.Owner || !bytes.Equal(grant.Label, it.Label)) {
+		r.lookups.Inc()
+	}
 	switch {
 	case err != nil, it.Op != api.OpSearch, grant == nil:
 	case it.Remote:
