@@ -46,6 +46,9 @@ A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 			} else if err != nil {
 				return err
 			}
+			if !f.NoteBackup(ctx) {
+				fmt.Fprintln(a.log, "keyferry: no node took note of this backup, so the alert for a missed one may fire")
+			}
 			return a.print(summary, "%sThis run wrote %.1f MB of the backup's %.1f MB.", describeBackup(summary), float64(summary.Written)/1e6, float64(summary.Bytes)/1e6)
 		}),
 	}

@@ -32,17 +32,23 @@ port with ssh -L.`,
 			return err
 		}
 		defer listener.Close()
+		prober, release, err := newProber(f, *direct)
+		if err != nil {
+			return err
+		}
+		defer release()
 		page := status.NewPage(f.Net(), f.Layout)
 		page.Probe = func(ctx context.Context, r *status.Report) {
-			if r.NoteRevisions(f); !*direct {
+			if r.NoteFolder(f); !*direct {
 				r.ProbeURLs(ctx, f)
 			}
+			r.NoteWaits(prober)
 		}
 		url := "http://" + listener.Addr().String() + page.Path()
 		if err := a.print(map[string]string{"url": url}, "The status page is at %s", url); err != nil {
 			return err
 		}
-		err = host.All(ctx, host.OS{}, page.Run, serve(listener, page), func(ctx context.Context) error { return a.followChanges(ctx, f) })
+		err = host.All(ctx, host.OS{}, page.Run, prober.Run, serve(listener, page), func(ctx context.Context) error { return a.followChanges(ctx, f) })
 		if ctx.Err() != nil {
 			return nil
 		}

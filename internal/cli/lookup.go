@@ -41,7 +41,7 @@ func (a *app) lookupCommand() *cobra.Command {
 		case err != nil:
 			return err
 		}
-		return a.printAnswer(h, answer, describeAnswer(answer))
+		return a.printAnswer(h, answer, describeAnswer(answer, cmd.Flags().Changed("version")))
 	})
 }
 
@@ -62,7 +62,8 @@ func (h handset) lookupVersion(ctx context.Context, logName string, label []byte
 	return answer, err
 }
 
-func describeAnswer(answer client.Answer) string {
+// describeAnswer does not let a fixed version pass for the current one.
+func describeAnswer(answer client.Answer, fixed bool) string {
 	switch label := printable(answer.Label); {
 	case answer.Moved:
 		return fmt.Sprintf("Version %d of %s is its tombstone: it has moved to the next log.", answer.Version, label)
@@ -70,6 +71,8 @@ func describeAnswer(answer client.Answer) string {
 		return label + " was erased."
 	case !answer.Found:
 		return label + " is not in the directory."
+	case fixed:
+		return fmt.Sprintf("Version %d of %s was %s. It may have been replaced since, and the time below is that of the log's head.", answer.Version, label, printable(answer.Value))
 	default:
 		return fmt.Sprintf("%s is %s (version %d).", label, printable(answer.Value), answer.Version)
 	}

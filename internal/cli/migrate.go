@@ -163,7 +163,7 @@ func (a *app) afterStep(ctx context.Context, f *deploy.Folder, log string, err e
 	}
 	p.Obstacle = obstacle(ctx, f, log)
 	shown, note := p, ""
-	shown.Left = 0 // the rate so far says nothing of the new pace
+	shown.Left, shown.Rate = 0, 0 // the rate so far says nothing of the new pace
 	switch {
 	case p.Done:
 	case p.Paused:

@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/importer"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/node"
 	"keyferry.example/keyferry/internal/publish"
 )
 
@@ -37,6 +38,7 @@ To listen on anything but a loopback address, give it a certificate.`,
 	tokenFile := cmd.Flags().String("token-file", "", "the `file` with the callers' token (default D/publish.token)")
 	cert := cmd.Flags().String("tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	key := cmd.Flags().String("tls-key", "", "the PEM `file` with that certificate's key (default the same file)")
+	metricsAddress := cmd.Flags().String("metrics", "", "serve /metrics, /healthz and /readyz at this `address`")
 	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 		listener, url, err := listenPrivately(*address, *cert, cmp.Or(*key, *cert))
 		if err != nil {
@@ -49,11 +51,21 @@ To listen on anything but a loopback address, give it a certificate.`,
 			return err
 		}
 		p := newPublisher(ctx, f)
-		handler := importer.Handler(token, a.loggingLies(p.Publish), a.loggingLies(p.Compare))
-		if err := a.print(map[string]string{"url": url, "token_file": path}, "Publish at %s/v1/publish, with the token in %s.", url, path); err != nil {
+		meters, shown := importer.NewMeters(p.Ready), map[string]string{"url": url, "token_file": path}
+		handler := meters.Requests(importer.Handler(token, meters.Rows("publish", a.loggingLies(p.Publish)), meters.Rows("compare", a.loggingLies(p.Compare))))
+		tasks := []func(context.Context) error{p.Watch, serve(listener, handler), func(ctx context.Context) error { return a.followChanges(ctx, f) }}
+		if *metricsAddress != "" {
+			side, err := net.Listen("tcp", *metricsAddress)
+			if err != nil {
+				return err
+			}
+			defer side.Close()
+			tasks, shown["metrics"] = append(tasks, serve(side, node.Observatory(meters, p.Ready))), side.Addr().String()
+		}
+		if err := a.print(shown, "Publish at %s/v1/publish, with the token in %s.", url, path); err != nil {
 			return err
 		}
-		err = host.All(ctx, host.OS{}, p.Watch, serve(listener, handler), func(ctx context.Context) error { return a.followChanges(ctx, f) })
+		err = host.All(ctx, host.OS{}, tasks...)
 		if ctx.Err() != nil {
 			return nil
 		}

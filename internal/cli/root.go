@@ -59,10 +59,12 @@ func (a *app) rootCommand() *cobra.Command {
 
 New here? Run "keyferry demo".
 
+Without --dir, a command takes the folder that KEYFERRY_DIR names, or else the current one.
+
 Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 		SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := cmd.ValidateRequiredFlags()
+			err := cmp.Or(defaultDir(cmd), cmd.ValidateRequiredFlags())
 			a.started = err == nil
 			return err
 		},
@@ -118,6 +120,25 @@ func (a *app) describedDirFlag(cmd *cobra.Command, usage string) *cobra.Command 
 	cmd.PersistentFlags().StringVar(&a.dir, "dir", "", usage)
 	cobra.CheckErr(cmd.MarkPersistentFlagRequired("dir"))
 	return cmd
+}
+
+// dirVariable names the environment variable that stands in for --dir.
+const dirVariable = "KEYFERRY_DIR"
+
+// defaultDir gives a command that needs --dir the folder that dirVariable names, or else the current one if that is a deployment's.
+func defaultDir(cmd *cobra.Command) error {
+	flag := cmd.Flags().Lookup("dir")
+	if flag == nil || flag.Changed || flag.Annotations[cobra.BashCompOneRequiredFlag] == nil {
+		return nil
+	}
+	dir := os.Getenv(dirVariable)
+	if dir == "" && (deploy.Exists(".") || deploy.IsEdge(".")) {
+		dir = "."
+	}
+	if dir == "" {
+		return fmt.Errorf(`required flag "dir" not set: give --dir, set %s, or run this inside the folder`, dirVariable)
+	}
+	return cmd.Flags().Set("dir", dir)
 }
 
 // A need refuses a folder that a command cannot run from.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,25 +23,44 @@ const directUsage = "ask only the nodes, as on a machine that cannot reach the U
 
 func (a *app) statusCommand() *cobra.Command {
 	var (
-		direct  bool
-		restart []string
+		direct, wait bool
+		timeout      time.Duration
+		restart      []string
 	)
 	cmd := &cobra.Command{
-		Use: "status --dir D", Short: "Show the nodes, the heads and the move's progress", Args: cobra.NoArgs,
-		Long: `Show the nodes, the heads and the move's progress.
+		Use: "status --dir D", Short: "Show what phones meet, the nodes, the heads and the move's progress", Args: cobra.NoArgs,
+		Long: `Show what phones meet, the nodes, the heads and the move's progress.
 
 It exits with 0 if every log can answer lookups and save updates, even with some nodes down, and answers at a URL that phones are given.
 It exits with 3 if one cannot for now, or if the folder is too old to tell, and with 1 if one has halted.
 
-With --can-restart it says only whether those nodes can be stopped together now, and exits with 0 if so and 3 if not.`,
+With --can-restart it says only whether those nodes can be stopped together now, and exits with 0 if so and 3 if not.
+
+With --wait it first waits until every log works, and every node is ready on the folder's revision, or else until the restart is safe.
+It exits with 3 if that takes longer than --timeout.`,
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("timeout") && !wait {
+				return usagef("--timeout goes with --wait")
+			} else if !wait {
+				timeout = 0
+			}
+			return nil
+		},
 		RunE: a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			if len(restart) > 0 {
-				return a.checkRestart(ctx, f, restart)
+				return a.repeat(ctx, timeout, func() error { return a.checkRestart(ctx, f, restart) })
 			}
-			report, text := status.Confirm(ctx, func() *status.Report { return collect(ctx, f) }), new(strings.Builder)
-			if report.NoteRevisions(f); !direct {
-				report.ProbeURLs(ctx, f)
+			var report *status.Report
+			unready := a.repeat(ctx, timeout, func() (err error) {
+				if report, err = examine(ctx, f, direct); err != nil || !wait {
+					return err
+				}
+				return unsettled(f, report)
+			})
+			if report == nil {
+				return unready
 			}
+			text := new(strings.Builder)
 			writeNodes(text, report.Nodes)
 			writeRegions(text, report)
 			outdated := writeRevisions(text, f, report.Nodes)
@@ -50,6 +70,9 @@ With --can-restart it says only whether those nodes can be stopped together now,
 				} else {
 					writeLog(text, l)
 				}
+			}
+			if figures := report.Phones.Describe(); figures != "" {
+				fmt.Fprintf(text, "\nPhones, in the last few seconds:\n%s", figures)
 			}
 			writeTroubles(text, report.Troubles)
 			missing, err := checklist(f)
@@ -62,10 +85,12 @@ With --can-restart it says only whether those nodes can be stopped together now,
 				Unconfirmed []deploy.Pin `json:"unconfirmed_seals,omitempty"`
 				RegionRisks []string     `json:"region_risks,omitempty"`
 			}{report, missing, seals.unconfirmed(), risks}
-			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
+			return errors.Join(err, a.print(shown, "%s%s", report.Runnable(text.String()), describeMissing(missing)), cmp.Or(report.Err(), outdated, unready))
 		}),
 	}
 	cmd.Flags().BoolVar(&direct, "direct", false, directUsage)
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node is ready")
+	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "how long --wait waits at most")
 	cmd.Flags().Func("can-restart", "say whether the nodes with these `names`, between commas, can be restarted together now", func(names string) error {
 		restart = append(restart, strings.Split(names, ",")...) // so an empty list is an unknown name, and no consent
 		return nil
@@ -133,7 +158,7 @@ func writeTroubles(out io.Writer, troubles []status.Trouble) {
 		fmt.Fprintln(out, "\nNeeds attention:")
 	}
 	for _, trouble := range troubles {
-		fmt.Fprintf(out, "  %s\n", strings.Map(harmless, trouble.Text))
+		fmt.Fprintf(out, "  %s\n", strings.Map(harmless, fmt.Sprintf("[%s] %s\n    Cost to phones: %s\n    What to do: %s", trouble.Harm.Heading(), trouble.Text, trouble.Cost, trouble.Remedy)))
 	}
 }
 
@@ -178,6 +203,7 @@ func writeLog(out io.Writer, l *status.Log) {
 	}
 	if l.Move != nil {
 		fmt.Fprintf(out, "  Move: %s.\n", status.DescribeMove(*l.Move))
+		fmt.Fprintf(out, "  Next: %s\n", strings.Map(harmless, l.Next))
 	}
 	for _, note := range l.Notes() {
 		fmt.Fprintf(out, "  %s\n", strings.Map(harmless, note))

@@ -137,7 +137,7 @@ func (p *edgeProcess) run(stop context.Context, metrics *prometheus.Registry) er
 		if err != nil {
 			return fmt.Errorf("the edge cannot take its address: %w", err)
 		}
-		tasks.Go(func() error { return sideport.Serve(ctx, listener, observatory(metrics, p.ready)) })
+		tasks.Go(func() error { return sideport.Serve(ctx, listener, Observatory(metrics, p.ready)) })
 	}
 	listener, err := net.Listen("tcp", p.Listen)
 	if err != nil {

@@ -68,10 +68,12 @@ type node struct {
 	tokens    *token.Source    // likewise
 	service   *service
 	shared    *sharedServer // nil unless the node is one
-	// traffic has the gateway's metrics, and metrics the rest.
-	traffic, metrics *prometheus.Registry
-	stopping         atomic.Bool
-	forecast         atomic.Pointer[forecast] // nil at first
+	// traffic has the gateway's metrics, metrics the role's, and process those that take system calls to read.
+	traffic, metrics, process *prometheus.Registry
+	stalls                    stallMeter
+	record                    loadRecord
+	stopping                  atomic.Bool
+	forecast                  atomic.Pointer[forecast] // nil at first
 }
 
 // Run runs the node whose bundle is given. When ctx ends, it finishes what it was asked and returns nil.
@@ -136,7 +138,7 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 	}
 	return &node{
 		Options: o, folder: folder, self: self, started: time.Now(), mirror: folder.Resources(self.Name).MirrorData,
-		mux: &rpc.Mux{Log: self.Log}, traffic: prometheus.NewRegistry(), metrics: prometheus.NewRegistry(),
+		mux: &rpc.Mux{Log: self.Log}, traffic: prometheus.NewRegistry(), metrics: prometheus.NewRegistry(), process: prometheus.NewRegistry(),
 	}, nil
 }
 
@@ -195,6 +197,10 @@ func (n *node) run(stop context.Context) error {
 	tasks.Go(func() error { return n.runRole(ctx) })
 	tasks.Go(func() error { n.reload(ctx); return nil })
 	tasks.Go(func() error { n.watchRoom(ctx); return nil })
+	if n.gateway != nil {
+		tasks.Go(func() error { n.stalls.watch(ctx); return nil })
+		tasks.Go(func() error { n.recordLoad(ctx); return nil })
+	}
 	n.Logger.Info("started", "role", n.self.Role, "log", n.self.Log, "address", n.self.Address, "revision", n.folder.Revision())
 	select {
 	case <-stop.Done():

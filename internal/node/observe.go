@@ -2,9 +2,12 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -12,12 +15,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// observatory serves the metrics address. Nothing there holds a label, a value or a key.
-func observatory(metrics prometheus.Gatherer, ready func() bool) *http.ServeMux {
+// Observatory serves a metrics address. Nothing there holds a label, a value or a key.
+func Observatory(metrics prometheus.Gatherer, ready func() bool) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
@@ -28,7 +33,7 @@ func observatory(metrics prometheus.Gatherer, ready func() bool) *http.ServeMux 
 }
 
 func (n *node) observatory() http.Handler {
-	mux := observatory(prometheus.GathererFunc(n.gather), n.ready)
+	mux := Observatory(prometheus.Gatherers{n.process, n.ownTraffic()}, n.ready)
 	mux.HandleFunc("GET /readyz/{log}", func(w http.ResponseWriter, r *http.Request) { writeReadiness(w, n.readyFor(r.PathValue("log"))) })
 	return mux
 }
@@ -41,8 +46,8 @@ func writeReadiness(w http.ResponseWriter, ready bool) {
 	}
 }
 
-// gather returns the metrics of the process, and of each instance that it runs.
-func (n *node) gather() ([]*dto.MetricFamily, error) {
+// gatherRoles returns the metrics of the node's role, and of each instance that it runs.
+func (n *node) gatherRoles() ([]*dto.MetricFamily, error) {
 	all := prometheus.Gatherers{n.metrics, n.traffic}
 	for i := range n.shared.instances {
 		all = append(all, i.metrics)
@@ -59,12 +64,12 @@ func oneIf(condition bool) float64 {
 
 func (n *node) registerMetrics() {
 	if n.shared != nil {
-		n.metrics.MustRegister(prometheus.CollectorFunc(n.shared.collectReadiness))
+		n.process.MustRegister(prometheus.CollectorFunc(n.shared.collectReadiness))
 	}
-	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.metrics.MustRegister(prometheus.CollectorFunc(n.countDeployment))
+	n.process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.process.MustRegister(prometheus.CollectorFunc(n.countDeployment))
 	gauge := func(name, help string, value func() float64) {
-		promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		promauto.With(n.process).NewGaugeFunc(prometheus.GaugeOpts{
 			Namespace: "keyferry", Subsystem: "node", Name: name, Help: help,
 			ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "log": n.self.Log},
 		}, value)
@@ -77,7 +82,15 @@ func (n *node) registerMetrics() {
 	gauge("certificate_expiry_seconds", "Unix time at which the node's certificate expires.", func() float64 {
 		return float64(n.folder.Credentials().Certificate.Leaf.NotAfter.Unix())
 	})
+	var backedUp atomic.Int64
+	deploy.BackedUp.Handle(n.mux, func(context.Context, *rpc.None) (*rpc.None, error) {
+		backedUp.Store(time.Now().Unix())
+		return &rpc.None{}, nil
+	})
+	gauge("backup_timestamp_seconds", "Unix time of the last backup that succeeded since the node started, or 0.", func() float64 { return float64(backedUp.Load()) })
+	gauge("edges", "Addresses of edges that the deployment lists.", func() float64 { return float64(len(n.folder.Edges())) })
 	if n.gateway != nil {
+		n.stalls.register(n.process)
 		gauge("web_certificate_expiry_seconds", "Unix time at which the certificate that phones are shown expires.", func() float64 {
 			return float64(n.folder.WebCertificate().Leaf.NotAfter.Unix())
 		})
@@ -91,7 +104,7 @@ func (n *node) registerMetrics() {
 	gauge("disk_days", "Days until that space is used up, at the last day's rate.", func() float64 {
 		return n.tightest(func(folder string) float64 { return orForever(n.latestForecast().disk[folder]) })
 	})
-	n.metrics.MustRegister(prometheus.CollectorFunc(n.collectLogRoom))
+	n.process.MustRegister(prometheus.CollectorFunc(n.collectLogRoom))
 }
 
 var deploymentNodes = prometheus.NewDesc("keyferry_deployment_nodes", "Nodes of the deployment that have a metrics address.", []string{"log", "role"}, nil)

@@ -21,6 +21,8 @@ const (
 	roomInterval = 10 * time.Second
 	// A trend covers a whole day, since load has a daily cycle. It gives no forecast from less than leastTrend.
 	longestTrend, leastTrend = day, 2 * time.Minute
+	// See rush.
+	rushReadings, longestRush = 5, 6 * time.Hour
 )
 
 // trend has the recent readings of some room that runs out, oldest first.
@@ -39,12 +41,40 @@ func (t trend) with(latest reading) trend {
 	return append(t, latest)
 }
 
-// daysLeft returns how long the latest room will last, or nil if it is not shrinking. The rate is a least-squares
-// fit, since a store's files grow and shrink as they are merged, and two readings would mostly measure that.
+// daysLeft returns how long the latest room will last, or nil if it is not shrinking.
 func (t trend) daysLeft() *float64 {
-	if len(t) == 0 || t[len(t)-1].uptime-t[0].uptime < leastTrend {
+	if days := t.rush(); days != nil {
+		return days
+	} else if len(t) == 0 || t[len(t)-1].uptime-t[0].uptime < leastTrend {
 		return nil
 	}
+	return t.fit()
+}
+
+// rush returns the forecast from the last few readings, if each is below the one before and they leave under longestRush.
+// A day's trend would take hours to show that something has begun to fill a disk quickly.
+func (t trend) rush() *float64 {
+	if len(t) < rushReadings {
+		return nil
+	}
+	last := t[len(t)-rushReadings:]
+	days := last.fit()
+	if days == nil {
+		return nil
+	}
+	for i, r := range last[1:] { // one large file is no trend, so each step must have its part
+		if last[i].room-r.room < (last[0].room-last[rushReadings-1].room)/(4*rushReadings) {
+			return nil
+		}
+	}
+	if *days >= longestRush.Hours()/24 {
+		return nil
+	}
+	return days
+}
+
+// fit goes by least squares, since a store's files grow and shrink as they are merged, and two readings would mostly measure that.
+func (t trend) fit() *float64 {
 	latest := t[len(t)-1]
 	var x, y, xx, xy float64
 	for _, r := range t {

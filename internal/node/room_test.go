@@ -24,6 +24,8 @@ func TestDaysLeft(t *testing.T) {
 		"room that grows":                     {day, func(d float64) float64 { return 1e12 + 1e9*d }, forever},
 		"already full":                        {day, func(float64) float64 { return 0 }, 0},
 		"hourly merges of five hours' growth": {day, func(d float64) float64 { return 1e12 - 1e11*d - 2e10*math.Mod(24*d, 1) }, 9},
+		"a sudden flood":                      {day, func(d float64) float64 { return 1e12 - 1e10*d - 5e12*max(d-0.999, 0) }, 0.2},
+		"one large file":                      {day, func(d float64) float64 { return 1e12 - 1e11*d - 1e10*math.Floor(d/0.9998) }, 9},
 		"an import two days ago":              {3 * day, func(d float64) float64 { return 2.2e12 - 1e12*min(d, 1) - 1e11*d }, 9},
 	} {
 		var readings trend

@@ -35,6 +35,7 @@ type instance struct {
 	mux     *rpc.Mux
 	mount   *gateway.Mount
 	metrics *prometheus.Registry
+	record  loadRecord
 	disks   ownDisks
 }
 
@@ -101,7 +102,7 @@ func (s *sharedServer) newMux(log string) *rpc.Mux {
 	mux := &rpc.Mux{Log: log}
 	deploy.Vitals.Handle(mux, func(context.Context, *rpc.None) (*deploy.Usage, error) {
 		i := cmp.Or(s.instance(log), &instance{metrics: prometheus.NewRegistry()})
-		u, err := s.node.usage(deploy.InstanceData(s.node.Data, log), i.metrics)
+		u, err := s.node.usage(deploy.InstanceData(s.node.Data, log), i.metrics, &i.record)
 		if err == nil {
 			u.Started, u.Ready, u.Idle = i.started, s.node.readyFor(log), s.Idle(log)
 		}

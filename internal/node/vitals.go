@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -25,13 +24,13 @@ import (
 )
 
 func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
-	return n.usage(n.Data, prometheus.GathererFunc(n.gather))
+	return n.usage(n.Data, n.ownTraffic(), &n.record)
 }
 
 // usage describes the process, with the folder and the traffic of the whole or of one instance.
-func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, error) {
-	var used unix.Rusage
-	if err := unix.Getrusage(unix.RUSAGE_SELF, &used); err != nil {
+func (n *node) usage(data string, traffic prometheus.Gatherer, record *loadRecord) (*deploy.Usage, error) {
+	load, used, err := n.load(traffic)
+	if err != nil {
 		return nil, err
 	}
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
@@ -40,10 +39,10 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: data, DiskFree: diskFree(data), Revision: n.folder.Revision(),
 		Digest: n.folder.Digest(), Bare: n.folder.BareDigest(), Trouble: n.folder.Trouble(), KnowsSharing: true,
 		DiskDays: n.latestForecast().disk[data], LogRoom: n.logRoom(),
-		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
-		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
+		Load: load, Earlier: record.earlier(), Cores: runtime.GOMAXPROCS(0),
+		Heap: int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		LiveHeap: int64(heap[1].Value.Uint64()), Memory: n.folder.Resources(n.self.Name).Memory,
-		MajorFaults: used.Majflt, DiskRead: used.Inblock * rusageBlock, MachineUse: deploy.ReadMachineUse(),
+		MajorFaults: used.Majflt, DiskRead: used.Inblock * rusageBlock,
 	}
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
 	u.Volume = volumeOf(data)
@@ -61,16 +60,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer) (*deploy.Usage, e
 		status, _ := self.NewStatus()
 		u.RSS, u.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
 	}
-	if n.gateway == nil {
-		return u, nil
-	}
-	families, err := traffic.Gather()
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			addTraffic(&u.Traffic, family.GetName(), metric)
-		}
-	}
-	return u, err
+	return u, nil
 }
 
 // rusageBlock is the unit of a process's count of blocks read.
@@ -79,7 +69,13 @@ const rusageBlock = 512
 func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	switch name {
 	case gateway.Refusals:
-		t.Refused += uint64(metric.GetCounter().GetValue())
+		count := uint64(metric.GetCounter().GetValue())
+		t.Refused += count
+		if hasLabel(metric, "code", string(api.Overloaded)) && (hasLabel(metric, "op", string(api.OpSearch)) || hasLabel(metric, "op", string(api.OpUpdate))) {
+			t.Shed += count
+		}
+	case route.Lookups:
+		t.Lookups += uint64(metric.GetCounter().GetValue())
 	case gateway.SentBytes:
 		t.BytesSent += uint64(metric.GetCounter().GetValue())
 	case route.Updates:

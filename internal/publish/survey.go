@@ -36,6 +36,19 @@ func (p *Publisher) standingOf(log *layout.Log) standing {
 	return s
 }
 
+// Ready reports whether the last survey found some log that runs, and a ready replica in each log that has not ended.
+func (p *Publisher) Ready() bool {
+	running := false
+	for _, log := range p.Operator.Layout().Logs {
+		if s := p.standingOf(log); s.obstacle != "" {
+			return false
+		} else if !s.ended {
+			running = true
+		}
+	}
+	return running
+}
+
 // Watch repeats Survey until ctx ends.
 func (p *Publisher) Watch(ctx context.Context) error {
 	for host.Sleep(ctx, p.Operator.Host, surveyPause) == nil {

@@ -108,13 +108,22 @@ func (f *Folder) ProbeURLs(ctx context.Context, log *layout.Log, asOf time.Time)
 
 type probe = func(ctx context.Context, via api.Transport, log *layout.Log, url string) error
 
-func (f *Folder) probeURLs(ctx context.Context, log *layout.Log, try probe) ([]error, error) {
+// PhoneTransport returns one that trusts what an app does. The caller must close it.
+func (f *Folder) PhoneTransport() (*api.HTTPTransport, error) {
 	roots, err := f.phoneRoots()
 	if err != nil {
 		return nil, err
 	}
-	urls, via := log.IntroducedURLs(), api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
+	return api.NewHTTPTransport(api.HTTPOptions{Roots: roots}), nil
+}
+
+func (f *Folder) probeURLs(ctx context.Context, log *layout.Log, try probe) ([]error, error) {
+	via, err := f.PhoneTransport()
+	if err != nil {
+		return nil, err
+	}
 	defer via.Close()
+	urls := log.IntroducedURLs()
 	failures := make([]error, len(urls))
 	_ = host.Each(host.OS{}, len(urls), len(urls), func(i int) error { // each has its own failure
 		err := try(ctx, via, log, urls[i])

@@ -47,19 +47,36 @@ type Usage struct {
 	// An instance reports its own start, readiness, folder and traffic. The other figures are the whole process's.
 	Idle string `json:"idle,omitempty"`
 
-	CPUSeconds float64 `json:"cpu_seconds"`
-	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell
-	PeakRSS    int64   `json:"peak_rss"`
-	Heap       int64   `json:"heap"`
-	LiveHeap   int64   `json:"live_heap,omitempty"` // at the last collection
-	Memory     int64   `json:"memory,omitempty"`    // that the node is given; release 0.5.0 does not say
-	Goroutines int     `json:"goroutines"`
-	MachineUse
+	Load
+	// Earlier is the load of a few seconds ago. It is nil unless the node serves phones, and has run for that long.
+	Earlier *EarlierLoad `json:"earlier,omitempty"`
+	// Cores is how many the process may use at once. Release 0.6.1 does not say.
+	Cores int `json:"cores,omitempty"`
+
+	RSS        int64 `json:"rss"` // with the pages of mapped files; zero where the system does not tell
+	PeakRSS    int64 `json:"peak_rss"`
+	Heap       int64 `json:"heap"`
+	LiveHeap   int64 `json:"live_heap,omitempty"` // at the last collection
+	Memory     int64 `json:"memory,omitempty"`    // that the node is given; release 0.5.0 does not say
+	Goroutines int   `json:"goroutines"`
 	// MajorFaults counts the process's page faults that waited for a disk. DiskRead is the bytes that disks have read for it, faults included.
 	MajorFaults int64 `json:"major_faults,omitempty"`
 	DiskRead    int64 `json:"disk_read,omitempty"`
+}
 
-	Traffic Traffic `json:"traffic"`
+// Load holds the counts from which a node's rates are found.
+type Load struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	MachineUse
+	// StalledSeconds is the time for which a process that serves phones could not run, in spells of over 50 ms.
+	StalledSeconds float64 `json:"stalled_seconds,omitempty"`
+	Traffic        Traffic `json:"traffic"`
+}
+
+// EarlierLoad is a node's Load as it was some time ago.
+type EarlierLoad struct {
+	Age time.Duration `json:"age_ns"`
+	Load
 }
 
 func (u *Usage) revision() Revision { return Revision{u.Revision, u.Digest, u.Bare} }
@@ -78,6 +95,10 @@ type Traffic struct {
 	// Searches counts those answered, and SearchesLocal those of them that took no call to another server.
 	Searches      uint64 `json:"searches"`
 	SearchesLocal uint64 `json:"searches_local"`
+	// Lookups counts the single lookups whose results it proved. Release 0.6.1 does not say.
+	Lookups uint64 `json:"lookups,omitempty"`
+	// Shed counts the refusals of searches and updates for lack of processors or memory.
+	Shed uint64 `json:"shed,omitempty"`
 	// Updates counts the phones' writes that it took, and Questions the proofs that it made for monitoring.
 	// Both include those that another server passed on to it, and leave out those that it passed on.
 	Updates   uint64 `json:"updates,omitempty"`

@@ -38,17 +38,19 @@ type quantity struct {
 
 func charts(logs []*Log, history []sample) []chart {
 	waits := func(title string, of func(load) wait) chart {
-		return newChart(chart{Title: title + " in the server, ms", Sparse: true}, logs, history,
+		return newChart(chart{Title: title + ", ms", Sparse: true}, logs, history,
 			quantity{"p99", func(l load) float64 { return of(l).Tail }}, quantity{"p50", func(l load) float64 { return of(l).Median }})
 	}
 	return []chart{
-		newChart(chart{Title: "Requests a second"}, logs, history,
-			quantity{"answered", func(l load) float64 { return l.Answered }}, quantity{"refused", func(l load) float64 { return l.Refused }}),
+		newChart(chart{Title: "Lookups a second"}, logs, history,
+			quantity{"", func(l load) float64 { return l.Lookups }}, quantity{"refused", func(l load) float64 { return l.Shed }}),
+		newChart(chart{Title: "Updates a second"}, logs, history, quantity{"", func(l load) float64 { return l.Updates }}),
+		waits("Phones' wait, from outside", func(l load) wait { return l.Outside }),
 		newChart(chart{Title: "Labels moved a second"}, logs, history, quantity{"", func(l load) float64 { return l.Moved }}),
 		newChart(chart{Title: "Processor cores in use"}, logs, history, quantity{"", func(l load) float64 { return l.Cores }}),
-		waits("Lookup time", func(l load) wait { return l.Lookups }),
-		waits("Update time", func(l load) wait { return l.Updates }),
-		waits("Monitoring time", func(l load) wait { return l.Monitors }),
+		waits("Lookup time in the server", func(l load) wait { return l.Searching }),
+		waits("Update time in the server", func(l load) wait { return l.Updating }),
+		waits("Monitoring time in the server", func(l load) wait { return l.Monitoring }),
 	}
 }
 

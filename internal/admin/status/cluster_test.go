@@ -13,14 +13,17 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/importer"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/node"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/testing/apptest"
@@ -41,6 +44,7 @@ func TestRealCluster(t *testing.T) {
 	defer c.Down(context.Background())
 	t.Run("has every metric that the docs name", func(t *testing.T) { testMetrics(t, c) })
 	t.Run("shows in a browser", func(t *testing.T) { testBrowser(t, c) })
+	t.Run("shows its load and its pauses", func(t *testing.T) { testPauses(t, c) })
 	t.Run("shows its faults", func(t *testing.T) { testFaults(t, c) })
 }
 
@@ -90,6 +94,11 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	defer wide.Close()
 	defer wide.Down(context.Background())
 	served += fetch(t, "http://"+wide.Layout().Logs[0].Replicas()[0].Metrics+"/metrics")
+	meters, recorded := importer.NewMeters(func() bool { return true }), httptest.NewRecorder()
+	meters.Rows("publish", nil)
+	meters.Requests(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+	node.Observatory(meters, nil).ServeHTTP(recorded, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	served += recorded.Body.String()
 	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md", "docs/edge.md"} {
 		text, err := os.ReadFile("../../../" + file)
 		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
@@ -138,19 +147,63 @@ func testBrowser(t *testing.T, c *local.Cluster) {
 	}
 }
 
-// testFaults finishes the move, and then kills one node after another. The report and the browser must say what each costs.
-func testFaults(t *testing.T, c *local.Cluster) {
-	await := func(read func() string, wanted ...string) {
-		t.Helper()
-		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-			text := read()
-			if !slices.ContainsFunc(wanted, func(want string) bool { return !regexp.MustCompile(want).MatchString(text) }) {
-				return
-			} else if time.Now().After(deadline) {
-				t.Fatalf("wanted %q in:\n%s", wanted, text)
-			}
+// testPauses makes lookups, and then pauses the lookup server for most of the time. The page must count the one and name the other.
+func testPauses(t *testing.T, c *local.Cluster) {
+	counted := func() (lookups uint64) {
+		for _, n := range status.Collect(t.Context(), c.Net(), c.Layout()).Nodes {
+			lookups += n.Usage.Traffic.Lookups
+		}
+		return lookups
+	}
+	phone, err := client.New(c.ClientOptions())
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := counted()
+	for i := range 20 {
+		if _, err := phone.Lookup(t.Context(), []byte([]string{"a-private-label", "absent"}[i%2])); err != nil {
+			t.Fatal(err)
 		}
 	}
+	if got := counted() - before; got < 20 || got >= 30 { // a busy machine may make a phone repeat some
+		t.Errorf("20 lookups counted as %d", got)
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	prober, page := &status.Prober{Net: c.Net(), Layout: c.Layout}, status.NewPage(c.Net(), c.Layout)
+	page.Probe = func(_ context.Context, r *status.Report) { r.NoteWaits(prober) }
+	running.Go(func() { host.All(ctx, host.OS{}, prober.Run, page.Run) })
+	running.Go(func() {
+		for pid := c.PID("lookup-1"); ctx.Err() == nil && pid > 0; time.Sleep(300 * time.Millisecond) {
+			syscall.Kill(pid, syscall.SIGSTOP)
+			time.Sleep(1500 * time.Millisecond)
+			syscall.Kill(pid, syscall.SIGCONT)
+		}
+	})
+	server := httptest.NewServer(page)
+	defer server.Close()
+	await(t, func() string { return fetch(t, server.URL+page.Path()) }, "pausing")
+	await(t, func() string { return browse(t, server.URL+page.Path()) }, "lookup-1 is pausing", "Some lookups time out", "<dd>lookup-1 <small>p99")
+}
+
+// await reads a text until it matches every pattern.
+func await(t *testing.T, read func() string, wanted ...string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		text := read()
+		if !slices.ContainsFunc(wanted, func(want string) bool { return !regexp.MustCompile(want).MatchString(text) }) {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("wanted %q in:\n%s", wanted, text)
+		}
+	}
+}
+
+// testFaults finishes the move, and then kills one node after another. The report and the browser must say what each costs.
+func testFaults(t *testing.T, c *local.Cluster) {
 	report := func() string {
 		text, _ := json.Marshal(status.Collect(t.Context(), c.Net(), c.Layout()))
 		return string(text)
@@ -158,7 +211,7 @@ func testFaults(t *testing.T, c *local.Cluster) {
 	if err := (operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Start(t.Context(), "old", operator.Pace{Percent: 100}); err != nil {
 		t.Fatal(err)
 	}
-	await(report, `"done":true`, `"update_waits":\[[0,]*[1-9]`, `"monitor_waits":`, `"live_heap":\d+,"memory":\d+`)
+	await(t, report, `"done":true`, `"update_waits":\[[0,]*[1-9]`, `"monitor_waits":`, `"live_heap":\d+,"memory":\d+`)
 	for _, step := range [][]string{
 		{"new-auditor", "The auditor of the new log is .* behind, which leaves 2[34]h", "new-auditor is down"},
 		{"new-seq-1", "The seal of the old log is held up: log new: ", "On the new log, lookups and updates fail"},
@@ -168,14 +221,14 @@ func testFaults(t *testing.T, c *local.Cluster) {
 		if err := c.Kill(step[0]); err != nil {
 			t.Fatal(err)
 		}
-		await(report, step[1:]...)
+		await(t, report, step[1:]...)
 	}
 	page := runPage(t, c)
 	server := httptest.NewServer(page)
 	defer server.Close()
-	await(func() string { return fetch(t, server.URL+page.Path()) }, "Needs attention")
-	await(func() string { return browse(t, server.URL+page.Path()) },
-		`"pill bad">seal held up<`, "lag not known", "new-auditor are down", `\d+% of \d`, "Update time", "Monitoring time")
+	await(t, func() string { return fetch(t, server.URL+page.Path()) }, "Needs attention")
+	await(t, func() string { return browse(t, server.URL+page.Path()) },
+		`"pill bad">seal held up<`, "lag not known", "new-auditor is down", `\d+% of \d`, "Update time", "Monitoring time")
 }
 
 // runPage returns a page that keeps up with a cluster until the test ends.

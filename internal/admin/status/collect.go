@@ -33,11 +33,16 @@ type Report struct {
 	Nodes []*Node   `json:"nodes"`
 	// Regions is empty if the cluster file names none.
 	Regions []*Region `json:"regions,omitempty"`
+	Phones  Phones    `json:"phones"`
 	// Troubles is what needs attention, the worst first.
 	Troubles []Trouble `json:"troubles"`
 
 	cluster  *layout.Cluster // that was asked, since a folder may be reloaded at any time
 	outdated string          // a node that has a later revision than the folder
+	shutOut  bool            // most nodes that run refuse the folder's certificate, so nothing is known of the logs
+	slowURLs map[string]*Waits
+	dir      string // see noteFolder
+	trial    bool   // likewise
 }
 
 // Log is one log's latest head, and the move out of it.
@@ -60,6 +65,11 @@ type Log struct {
 	Move      *operator.Progress `json:"move,omitempty"`  // nil without a successor, or nodes that can tell
 	Room      *deploy.LogRoom    `json:"room,omitempty"`  // nil once it is sealed, or if no replica can tell
 	Audit     *Audit             `json:"audit,omitempty"` // nil unless it is in auditing mode
+	// Rates and Waits are this log's part of the report's Phones.
+	Rates *Rates `json:"rates,omitempty"`
+	Waits *Waits `json:"waits,omitempty"`
+	// Next is what the operator does next about the move out of it.
+	Next string `json:"next,omitempty"`
 	// Unreachable has a line for each URL at which phones cannot use the log. See ProbeURLs.
 	Unreachable []string `json:"unreachable,omitempty"`
 
@@ -71,6 +81,10 @@ type Log struct {
 	Witnesses     []protocol.WitnessStanding `json:"witnesses,omitempty"`
 	WitnessAdvice []string                   `json:"witness_advice,omitempty"` // what is left to do about them
 
+	formerLeader  string     // see remember
+	lastMove      *knownMove // likewise
+	allDown       bool
+	awaitsLeases  bool      // the fence has reached the last rank whose leases have ended
 	successor     kt.Hash   // that its move has named, or zero
 	cutOff        bool      // from the log before it
 	moversTrouble string    // which may be only their own network's
@@ -103,7 +117,12 @@ type Node struct {
 	// RestartRisk says why its process should not be stopped now. It is empty if that is safe.
 	RestartRisk string `json:"restart_risk,omitempty"`
 
-	silent bool // it did not answer in time, so it may only be slow
+	Recent *Recent `json:"recent,omitempty"`
+	Probed *Waits  `json:"probed,omitempty"`
+
+	silent   bool // it did not answer in time, so it may only be slow
+	refuses  bool // it is running, but it or the folder does not accept the other's certificate
+	entrance bool // phones call it
 
 	// Those that it answered, or nil.
 	Usage     *deploy.Usage            `json:"usage,omitempty"`
@@ -125,6 +144,11 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 	for _, l := range cluster.Logs {
 		r.Logs = append(r.Logs, summarise(l, byName, cluster.Successor(l.Name) != nil))
 	}
+	if r.noteShutOut(); r.shutOut {
+		r.diagnose(cluster)
+		return r
+	}
+	r.noteLoad()
 	o, survey := operator.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }}, r.survey()
 	_ = host.Each(o.Host, len(r.Logs), len(r.Logs), func(i int) error {
 		r.Logs[i].Outage = r.Logs[i].judge(ctx, o, cluster.Logs[i], byName, survey)
@@ -139,6 +163,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 			p.Obstacle = cmp.Or(r.sealObstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next))
 		case !p.Resting:
 			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next), l.moversTrouble)
+			p.AwaitsLeases = l.awaitsLeases && p.Frozen == 0
 		}
 	}
 	r.noteRegionsAndRisks(cluster)
@@ -206,11 +231,13 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 		}
 	}
 	if !attended {
-		return fmt.Sprintf("no mover of the %s log is running", from.Name)
+		return noMover(from.Name)
 	}
 	_, obstacle := r.survey().Room(from, to)
 	return obstacle
 }
+
+func noMover(log string) string { return fmt.Sprintf("no mover of the %s log is running", log) }
 
 // filled says why the movers hold a move into a log that has a recovery's copies, or is empty.
 func (r *Report) filled(ctx context.Context, o operator.Operator, log *layout.Log) string {
@@ -233,9 +260,13 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	usage, err := deploy.Vitals.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	if err != nil {
 		n.Error, n.silent = err.Error(), errors.Is(err, host.ErrTimeout)
+		n.refuses = isOverCertificates(err)
 		return n
 	}
 	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data
+	if n.Role != layout.Registrar {
+		n.Recent = recentOf(usage)
+	}
 	switch n.Role { // a role that is still opening its disk does not answer
 	case layout.Replica, layout.Lookup:
 		server := operator.AskServer(ctx, net, from)
@@ -249,6 +280,9 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	n.State = n.state()
 	return n
 }
+
+// process returns the name under which the node is started.
+func (n *Node) process() string { return cmp.Or(n.Server, n.Name) }
 
 // note records what a replica or lookup server said of itself.
 func (n *Node) note(server operator.Server) {
@@ -354,6 +388,9 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
 		l.Reserving, l.Witnesses, l.WitnessAdvice = leader.Sequencer.Reserving, leader.Sequencer.Witnesses, witnessAdvice(of, leader.Sequencer)
 		l.moversTrouble, l.uncleared = leader.Sequencer.MoversTrouble, uncleared(leader.Sequencer)
+		if c := leader.Sequencer.Clearing; c != nil {
+			l.awaitsLeases = min(c.Cleared, c.Outlasted) <= leader.Sequencer.Move.Marks.Fenced
+		}
 	}
 	return plan
 }

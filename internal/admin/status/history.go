@@ -12,18 +12,18 @@ import (
 
 // load is what one log's nodes did between two reports. Rates are per second.
 type load struct {
-	Answered, Refused, Moved   float64
-	Cores                      float64
-	Stuck                      bool // its move was under way at both reports, and no label moved
-	Lookups, Updates, Monitors wait
+	Rates                                // as the later report has them
+	Outside                         wait // of probes, likewise
+	Moved, Cores                    float64
+	Stuck                           bool // its move was under way at both reports, and no label moved
+	Searching, Updating, Monitoring wait // inside the servers
 }
 
-// wait is some requests' p50 and p99 inside the servers, in milliseconds, or zero if there were none.
+// wait is some requests' p50 and p99, in milliseconds, or zero if there were none.
 type wait struct{ Median, Tail float64 }
 
 // growth is what one log's nodes have counted between two reports.
 type growth struct {
-	answered, refused          uint64
 	cpuSeconds                 float64
 	lookups, updates, monitors histogram
 }
@@ -39,6 +39,16 @@ func (h histogram) add(bounds []time.Duration, before, now []uint64) {
 	for i := range min(len(before), len(now)) {
 		h[bounds[min(i, len(bounds)-1)]] += now[i] - before[i]
 	}
+}
+
+// above counts the requests that took longer than one of the bounds, and all of them.
+func (h histogram) above(limit time.Duration) (late, all uint64) {
+	for upper, count := range h {
+		if all += count; upper > limit {
+			late += count
+		}
+	}
+	return late, all
 }
 
 // sample is the load of each log, by name.
@@ -72,7 +82,10 @@ func measure(before, now *Report) sample {
 	for _, l := range now.Logs {
 		moved, stuck := movedSince(before, l)
 		load := newLoad(used[l.Name], moved, now.Time.Sub(before.Time).Seconds())
-		load.Stuck = stuck
+		load.Stuck, load.Rates = stuck, *cmp.Or(l.Rates, new(Rates))
+		if w := l.Waits; w != nil {
+			load.Outside = wait{w.Median.Seconds() * 1000, w.Tail.Seconds() * 1000}
+		}
 		s.logs[l.Name] = load
 	}
 	return s
@@ -81,8 +94,6 @@ func measure(before, now *Report) sample {
 func (g *growth) add(before, now *deploy.Usage, processorShare float64) {
 	was, is := &before.Traffic, &now.Traffic
 	g.cpuSeconds += (now.CPUSeconds - before.CPUSeconds) * processorShare
-	g.answered += is.Answered - was.Answered
-	g.refused += is.Refused - was.Refused
 	g.lookups.add(is.WaitBounds, was.Waits, is.Waits)
 	g.updates.add(is.WaitBounds, was.UpdateWaits, is.UpdateWaits)
 	g.monitors.add(is.WaitBounds, was.MonitorWaits, is.MonitorWaits)
@@ -98,7 +109,7 @@ func movedSince(before *Report, now *Log) (moved uint64, stuck bool) {
 	return 0, false
 }
 
-func underWay(p *operator.Progress) bool { return p.Fenced > 0 && !p.Resting }
+func underWay(p *operator.Progress) bool { return p.Fenced > 0 && !p.Resting && !p.AwaitsLeases }
 
 // stuckFor returns how long the move out of a log has been under way, and moved no label.
 func stuckFor(history []sample, log string) time.Duration {
@@ -114,9 +125,8 @@ func stuckFor(history []sample, log string) time.Duration {
 
 func newLoad(used *growth, moved uint64, seconds float64) load {
 	return load{
-		Answered: float64(used.answered) / seconds, Refused: float64(used.refused) / seconds,
 		Moved: float64(moved) / seconds, Cores: used.cpuSeconds / seconds,
-		Lookups: used.lookups.wait(), Updates: used.updates.wait(), Monitors: used.monitors.wait(),
+		Searching: used.lookups.wait(), Updating: used.updates.wait(), Monitoring: used.monitors.wait(),
 	}
 }
 
@@ -142,4 +152,29 @@ func (h histogram) quantile(q float64) (lower time.Duration) {
 		rank, lower = rank-count, upper
 	}
 	return lower
+}
+
+// knownMove is a move as it was at some time.
+type knownMove struct {
+	*operator.Progress
+	time time.Time
+}
+
+// remember keeps what earlier reports knew, and the nodes that are left cannot tell.
+func (r *Report) remember(before *Report) {
+	for _, was := range before.Logs {
+		i := slices.IndexFunc(r.Logs, func(l *Log) bool { return l.Name == was.Name })
+		if i < 0 {
+			continue
+		}
+		l := r.Logs[i]
+		l.formerLeader, l.lastMove = was.formerLeader, was.lastMove
+		if was.Leader != "" && was.Leader != l.Leader {
+			l.formerLeader = was.Leader
+		}
+		if was.Move != nil && was.Move.Declared {
+			l.lastMove = &knownMove{was.Move, before.Time}
+		}
+	}
+	r.diagnose(r.cluster)
 }

@@ -3,8 +3,10 @@ package status
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +24,9 @@ const electionTime = 5 * time.Second
 // Err returns nil if every log can do its job. Otherwise it says why not, and is a temporary
 // refusal unless a log has halted.
 func (r *Report) Err() error {
+	if r.shutOut {
+		return api.Errorf(api.Unavailable, "%s: %s", shutOut, letIn)
+	}
 	var (
 		outages []error
 		halted  bool
@@ -42,6 +47,42 @@ func (r *Report) Err() error {
 		return err
 	}
 	return api.Errorf(api.Unavailable, "%v", err)
+}
+
+const (
+	shutOut = "the nodes are running, but they refuse this folder's certificate, or it refuses theirs"
+	letIn   = "get this folder's latest config/ from an operator, since it may have missed a rotation, and check this machine's clock"
+)
+
+// isOverCertificates reports whether a call reached a running node, and failed in the handshake.
+func isOverCertificates(err error) bool {
+	alert, _ := errors.AsType[*net.OpError](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || alert != nil && alert.Op == "remote error"
+}
+
+// noteShutOut keeps a folder that missed a rotation from calling a sound cluster down. No log counts as working, either.
+func (r *Report) noteShutOut() {
+	var refusing, answering int
+	for _, n := range r.Nodes {
+		if n.refuses {
+			refusing++
+		} else if n.Usage != nil {
+			answering++
+		}
+	}
+	if r.shutOut = refusing > answering; !r.shutOut {
+		return
+	}
+	for _, n := range r.Nodes {
+		n.RestartRisk = shutOut
+		if n.refuses {
+			n.State = "refuses-certificate"
+		}
+	}
+	for _, l := range r.Logs {
+		l.Outage = shutOut + ": " + letIn
+	}
 }
 
 // judge finds out why a log cannot answer lookups or save updates, by the test that the movers and the seal use.

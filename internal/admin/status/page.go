@@ -29,7 +29,7 @@ const (
 var web embed.FS
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"count": count, "figure": figure, "span": span, "health": health, "movedPercent": movedPercent, "splitCommand": splitCommand,
+	"count": count, "figure": figure, "span": span, "health": health, "movedPercent": movedPercent, "prose": prose, "delay": delay,
 	"bytes": DescribeBytes, "days": DescribeDays,
 }).ParseFS(web, "web/page.html"))
 
@@ -73,6 +73,7 @@ func (p *Page) watchNodes(ctx context.Context) error {
 			p.Probe(ctx, report)
 		}
 		if before != nil {
+			report.remember(before)
 			history = append(history[max(len(history)+1-maxSamples, 0):], measure(before, report))
 		}
 		if err := p.draw(newView(cluster, report, history, *p.retirements.Load())); err != nil {

@@ -171,21 +171,21 @@ func TestLoadIsTheGrowthOfNodesThatKeptRunning(t *testing.T) {
 		return r
 	}
 	usage := func(started time.Time, cpu float64, waits ...uint64) *deploy.Usage {
-		return &deploy.Usage{Started: started, CPUSeconds: cpu, Traffic: deploy.Traffic{
+		return &deploy.Usage{Started: started, Load: deploy.Load{CPUSeconds: cpu, Traffic: deploy.Traffic{
 			Answered: waits[0] + waits[1], Refused: waits[1], Waits: append(waits, 0), WaitBounds: []time.Duration{time.Millisecond, 5 * time.Millisecond},
 			UpdateWaits: []uint64{0, 0, waits[1]}, MonitorWaits: []uint64{waits[0], 0, 0},
-		}}
+		}}}
 	}
 	before := report(0, 10, usage(start, 1, 500, 0), usage(start, 9, 900, 9), nil, usage(start, 0, 0, 0))
 	now := report(2*time.Second, 70, usage(start, 4, 550, 50), usage(start.Add(1), 0, 1, 1), usage(start, 9, 9, 9), nil)
-	if got, want := measure(before, now).logs["old"], (load{Answered: 50, Refused: 25, Moved: 30, Cores: 1.5, Lookups: wait{1, 4.92}, Updates: wait{3, 4.96}, Monitors: wait{0.5, 0.99}}); got != want {
+	if got, want := measure(before, now).logs["old"], (load{Moved: 30, Cores: 1.5, Searching: wait{1, 4.92}, Updating: wait{3, 4.96}, Monitoring: wait{0.5, 0.99}}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
 func TestChartScalesToItsPeakAndOmitsIdleLines(t *testing.T) {
 	at := func(seconds int64, answered float64) sample {
-		return sample{time.Unix(seconds, 0), map[string]load{"old": {Answered: answered}}}
+		return sample{time.Unix(seconds, 0), map[string]load{"old": {Rates: Rates{Lookups: answered}}}}
 	}
 	c := charts([]*Log{{Name: "old"}, {Name: "new"}}, []sample{at(0, 0), at(2, 1500), at(6, 1000)})[0]
 	if len(c.Lines) != 1 || c.Top != 2000 || c.Lines[0].Points != "0.0,100.0 100.0,25.0 300.0,50.0 " {
@@ -194,7 +194,7 @@ func TestChartScalesToItsPeakAndOmitsIdleLines(t *testing.T) {
 }
 
 func TestAWaitIsNotDrawnWhileNothingIsAnswered(t *testing.T) {
-	history := []sample{{time.Unix(0, 0), map[string]load{"old": {Updates: wait{Tail: 1000}}}}, {time: time.Unix(2, 0)}}
+	history := []sample{{time.Unix(0, 0), map[string]load{"old": {Updating: wait{Tail: 1000}}}}, {time: time.Unix(2, 0)}}
 	p := NewPage(nil, nil)
 	if err := p.draw(&view{Charts: charts([]*Log{{Name: "old"}}, history)}); err != nil {
 		t.Fatal(err)

@@ -1,7 +1,10 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 )
 
@@ -31,9 +34,23 @@ func (n *Node) lackOfDisk(now time.Time) string {
 	case u.DiskFree < leastDisk:
 		return "left with under " + DescribeBytes(leastDisk) + " of disk"
 	case endsSoon(u.DiskDays, leastDiskDays, now.Sub(u.Started)):
-		return fmt.Sprintf("left with under %d days of disk at the recent rate", leastDiskDays)
+		return "running out of disk"
 	}
 	return ""
+}
+
+// explainDisks adds the soonest of some nodes' forecasts.
+func explainDisks(t *Trouble, nodes []*Node) {
+	days := func(n *Node) float64 { return *cmp.Or(n.Usage.DiskDays, new(math.Inf(1))) }
+	first := slices.MinFunc(nodes, func(a, b *Node) int { return cmp.Compare(days(a), days(b)) })
+	if days(first) < leastDiskDays {
+		t.Text += fmt.Sprintf(" At the recent rate, the %s that %s has free will last %s.", DescribeBytes(first.Usage.DiskFree), first.process(), DescribeDays(first.Usage.DiskDays))
+	}
+	t.Cost = "None yet. With a full disk, a lookup server passes its requests on, and any other node exits. Updates stop if most cells or most sequencers do."
+	t.Remedy = fmt.Sprintf("See what is filling the disk that holds %s. Stop or delete that if it is not the node's own data, and otherwise enlarge the disk or add servers.", first.Usage.Data)
+	if slices.ContainsFunc(nodes, func(n *Node) bool { return n.Memory != nil && n.Memory.Full }) {
+		t.Harm, t.Cost = PhonesWait, "Its lookups are passed on to other servers, and so take longer."
+	}
 }
 
 func (n *Node) lackOfMemory() string {
@@ -71,6 +88,10 @@ func DescribeDays(days *float64) string {
 		return "-"
 	case *days >= 1000:
 		return "years"
+	case *days < 1.0/24:
+		return fmt.Sprintf("%.0f minutes", *days*24*60)
+	case *days < 2:
+		return fmt.Sprintf("%.1f hours", *days*24)
 	}
 	return fmt.Sprintf("%.1f days", *days)
 }

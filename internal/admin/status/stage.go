@@ -2,8 +2,11 @@ package status
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 )
 
@@ -29,10 +32,10 @@ func stageOf(p *operator.Progress) (short, long string) {
 		return "held up", fmt.Sprintf(", held up (%s), and will go on by itself once that is mended", p.Obstacle)
 	case p.Resting:
 		return same(fmt.Sprintf("stopped at %.4g%% as asked", p.Until))
-	case p.Fenced == 0:
+	case p.Fenced == 0, p.AwaitsLeases:
 		return same("waiting for the replicas' leases to end")
 	default:
-		return "moving", onlyIf(p.Left > 0, fmt.Sprintf(", %.0f a second, about %v left", p.Rate, p.Left.Round(time.Second)))
+		return "moving", onlyIf(p.Rate > 0, fmt.Sprintf(", %.0f a second", p.Rate)) + onlyIf(p.Left > 0, fmt.Sprintf(", about %v left", p.Left.Round(time.Second)))
 	}
 }
 
@@ -45,9 +48,56 @@ func DescribeMove(p operator.Progress) string {
 	return fmt.Sprintf("%d of %d labels moved%s%s", p.Moved, p.Total, onlyIf(p.Frozen > 0, fmt.Sprintf(", about %d frozen until they are copied", p.Frozen)), long)
 }
 
-func describeHoldUp(log string, p *operator.Progress) string {
+// holdUp is the trouble of a move that has an obstacle.
+func (r *Report) holdUp(log string, p *operator.Progress) Trouble {
 	if p.Done {
-		return fmt.Sprintf("The seal of the %s log is held up: %s.", log, p.Obstacle)
+		return Trouble{log, fmt.Sprintf("The seal of the %s log is held up: %s.", log, p.Obstacle), PhonesServed, "None by itself.", "Mend that cause, and then seal the log."}
 	}
-	return fmt.Sprintf("The move out of the %s log is held up: %s.", log, p.Obstacle)
+	t := Trouble{log, fmt.Sprintf("The move out of the %s log is held up: %s.", log, p.Obstacle), PhonesServed, "None, since no account is frozen.", "Mend that cause."}
+	if p.Frozen > 0 {
+		t.Harm, t.Cost = PhonesFail, fmt.Sprintf("About %s accounts are frozen, and their owners cannot update them until the move goes on.", count(p.Frozen))
+	}
+	movers := slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return n.Log != log || n.Role != layout.Mover })
+	switch {
+	case p.Obstacle == noMover(log) && len(movers) == 0:
+		t.Remedy = "Add a mover to the cluster file."
+	case p.Obstacle == noMover(log):
+		t.Cost, t.Remedy = t.Cost+" The fence has stopped, so no more will freeze. Lookups are unaffected.", r.howToStart(movers)
+	case strings.HasPrefix(p.Obstacle, stuck):
+		t.Remedy = "Read the movers' logs, which say what they wait for, and restart a mover that says nothing."
+	}
+	t.Remedy += " The move then goes on by itself."
+	return t
+}
+
+// stuck begins the obstacle of a move that stands still for no known reason.
+const stuck = "no label has moved for "
+
+// nextStep says what the operator does next about the move out of a log. It is empty if there is none.
+func (r *Report) nextStep(log string, p *operator.Progress) string {
+	logs := r.cluster.Logs
+	migrate := func(words string) string {
+		return "`keyferry migrate " + words + onlyIf(len(logs) > 2 && logs[len(logs)-2].Name != log, " --log "+log) + "`"
+	}
+	switch {
+	case p == nil:
+		return ""
+	case p.Sealed:
+		return "Run `keyferry cohort freeze`, and wait until the devices have closed the log. Then run `keyferry receipt record` and `keyferry retire`."
+	case !p.Declared:
+		return "See what the move would take with " + migrate("start --dry-run") + ". Then move a trial share with " + migrate("start --percent 1") + "."
+	case p.Obstacle != "":
+		return r.holdUp(log, p).Remedy
+	case p.Done:
+		return "Seal the log with " + migrate("seal") + "."
+	case p.PlanUnknown:
+		return "Start the log's sequencers."
+	case p.Paused:
+		return "Go on with " + migrate("resume") + "."
+	case p.Resting:
+		return "Once the trial has satisfied you, move the rest with " + migrate("start --percent 100") + "."
+	case p.Fenced == 0, p.AwaitsLeases:
+		return fmt.Sprintf("Nothing is needed. The leases end within %s, and %s follows the move.", span(r.cluster.Log(log).IdleLease), migrate("wait"))
+	}
+	return "Nothing is needed. Follow the move with " + migrate("wait") + ", or stop it with " + migrate("pause") + "."
 }

@@ -27,49 +27,101 @@ const (
 type Trouble struct {
 	Log  string `json:"log,omitempty"` // empty if it concerns no single log
 	Text string `json:"text"`
+	Harm Harm   `json:"harm"`
+	// Cost says what it costs phones, and Remedy what to do.
+	Cost   string `json:"cost"`
+	Remedy string `json:"remedy"`
+}
+
+// Harm is how much a trouble costs phones now.
+type Harm int
+
+// The harms, from the least to the worst.
+const (
+	PhonesServed Harm = iota
+	HarmUnknown
+	PhonesWait
+	PhonesFail
+)
+
+// String gives the word for a harm in JSON, and in the style sheet.
+func (h Harm) String() string { return [...]string{"none", "unknown", "wait", "fail"}[h] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Harm) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// Heading says a harm in a few words.
+func (h Harm) Heading() string {
+	return [...]string{"Phones are served", "Not known", "Phones wait", "Phones fail"}[h]
 }
 
 // diagnose draws a report's conclusions from its facts, the worst first. It calls nobody, and may be repeated.
 func (r *Report) diagnose(cluster *layout.Cluster) {
 	nodes := r.byName()
-	r.Troubles = []Trouble{}
-	if r.outdated != "" {
-		r.Troubles = append(r.Troubles, Trouble{Text: r.outdated + " runs on a revision that this folder lacks, so logs and servers may be missing here. Copy the latest config/ into it."})
+	r.cluster, r.Troubles = cluster, []Trouble{}
+	if r.shutOut {
+		r.Troubles = append(r.Troubles, Trouble{
+			Text: sentence(shutOut), Harm: HarmUnknown, Cost: "This is no sign of an outage. The folder can tell nothing of the logs.", Remedy: sentence(letIn),
+		})
+		return
 	}
 	for _, l := range r.Logs {
 		of := cluster.Log(l.Name)
 		if len(of.Cells) == 0 && !l.Unended {
 			if l.unreached {
-				r.Troubles = append(r.Troubles, Trouble{Text: fmt.Sprintf("New installations and late phones cannot get past the %s log: %s.", l.Name, l.Outage)})
+				r.Troubles = append(r.Troubles, Trouble{
+					Text: fmt.Sprintf("New installations and late phones cannot get past the %s log: %s.", l.Name, l.Outage), Harm: PhonesFail,
+					Cost: "Those phones can look nobody up. All others are served.", Remedy: "Copy the operator's archive/ to the cluster file's archive URL.",
+				})
 			}
 			continue
 		}
-		l.Audit, l.Failing = auditOf(of, nodes), l.failing(of, nodes)
-		for _, text := range l.troubles(of, nodes, r.Time) {
-			r.Troubles = append(r.Troubles, Trouble{l.Name, text})
-		}
+		l.allDown = !slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.Log == l.Name && n.Usage != nil })
+		l.Audit, l.Failing, l.Next = auditOf(of, nodes), l.failing(of, nodes), r.nextStep(l.Name, l.Move)
+		r.Troubles = append(r.Troubles, r.troublesOf(l, of, nodes)...)
 	}
-	r.noteAlike(true, func(n *Node) string { return onlyIf(n.State == "down", n.State) })
+	r.noteSlowness()
+	r.noteDown()
 	for _, n := range r.Nodes {
 		if detail := n.detail(); detail != "" {
-			r.Troubles = append(r.Troubles, Trouble{n.Log, n.Name + " is " + detail + "."})
+			r.Troubles = append(r.Troubles, Trouble{n.Log, n.Name + " is " + detail + ".", PhonesServed, othersServe, "Do what that says, or else read the node's log. Empty no disk while it waits."})
 		}
 	}
-	r.noteAlike(true, func(n *Node) string { return onlyIf(n.State != "down" && n.detail() == "", n.ailment()) })
-	r.noteAlike(false, (*Node).refusedConfig)
+	r.noteAlike(true, func(n *Node) string { return onlyIf(n.State != "down" && n.detail() == "", n.ailment()) },
+		harmless(othersServe, "After a start, give it time to catch up. Otherwise read its log, and check its disk, processors and network."))
+	r.noteAlike(false, (*Node).refusedConfig, harmless("None, until a change that it lacks matters.", "Copy its config/ again, with the right owner. `keyferry status` says what is wrong with it."))
 	r.noteAlike(false, func(n *Node) string {
 		return onlyIf(n.Usage != nil && n.Usage.LacksTokenKeys, "unable to fetch the account service's token keys")
+	}, func(t *Trouble, _ []*Node) {
+		t.Harm, t.Cost, t.Remedy = PhonesFail, "Phones' tokens are refused there.", "Check the cluster file's keys URL, and that those machines can reach it."
 	})
-	r.noteAlike(false, func(n *Node) string { return n.lackOfDisk(r.Time) })
-	r.noteAlike(false, (*Node).lackOfMemory)
+	r.noteAlike(false, func(n *Node) string { return n.lackOfDisk(r.Time) }, explainDisks)
+	r.noteAlike(false, (*Node).lackOfMemory, harmless("None yet. A node that runs out is slow at first, and is then killed.", "Raise its memory in the cluster file, or add servers so that each holds less."))
+	worstFirst(r.Troubles)
+	if r.outdated != "" { // first, since the rest may be wrong
+		r.Troubles = slices.Insert(r.Troubles, 0, Trouble{
+			Text: r.outdated + " runs on a revision that this folder lacks, so logs and servers may be missing here.", Harm: HarmUnknown,
+			Cost: "None by itself.", Remedy: "Copy the latest config/ into this folder.",
+		})
+	}
 }
 
-// NoteRevisions makes it the first trouble if some node has a revision that the folder lacks.
-func (r *Report) NoteRevisions(f *deploy.Folder) {
+const othersServe = "None while its log works, since other nodes do its part. The log has less to spare."
+
+func worstFirst(troubles []Trouble) {
+	slices.SortStableFunc(troubles, func(a, b Trouble) int { return cmp.Compare(b.Harm, a.Harm) })
+}
+
+// sentence makes one of a clause.
+func sentence(clause string) string { return strings.ToUpper(clause[:1]) + clause[1:] + "." }
+
+// NoteFolder fits the remedies to a folder, and makes it the first trouble if some node has a revision that the folder lacks.
+func (r *Report) NoteFolder(f *deploy.Folder) {
+	r.noteFolder(f)
 	if i := slices.IndexFunc(r.Nodes, func(n *Node) bool { return n.Usage != nil && f.CheckNode(n.Name, n.Usage) != nil }); i >= 0 {
 		r.outdated = r.Nodes[i].Name
-		r.diagnose(r.cluster)
 	}
+	r.diagnose(r.cluster)
 }
 
 func onlyIf(condition bool, text string) string {
@@ -79,37 +131,67 @@ func onlyIf(condition bool, text string) string {
 	return ""
 }
 
-// noteAlike adds one sentence for all the nodes of which the same is said, or nothing if that is empty.
+// An explanation fills in the cost and the remedy of a trouble that some nodes share.
+type explanation func(*Trouble, []*Node)
+
+func harmless(cost, remedy string) explanation {
+	return func(t *Trouble, _ []*Node) { t.Cost, t.Remedy = cost, remedy }
+}
+
+// noteAlike adds one trouble for all the nodes of which the same is said, or nothing if that is empty.
 // With byLog it has one for each log. Otherwise it names processes, which may serve several logs.
-func (r *Report) noteAlike(byLog bool, say func(*Node) string) {
+func (r *Report) noteAlike(byLog bool, say func(*Node) string, explain explanation) {
 	var order []Trouble
-	names := map[Trouble][]string{}
+	alike := map[Trouble][]*Node{}
 	for _, n := range r.Nodes {
-		key, name := Trouble{n.Log, say(n)}, n.Name
-		if !byLog {
-			key.Log, name = "", cmp.Or(n.Server, n.Name)
-		}
-		if key.Text == "" || slices.Contains(names[key], name) {
+		key := Trouble{Log: onlyIf(byLog, n.Log), Text: say(n)}
+		if key.Text == "" {
 			continue
 		}
-		if names[key] = append(names[key], name); len(names[key]) == 1 {
+		if alike[key] = append(alike[key], n); len(alike[key]) == 1 {
 			order = append(order, key)
 		}
 	}
-	for _, key := range order {
-		r.Troubles = append(r.Troubles, Trouble{key.Log, subject(names[key]) + " " + key.Text + "."})
+	for _, t := range order {
+		nodes := alike[t]
+		names := processes(nodes)
+		if byLog {
+			names = distinct(nodes, func(n *Node) string { return n.Name })
+		}
+		t.Text = list(names) + either(len(names) == 1, " is ", " are ") + t.Text + "."
+		explain(&t, nodes)
+		r.Troubles = append(r.Troubles, t)
 	}
 }
 
-// subject begins a sentence about some nodes, up to its verb.
-func subject(names []string) string {
+func either[T any](condition bool, yes, no T) T {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+func processes(nodes []*Node) []string { return distinct(nodes, (*Node).process) }
+
+func distinct(nodes []*Node, name func(*Node) string) (names []string) {
+	seen := map[string]bool{}
+	for _, n := range nodes {
+		if name := name(n); !seen[name] {
+			seen[name], names = true, append(names, name)
+		}
+	}
+	return names
+}
+
+// list names some nodes, or the first few of many.
+func list(names []string) string {
 	switch last := len(names) - 1; {
 	case last == 0:
-		return names[0] + " is"
+		return names[0]
 	case last > mostNames:
-		return fmt.Sprintf("%s and %d more are", strings.Join(names[:mostNames], ", "), len(names)-mostNames)
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostNames], ", "), len(names)-mostNames)
 	default:
-		return strings.Join(names[:last], ", ") + " and " + names[last] + " are"
+		return strings.Join(names[:last], ", ") + " and " + names[last]
 	}
 }
 
@@ -176,34 +258,40 @@ func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
 	}
 }
 
-func (l *Log) troubles(of *layout.Log, nodes map[string]*Node, now time.Time) (troubles []string) {
-	add := func(format string, args ...any) { troubles = append(troubles, fmt.Sprintf(format, args...)) }
+// troublesOf returns those that concern a whole log.
+func (r *Report) troublesOf(l *Log, of *layout.Log, nodes map[string]*Node) (troubles []Trouble) {
+	add := func(harm Harm, cost, remedy, format string, args ...any) {
+		troubles = append(troubles, Trouble{l.Name, fmt.Sprintf(format, args...), harm, cost, remedy})
+	}
+	const largerLog = "Move to a log with more partition_bits, as docs/runbook.md describes."
 	switch {
 	case l.Outage != "":
-		add("On the %s log, %s fail: %s.%s", l.Name, l.Failing, l.Outage,
-			onlyIf(l.Failing == onlyUpdates && l.Leader == "", " Lookups will fail too when the servers' leases end."))
+		add(PhonesFail, sentence(l.Failing+" are refused, for the accounts in this log"), r.outageRemedy(l), "On the %s log, %s fail: %s.%s", l.Name, l.Failing, l.Outage,
+			onlyIf(l.Failing == onlyUpdates && l.Leader == "", " Lookups will fail too when the servers' leases end.")+onlyIf(l.allDown, " None of its nodes answers."))
 	case l.Full:
-		add("The %s log is full, so updates fail.", l.Name)
+		add(PhonesFail, "No update is saved. Lookups go on.", largerLog, "The %s log is full, so updates fail.", l.Name)
 	case l.Sealed || len(of.Sequencers) == 0:
 	case l.Leader == "":
-		add("The %s log has no leader.", l.Name)
-	case l.age(now) > staleAfter*of.Period:
-		add("The %s log has no recent head.", l.Name)
+		add(PhonesWait, "Updates wait for the election. Lookups go on.", "Nothing, if it ends within seconds. Otherwise check the network between the sequencers.", "The %s log has no leader.", l.Name)
+	case l.age(r.Time) > staleAfter*of.Period:
+		add(PhonesWait, "Updates wait, and lookups give older answers.", "Check this machine's clock, and then the leader's log.", "The %s log has no recent head.", l.Name)
 	}
 	if a := l.Audit; a != nil && !l.Sealed && (a.lags() || of.Auditor != nil && nodes[of.Auditor.Name].State == "down") {
-		add("The auditor of the %s log is %s.", l.Name, a)
+		add(either(a.Lag >= a.MaxLag, PhonesFail, PhonesServed), "Once the lag passes what the log allows, every phone is refused.",
+			"Have the auditor's operator start it, or mend its network.", "The auditor of the %s log is %s.", l.Name, a)
 	}
 	if l.Move != nil && l.Move.Obstacle != "" {
-		troubles = append(troubles, describeHoldUp(l.Name, l.Move))
+		troubles = append(troubles, r.holdUp(l.Name, l.Move))
 	}
 	for _, name := range l.Doubled {
-		add("Two processes have run as %s.", name)
+		add(PhonesServed, "None, since only the later one counts.", "Turn the earlier one's machine off.", "Two processes have run as %s.", name)
 	}
 	if len(l.Unreachable) > 0 && !l.unreached {
-		add("The %s log does not answer at %d of the URLs that phones are given.", l.Name, len(l.Unreachable))
+		add(PhonesWait, "A phone that starts there loses time before it tries another.", "Start or mend what serves it: "+l.Unreachable[0],
+			"The %s log does not answer at %d of the URLs that phones are given.", l.Name, len(l.Unreachable))
 	}
-	if l.Room != nil && !l.Full && endsSoon(l.Room.Days, leastLogDays, now.Sub(l.watchedSince)) {
-		add("The %s log will be full in %s at the recent rate.", l.Name, DescribeDays(l.Room.Days))
+	if l.Room != nil && !l.Full && endsSoon(l.Room.Days, leastLogDays, r.Time.Sub(l.watchedSince)) {
+		add(PhonesServed, "None yet. A full log saves no update.", largerLog, "The %s log will be full in %s at the recent rate.", l.Name, DescribeDays(l.Room.Days))
 	}
 	return troubles
 }

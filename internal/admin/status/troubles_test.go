@@ -1,7 +1,6 @@
 package status
 
 import (
-	"fmt"
 	"html"
 	"slices"
 	"strings"
@@ -118,7 +117,7 @@ func TestTheReportAndThePageNameTheSameTroubles(t *testing.T) {
 				s.each("b", func(n *Node) { n.Memory = &protocol.Room{Full: true} })
 				s.each("c", func(n *Node) { n.Server, n.Usage.DiskFree = "shared", 1<<29 })
 			},
-			"a0 and a1 are over 80% full. b0 and b1 are out of disk, and no longer following the log. shared is left with under 2.0 GiB of disk.",
+			"b0 and b1 are out of disk, and no longer following the log. a0 and a1 are over 80% full. shared is left with under 2.0 GiB of disk.",
 			"512 MiB <small>shared",
 		},
 		"a young forecast counts only if it is dire": {
@@ -127,7 +126,8 @@ func TestTheReportAndThePageNameTheSameTroubles(t *testing.T) {
 				s.each("b", func(n *Node) { n.Usage.Started = s.Time.Add(-time.Hour) })
 				s.log.Room, s.log.watchedSince = &deploy.LogRoom{Versions: 7000, Days: new(0.5)}, s.Time
 			},
-			"The old log will be full in 0.5 days at the recent rate. b0 and b1 are left with under 14 days of disk at the recent rate.", "7,000 versions",
+			"The old log will be full in 12.0 hours at the recent rate. " +
+				"b0 and b1 are running out of disk. At the recent rate, the 1024.0 GiB that b0 has free will last 3.0 days.", "7,000 versions",
 		},
 		"memory is nearly full": {
 			func(s scene) { s.each("c", func(n *Node) { n.Usage.LiveHeap = 900 << 20 }) },
@@ -148,7 +148,10 @@ func TestTheReportAndThePageNameTheSameTroubles(t *testing.T) {
 		var texts []string
 		shown := []string{c.shown, map[bool]string{true: "nodes are ready", false: "Needs attention"}[c.want == ""]}
 		for _, trouble := range s.Troubles {
-			texts, shown = append(texts, trouble.Text), append(shown, fmt.Sprintf("<li>%s</li>", trouble.Text))
+			texts, shown = append(texts, trouble.Text), append(shown, trouble.Text, trouble.Cost)
+			if trouble.Cost == "" || trouble.Remedy == "" {
+				t.Errorf("%s: %+v lacks a cost or a remedy", name, trouble)
+			}
 		}
 		if got := strings.Join(texts, " "); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)

@@ -16,6 +16,9 @@ import (
 // ProbeURLs tries each working log where phones do. A log that answers at none of those URLs has an outage.
 // A server that is down is reported as such, so its own URL is not named unless no other works.
 func (r *Report) ProbeURLs(ctx context.Context, f *deploy.Folder) {
+	if r.shutOut {
+		return
+	}
 	_ = host.Each(host.OS{}, len(r.Logs), len(r.Logs), func(i int) error { // failures are in the report
 		if l, of := r.Logs[i], r.cluster.Log(r.Logs[i].Name); l.Outage == "" && len(of.Cells) > 0 {
 			l.probeURLs(ctx, f, of)

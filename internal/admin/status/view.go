@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 const (
@@ -25,7 +25,9 @@ const (
 type view struct {
 	Time        time.Time
 	Nodes       int // leaving aside those of retired logs
-	Troubles    []string
+	Troubles    []Trouble
+	Harm        Harm // the worst
+	Phones      Phones
 	More        int // troubles left out
 	Logs        []logView
 	Charts      []chart
@@ -38,11 +40,15 @@ type logView struct {
 	Age       time.Duration
 	Successor string
 	Groups    []group
+	Notes     []string
 	Retired   bool
 	Counted   bool // a replica has given the census
 	// Move is the log's, with any hold-up that only its history shows.
 	Move  *operator.Progress
 	Stage string
+	Next  string
+	// MoveAsOf is when Move was last known, if no node can tell it now.
+	MoveAsOf time.Time
 	// The nodes with the least free disk and the fullest memory, or nil.
 	LeastDisk, MostMemory *Node
 }
@@ -73,7 +79,7 @@ type retirement struct {
 }
 
 func newView(cluster *layout.Cluster, r *Report, history []sample, retirements []retirement) *view {
-	v := &view{Time: r.Time, Charts: charts(r.Logs, history)}
+	v := &view{Time: r.Time, Phones: r.Phones, Charts: charts(r.Logs, history)}
 	nodes, retired := r.byName(), map[string]bool{}
 	for _, l := range r.Logs {
 		retired[l.Name] = len(cluster.Log(l.Name).Cells) == 0 && !l.Unended ||
@@ -82,7 +88,7 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 	v.Retirements = slices.DeleteFunc(slices.Clone(retirements), func(r retirement) bool { return retired[r.Log] })
 	for _, trouble := range r.Troubles {
 		if !retired[trouble.Log] {
-			v.Troubles = append(v.Troubles, trouble.Text)
+			v.Troubles = append(v.Troubles, trouble)
 		}
 	}
 	for i, l := range r.Logs {
@@ -93,9 +99,12 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 		}
 		if !lv.Retired {
 			lv.Age = l.age(r.Time)
+			for _, note := range l.Notes() {
+				lv.Notes = append(lv.Notes, r.Runnable(note))
+			}
 			lv.Counted = slices.ContainsFunc(of.Replicas(), func(n *layout.Node) bool { return nodes[n.Name].Replica != nil && nodes[n.Name].Replica.Head.Size > 0 })
 			lv.noteRoom()
-			v.Troubles = append(lv.noteMove(history), v.Troubles...)
+			v.Troubles = append(v.Troubles, lv.noteMove(r, history)...)
 		}
 		v.Logs = append(v.Logs, lv)
 	}
@@ -104,23 +113,42 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 			v.Nodes++
 		}
 	}
+	if r.outdated == "" {
+		worstFirst(v.Troubles)
+	}
+	for i, t := range v.Troubles {
+		v.Harm, v.Troubles[i].Text, v.Troubles[i].Remedy = max(v.Harm, t.Harm), r.Runnable(t.Text), r.Runnable(t.Remedy)
+	}
 	v.More = max(len(v.Troubles)-maxTroubles, 0)
 	v.Troubles = v.Troubles[:len(v.Troubles)-v.More]
 	return v
 }
 
 // noteMove returns a trouble if the move stands still for no reason that a single report shows.
-func (l *logView) noteMove(history []sample) (troubles []string) {
+func (l *logView) noteMove(r *Report, history []sample) (troubles []Trouble) {
 	if l.Log.Move == nil {
+		if last := l.lastMove; last != nil {
+			l.Move, l.MoveAsOf, l.Next = last.Progress, last.time, "Bring the log's nodes back. The move is stored, and goes on from where it was."
+			l.Stage, _ = stageOf(l.Move)
+		}
 		return nil
 	}
 	l.Move = new(*l.Log.Move)
-	if stuck := stuckFor(history, l.Name); l.Move.Obstacle == "" && !l.Move.Resting && stuck >= stuckLimit {
-		l.Move.Obstacle = "no label has moved for " + span(stuck)
-		troubles = []string{describeHoldUp(l.Name, l.Move)}
+	if still := stuckFor(history, l.Name); l.Move.Obstacle == "" && !l.Move.Resting && still >= stuckLimit {
+		l.Move.Obstacle = stuck + span(still)
+		troubles = []Trouble{r.holdUp(l.Name, l.Move)}
 	}
 	l.Stage, _ = stageOf(l.Move)
+	l.Next = r.Runnable(r.nextStep(l.Name, l.Move))
 	return troubles
+}
+
+// Moving reports whether labels are on their way now.
+func (l logView) Moving() bool { return l.Stage == "moving" && l.MoveAsOf.IsZero() }
+
+// Least returns the time that the rest of the move would take at its limit.
+func (l logView) Least() time.Duration {
+	return l.Move.TimeAt(float64(cmp.Or(l.Move.Limit, protocol.MaxRate)))
 }
 
 // noteRoom looks at the nodes that grow with the log.
@@ -164,7 +192,7 @@ func health(n *Node) string {
 	switch {
 	case n.Usage == nil:
 		return "down"
-	case cmp.Or(n.detail(), n.ailment(), n.refusedConfig(), n.lackOfDisk(time.Now()), n.lackOfMemory()) != "":
+	case cmp.Or(n.detail(), n.ailment(), n.slowness(), n.refusedConfig(), n.lackOfDisk(time.Now()), n.lackOfMemory()) != "":
 		return "ailing"
 	case n.Leader:
 		return "leader"
@@ -195,17 +223,6 @@ func span(d time.Duration) string {
 		return fmt.Sprintf("%.1fs", d.Seconds())
 	}
 	return d.Round(time.Second).String()
-}
-
-// advice is a sentence that may end with a command to run.
-type advice struct{ Text, Command string }
-
-func splitCommand(sentence string) advice {
-	text, command, _ := strings.Cut(sentence, "`")
-	if command, ok := strings.CutSuffix(command, "`"); ok {
-		return advice{text, command}
-	}
-	return advice{Text: sentence}
 }
 
 // movedPercent counts a finished move of no labels as whole.
