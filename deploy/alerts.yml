@@ -120,21 +120,28 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk free, or will have none in three days."
 
+      - alert: KeyferryDiskFullSoon
+        expr: keyferry_node_disk_days < 0.25
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} will be full within six hours at the recent rate."
+
       # These wait, since an import or a move fills things at a rate that does not last.
       - alert: KeyferryDiskFilling
-        expr: keyferry_node_disk_days < 14
+        expr: 86400 * keyferry_node_disk_days < 86400 * 14
         for: 1d
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.node }} will be full in {{ $value | humanize }} days."
+          summary: "The disk of {{ $labels.node }} will be full in {{ $value | humanizeDuration }}."
 
       # Leaving a log takes a move, and its seal waits for over a window.
       - alert: KeyferryLogFilling
-        expr: max by (namespace, log) (keyferry_log_room_days < +Inf) < 60
+        expr: 86400 * max by (namespace, log) (keyferry_log_room_days < +Inf) < 86400 * 60
         for: 1d
         labels: {severity: ticket}
         annotations:
-          summary: "Log {{ $labels.log }} will be full in {{ $value | humanize }} days, and then saves no update."
+          summary: "Log {{ $labels.log }} will be full in {{ $value | humanizeDuration }}, and then saves no update."
 
       - alert: KeyferryLookupDiskLow
         expr: keyferry_lookup_held_bytes > 0.9 * keyferry_lookup_budget_bytes
@@ -155,7 +162,8 @@ groups:
       # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
         expr: >-
-          group by (namespace, instance) (up{job="keyferry"}) unless on (namespace, instance) (keyferry_node_ready == 1 or keyferry_edge_ready == 1)
+          group by (namespace, instance) (up{job="keyferry"})
+          unless on (namespace, instance) (keyferry_node_ready == 1 or keyferry_edge_ready == 1 or keyferry_publisher_ready == 1)
           or group by (namespace, instance) (keyferry_lookup_ready == 0)
         for: 5m
         labels: {severity: ticket}
@@ -238,6 +246,83 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps refusing lookups, updates or connections."
+
+      # An edge times its servers from outside. A server's own timers miss its pauses, so those are counted apart.
+      - record: keyferry:answers:rate5m
+        expr: sum by (namespace, instance, op) (rate(keyferry_http_answer_seconds_count{op=~"search|update"}[5m]))
+
+      - alert: KeyferryLookupsSlow
+        expr: >-
+          1 - sum by (namespace, instance, op) (rate(keyferry_http_answer_seconds_bucket{op="search", le="0.25"}[5m])) / (keyferry:answers:rate5m > 1) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of searches take over 250 ms."
+
+      - alert: KeyferryUpdatesSlow
+        expr: >-
+          1 - sum by (namespace, instance, op) (rate(keyferry_http_answer_seconds_bucket{op="update", le="2.5"}[5m])) / (keyferry:answers:rate5m > 0.1) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of updates take over 2.5 s."
+
+      # A search that timed out is no answer, so the histogram lacks it.
+      - alert: KeyferryLookupsFail
+        expr: >-
+          sum by (namespace, instance, op) (rate(keyferry_http_refusals_total{op="search", code="unavailable"}[5m]))
+          > 0.1 + 0.01 * keyferry:answers:rate5m
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot answer over 1% of its searches."
+
+      - alert: KeyferryServerStalls
+        expr: rate(keyferry_node_stalled_seconds_total[5m]) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot run for {{ $value | humanizePercentage }} of the time, and its requests wait meanwhile."
+
+      - alert: KeyferryServerSlow
+        expr: avg by (namespace, server) (avg_over_time(keyferry_edge_server_slow[5m])) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The edges find {{ $labels.server }} slow or dead."
+
+      # A node forgets the last backup when it restarts, and Prometheus does not. A deployment has 26 hours to make its first.
+      - alert: KeyferryBackupMissed
+        expr: >-
+          time() - max by (namespace) (max_over_time(keyferry_node_backup_timestamp_seconds[2d])) > 26 * 3600
+          and on (namespace) last_over_time(keyferry_node_backup_timestamp_seconds[1d] offset 26h)
+        labels: {severity: ticket}
+        annotations:
+          summary: "No backup has succeeded for 26 hours."
+
+      # As with nodes, an edge or a publisher that is no target has no series at all.
+      - alert: KeyferryNoEdge
+        expr: >-
+          group by (namespace) (keyferry_node_edges > 0 or last_over_time(keyferry_edge_ready[1d]))
+          unless on (namespace) keyferry_edge_ready == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No edge is ready, or Prometheus has none as a target. Phones that know only the edges reach no log."
+
+      - alert: KeyferryNoPublisher
+        expr: group by (namespace) (last_over_time(keyferry_publisher_ready[1d])) unless on (namespace) keyferry_publisher_ready == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No publisher is ready, so the account service's changes do not reach the directory."
+
+      - alert: KeyferryRowsUnsaved
+        expr: sum by (namespace, instance) (rate(keyferry_publisher_rows_total{op="publish", outcome="retry"}[2m])) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The publisher {{ $labels.instance }} keeps failing to save rows."
 
       - alert: KeyferryTokenKeysStale
         expr: keyferry_tokens_keys_age_seconds > 900

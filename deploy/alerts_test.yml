@@ -665,3 +665,97 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryEdgeCredentialExpires", namespace="live"}', value: 1}
           - {labels: '{alertname="KeyferryEdgeCutOff", namespace="live", log="old"}', value: 1}
+
+  - name: one edge's answers are slow, another's time out, a server stalls, and a third edge is well
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="e", job="keyferry"}', values: 1x30}
+      - {series: 'keyferry_edge_ready{instance="e"}', values: 1x30}
+      - {series: 'keyferry_http_answer_seconds_count{instance="e", op="search"}', values: 0+6000x30}
+      - {series: 'keyferry_http_answer_seconds_bucket{instance="e", op="search", le="0.25"}', values: 0+6000x5 35000+5000x24}
+      - {series: 'keyferry_http_answer_seconds_count{instance="e", op="update"}', values: 0+60x30}
+      - {series: 'keyferry_http_answer_seconds_bucket{instance="e", op="update", le="2.5"}', values: 0+60x5 330+30x24}
+      - {series: 'keyferry_http_answer_seconds_count{instance="f", op="search"}', values: 0x30}
+      - {series: 'keyferry_http_answer_seconds_bucket{instance="f", op="search", le="0.25"}', values: 0x30}
+      - {series: 'keyferry_http_refusals_total{instance="f", op="search", code="unavailable"}', values: 0x5 600+600x24}
+      - {series: 'keyferry_http_answer_seconds_count{instance="g", op="search"}', values: 0+6000x30}
+      - {series: 'keyferry_http_answer_seconds_bucket{instance="g", op="search", le="0.25"}', values: 0+5990x30}
+      - {series: 'keyferry_http_refusals_total{instance="g", op="search", code="unavailable"}', values: 0+10x30}
+      - {series: 'keyferry_node_stalled_seconds_total{instance="l"}', values: 0x5 50+50x24}
+      - {series: 'keyferry_node_stalled_seconds_total{instance="m"}', values: 0x5 2x24}
+      - {series: 'keyferry_edge_server_slow{instance="e", server="l"}', values: 0x5 1x24}
+      - {series: 'keyferry_edge_server_slow{instance="e", server="m"}', values: 0x5 1 0x23}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 25m
+        expr: group by (alertname, instance, server) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="KeyferryLookupsSlow", instance="e"}', value: 1}
+          - {labels: '{alertname="KeyferryUpdatesSlow", instance="e"}', value: 1}
+          - {labels: '{alertname="KeyferryLookupsFail", instance="f"}', value: 1}
+          - {labels: '{alertname="KeyferryServerStalls", instance="l"}', value: 1}
+          - {labels: '{alertname="KeyferryServerSlow", server="l"}', value: 1}
+
+  - name: every edge goes down, or leaves the targets, or never was one
+    interval: 1m
+    input_series:
+      - {series: 'keyferry_edge_ready{namespace="down", instance="e"}', values: 1x9 0x20}
+      - {series: 'keyferry_edge_ready{namespace="gone", instance="e"}', values: 1x9 stale}
+      - {series: 'keyferry_node_edges{namespace="never", instance="a"}', values: 0x9 2x20}
+      - {series: 'keyferry_node_edges{namespace="without", instance="a"}', values: 0x30}
+      - {series: 'keyferry_edge_ready{namespace="one-left", instance="e"}', values: 1x9 stale}
+      - {series: 'keyferry_edge_ready{namespace="one-left", instance="f"}', values: 1x30}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: &edgeless group by (namespace) (ALERTS{alertstate="firing", alertname="KeyferryNoEdge"})
+        exp_samples: []
+      - eval_time: 12m
+        expr: *edgeless
+        exp_samples:
+          - {labels: '{namespace="down"}', value: 1}
+          - {labels: '{namespace="gone"}', value: 1}
+          - {labels: '{namespace="never"}', value: 1}
+
+  - name: a backup is made at the second hour, and the node then restarts; another deployment makes none
+    interval: 1m
+    input_series:
+      - {series: 'keyferry_node_backup_timestamp_seconds{namespace="once", instance="a"}', values: 0x119 7200x60 0x1600}
+      - {series: 'keyferry_node_backup_timestamp_seconds{namespace="never", instance="a"}', values: 0x1780}
+    promql_expr_test:
+      - eval_time: 25h
+        expr: &unsaved group by (namespace) (ALERTS{alertstate="firing", alertname="KeyferryBackupMissed"})
+        exp_samples: []
+      - eval_time: 27h
+        expr: *unsaved
+        exp_samples:
+          - {labels: '{namespace="never"}', value: 1}
+      - eval_time: 29h
+        expr: *unsaved
+        exp_samples:
+          - {labels: '{namespace="never"}', value: 1}
+          - {labels: '{namespace="once"}', value: 1}
+
+  - name: a publisher fails to save rows and then vanishes, and a disk fills quickly
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x40}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="mover", log="old"}', values: 1x40}
+      - {series: 'keyferry_node_disk_days{instance="a"}', values: 400x25 0.1x15}
+      - {series: 'up{instance="p", job="keyferry"}', values: 1x25 stale}
+      - {series: 'keyferry_publisher_ready{instance="p"}', values: 1x25 stale}
+      - {series: 'keyferry_publisher_rows_total{instance="p", op="publish", outcome="retry"}', values: 0 5x8 10+5x15 stale}
+    promql_expr_test:
+      - eval_time: 15m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 24m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryRowsUnsaved", instance="p"}', value: 1}
+      - eval_time: 35m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoPublisher"}', value: 1}
+          - {labels: '{alertname="KeyferryDiskFullSoon", instance="a"}', value: 1}
