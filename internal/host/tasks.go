@@ -69,11 +69,23 @@ func Each(h Host, n, workers int, job func(i int) error) error {
 		}
 	}
 	for range min(n, workers) - 1 {
-		h.Go(work)
+		h.Go(func() { GrowStack(); work() })
 	}
 	work()
 	return cmp.Or(h.Wait(context.Background(), done, Forever), cmp.Or(errs...))
 }
+
+// GrowStack gives a new task a stack of 16 KiB, which a proof needs. That takes one short copy. Left to itself, the
+// stack would double several times from deep in the proof, and each copy would take about as long as a search.
+//
+//go:noinline
+func GrowStack() {
+	var frame [12 << 10]byte
+	keep(frame[:])
+}
+
+//go:noinline
+func keep([]byte) {}
 
 // All runs the tasks side by side until each has returned. The first failure cancels the rest.
 func All(ctx context.Context, h Host, tasks ...func(context.Context) error) error {
