@@ -48,7 +48,7 @@ func (s *Snapshot) AfterSeal(writes int) *protocol.Verdicts {
 
 // verdict puts Conflict first, so that a repeated write learns that it may have been admitted.
 func (s *State) verdict(w *epoch.Write) protocol.Verdict {
-	if written, ok := s.lastWrite[w.Hash]; ok && (written.Size() > w.Checked || written == s.Open()) {
+	if s.writtenSince(w.Hash, w.Checked) {
 		return protocol.Conflict
 	}
 	if s.open.final {
@@ -68,6 +68,12 @@ func (s *State) verdict(w *epoch.Write) protocol.Verdict {
 	}
 }
 
+// writtenSince reports whether the open epoch writes a label, or any remembered one that a log of some size lacks.
+func (s *State) writtenSince(label epoch.LabelHash, size kt.Size) bool {
+	known := min(size-min(size, kt.Size(s.windowStart())), kt.Size(len(s.recent)))
+	return s.open.labels[label] || slices.ContainsFunc(s.recent[known:], func(labels labelSet) bool { return labels[label] })
+}
+
 // drained reports whether every user's label has its tombstone, and always will. The census must
 // be that of a head which had fenced everything, since no write after that can add a live label.
 func (s *State) drained() bool {
@@ -75,7 +81,7 @@ func (s *State) drained() bool {
 }
 
 func (s *State) admit(w *epoch.Write) {
-	s.lastWrite[w.Hash] = s.Open()
+	s.open.labels[w.Hash] = true
 	s.open.written = append(s.open.written, w.Hash)
 	s.open.final = w.Kind == epoch.Seal
 	home := &s.open.slices[s.Bits.OfLabel(w.Hash)]
@@ -110,12 +116,5 @@ func (s *State) slideWindow() {
 	if s.Padding() {
 		limit += protocol.MaxPadding
 	}
-	for i, labels := range s.written[:max(len(s.written)+1-limit, 0)] {
-		for _, label := range labels {
-			if s.lastWrite[label] == s.windowStart()+kt.Position(i) {
-				delete(s.lastWrite, label)
-			}
-		}
-	}
-	s.written = shift(s.written, s.open.written, limit)
+	s.written, s.recent = shift(s.written, s.open.written, limit), shift(s.recent, s.open.labels, limit)
 }

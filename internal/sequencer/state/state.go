@@ -61,14 +61,19 @@ type State struct {
 	// is taken as an epoch ends, and so never needs them.
 	Decided []epoch.State
 
-	open      openEpoch
-	lastWrite map[epoch.LabelHash]kt.Position // for the labels in written and in the open epoch
+	open openEpoch
+	// recent has the labels of each epoch in written, as sets. Nearly every write was checked at one of the last two heads,
+	// so it is looked for only in sets that the processor's cache holds, and an epoch leaves the window at no cost.
+	recent []labelSet
 }
+
+type labelSet map[epoch.LabelHash]bool
 
 // openEpoch collects the writes admitted since the last epoch ended.
 type openEpoch struct {
 	slices  []epoch.Slice
 	written []epoch.LabelHash
+	labels  labelSet // those of written
 	digest  hash.Hash
 	final   bool
 }
@@ -104,10 +109,11 @@ func Resume(log *layout.Log, tip *protocol.Tip) *Snapshot {
 
 // Restore returns the state that a snapshot was taken of.
 func Restore(snapshot *Snapshot) *State {
-	s := &State{Snapshot: *snapshot, lastWrite: map[epoch.LabelHash]kt.Position{}}
+	s := &State{Snapshot: *snapshot, recent: make([]labelSet, len(snapshot.written))}
 	for i, labels := range s.written {
+		s.recent[i] = make(labelSet, len(labels))
 		for _, label := range labels {
-			s.lastWrite[label] = s.windowStart() + kt.Position(i)
+			s.recent[i][label] = true
 		}
 	}
 	s.openNext()
@@ -115,7 +121,7 @@ func Restore(snapshot *Snapshot) *State {
 }
 
 func (s *State) openNext() {
-	s.open = openEpoch{slices: make([]epoch.Slice, s.Bits.All().Len()), digest: sha256.New()}
+	s.open = openEpoch{slices: make([]epoch.Slice, s.Bits.All().Len()), labels: make(labelSet, len(s.open.written)), digest: sha256.New()}
 }
 
 // HandOver gives take what the open epoch has admitted since the last call, and then forgets it, so the epoch that End

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -83,8 +85,8 @@ func TestAWriteNeedsACheckThatNoOtherHasOvertaken(t *testing.T) {
 	l.expect(write(epoch.Value, 1, 1), protocol.Conflict)
 	l.turn(1, 0)
 	l.expect(write(epoch.Value, 1, 1), protocol.Stale)
-	if l.turn(window, 0); len(l.lastWrite) != 0 {
-		t.Errorf("%d labels are remembered for ever", len(l.lastWrite))
+	if l.turn(window, 0); slices.ContainsFunc(l.recent, func(labels labelSet) bool { return len(labels) > 0 }) {
+		t.Errorf("labels are remembered for ever: %v", l.recent)
 	}
 }
 
@@ -182,7 +184,7 @@ func TestASnapshotHoldsTheWholeStateAndNeverChanges(t *testing.T) {
 		t.Fatal(err)
 	}
 	twin := &log{State: Restore(&decoded), t: t}
-	if !reflect.DeepEqual(l.lastWrite, twin.lastWrite) {
+	if !reflect.DeepEqual(l.recent, twin.recent) {
 		t.Error("the windows differ")
 	}
 	for _, each := range []*log{l, twin} {
@@ -247,4 +249,28 @@ func TestPaddingRepeatsOneEntryAndLeavesWaitingWritesTheirVerdicts(t *testing.T)
 	l.expect(write(epoch.Value, 2, checked), protocol.Admitted)
 	l.turn(1, 0)
 	l.expect(write(epoch.Value, 1, checked), protocol.Stale)
+}
+
+// The model remembers only the last epoch to write each label.
+func TestAWriteConflictsExactlyIfItsCheckMissedARememberedWrite(t *testing.T) {
+	r, l, last := rand.New(rand.NewPCG(5, 5)), newLog(t), map[epoch.Rank]kt.Position{}
+	for range 20_000 {
+		rank, checked := epoch.Rank(r.IntN(200)), kt.Size(max(int(l.Open())+1-r.IntN(window+4), 0))
+		at, written := last[rank]
+		want := written && at >= l.windowStart() && (at.Size() > checked || at == l.Open())
+		verdict := l.do(&Submit{protocol.Writes{write(epoch.Value, rank, checked)}}).Verdicts.Each[0]
+		if (verdict == protocol.Conflict) != want {
+			t.Fatalf("in epoch %d, a write that was checked at %d gets verdict %d after one in epoch %d", l.Open(), checked, verdict, at)
+		}
+		if verdict == protocol.Admitted {
+			last[rank] = l.Open()
+		}
+		if r.IntN(20) > 0 {
+			continue
+		}
+		if l.end(0); r.IntN(4) == 0 {
+			l.State = Restore(&l.Snapshot)
+		}
+		l.head()
+	}
 }
