@@ -121,7 +121,7 @@ type workspace struct {
 	spots   []spot
 	pages   []int
 	page    page
-	values  [batch]series
+	values  [batch]stamped.Change
 	encoded []byte
 }
 
@@ -279,8 +279,7 @@ func (w *workspace) rehash(s *shard, pages []int, entry stamp, h horizon) {
 func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
 	w.lines.touchPairs(s, nodes)
 	for i, node := range nodes {
-		w.values[i] = w.values[i][:0].with(h, s.recent(s.ordinal(node))...).with(h, stamped.Change{Entry: entry})
-		if value := w.values[i].latest(); node >= s.pages() {
+		if value := &w.values[i]; node >= s.pages() {
 			l := s.fresh.at(s.lastFresh(node - s.pages()))
 			value.Hash, value.Many = l.pageHash, l.pageMany
 		} else {
@@ -291,7 +290,8 @@ func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, node := range nodes {
-		s.replace(node, w.values[i], &w.encoded)
+		w.values[i].Entry = entry
+		s.extend(node, &w.values[i], h, &w.encoded)
 	}
 }
 

@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
@@ -261,11 +262,14 @@ func (s *frontShard) under(node int, size kt.Size) []freshFront {
 		return nil
 	}
 	node = max(node, s.node)
-	outside := func(f freshFront) bool { return labelNode(f.hash, depthOf(node)) != node }
-	fresh := slices.DeleteFunc(slices.Clone(s.freshBelow(size)), outside)
-	slices.Reverse(fresh) // so that each label's last is the one that stays
-	slices.SortStableFunc(fresh, func(a, b freshFront) int { return bytes.Compare(a.hash[:], b.hash[:]) })
-	fresh = slices.CompactFunc(fresh, func(a, b freshFront) bool { return a.hash == b.hash })
+	outside := func(f *freshFront) bool { return labelNode(f.hash, depthOf(node)) != node }
+	var fresh []*freshFront
+	for i, written := 0, s.freshBelow(size); i < len(written); i++ {
+		if !outside(&written[i]) {
+			fresh = append(fresh, &written[i])
+		}
+	}
+	fresh = latestOfEach(fresh)
 	level := depthOf(node) - depthOf(s.node)
 	first, count := (node<<s.levels>>level)&(1<<s.levels-1), max(1<<s.levels>>level, 1)
 	host.Prefetch(s.unfetched(first, count))
@@ -274,15 +278,29 @@ func (s *frontShard) under(node int, size kt.Size) []freshFront {
 		for items := s.items(page); len(items) > 0; {
 			stored := freshFront{isStored: true}
 			stored.item, items = cutItem(items)
-			for ; len(fresh) > 0 && bytes.Compare(fresh[0].hash[:], stored.hash[:]) <= 0; fresh = fresh[1:] {
-				all = append(all, fresh[0])
+			for ; len(fresh) > 0 && fresh[0].hash.Compare(stored.hash) <= 0; fresh = fresh[1:] {
+				all = append(all, *fresh[0])
 			}
-			if (len(all) == 0 || all[len(all)-1].hash != stored.hash) && !outside(stored) {
+			if (len(all) == 0 || all[len(all)-1].hash != stored.hash) && !outside(&stored) {
 				all = append(all, stored)
 			}
 		}
 	}
-	return append(all, fresh...)
+	for _, f := range fresh {
+		all = append(all, *f)
+	}
+	return all
+}
+
+// latestOfEach sorts some of one shard's fresh fronts by hash, and keeps only the last of each label.
+func latestOfEach(fronts []*freshFront) []*freshFront {
+	slices.SortFunc(fronts, func(a, b *freshFront) int {
+		if order := a.hash.Compare(b.hash); order != 0 {
+			return order
+		}
+		return cmp.Compare(b.previous, a.previous) // a label's later front has the greater number before it
+	})
+	return slices.CompactFunc(fronts, func(a, b *freshFront) bool { return a.hash == b.hash })
 }
 
 // sourceOf returns a source of some fronts that are in order, and about how many bytes those are.
@@ -300,8 +318,11 @@ func sourceOf(all []freshFront) (_ FrontSource, length int64) {
 
 // extendTail makes the fresh fronts durable up to a size.
 func (s *frontShard) extendTail(size kt.Size) error {
-	var out []byte
-	fresh := s.freshBelow(size)
+	fresh, length := s.freshBelow(size), 0
+	for i := s.saved; i < len(fresh); i++ {
+		length += labelHashSize + 2*binary.MaxVarintLen32 + len(fresh[i].front) + len(fresh[i].versions) + freshTrailer
+	}
+	out := make([]byte, 0, length)
 	for i := s.saved; i < len(fresh); i++ {
 		f, start := &fresh[i], len(out)
 		out = append(le.AppendUint32(appendItem(out, &f.item), f.entry), byteOf(f.erases))

@@ -262,6 +262,11 @@ func (p *storedPage) bucket(bucket int) []byte {
 	return checked.Cut(p.buckets, from*leafSize+bucket*checked.Overhead, to*leafSize+(bucket+1)*checked.Overhead)
 }
 
+// verifiedBucket returns a bucket's bytes without their checksum.
+func (p *storedPage) verifiedBucket(bucket int) []byte {
+	return checked.Open(p.bucket(bucket), p.tag+1+checked.Tag(bucket))
+}
+
 func (p *storedPage) leaves(bucket int) []stamped.Leaf {
-	return inPlace[stamped.Leaf](checked.Open(p.bucket(bucket), p.tag+1+checked.Tag(bucket)))
+	return inPlace[stamped.Leaf](p.verifiedBucket(bucket))
 }

@@ -77,6 +77,14 @@ func (s series) upTo(entry stamp) series {
 	return s
 }
 
+// firstEntry returns that of the first value, or one that no log reaches if there is none.
+func (s series) firstEntry() stamp {
+	if len(s) == 0 {
+		return stamp(MaxSize)
+	}
+	return s[0].Entry
+}
+
 var noValue stamped.Change
 
 // latest returns the last value, which is all zeros for a node with no leaf.
@@ -98,14 +106,16 @@ func population(value *stamped.Change) uint8 {
 // with appends later values. It dates each by the first kept entry that has it, and drops those that no kept
 // entry has. So a series depends only on the leaves and the horizon, and not on the order of past sweeps.
 func (s series) with(h horizon, values ...stamped.Change) series {
-	for _, value := range values {
-		for len(h) > 0 && h[0] < value.Entry {
+	for i := range values {
+		entry := values[i].Entry
+		for len(h) > 0 && h[0] < entry {
 			h = h[1:]
 		}
-		if value.Entry = h.next(value.Entry); len(s) > 0 && s[len(s)-1].Entry == value.Entry {
+		if entry = h.next(entry); len(s) > 0 && s[len(s)-1].Entry == entry {
 			s = s[:len(s)-1]
 		}
-		s = append(s, value)
+		s = append(s, values[i]) // and only then dated, since a copy of what has just been written stalls the processor
+		s[len(s)-1].Entry = entry
 	}
 	return s
 }

@@ -159,13 +159,23 @@ func (s *shard) lastValue(node int) *stamped.Change { return s.valueAt(node, sta
 // rootValues returns a copy of the whole series of the shard's root. Only the partition's writer may call it.
 func (s *shard) rootValues() series { return slices.Concat(s.stored(0), s.recent(0)) }
 
-// replace gives a node other values since the hot file. The caller holds the lock, and lends room for the encoding.
-func (s *shard) replace(node int, values series, room *[]byte) {
+// extend gives a node its next value, and drops those that no kept entry has. The caller holds the lock, and lends room for a copy.
+func (s *shard) extend(node int, value *stamped.Change, h horizon, room *[]byte) {
 	ordinal := s.ordinal(node)
-	if b := s.changedAt(ordinal); b != nil {
-		s.values.Free(s.changed[ordinal]-1, 4+int(le.Uint32(b))*valueSize)
+	b, before := s.changedAt(ordinal), s.recent(ordinal)
+	kept := before[:0].with(h, before...)
+	if last := len(kept) - 1; last >= 0 && kept[last].Entry == h.next(value.Entry) {
+		kept = kept[:last]
 	}
-	*room = appendValues(le.AppendUint32((*room)[:0], uint32(len(values))), values)
+	if len(kept)+1 == len(before) { // as usual above the pages, where one value comes and one goes
+		kept.with(h, *value)
+		return
+	}
+	next := stamped.Change{Hash: value.Hash, Entry: h.next(value.Entry), Many: value.Many}
+	*room = appendValues(append(le.AppendUint32((*room)[:0], uint32(len(kept)+1)), b[min(len(b), 4):][:len(kept)*valueSize]...), series{next})
+	if b != nil {
+		s.values.Free(s.changed[ordinal]-1, 4+len(before)*valueSize)
+	}
 	s.changed[ordinal] = s.values.Put(*room) + 1
 }
 

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -190,7 +189,5 @@ func (s *frontShard) latestBetween(first, last epoch.LabelHash) (latest []*fresh
 			latest = append(latest, f)
 		}
 	}
-	// A label's later front has the greater number before it.
-	slices.SortFunc(latest, func(a, b *freshFront) int { return cmp.Or(a.hash.Compare(b.hash), cmp.Compare(b.previous, a.previous)) })
-	return slices.CompactFunc(latest, func(a, b *freshFront) bool { return a.hash == b.hash })
+	return latestOfEach(latest)
 }

@@ -14,7 +14,7 @@ package tree
 //	index    for each block: uint32 first entry that it does not serve, uint32 offset, uint32 length; then a checksum
 
 import (
-	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -181,19 +181,22 @@ func (s *shard) replayFresh(slots []stamped.Change, tile int, entry stamp) {
 type blockSink func(tile, i int, block []byte) (offset int)
 
 // addTile extends a tile's index and open block by some changes, and adds the two to the hot file.
-func (w *hotWriter) addTile(tile int, index, open []byte, changes []change) {
+func (w *hotWriter) addTile(tile int, index, open []byte, changes iter.Seq[change]) {
 	slots, tag := make([]stamped.Change, w.slots(tile)), pieceTag(w.coldIdentity().salt(), tile)
 	full := rangeSize + max(4*len(slots), 64)*changeSize // so a block's first values are at most a quarter of it
-	for i := range changes {
-		if entry := changes[i].Entry; len(open) >= full {
+	for c := range changes {
+		if entry := c.Entry; len(open) >= full {
 			le.PutUint32(open[4:], entry)
 			replay(slots, open, entry)
 			open = checked.Seal(open, 0, tag)
 			offset := w.blocks(tile, len(index)/indexSize, open)
 			index = le.AppendUint32(le.AppendUint32(le.AppendUint32(index, entry), uint32(offset)), uint32(len(open)))
 			open = startBlock(open[:0], entry, slots)
+			if len(index)/indexSize%blocksPerStep == 0 {
+				w.endStep()
+			}
 		}
-		open = appendChange(open, &changes[i])
+		open = appendChange(open, &c)
 	}
 	w.out.Add(checked.Seal(index, 0, w.startPiece()))
 	w.out.Add(checked.Seal(open, 0, w.startPiece()))
@@ -209,32 +212,76 @@ func startBlock(block []byte, first stamp, slots []stamped.Change) []byte {
 	return block
 }
 
-// hashTiles adds tiles with a shard's whole history, given that of each page.
+// A step of hashing history is so many nodes' values, or so many full blocks. Either takes about a tenth of a millisecond.
+const valuesPerStep, blocksPerStep = 512, 8
+
+// hashTiles adds tiles with a shard's whole history, given that of each page. No level has more values than the pages,
+// so two buffers of that size hold the levels in turn.
 func (w *hotWriter) hashTiles(pages []series) {
 	var plan stamped.Plan
+	values := 0
+	for _, page := range pages {
+		values += len(page)
+	}
+	buffers := [2]series{make(series, 0, values), make(series, 0, values)}
 	levelOf := func(level []series, nodes int) []series {
 		for level = slices.Clone(level); len(level) > nodes; level = level[:len(level)/2] {
+			all := buffers[0]
 			for i := range len(level) / 2 {
-				left, right := level[2*i], level[2*i+1]
-				level[2*i], level[2*i+1] = nil, nil
-				level[i] = plan.AppendJoined(make(series, 0, len(left)+len(right)), left, right)
-				w.out.Add(nil) // ends a step
+				start := len(all)
+				all = w.appendParent(all, level[2*i], level[2*i+1], &plan)
+				level[i] = all[start:]
 			}
+			buffers[0], buffers[1] = buffers[1], buffers[0]
 		}
 		return level
 	}
 	middle := levelOf(pages, w.slots(upperTile))
+	buffers[1] = make(series, 0, values) // the middle level keeps the last one
 	tiles := slices.AppendSeq([][]series{levelOf(middle, 1), middle}, slices.Chunk(pages, w.slots(firstLowerTile)))
-	var changes []change
 	for tile, slots := range tiles {
-		changes = changes[:0]
-		for slot, values := range slots {
-			for _, value := range values {
-				changes = append(changes, change{value, slot})
+		w.addTile(tile, nil, startBlock(nil, 0, nil), inOrder(slots))
+	}
+}
+
+// appendParent appends every value of a node, given its children's. The list must have room, since the plan points into it.
+func (w *hotWriter) appendParent(to, left, right series, plan *stamped.Plan) series {
+	for l, r := 0, 0; l < len(left) || r < len(right); {
+		entry := min(left[l:].firstEntry(), right[r:].firstEntry())
+		if l < len(left) && left[l].Entry == entry {
+			l++
+		}
+		if r < len(right) && right[r].Entry == entry {
+			r++
+		}
+		to = append(to, stamped.Change{Entry: entry})
+		if planParent(plan, to.latest(), left[:l].latest(), right[:r].latest()); len(to)%valuesPerStep == 0 {
+			plan.Run()
+			w.endStep()
+		}
+	}
+	plan.Run()
+	return to
+}
+
+// inOrder yields the values of a tile's slots in order of entry and slot. It uses up the list.
+func inOrder(slots []series) iter.Seq[change] {
+	return func(yield func(change) bool) {
+		// This is a tournament. Each node has the least of the slots' next changes below it, as an entry and then a slot.
+		var next [2 * mostSlots]uint64
+		enter := func(slot int) {
+			node := len(slots) + slot
+			for next[node] = uint64(slots[slot].firstEntry())<<8 | uint64(slot); node > 1; node /= 2 {
+				next[node/2] = min(next[node], next[node^1])
 			}
 		}
-		slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.Entry, b.Entry), a.slot-b.slot) })
-		w.addTile(tile, nil, startBlock(nil, 0, nil), changes)
+		for slot := range slots {
+			enter(slot)
+		}
+		for slot := int(uint8(next[1])); len(slots[slot]) > 0 && yield(change{slots[slot][0], slot}); slot = int(uint8(next[1])) {
+			slots[slot] = slots[slot][1:]
+			enter(slot)
+		}
 	}
 }
 
@@ -244,11 +291,13 @@ func (w *hotWriter) copyTiles(s *shard) {
 	for i := range fresh.below(w.entries.size()) {
 		for kind := range firstLowerTile + 1 {
 			tile, c := s.changeIn(kind, fresh.at(i+1))
-			changes[tile] = append(changes[tile], c)
+			if last := len(changes[tile]) - 1; last < 0 || changes[tile][last] != c { // an entry's leaves share their upper nodes
+				changes[tile] = append(changes[tile], c)
+			}
 		}
 	}
 	for tile := range changes {
 		piece := s.indexPiece(tile)
-		w.addTile(tile, slices.Clone(s.verified(piece)), slices.Clone(s.verified(piece+1)), slices.Compact(changes[tile]))
+		w.addTile(tile, slices.Clone(s.verified(piece)), slices.Clone(s.verified(piece+1)), slices.Values(changes[tile]))
 	}
 }

@@ -44,12 +44,17 @@ type hotWriter struct {
 	// These are the buckets of the next page.
 	buckets [pageBuckets]stamped.Leaves
 	values  [pageBuckets]series
+	// stored has the verified leaves of each bucket that is copied as it was. They stand in for those of buckets.
+	stored [pageBuckets][]byte
 }
 
 func newHotWriter(id identity, out sink, blocks blockSink) *hotWriter {
 	out.Add(id.header(hotFormat))
 	return &hotWriter{listing: listing{identity: id}, out: out, blocks: blocks, seed: id.salt()}
 }
+
+// endStep lets other work go first, in a stretch that writes nothing.
+func (w *hotWriter) endStep() { w.out.Add(nil) }
 
 // startPiece notes where the next page or node starts, and returns its tag.
 func (w *hotWriter) startPiece() checked.Tag {
@@ -59,8 +64,8 @@ func (w *hotWriter) startPiece() checked.Tag {
 
 func (w *hotWriter) addPage() {
 	out, tag, leaves, values := w.piece[:0], w.startPiece(), 0, 0
-	for _, bucket := range w.buckets {
-		leaves += len(bucket)
+	for i, bucket := range w.buckets {
+		leaves += len(bucket) + len(w.stored[i])/leafSize
 		out = le.AppendUint32(out, uint32(leaves))
 	}
 	for _, bucket := range w.values {
@@ -73,6 +78,7 @@ func (w *hotWriter) addPage() {
 	out = checked.Seal(out, 0, tag)
 	for i, bucket := range w.buckets {
 		start := len(out)
+		out = append(out, w.stored[i]...)
 		for _, l := range bucket {
 			out = appendLeaf(out, l)
 		}
@@ -180,11 +186,20 @@ func (w *hotWriter) copy(s *shard) error {
 		ahead.reach(index)
 		p.open(s, index)
 		for i := range pageBuckets {
-			w.buckets[i], w.values[i] = p.appendLeaves(w.buckets[i][:0], i, h.last()), w.values[i][:0].with(h, p.values(i)...)
+			w.values[i] = w.values[i][:0].with(h, p.values(i)...)
 		}
+		var grown [pageBuckets]bool
 		for _, l := range p.fresh {
 			if l.Added <= h.last() {
 				w.values[l.bucket] = w.values[l.bucket].with(h, stamped.Change{Hash: l.bucketHash, Entry: l.Added, Many: l.bucketMany})
+				grown[l.bucket] = true
+			}
+		}
+		for i := range pageBuckets {
+			if w.buckets[i], w.stored[i] = w.buckets[i][:0], nil; grown[i] {
+				w.buckets[i] = p.appendLeaves(w.buckets[i], i, h.last())
+			} else {
+				w.stored[i] = p.verifiedBucket(i)
 			}
 		}
 		w.addPage()
