@@ -20,8 +20,22 @@ type plan struct {
 // mostCrowding is the tree.Single.Crowding at which an epoch waits for a sweep, since applying it would cost more than that.
 const mostCrowding = 8
 
-// due returns the sweeps for the upkeep to do next. The rest of the budget is for the epochs that arrive meanwhile.
-func (s *shelf) due() []plan { return s.sweeps(s.config.Budget*3/4, 1) }
+// mostUnsaved bounds the changes, in bytes of tails, that a restart must apply again. They are some 100,000 writes, or a few seconds' work.
+const mostUnsaved = 96 << 20
+
+// due returns the saves for the upkeep to do next. The rest of the budget is for the epochs that arrive meanwhile.
+func (s *shelf) due() []plan {
+	if sweeps := s.sweeps(s.config.Budget*3/4, 1); len(sweeps) > 0 {
+		return sweeps
+	}
+	var total, most int64
+	for _, c := range s.partitions {
+		total, most = total+c.unsaved.bytes, max(most, c.unsaved.bytes)
+	}
+	return s.some(func(c *content) bool {
+		return total > cmp.Or(s.config.mostUnsaved, mostUnsaved) && c.unsaved.bytes == most
+	})
+}
 
 // overdue returns the sweeps that the next epoch must wait for.
 func (s *shelf) overdue() []plan { return s.sweeps(s.config.Budget, mostCrowding) }

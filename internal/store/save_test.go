@@ -307,3 +307,19 @@ func TestMemoryStaysWithinItsBudgetAndNoBytesAreDead(t *testing.T) {
 		t.Fatalf("the files have %d bytes, and would have %d with all that is in memory too", before, im.fileBytes())
 	}
 }
+
+// A large budget holds minutes of a move, and a restart would have to apply all of that again.
+func TestARestartHasLittleToApplyAgainHoweverLargeTheBudget(t *testing.T) {
+	im := newImporting(t, sim.NewDisk(1), 4, 1<<30)
+	im.config.mostUnsaved = 200 << 10
+	for im.size < 300 {
+		must(t, im.step(8))
+		var unsaved int64
+		for _, c := range im.partitions {
+			unsaved += c.unsaved.bytes
+		}
+		if unsaved > im.config.mostUnsaved {
+			t.Fatalf("%d bytes are unsaved at size %d", unsaved, im.size)
+		}
+	}
+}

@@ -64,7 +64,9 @@ type Config struct {
 	// Pace, if set, is called between the short steps of copying, lending and verifying a partition, so that requests can go first.
 	Pace checked.Pace
 
-	smallShards bool // tests set it
+	// Tests set these.
+	smallShards bool
+	mostUnsaved int64
 }
 
 func (c Config) withDefaults() Config {
