@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/big"
 	"math/bits"
+	"sync"
 )
 
 // number is a 256-bit integer, least significant word first.
@@ -118,12 +119,16 @@ func (f *field) enter(out *element, all *[Width]number) (canonical mask) {
 	return canonical
 }
 
+// spares are for a temporary that would otherwise escape, since the arithmetic is an interface.
+var spares = sync.Pool{New: func() any { return new(element) }}
+
 // numbers returns the numbers from 0 to p - 1 that an element stands for.
 func (f *field) numbers(a *element) (all [Width]number) {
-	var plain element
-	f.mul(&plain, a, &f.plainOne) // above -p and below 2p
+	plain := spares.Get().(*element)
+	defer spares.Put(plain)
+	f.mul(plain, a, &f.plainOne) // above -p and below 2p
 	for lane := range all {
-		l := f.lane(&plain, lane)
+		l := f.lane(plain, lane)
 		wasNegative := f.addModulus(&l, 0)
 		f.addModulus(&l, f.addModulus(&l, wasNegative-1))
 		all[lane] = f.join(&l)
